@@ -125,6 +125,13 @@ public final class Operator {
         SetSweepLimitRequest.newBuilder().setObjects(objects).build());
   }
 
+  /** Takes a share of the reachable objects such as {@code 25%}, a number, or {@code default}. */
+  public long setSweepLimit(String text) {
+    return order(
+        OperatorGrpc.getSetSweepLimitMethod(),
+        SetSweepLimitRequest.newBuilder().setText(text).build());
+  }
+
   public long approveSweep(long sweep) {
     return order(
         OperatorGrpc.getApproveSweepMethod(),

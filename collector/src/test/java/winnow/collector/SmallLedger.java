@@ -17,6 +17,7 @@ import winnow.model.Ids;
 import winnow.model.Member;
 import winnow.model.Position;
 import winnow.model.Role;
+import winnow.model.SweepLimit;
 import winnow.model.Topology;
 import winnow.model.log.Batch;
 import winnow.model.log.Commit;
@@ -242,7 +243,7 @@ final class SmallLedger implements GateLog {
 
   @Override
   public LimitCalls.Terms terms() {
-    return new LimitCalls.Terms(Long.MAX_VALUE, false, new long[0], 0, List.of());
+    return new LimitCalls.Terms(SweepLimit.DEFAULT, 0, false, new long[0], 0, List.of());
   }
 
   @Override

@@ -110,10 +110,13 @@ public final class SweepGate {
 
   /** In a fiber: ends the sets that hold any of its tops, and commits the question. */
   public void ask(LedgerRecord.AskApproval question) {
-    if (!log.terms().approves(question.commit())) {
+    boolean stands = log.terms().standing(question.commit()).isPresent();
+    if (stands) {
       holdersOf(question.tops()).forEach(this::end);
     }
-    asking.add(question);
+    if (stands) {
+      asking.add(question);
+    }
     log.append(question);
     log.awaitCommitted();
     asking.remove(question);
@@ -268,7 +271,7 @@ public final class SweepGate {
     if (set.close().isPresent()) {
       return new Outcome.Accepted(set.closedAt());
     }
-    if (close.limit() > log.terms().limit()) {
+    if (close.limitSetAt() < log.terms().limitSetAt()) {
       return refuse(Reason.AWAITS_APPROVAL);
     }
     sweep.partitions.set(close.handover().owner());
@@ -294,13 +297,7 @@ public final class SweepGate {
     if (sweep.set.horizon() > log.floor()) {
       return refuse(Reason.HORIZON_ABOVE_FLOOR);
     }
-    if (!log.terms().allows(close.get().handover().approval(), sweep.set.members())) {
-      return refuse(Reason.AWAITS_APPROVAL);
-    }
-    IdSet prepared = log.preparedAmong(sweep.set);
-    if (!prepared.isEmpty()) {
-      spare(sweep, prepared);
-    }
+
     sweep.sealUntilMs = loop.millis() + SweepStep.SEAL_MS;
     sealed.add(sweep);
     return append(sweep, new SweepRecord.Seal(sweep.set.sweep()));

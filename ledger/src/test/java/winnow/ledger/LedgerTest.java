@@ -252,35 +252,36 @@ class LedgerTest {
     ledger.crashAndRestart();
     assertRefused(2, new SweepStep.Condemn(1, 1, IdSet.of(x)), Reason.AWAITS_APPROVAL);
 
-    ledger.ask(new LimitCalls.Withdraw(new LedgerRecord.WithdrawQuestion(7, IdSet.of(x))));
+    ledger.ask(new LedgerCalls.Submit(new LedgerRecord.WithdrawQuestion(7, IdSet.of(x))));
     condemn(2, 1, x);
     assertRefused(3, new SweepStep.Condemn(1, 1, IdSet.of(x + 1)), Reason.AWAITS_APPROVAL);
   }
 
   @Test
-  void aSetThatWasFoundUnderAHigherLimitIsNotClosed() {
+  void aSetThatWasFoundUnderAnEarlierLimitIsNotClosed() {
     order(new Order.SetSweepLimit(5));
+    long setAt = ledger.ask(new LimitCalls.GetTerms(0)).limitSetAt();
     condemn(1, 1, x);
 
-    assertRefused(1, new SweepStep.Close(1, 6, handover(0)), Reason.AWAITS_APPROVAL);
-    accepted(1, new SweepStep.Close(1, 5, handover(0)));
+    assertRefused(1, new SweepStep.Close(1, setAt - 1, handover(0)), Reason.AWAITS_APPROVAL);
+    accepted(1, new SweepStep.Close(1, setAt, handover(0)));
   }
 
   @Test
-  void aSetPastTheLimitNeedsAnApprovalWhichOutlivesARestart() {
+  void anApprovalOutlivesARestartAndCoversOnlyItsCommit() {
     order(new Order.SetSweepLimit(1));
-    condemn(1, 1, x, x + 1);
-    assertRefused(1, new SweepStep.Seal(closeCondemned(1, 2, 7)), Reason.AWAITS_APPROVAL);
-    ask(7, 2, x + 9);
+    ask(7, 2, x);
+    ask(8, 2, x + 2);
+    assertRefused(1, new SweepStep.Condemn(1, 1, IdSet.of(x, x + 1)), Reason.AWAITS_APPROVAL);
     assertThat(ledger.ask(new Status.Get()).blockers())
         .anyMatch(blocker -> blocker.contains("waits for approval"));
 
     order(new Order.Approve(7));
     ledger.crashAndRestart();
 
-    condemn(2, 1, x + 2, x + 3);
-    assertRefused(2, new SweepStep.Seal(closeCondemned(2, 2, 8)), Reason.AWAITS_APPROVAL);
-    seal(1, accepted(1, new SweepStep.Renew(0)));
+    assertRefused(2, new SweepStep.Condemn(1, 1, IdSet.of(x + 2)), Reason.AWAITS_APPROVAL);
+    condemn(1, 1, x, x + 1);
+    seal(1, closeCondemned(1, 2, 0));
   }
 
   @Test
@@ -408,11 +409,12 @@ class LedgerTest {
   }
 
   private long closeCondemned(long sweep, long objects, long approval) {
-    return accepted(sweep, new SweepStep.Close(objects, 1, handover(approval)));
+    return accepted(sweep, new SweepStep.Close(objects, Long.MAX_VALUE, handover(approval)));
   }
 
   private void ask(long commit, long objects, long... tops) {
-    ledger.ask(new LimitCalls.Ask(new LedgerRecord.AskApproval(commit, objects, IdSet.of(tops))));
+    ledger.ask(
+        new LimitCalls.Ask(new LedgerRecord.AskApproval(commit, objects, IdSet.of(tops), 0)));
   }
 
   private static SweepRecord.Handover handover(long approval) {

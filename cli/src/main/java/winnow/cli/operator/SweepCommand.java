@@ -1,8 +1,11 @@
 package winnow.cli.operator;
 
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.TypeConversionException;
 import winnow.client.WinnowClient;
+import winnow.model.SweepLimit;
 
 @Command(
     name = "sweep",
@@ -15,15 +18,31 @@ public final class SweepCommand {
       name = "limit",
       description = "If one commit orphans more objects, they wait for approval.")
   static final class Limit extends ClusterCommand {
-    @Parameters(paramLabel = "OBJECTS")
-    long objects;
+    @Parameters(
+        paramLabel = "LIMIT",
+        converter = Text.class,
+        description =
+            "A number of objects, a share of the reachable ones such as 25%%, or 'default'.")
+    SweepLimit limit = SweepLimit.DEFAULT;
 
     @Override
     int run(WinnowClient client, Screen screen) {
-      long tid = client.operator().setSweepLimit(objects);
-      return screen.done(
-          tid,
-          "Orphaning more than " + Figures.objects(objects) + " in one commit needs approval.");
+      long tid = client.operator().setSweepLimit(limit.toString());
+      String most =
+          switch (limit.kind()) {
+            case DEFAULT -> "500,000,000 objects, or both 1,000,000 and 90% of all,";
+            case OBJECTS -> Figures.objects(limit.amount());
+            case SHARE -> limit + " of the reachable objects";
+          };
+      return screen.done(tid, "Orphaning more than " + most + " in one commit needs approval.");
+    }
+  }
+
+  static final class Text implements ITypeConverter<SweepLimit> {
+    @Override
+    public SweepLimit convert(String text) {
+      return SweepLimit.parse(text.strip())
+          .orElseThrow(() -> new TypeConversionException(SweepLimit.FORMS));
     }
   }
 

@@ -41,7 +41,7 @@ public final class Judge {
      * Empty if nothing may be reclaimed now. Otherwise it tells whether the sweep limit lets a
      * commit's orphans go unasked.
      */
-    Optional<Predicate<JudgeRecord.Size>> allowance(long horizon);
+    Optional<Predicate<JudgeRecord.Size>> allowance();
 
     /** Returns false if the objects must be offered again. */
     boolean reclaim(IdSet ids, long due, long horizon, IndexClient searched);
@@ -150,7 +150,7 @@ public final class Judge {
     for (LargeCommit commit;
         (commit = large) != null && replica.time().floor() > Math.max(overtaken, commit.tid()); ) {
       long floor = replica.time().floor();
-      Optional<Predicate<JudgeRecord.Size>> allowance = reclaimer.allowance(floor);
+      Optional<Predicate<JudgeRecord.Size>> allowance = reclaimer.allowance();
       if (allowance.isEmpty()) {
         return;
       }

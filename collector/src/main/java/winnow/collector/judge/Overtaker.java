@@ -77,7 +77,8 @@ final class Overtaker {
       LongList touched = agenda.commitsThrough(tid).get(tid);
       LongSet unreachable = unreachableFrom(touched, graph);
       long most = unreachable.size() + agenda.createdBy(tid);
-      if (!mayGo.test(new JudgeRecord.Size(tid, most, most))) {
+      // The commit that is being walked may have left nothing reachable.
+      if (!mayGo.test(new JudgeRecord.Size(tid, most, 0))) {
         return LongSet.of();
       }
       LongSet orphans = reachableBefore(touched, unreachable, graph);

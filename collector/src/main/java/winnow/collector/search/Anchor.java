@@ -13,6 +13,8 @@ public enum Anchor {
   QUEUED,
   /** It was used after the horizon, and may not be queued. */
   USED,
+  /** Its commit is past the sweep limit, and not approved. */
+  WAITS,
   /** It is reclaimed. Releasing its references will queue what depends on them. */
   RECLAIMED;
 
@@ -27,6 +29,9 @@ public enum Anchor {
     if (row.lost() > view.horizon()) {
       return QUEUED;
     }
-    return row.used() > view.horizon() ? USED : NONE;
+    if (row.used() > view.horizon()) {
+      return USED;
+    }
+    return view.allowance().waits(row.mark().size()) ? WAITS : NONE;
   }
 }

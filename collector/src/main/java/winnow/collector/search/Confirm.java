@@ -183,9 +183,7 @@ final class Confirm {
     node.kept =
         node.isStart
             && (ofCandidates ? findings.keepsItself(row, context) : node.isInUse() || row.hidden());
-    if (node.isStart && !ofCandidates && row.anchor() == Anchor.USED) {
-      findings.referentUsedAt = Math.max(findings.referentUsedAt, row.used());
-    }
+
     tryReferrers(node, 1);
   }
 

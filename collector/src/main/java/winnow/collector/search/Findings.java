@@ -15,6 +15,9 @@ final class Findings {
   /** Candidates that were used after the horizon, and need a later turn. */
   final IdSet suspects = new IdSet();
 
+  /** Candidates that wait for an operator, and are not settled. */
+  final IdSet waiting = new IdSet();
+
   /** The partitions where long climbs have left claims. */
   final Set<Integer> claimedIn = new TreeSet<>();
 
@@ -38,9 +41,6 @@ final class Findings {
 
   /** Whether a sift has found nothing dead, or given up. Another would only waste as much. */
   boolean siftedInVain;
-
-  /** The last use that has kept a referent of the members whose lead is dead, or 0. */
-  long referentUsedAt;
 
   /**
    * Whether a candidate is itself what an earlier set left to its release. This set then leaves
@@ -73,6 +73,9 @@ final class Findings {
     }
     if (!row.supported() && row.anchor() == Anchor.USED) {
       suspects.add(row.id());
+    }
+    if (!row.supported() && row.anchor() == Anchor.WAITS) {
+      waiting.add(row.id());
     }
     return row.supported() || row.anchor() != Anchor.NONE;
   }

@@ -133,14 +133,14 @@ public final class Search {
     return findings.tangled;
   }
 
-  /** The last use that has kept something which may otherwise die with the members, or 0. */
-  public long referentUsedAt() {
-    return findings.referentUsedAt;
-  }
-
   /** Candidates that were kept because they were used lately. Each must be named in a Suspect. */
   public IdSet suspects() {
     return findings.suspects;
+  }
+
+  /** Candidates that wait for an operator. They are not settled. */
+  public IdSet waiting() {
+    return findings.waiting;
   }
 
   /** Confirms candidates with bounded work, and returns those that need more. */

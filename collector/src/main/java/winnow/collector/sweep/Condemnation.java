@@ -32,12 +32,11 @@ final class Condemnation {
    * In a fiber. Returns the TID of the Close, or nothing if another sweep holds some of the members
    * or the ledger has no room for them. Unless the set is closed, it is ended.
    */
-  static OptionalLong run(
-      SearchContext context, IdSet members, long limit, SweepRecord.Handover handover) {
+  static OptionalLong run(SearchContext context, IdSet members, SweepRecord.Handover handover) {
     Condemnation condemnation = new Condemnation(context);
     OptionalLong closedAt = OptionalLong.empty();
     try {
-      closedAt = condemnation.condemnAndClose(members, limit, handover);
+      closedAt = condemnation.condemnAndClose(members, handover);
       return closedAt;
     } finally {
       condemnation.steps.stop();
@@ -47,7 +46,7 @@ final class Condemnation {
     }
   }
 
-  private OptionalLong condemnAndClose(IdSet members, long limit, SweepRecord.Handover handover) {
+  private OptionalLong condemnAndClose(IdSet members, SweepRecord.Handover handover) {
     IdSet rest = members.copy();
     int pieceIds = pieceIds(members);
     long pieces = Math.ceilDiv(rest.size(), pieceIds);
@@ -63,7 +62,8 @@ final class Condemnation {
     if (Promise.awaitAll(senders).contains(false)) {
       return OptionalLong.empty();
     }
-    steps.take(new SweepStep.Close(members.size(), limit, handover));
+    steps.take(
+        new SweepStep.Close(members.size(), context.view().allowance().limitSetAt(), handover));
     return OptionalLong.of(steps.newest());
   }
 

@@ -9,7 +9,7 @@ import winnow.model.IdSet;
  *
  * @param thorough whether the sweep may take as long as it needs; a quick one's work is bounded
  * @param failures how many sweeps have had to leave them for later
- * @param awaited the commit whose approval they have had to wait for, or 0
+ * @param awaited the commit whose approval they wait for, or 0
  * @param earlyDue for an early sweep, the TID at which they fall due; otherwise 0
  * @param tangled whether they are part of a quick job that came to shared objects which it could
  *     not decide
@@ -46,7 +46,7 @@ record Job(
   }
 
   Job thoroughly(IdSet ids) {
-    return new Job(ids, true, 0, awaited, earlyDue, false, 0);
+    return new Job(ids, true, 0, 0, earlyDue, false, 0);
   }
 
   Job asTangled() {
@@ -54,7 +54,7 @@ record Job(
   }
 
   Job later(IdSet ids) {
-    return new Job(ids, thorough, failures + 1, awaited, earlyDue, tangled, 0);
+    return new Job(ids, thorough, failures + 1, 0, earlyDue, tangled, 0);
   }
 
   /** Smaller jobs, so that whichever candidate is the trouble holds up fewer of the others. */
@@ -68,7 +68,7 @@ record Job(
   }
 
   Job only(IdSet ids) {
-    return new Job(ids, thorough, failures, awaited, earlyDue, tangled, 0);
+    return new Job(ids, thorough, failures, 0, earlyDue, tangled, 0);
   }
 
   Job awaiting(long commit, IdSet ids) {

@@ -8,6 +8,7 @@ import winnow.collector.limit.Approvals;
 import winnow.collector.reading.IndexClient;
 import winnow.collector.search.SearchContext;
 import winnow.model.IdSet;
+import winnow.model.SweepLimit;
 import winnow.model.log.JudgeRecord;
 import winnow.model.log.SweepRecord;
 import winnow.model.message.LimitCalls;
@@ -19,8 +20,8 @@ final class OvertakingSets implements Judge.Reclaimer {
   private final SearchContexts contexts;
   private final Reclamations reclamations;
 
-  /** The sweep limit under which the last set was found. */
-  private long limit;
+  /** The terms under which the last set was found. */
+  private LimitCalls.Allowance allowance = LimitCalls.Allowance.UNUSED;
 
   OvertakingSets(
       BooleanSupplier maySweep,
@@ -34,21 +35,21 @@ final class OvertakingSets implements Judge.Reclaimer {
   }
 
   @Override
-  public Optional<Predicate<JudgeRecord.Size>> allowance(long horizon) {
+  public Optional<Predicate<JudgeRecord.Size>> allowance() {
     if (!maySweep.getAsBoolean()) {
       return Optional.empty();
     }
-    LimitCalls.Terms terms = approvals.terms(horizon);
-    limit = terms.limit();
-    return Optional.of(size -> size.objects() <= terms.limit());
+    allowance = approvals.terms().allowance();
+    SweepLimit limit = allowance.limit();
+    return Optional.of(size -> !limit.isPassedBy(size.objects(), size.reachable()));
   }
 
   @Override
   public boolean reclaim(IdSet ids, long due, long horizon, IndexClient searched) {
-    SearchContext context = contexts.forFound(horizon, searched);
+    SearchContext context = contexts.forFound(horizon, searched, allowance);
     var handover =
         new SweepRecord.Handover(
             context.replica().partition(), 0, new IdSet(), searched.asked(), due);
-    return reclamations.run(context, ids, handover, limit, 0);
+    return reclamations.run(context, ids, handover, 0);
   }
 }

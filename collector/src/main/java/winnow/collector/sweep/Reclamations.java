@@ -44,19 +44,14 @@ final class Reclamations {
    * In a fiber: condemns the members and, if they are due, reclaims what it can. Returns false,
    * having condemned nothing, if another sweep holds some of them.
    *
-   * @param limit the sweep limit under which they were found
    * @param searchMs how long it took to find them
    */
-  boolean run(
-      SearchContext context,
-      IdSet members,
-      SweepRecord.Handover handover,
-      long limit,
-      long searchMs) {
+  boolean run(SearchContext context, IdSet members, SweepRecord.Handover handover, long searchMs) {
+
     running.add(context.sweep());
     try {
       long beganMs = replica.loop().millis();
-      OptionalLong closedAt = Condemnation.run(context, members, limit, handover);
+      OptionalLong closedAt = Condemnation.run(context, members, handover);
       if (closedAt.isEmpty()) {
         return false;
       }

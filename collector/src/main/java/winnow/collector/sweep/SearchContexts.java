@@ -3,6 +3,8 @@ package winnow.collector.sweep;
 import java.util.function.BooleanSupplier;
 import winnow.collector.index.Index;
 import winnow.collector.index.Row;
+import winnow.collector.index.trash.Mark;
+import winnow.collector.limit.Approvals;
 import winnow.collector.reading.IndexClient;
 import winnow.collector.reading.Viewpoint;
 import winnow.collector.search.RankLog;
@@ -11,18 +13,20 @@ import winnow.model.IdSet;
 import winnow.model.Rank;
 import winnow.model.log.SweepRecord;
 import winnow.model.message.LedgerCalls;
+import winnow.model.message.LimitCalls;
 import winnow.replica.Replica;
 
 /** Makes each sweep's view of the index. A sweep starts at the replica's position. */
-record SearchContexts(Replica replica, Index index, IndexClient copies) {
+record SearchContexts(Replica replica, Index index, IndexClient copies, Approvals approvals) {
 
   private static final int CALLS_A_SLICE = 16;
   private static final int CANDIDATES_A_SLICE = 64;
 
-  /** For candidates that are due. */
+  /** In a fiber: for candidates that are due. */
   SearchContext forDue(Job job, Backlog.Ticket ticket) {
+    LimitCalls.Allowance allowance = approvals.terms().allowance();
     var view = new Viewpoint(replica.position(), index.horizon(), job.thorough(), ticket.dueMs);
-    return make(view, newName(), ticket.after, () -> true);
+    return make(view.under(allowance), newName(), ticket.after, () -> true);
   }
 
   /**
@@ -33,7 +37,8 @@ record SearchContexts(Replica replica, Index index, IndexClient copies) {
     long leftMs =
         replica.cluster().askLedger(new LedgerCalls.GetWindows(new long[] {due})).leftMs()[0];
     var view = new Viewpoint(replica.position(), due, true, replica.time().clockMs() + leftMs);
-    return make(view, newName(), due, anyUnused(candidates, due));
+    return make(
+        view.under(approvals.terms().allowance()), newName(), due, anyUnused(candidates, due));
   }
 
   /** Tells whether any of this partition's candidates is still unused since the horizon. */
@@ -48,14 +53,14 @@ record SearchContexts(Replica replica, Index index, IndexClient copies) {
   }
 
   /** For a set that has been found already, by asking these copies. */
-  SearchContext forFound(long horizon, IndexClient searched) {
+  SearchContext forFound(long horizon, IndexClient searched, LimitCalls.Allowance allowance) {
     var view = new Viewpoint(replica.position(), horizon, false, replica.time().clockMs());
     return new SearchContext(
         replica,
         index.alarm(),
         searched,
         index.limits(),
-        view,
+        view.under(allowance),
         newName(),
         horizon,
         Rank.BOTTOM,
@@ -77,6 +82,12 @@ record SearchContexts(Replica replica, Index index, IndexClient copies) {
     for (long slice = 0; slice < slices; slice++) {
       replica.pace(overdueMs);
     }
+  }
+
+  /** The mark of one of this partition's objects. */
+  Mark markOf(long id) {
+    Row row = index.row(id);
+    return row == null ? Mark.NONE : index.marks().of(row);
   }
 
   /** For how long work with this due TID has been due. */

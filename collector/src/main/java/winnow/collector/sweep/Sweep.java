@@ -2,15 +2,14 @@ package winnow.collector.sweep;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongUnaryOperator;
+import java.util.Map;
+import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import winnow.collector.limit.Approvals;
 import winnow.collector.search.Search;
 import winnow.collector.search.SearchContext;
 import winnow.model.IdSet;
 import winnow.model.log.SweepRecord;
-import winnow.model.message.LimitCalls.Terms;
 import winnow.runtime.Unavailable;
 
 /** One attempt at a job: confirm, extend, name the suspects, and reclaim. */
@@ -24,17 +23,10 @@ final class Sweep {
   private final Job job;
   private final IdSet candidates;
   private final Search search;
-  private final Approvals approvals;
 
   private final Reclamations reclamations;
-  private final LongUnaryOperator ageMs;
+  private final SearchContexts contexts;
   private final long beganMs;
-
-  /** The commit that this sweep names if it is past the limit, or 0. */
-  private long approval;
-
-  /** The sweep limit as it was when this sweep began. */
-  private long limit;
 
   private boolean closed;
   private boolean interrupted;
@@ -48,20 +40,10 @@ final class Sweep {
   /** The dead candidates that it has left out of its set, for their age. */
   private IdSet ofOtherAges = new IdSet();
 
-  /**
-   * @param ageMs for how long a TID has been due
-   */
-  Sweep(
-      SearchContext context,
-      Job job,
-      Approvals approvals,
-      Reclamations reclamations,
-      LongUnaryOperator ageMs) {
-    this.ageMs = ageMs;
-
+  Sweep(SearchContext context, Job job, Reclamations reclamations, SearchContexts contexts) {
+    this.contexts = contexts;
     this.reclamations = reclamations;
     beganMs = context.replica().loop().millis();
-    this.approvals = approvals;
     this.context = context;
     this.job = job;
     candidates = job.candidates();
@@ -71,8 +53,7 @@ final class Sweep {
   /** In a fiber. Every candidate is settled, or in one of the jobs that it returns. */
   List<Job> run() {
     try {
-      Terms terms = approvals.terms(context.view().horizon());
-      limit = terms.limit();
+
       List<Job> leftOver = new ArrayList<>(decide());
       // A candidate that was spared, or whose set is still open, is swept again.
       IdSet unsettled = condemned.without(context.replica().reclaimed().among(condemned));
@@ -82,6 +63,13 @@ final class Sweep {
       if (!ofOtherAges.isEmpty()) {
         leftOver.add(job.only(ofOtherAges));
       }
+      Map<Long, IdSet> waiting = new TreeMap<>();
+      search
+          .waiting()
+          .forEach(
+              id ->
+                  waiting.computeIfAbsent(contexts.markOf(id).commit(), _ -> new IdSet()).add(id));
+      waiting.forEach((commit, ids) -> leftOver.add(job.awaiting(commit, ids)));
       return leftOver;
     } catch (Unavailable e) {
       LOG.debug("sweep {} will be tried again: {}", context.sweep(), e.getMessage());
@@ -121,6 +109,9 @@ final class Sweep {
 
   /** The judge has walked the set already. If the witnesses find it open, a search follows. */
   private List<Job> wholly() {
+    if (context.view().allowance().waits(contexts.markOf(candidates.next(0)).size())) {
+      return List.of(job.awaiting(job.whole(), candidates).whole(job.whole()));
+    }
     search.takeGroup(job.whole(), candidates.next(0));
     boolean searches = !settle(new IdSet()) || !(closed || job.isEarly());
     return searches ? List.of(job.later(candidates)) : List.of();
@@ -175,16 +166,16 @@ final class Sweep {
     IdSet members = search.members();
     context.suspect(search.suspects());
     if (members.size() >= (job.isEarly() ? context.limits().early().objects() : 1)) {
-      IdSet alike = search.ofOneAge(members, ageMs);
+      IdSet alike = search.ofOneAge(members, contexts::ageMs);
       var handover =
           new SweepRecord.Handover(
               context.replica().partition(),
-              approval,
+              0,
               candidates.and(alike),
               context.copies().asked(),
               search.due(),
               job.whole() != 0);
-      if (!reclamations.run(search.scoutForMembers(), alike, handover, limit, elapsedMs())) {
+      if (!reclamations.run(search.scoutForMembers(), alike, handover, elapsedMs())) {
         count("sweeps_blocked", 1);
         blocked = true;
         return false;
@@ -194,7 +185,9 @@ final class Sweep {
       ofOtherAges = candidates.and(members).without(alike);
     }
     if (!job.isEarly()) {
-      count("candidates_kept", candidates.without(members).without(unsettled).size());
+      count(
+          "candidates_kept",
+          candidates.without(members).without(unsettled).without(search.waiting()).size());
     }
     return true;
   }

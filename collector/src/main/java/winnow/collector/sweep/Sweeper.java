@@ -12,6 +12,7 @@ import winnow.collector.index.Index;
 import winnow.collector.index.Marks;
 import winnow.collector.judge.Judge;
 import winnow.collector.limit.Approvals;
+import winnow.collector.limit.QuestionReview;
 import winnow.collector.reading.IndexClient;
 import winnow.collector.reading.Records;
 import winnow.collector.search.Search;
@@ -76,13 +77,19 @@ public final class Sweeper {
 
     queue = index.queue();
     marks = index.marks();
-    contexts = new SearchContexts(replica, index, copies);
+    approvals = new Approvals(replica);
+    contexts = new SearchContexts(replica, index, copies, approvals);
+    QuestionReview review =
+        new QuestionReview(replica, marks, copies, approvals, limits.condemnIds());
+    if (replica.partition() == Judge.partition(replica.partitions())) {
+      review.start();
+    }
     waste = new WasteBudget(replica, limits.early().wasteMs());
     reclamations = new Reclamations(replica, contexts, waste, this::scheduleEarly);
     largeGroups = new LargeGroups(replica, index);
     this.limits = limits;
     backlog = new Backlog(queue, limits.sweepCandidates());
-    approvals = new Approvals(replica);
+
     gatherMs = Records.gatherMs(replica);
     replica.loop().repeat(gatherMs, this::adoptAndGather);
     replica.loop().repeat(gatherMs, this::prepareEarly);
@@ -229,7 +236,7 @@ public final class Sweeper {
     searches.remove(task.job());
     count(task.job(), -1);
     backlog.finish(task, leftOver).forEach(this::schedule);
-    approvals.finish(task.job().awaited());
+
     startSweeps(lane);
     if (backlog.isBehind(replica.time().clockMs() - gatherMs)) {
       gather();
@@ -252,10 +259,14 @@ public final class Sweeper {
       leftOver.addAll(largeGroups.takeFrom(free, job));
     }
     if (!free.isEmpty()) {
-      SearchContext context = contexts.forDue(job, task.ticket());
-      Sweep sweep =
-          new Sweep(
-              context, job.only(free).whole(job.whole()), approvals, reclamations, contexts::ageMs);
+      SearchContext context;
+      try {
+        context = contexts.forDue(job, task.ticket());
+      } catch (Unavailable e) {
+        leftOver.add(job.later(free).whole(job.whole()));
+        return leftOver;
+      }
+      Sweep sweep = new Sweep(context, job.only(free).whole(job.whole()), reclamations, contexts);
       searches.put(job, sweep.search());
       leftOver.addAll(sweep.run());
       if (!job.thorough()) {
@@ -281,9 +292,7 @@ public final class Sweeper {
     }
     try {
       SearchContext context = contexts.forEarly(free, job.earlyDue());
-      Sweep sweep =
-          new Sweep(
-              context, job.only(free).whole(job.whole()), approvals, reclamations, contexts::ageMs);
+      Sweep sweep = new Sweep(context, job.only(free).whole(job.whole()), reclamations, contexts);
       searches.put(job, sweep.search());
       List<Job> leftOver = context.wanted().getAsBoolean() ? sweep.run() : List.of();
       if (!sweep.hasCondemned() && !(sweep.wasInterrupted() && context.wanted().getAsBoolean())) {

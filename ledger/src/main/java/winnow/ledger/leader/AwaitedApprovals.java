@@ -7,8 +7,7 @@ import winnow.model.message.Request;
 import winnow.model.message.Status;
 
 /** The leader's part in the questions that the sweep limit puts to the operator. */
-record AwaitedApprovals(
-    Sequencer sequencer, LedgerState state, OpenSweeps sweeps, LeadershipCheck leadership) {
+record AwaitedApprovals(LedgerState state, OpenSweeps sweeps, LeadershipCheck leadership) {
   /** In a fiber. Sweeps act on the answer unchecked, so a deposed leader must give none. */
   LimitCalls.Terms terms(LimitCalls.GetTerms request) {
     leadership.confirm();
@@ -19,13 +18,6 @@ record AwaitedApprovals(
   /** In a fiber. */
   Request.Done ask(LimitCalls.Ask request) {
     sweeps.gate().ask(request.record());
-    return new Request.Done();
-  }
-
-  /** In a fiber. */
-  Request.Done withdraw(LimitCalls.Withdraw request) {
-    sequencer.append(request.record());
-    sequencer.confirm();
     return new Request.Done();
   }
 

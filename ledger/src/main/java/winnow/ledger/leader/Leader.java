@@ -99,7 +99,7 @@ public final class Leader {
     router.serve(LedgerCalls.Verify.class, (it, request) -> it.histories.verify(request));
     router.serve(LimitCalls.GetTerms.class, (it, request) -> it.approvals.terms(request));
     router.serve(LimitCalls.Ask.class, (it, request) -> it.approvals.ask(request));
-    router.serve(LimitCalls.Withdraw.class, (it, request) -> it.approvals.withdraw(request));
+
     router.serve(InUseCalls.Report.class, (it, report) -> it.setsInUse.hear(report));
     router.serve(SweepStep.class, (it, step) -> it.sweeps.gate().step(step));
     router.serve(Order.Give.class, (it, order) -> it.orders.carryOut(order));
@@ -209,7 +209,7 @@ public final class Leader {
     imports = new Imports(sequencer, state, admission, sweeps, controller);
     histories = new LostHistoryDetector(sequencer, state, controller, sweeps, term);
 
-    approvals = new AwaitedApprovals(sequencer, state, sweeps, leadership);
+    approvals = new AwaitedApprovals(state, sweeps, leadership);
     setsInUse = new SetsInUse(sequencer, state, recent::wasReclaimed);
     orders = new Orders(sequencer, state, timekeeper, sweeps, approvals, controller);
 
@@ -326,7 +326,12 @@ public final class Leader {
           case Notice.Rebuild build -> sweeps.rebuild(build);
           case Notice.Pause pause -> sweeps.pause(pause);
           case LedgerRecord.IndexFault fault -> wrongIndex.report(fault);
-          case CollectorRecord _, Notice.Marker _, LedgerRecord.Audited _, LedgerRecord.Rebuilt _ ->
+          case CollectorRecord _,
+              Notice.Marker _,
+              LedgerRecord.Audited _,
+              LedgerRecord.WithdrawQuestion _,
+              LedgerRecord.Recount _,
+              LedgerRecord.Rebuilt _ ->
               sequencer.append(request.record());
           default ->
               throw new Unavailable(

@@ -8,6 +8,7 @@ import java.util.stream.Collectors;
 import winnow.ledger.placement.Planner;
 import winnow.ledger.state.GraceClock;
 import winnow.ledger.state.LedgerState;
+import winnow.model.SweepLimit;
 import winnow.model.codec.Codec;
 import winnow.model.log.LedgerRecord;
 import winnow.model.log.LedgerRecord.Ordered;
@@ -155,12 +156,12 @@ final class Orders {
                 "set the grace window", () -> sequencer.append(new LedgerRecord.SetGrace(graceMs)))
             .unprotectingIf(graceMs < state.clock().graceMs());
       }
-      case Order.SetSweepLimit(long objects) -> {
-        require(objects >= 1, "the sweep limit must be at least 1 object");
+      case Order.SetSweepLimit(SweepLimit limit) -> {
+        require(limit.isValid(), SweepLimit.FORMS);
         yield Change.ofSetting(
                 "set the sweep limit",
-                () -> sweeps.endSweepsBefore(new LedgerRecord.SetSweepLimit(objects)))
-            .unprotectingIf(objects > state.sweepTerms().limit());
+                () -> sweeps.endSweepsBefore(new LedgerRecord.SetSweepLimit(limit)))
+            .unprotectingIf(!limit.lowers(state.sweepTerms().limit()));
       }
       case Order.Approve(long commit) -> {
         require(

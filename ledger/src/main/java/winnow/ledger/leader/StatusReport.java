@@ -22,6 +22,7 @@ import winnow.model.Topology;
 import winnow.model.log.LedgerRecord;
 import winnow.model.message.Heartbeat;
 import winnow.model.message.InUseCalls;
+import winnow.model.message.LimitCalls;
 import winnow.model.message.Request;
 import winnow.model.message.Status;
 import winnow.model.message.Upkeep;
@@ -128,6 +129,7 @@ final class StatusReport {
         totals.commits(),
         topology.partitions(),
         state.sweepTerms().limit(),
+        state.judged().reachable(),
         peers.self().name(),
         describeNodes(),
         holds,
@@ -243,7 +245,7 @@ final class StatusReport {
                 + " of "
                 + sweep.objects()
                 + " objects is past the limit of "
-                + state.sweepTerms().limit()
+                + limitFor(sweep.id())
                 + " and waits for approval");
       } else if (sweep.ageMs() > NOTEWORTHY_LAG_MS) {
         blockers.add(
@@ -375,5 +377,10 @@ final class StatusReport {
             .filter(Topology.Node::up)
             .limit(1)
             .anyMatch(node::equals);
+  }
+
+  private long limitFor(long commit) {
+    LimitCalls.Terms terms = state.sweepTerms();
+    return terms.limit().mostAmong(terms.question(commit).orElseThrow().reachable());
   }
 }

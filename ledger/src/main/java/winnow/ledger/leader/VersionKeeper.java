@@ -22,11 +22,9 @@ public final class VersionKeeper {
   private static final int MOST_NAMED = 8;
 
   private final LedgerState state;
-  private final CollectorDecisions decisions;
 
   VersionKeeper(LedgerState state) {
     this.state = state;
-    decisions = new CollectorDecisions(state);
   }
 
   /** For the tick that follows the state's last one. */
@@ -35,7 +33,7 @@ public final class VersionKeeper {
     if (state.pauses().isEmpty()) {
       after =
           state.sweepTerms().mayBind()
-              ? Math.max(after, decisions.decidedThrough())
+              ? Math.max(after, decidedThrough(oldestSnapshot))
               : oldestSnapshot;
     }
     long[] asked = awaited(state).filter(commit -> commit <= oldestSnapshot).toArray();
@@ -43,6 +41,11 @@ public final class VersionKeeper {
         after < oldestSnapshot ? after : 0,
         Arrays.stream(asked).max().orElse(0),
         Arrays.stream(asked).map(HashCommon::murmurHash3).sum() & Long.MAX_VALUE);
+  }
+
+  /** Any commit through this TID that needs approval has been asked about. */
+  private long decidedThrough(long oldestSnapshot) {
+    return Math.min(oldestSnapshot, state.judged().through());
   }
 
   /** Whether a commit that dropped a reference is kept, once it has left the window. */

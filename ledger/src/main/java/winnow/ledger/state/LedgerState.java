@@ -34,7 +34,6 @@ import winnow.model.message.Status;
 
 /** What every ledger member derives from the committed log. Only {@link #apply} changes it. */
 public final class LedgerState {
-  private static final long DEFAULT_SWEEP_LIMIT = 500_000_000;
 
   /** The id of a pause of 0.1.0, which kept one reason and no TID. */
   private static final long OLD_PAUSE = 1;
@@ -61,7 +60,7 @@ public final class LedgerState {
       GraceClock.Saved clock,
       List<Hold> holds,
       String reasonOfOldPause,
-      long sweepLimit,
+      long sweepLimitOfOldRelease,
       Totals totals,
       Import lastImport,
       Topology topology,
@@ -72,7 +71,7 @@ public final class LedgerState {
       @Since(2) RecentOrders.Saved orders,
       @Since(2) List<LedgerCalls.Moment> history,
       @Since(2) IndexStanding index,
-      @Since(2) SweepLimit.Saved approvals,
+      @Since(2) Questions.Saved approvals,
       @Since(3) long[] lostTerms,
       @Since(3) LedgerRecord.SkipIds lastSkip,
       @Since(3) List<LedgerRecord.BackedUp> backups,
@@ -90,7 +89,7 @@ public final class LedgerState {
             GraceClock.Saved.START,
             List.of(),
             "",
-            DEFAULT_SWEEP_LIMIT,
+            0,
             new Totals(0, 0, 0),
             new Import(0, 0, false),
             Topology.unplaced(0, 0),
@@ -101,7 +100,7 @@ public final class LedgerState {
             RecentOrders.Saved.START,
             List.of(),
             IndexStanding.START,
-            SweepLimit.Saved.START,
+            Questions.Saved.START,
             new long[0],
             new LedgerRecord.SkipIds(0, 0),
             List.of(),
@@ -115,7 +114,7 @@ public final class LedgerState {
   private final OpenSets openSets;
   private final PreparedRecords prepared;
   private final GraceClock clock;
-  private final SweepLimit sweepLimit;
+  private final Questions questions;
   private final Handovers handovers;
   private final ClockHistory history;
   private final RecentOrders orders;
@@ -168,7 +167,7 @@ public final class LedgerState {
     if (!saved.reasonOfOldPause().isEmpty()) {
       pauses.add(new Status.Pause(OLD_PAUSE, saved.reasonOfOldPause()));
     }
-    sweepLimit = new SweepLimit(saved.sweepLimit(), saved.approvals(), nextId, position);
+    questions = new Questions(saved.sweepLimitOfOldRelease(), saved.approvals(), nextId, position);
     lostTerms = new LongArrayList(saved.lostTerms());
     totals = saved.totals();
     lastImport = saved.lastImport();
@@ -192,7 +191,7 @@ public final class LedgerState {
         clock.save(),
         holds(),
         "",
-        sweepLimit.terms().limit(),
+        0,
         totals,
         lastImport,
         topology,
@@ -203,7 +202,7 @@ public final class LedgerState {
         orders.save(),
         history.save(),
         index,
-        sweepLimit.save(),
+        questions.save(),
         lostTerms.toLongArray(),
         lastSkip,
         backups.save(),
@@ -224,7 +223,7 @@ public final class LedgerState {
     }
     for (Entry entry : batch.entries()) {
       position = entry.tid();
-      sweepLimit.apply(entry, clockMs());
+      questions.apply(entry, clockMs());
       handovers.apply(position, entry.record(), openSets);
       switch (entry.record()) {
         case Commit commit -> {
@@ -240,8 +239,10 @@ public final class LedgerState {
         case SweepRecord record -> apply(record);
         case Notice notice -> apply(notice);
         case LedgerRecord record -> apply(record);
-        case JudgeRecord.Verdict verdict when judged.isFollowedBy(verdict) ->
-            judged = verdict.result();
+        case JudgeRecord.Verdict verdict when judged.isFollowedBy(verdict) -> {
+          judged = verdict.result();
+          questions.judged(position, verdict, clockMs());
+        }
         case CollectorRecord _ -> {}
       }
     }
@@ -332,6 +333,7 @@ public final class LedgerState {
       case LedgerRecord.SetSweepLimit _,
           LedgerRecord.ApproveOrphans _,
           LedgerRecord.AskApproval _,
+          LedgerRecord.Recount _,
           LedgerRecord.WithdrawQuestion _ -> {}
       case Analysed next ->
           analysed =
@@ -499,7 +501,7 @@ public final class LedgerState {
   }
 
   public LimitCalls.Terms sweepTerms() {
-    return sweepLimit.terms();
+    return questions.terms();
   }
 
   public List<InUseCalls.Seen> setsInUse() {

@@ -2,6 +2,7 @@ package winnow.model.log;
 
 import java.util.List;
 import winnow.model.IdSet;
+import winnow.model.SweepLimit;
 import winnow.model.Topology;
 import winnow.model.codec.Since;
 import winnow.model.codec.Tag;
@@ -100,21 +101,50 @@ public sealed interface LedgerRecord extends LogRecord {
   @Tag(45)
   record SetGrace(long graceMs) implements LedgerRecord {}
 
-  /** One commit's orphans, if more than {@code objects}, wait for approval or a higher limit. */
+  /**
+   * The orphans of a commit that is past the limit wait for approval, or for a higher limit.
+   * Earlier releases wrote only {@code objects}.
+   */
   @Tag(46)
-  record SetSweepLimit(long objects) implements LedgerRecord {}
+  record SetSweepLimit(long objects, @Since(4) List<SweepLimit> rule) implements LedgerRecord {
+    public SetSweepLimit(SweepLimit limit) {
+      this(0, List.of(limit));
+    }
+
+    public SweepLimit limit() {
+      return rule.isEmpty() ? SweepLimit.ofStored(objects) : rule.getFirst();
+    }
+  }
 
   @Tag(76)
   record ApproveOrphans(long commit) implements LedgerRecord {}
 
   /**
-   * Asks the operator about a commit's orphans, or adds to that question. Until the commit is
-   * approved, none of {@code tops} is reclaimed, and so nothing that they reach.
+   * Asks the operator about a commit's orphans, as a verdict does, or adds tops to that question.
+   * Until the commit is approved, the gate lets no set hold one of them.
    */
   @Tag(77)
-  record AskApproval(long commit, long objects, IdSet tops) implements LedgerRecord {}
+  record AskApproval(long commit, long objects, IdSet tops, @Since(4) long reachable)
+      implements LedgerRecord {
+    public static AskApproval of(JudgeRecord.Size size) {
+      return new AskApproval(size.commit(), size.objects(), new IdSet(), size.reachable());
+    }
 
-  /** These tops of a question are reachable again, or reclaimed. It ends with its last top. */
+    public JudgeRecord.Size size() {
+      return new JudgeRecord.Size(commit, objects, reachable);
+    }
+  }
+
+  /**
+   * How many orphans of a question's commit are left. It ends with the last.
+   *
+   * @param topsAreBack whether each top has been reachable again. Only what is left then counts for
+   *     the limit
+   */
+  @Tag(51)
+  record Recount(long commit, long left, boolean topsAreBack) implements LedgerRecord {}
+
+  /** These tops of a question are reachable again, or reclaimed. */
   @Tag(78)
   record WithdrawQuestion(long commit, IdSet tops) implements LedgerRecord {}
 

@@ -38,7 +38,7 @@ public sealed interface SweepRecord extends LogRecord {
    * What a coordinator needs in order to finish a set that another found.
    *
    * @param owner the partition whose leading copy coordinates
-   * @param approval the commit that the sweep names if it is past the limit, or 0
+   * @param approval 0. Earlier releases named the commit of a set that was past the sweep limit
    * @param tops the candidates from which it was found
    * @param due no member's window ended before this TID's did; 0 if that is not known
    * @param unsearched whether it was taken from the marks alone, so that older orphans may refer to

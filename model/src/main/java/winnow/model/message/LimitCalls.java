@@ -4,6 +4,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import winnow.model.IdSet;
+import winnow.model.SweepLimit;
+import winnow.model.codec.Since;
+import winnow.model.log.JudgeRecord;
 import winnow.model.log.LedgerRecord;
 
 /** How collectors learn the sweep limit, and put questions to the operator in the log. */
@@ -21,50 +24,90 @@ public final class LimitCalls {
   @RequestId(0x4acfe81022926a73L)
   public record Ask(LedgerRecord.AskApproval record) implements Request<Request.Done> {}
 
-  /** Answered once the record has committed. */
-  @RequestId(0x9f4316c4ff55331cL)
-  public record Withdraw(LedgerRecord.WithdrawQuestion record) implements Request<Request.Done> {}
+  /**
+   * A commit that has been past the limit, and still has orphans. It stands unless it is approved
+   * or the limit now allows it.
+   *
+   * @param objects how many of its orphans are left
+   * @param mostObjects what counts for the limit: all that it orphaned, until every top is back
+   * @param askedMs the log's clock when it was first asked
+   * @param tops those that are known, and are neither reclaimed nor reachable again. Nobody changes
+   *     this set
+   * @param reachable how many objects were reachable before the commit
+   */
+  public record Question(
+      long commit,
+      long objects,
+      long mostObjects,
+      long askedMs,
+      IdSet tops,
+      @Since(4) long reachable) {
+    public Question withTops(IdSet others) {
+      return new Question(commit, objects, mostObjects, askedMs, others, reachable);
+    }
+
+    public Question recounted(long left, boolean topsAreBack) {
+      return new Question(commit, left, topsAreBack ? left : mostObjects, askedMs, tops, reachable);
+    }
+  }
 
   /**
-   * A commit that left more orphans than the limit allows. Until it is approved, no top is
-   * reclaimed, and so nothing that a top reaches.
+   * The part of the terms that a search needs.
    *
-   * @param objects the latest count of its orphans
-   * @param mostObjects the highest count. A limit that allows so many answers the question
-   * @param askedMs the log's clock when it was first asked
-   * @param tops the commit's candidates that are neither reclaimed nor known to be reachable.
-   *     Nobody changes this set
+   * @param cleared commits that the limit would hold back, and whose question does not stand;
+   *     ascending
    */
-  public record Question(long commit, long objects, long mostObjects, long askedMs, IdSet tops) {}
+  public record Allowance(SweepLimit limit, long limitSetAt, long[] cleared) {
+    /** For readers that reclaim nothing. */
+    public static final Allowance UNUSED = new Allowance(SweepLimit.DEFAULT, 0, new long[0]);
+
+    /** Whether the commit's orphans wait for an operator. */
+    public boolean waits(JudgeRecord.Size size) {
+      return limit.isPassedBy(size.objects(), size.reachable())
+          && Arrays.binarySearch(cleared, size.commit()) < 0;
+    }
+  }
 
   /**
    * What may be reclaimed without asking.
    *
-   * @param limit the most orphans that one commit may leave
-   * @param mayBind false if the whole database has no more objects than that, and nothing is asked
+   * @param limitSetAt the TID of the order that set the limit, or 0
+   * @param mayBind false if the whole database is too small for it, and nothing is asked
    * @param approved commits whose orphans may go however many they are
    * @param version a TID at which the questions were as they are now
-   * @param questions by commit. One that is approved stays until its tops have gone
+   * @param questions by commit
    */
   public record Terms(
-      long limit, boolean mayBind, long[] approved, long version, List<Question> questions) {
+      SweepLimit limit,
+      long limitSetAt,
+      boolean mayBind,
+      long[] approved,
+      long version,
+      List<Question> questions) {
     public boolean approves(long commit) {
       return Arrays.stream(approved).anyMatch(each -> each == commit);
     }
 
-    public boolean allows(long commit, long objects) {
-      return objects <= limit || approves(commit);
+    public Optional<Question> question(long commit) {
+      return questions.stream().filter(question -> question.commit() == commit).findAny();
     }
 
-    /** The questions that are not approved. */
     public List<Question> standing() {
-      return questions.stream().filter(question -> !approves(question.commit())).toList();
+      return questions.stream().filter(this::stands).toList();
     }
 
     public Optional<Question> standing(long commit) {
-      return questions.stream()
-          .filter(question -> question.commit() == commit && !approves(commit))
-          .findAny();
+      return question(commit).filter(this::stands);
+    }
+
+    public Allowance allowance() {
+      return new Allowance(
+          limit,
+          limitSetAt,
+          questions.stream()
+              .filter(question -> !stands(question))
+              .mapToLong(Question::commit)
+              .toArray());
     }
 
     /** Those of the ids that are tops of a standing question. */
@@ -74,16 +117,13 @@ public final class LimitCalls {
       return tops;
     }
 
-    /** Whether the commit is approved, or its question stands with all these tops. */
-    public boolean answersOrHas(LedgerRecord.AskApproval ask) {
-      return approves(ask.commit())
-          || standing(ask.commit())
-              .filter(it -> ask.tops().without(it.tops()).isEmpty())
-              .isPresent();
+    public Terms withQuestions(List<Question> others) {
+      return new Terms(limit, limitSetAt, mayBind, approved, version, others);
     }
 
-    public Terms withQuestions(List<Question> others) {
-      return new Terms(limit, mayBind, approved, version, others);
+    private boolean stands(Question question) {
+      return limit.isPassedBy(question.mostObjects(), question.reachable())
+          && !approves(question.commit());
     }
   }
 }

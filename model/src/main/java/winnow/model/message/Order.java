@@ -1,6 +1,7 @@
 package winnow.model.message;
 
 import winnow.model.HistoryId;
+import winnow.model.SweepLimit;
 import winnow.model.codec.Tag;
 
 /** An operator's change to the cluster. */
@@ -73,7 +74,11 @@ public sealed interface Order {
   record SetGrace(long graceMs) implements Order {}
 
   @Tag(5)
-  record SetSweepLimit(long objects) implements Order {}
+  record SetSweepLimit(SweepLimit limit) implements Order {
+    public SetSweepLimit(long objects) {
+      this(SweepLimit.ofObjects(objects));
+    }
+  }
 
   /** Lets the orphans of one commit go past the limit. The status shows its TID as a sweep's id. */
   @Tag(6)

@@ -3,6 +3,7 @@ package winnow.model.message;
 import java.util.List;
 import java.util.stream.Collectors;
 import winnow.model.Member;
+import winnow.model.SweepLimit;
 
 /**
  * The cluster, as the ledger's leader sees it.
@@ -45,7 +46,8 @@ public record Status(
     List<String> blockers,
     long commits,
     int partitions,
-    long sweepLimit,
+    SweepLimit sweepLimit,
+    long reachable,
     String leader,
     List<Node> nodes,
     List<Hold> holds,

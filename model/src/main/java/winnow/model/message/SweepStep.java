@@ -30,9 +30,13 @@ public record SweepStep(long sweep, Step step) implements Request<Outcome> {
   @Tag(0)
   public record Condemn(long startedAt, long horizon, IdSet ids) implements Step {}
 
-  /** Says that the set is whole, with so many ids, and under which sweep limit it was found. */
+  /**
+   * Says that the set is whole, with so many ids, and when the sweep limit was set under which it
+   * was found.
+   */
   @Tag(7)
-  public record Close(long objects, long limit, SweepRecord.Handover handover) implements Step {}
+  public record Close(long objects, long limitSetAt, SweepRecord.Handover handover)
+      implements Step {}
 
   /** {@code after} must be the set's newest record, so that a late Seal holds up no commit. */
   @Tag(1)

@@ -14,6 +14,7 @@ import java.util.function.Function;
 import winnow.gateway.Database;
 import winnow.gateway.Refusal;
 import winnow.gateway.Rescues;
+import winnow.model.SweepLimit;
 import winnow.model.message.Api;
 import winnow.model.message.AuditCalls;
 import winnow.model.message.Order;
@@ -28,6 +29,7 @@ import winnow.v1.OperatorGrpc;
 import winnow.v1.PreviewReply;
 import winnow.v1.PreviewRequest;
 import winnow.v1.RelinkRequest;
+import winnow.v1.SetSweepLimitRequest;
 import winnow.v1.TicketReply;
 import winnow.v1.UndoReply;
 import winnow.v1.UndoRequest;
@@ -78,7 +80,7 @@ final class OperatorCalls {
         order(OperatorGrpc.getSetGraceMethod(), grace -> new Order.SetGrace(grace.getGraceMs())),
         order(
             OperatorGrpc.getSetSweepLimitMethod(),
-            limit -> new Order.SetSweepLimit(limit.getObjects())),
+            limit -> new Order.SetSweepLimit(sweepLimit(limit))),
         order(
             OperatorGrpc.getApproveSweepMethod(),
             approval -> new Order.Approve(approval.getSweep())),
@@ -213,5 +215,15 @@ final class OperatorCalls {
           "%d already refers to another copy, %d".formatted(parent.id(), copy.getAsLong()),
           copy.getAsLong());
     }
+  }
+
+  /** The ledger refuses an invalid limit, and says which forms there are. */
+  private static SweepLimit sweepLimit(SetSweepLimitRequest request) {
+    if (request.getText().isEmpty()) {
+      return SweepLimit.ofObjects(request.getObjects());
+    }
+    return SweepLimit.parse(request.getText())
+        .filter(_ -> request.getObjects() == 0)
+        .orElse(SweepLimit.ofObjects(0));
   }
 }

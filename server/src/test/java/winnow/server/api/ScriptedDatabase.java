@@ -27,6 +27,7 @@ import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.Member;
 import winnow.model.Role;
+import winnow.model.SweepLimit;
 import winnow.model.log.Write;
 import winnow.model.message.Api;
 import winnow.model.message.AuditCalls;
@@ -127,7 +128,8 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
         List.of(),
         3,
         4,
-        500,
+        SweepLimit.DEFAULT,
+        0,
         "ledger-1",
         Lists.asList(store, others),
         holds,

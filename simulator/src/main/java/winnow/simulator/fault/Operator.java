@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import winnow.gateway.Refusal;
 import winnow.model.Role;
+import winnow.model.SweepLimit;
 import winnow.model.log.Entry;
 import winnow.model.log.LedgerRecord;
 import winnow.model.log.Notice;
@@ -70,7 +71,12 @@ final class Operator {
   }
 
   Runnable limitSweeps() {
-    give(new Order.SetSweepLimit(1 + dice.below(4)));
+    long most = 1 + dice.below(4);
+    give(
+        new Order.SetSweepLimit(
+            dice.chance(0.8)
+                ? SweepLimit.ofObjects(most)
+                : new SweepLimit(SweepLimit.Kind.SHARE, 100_000 * most)));
     if (dice.chance(0.5)) {
       return () -> give(new Order.SetSweepLimit(Long.MAX_VALUE));
     }

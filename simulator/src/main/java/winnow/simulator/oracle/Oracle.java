@@ -44,7 +44,7 @@ public final class Oracle {
             throw new Violation(Violation.Kind.WRONG_VERDICT, wrong);
           });
   private final Ranks ranks = new Ranks(graph, verdicts);
-  private final LargeDetaches detaches = new LargeDetaches(graph);
+  private final LargeDetaches detaches = new LargeDetaches(graph, verdicts);
   private final Coverage coverage;
   private final Requests requests = new Requests(graph);
   private final Changes changes = new Changes();
@@ -175,7 +175,7 @@ public final class Oracle {
 
   private void judge(LogRecord record) {
     if (record instanceof LedgerRecord order) {
-      detaches.apply(order, window.time().floor());
+      detaches.apply(order);
     }
     switch (record) {
       case Commit commit -> judgeCommit(commit);
@@ -202,10 +202,11 @@ public final class Oracle {
     changes.committed(position, commit);
     verdicts.committed(position, commit.writes());
     window.commit(position);
+    long reachableBefore = graph.present().size() - graph.orphans().size();
     Set<Long> candidates = graph.commit(position, commit.writes());
     undos.committed(position, commit);
     candidates.forEach(id -> coverage.queue(id, position, position));
-    detaches.committed(position, candidates);
+    detaches.committed(position, candidates, reachableBefore);
     ranks.commit(position, commit.writes().stream().map(Write::id).toList());
     coverage.check(position);
   }

@@ -1,0 +1,190 @@
+package winnow.collector.limit;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import winnow.collector.index.Marks;
+import winnow.collector.index.trash.Detach;
+import winnow.collector.reading.IndexClient;
+import winnow.collector.reading.Viewpoint;
+import winnow.model.IdSet;
+import winnow.model.SweepLimit;
+import winnow.model.log.JudgeRecord;
+import winnow.model.log.LedgerRecord;
+import winnow.model.message.LimitCalls;
+import winnow.model.message.Request;
+import winnow.model.message.RequestId;
+import winnow.replica.Replica;
+import winnow.runtime.Promise;
+import winnow.runtime.Unavailable;
+
+/**
+ * Keeps the ledger's questions in step with the marks. The ledger asks about a commit by itself
+ * when it is judged. This adds the tops and what is left, and asks about the commits that were
+ * judged before the limit was lowered. Orphans wait by their marks, whether or not it has done so
+ * yet.
+ */
+public final class QuestionReview {
+  private static final int DETACHES_A_READ = 256;
+  private static final int READS_A_REQUEST = 16;
+
+  @RequestId(0x57b3e8e0695ab8e6L)
+  record GetRemains(int partition, long position, long[] commits) implements Request<AllRemains> {}
+
+  /** For each commit, in the order asked. */
+  record AllRemains(List<Remains> each) {}
+
+  /** A commit's orphans that are not reclaimed, and its tops among them. */
+  record Remains(long objects, IdSet tops) {}
+
+  /** Asks which commits after one, and through {@code position}, are past a limit. */
+  @RequestId(0x0a50372c9bdb9632L)
+  record FindPast(int partition, long position, SweepLimit limit, long after)
+      implements Request<Past> {}
+
+  /** {@code next} is the last commit that it has looked at, or negative at the end. */
+  record Past(List<JudgeRecord.Size> sizes, long next) {}
+
+  private final Replica replica;
+  private final Marks marks;
+  private final IndexClient copies;
+  private final Approvals approvals;
+  private final int pieceIds;
+
+  /** The last setting of the limit for which older commits have been looked at. */
+  private long searchedFor;
+
+  public QuestionReview(
+      Replica replica, Marks marks, IndexClient copies, Approvals approvals, int pieceIds) {
+    this.replica = replica;
+    this.marks = marks;
+    this.copies = copies;
+    this.approvals = approvals;
+    this.pieceIds = pieceIds;
+    replica.network().serve(GetRemains.class, replica.partition(), this::remains);
+    replica.network().serve(FindPast.class, replica.partition(), this::past);
+  }
+
+  /** For the copies of one partition. The one that leads does the work. */
+  public void start() {
+    replica.loop().repeat(LimitCalls.POLL_MS, this::run);
+  }
+
+  private void run() {
+    if (!replica.leads() || marks.awaitsOldGarbage()) {
+      return;
+    }
+    LimitCalls.Terms terms = approvals.fetch();
+    if (terms.limitSetAt() > searchedFor) {
+      replica.awaitPosition(terms.limitSetAt());
+      askEveryPartition(to -> replica.loop().fork(() -> askAboutOlder(to, terms)));
+      searchedFor = terms.limitSetAt();
+    }
+    List<LimitCalls.Question> judged =
+        terms.questions().stream().filter(it -> it.commit() <= marks.judged().through()).toList();
+    if (!judged.isEmpty()) {
+      review(judged);
+    }
+  }
+
+  private boolean askAboutOlder(int partition, LimitCalls.Terms terms) {
+    for (long after = 0; after >= 0; ) {
+      Past past = ask(new FindPast(partition, replica.position(), terms.limit(), after)).await();
+      for (JudgeRecord.Size size : past.sizes()) {
+        if (terms.question(size.commit()).isEmpty()) {
+          replica.cluster().askLedger(new LimitCalls.Ask(LedgerRecord.AskApproval.of(size)));
+        }
+      }
+      after = past.next() < terms.limitSetAt() ? past.next() : -1;
+    }
+    return true;
+  }
+
+  /** Marks only ever go, so partitions that answer at different times give an upper bound. */
+  private void review(List<LimitCalls.Question> questions) {
+    long[] commits = questions.stream().mapToLong(LimitCalls.Question::commit).toArray();
+    long position = replica.position();
+    List<AllRemains> replies = askEveryPartition(to -> ask(new GetRemains(to, position, commits)));
+    for (int i = 0; i < commits.length; i++) {
+      long objects = 0;
+      IdSet tops = new IdSet();
+      for (AllRemains reply : replies) {
+        objects += reply.each().get(i).objects();
+        tops.addAll(reply.each().get(i).tops());
+      }
+      update(questions.get(i), objects, tops);
+    }
+  }
+
+  private void update(LimitCalls.Question question, long objects, IdSet tops) {
+    long commit = question.commit();
+    for (IdSet added = tops.without(question.tops()); !added.isEmpty(); ) {
+      var ask =
+          new LedgerRecord.AskApproval(
+              commit, question.mostObjects(), added.take(pieceIds), question.reachable());
+      replica.cluster().askLedger(new LimitCalls.Ask(ask));
+    }
+    for (IdSet gone = question.tops().without(tops); !gone.isEmpty(); ) {
+      replica.cluster().submit(new LedgerRecord.WithdrawQuestion(commit, gone.take(pieceIds)));
+    }
+    if (objects != question.objects() || (tops.isEmpty() && objects != question.mostObjects())) {
+      replica.cluster().submit(new LedgerRecord.Recount(commit, objects, tops.isEmpty()));
+    }
+  }
+
+  private <R> List<R> askEveryPartition(IntFunction<Promise<R>> call) {
+    List<Promise<R>> replies = new ArrayList<>();
+    for (int partition = 0; partition < replica.partitions(); partition++) {
+      replies.add(call.apply(partition));
+    }
+    return Promise.awaitAll(replies);
+  }
+
+  private <R> Promise<R> ask(Request<R> request) {
+    return copies.ask(request, new Viewpoint(0, 0, false, 0));
+  }
+
+  private AllRemains remains(GetRemains request) {
+    replica.awaitPosition(request.position());
+    requireMarksOf(request.position());
+    List<Remains> each = new ArrayList<>();
+    for (long commit : request.commits()) {
+      each.add(marks.trash().find(commit).map(this::remains).orElse(new Remains(0, new IdSet())));
+    }
+    return new AllRemains(each);
+  }
+
+  private Remains remains(Detach detach) {
+    long objects = 0;
+    for (Detach.Group group : detach.groups()) {
+      objects += group.ids().size() - replica.reclaimed().among(group.ids()).size();
+    }
+    return new Remains(objects, detach.tops().without(replica.reclaimed().among(detach.tops())));
+  }
+
+  private Past past(FindPast request) {
+    replica.awaitPosition(request.position());
+    requireMarksOf(request.position());
+    List<JudgeRecord.Size> sizes = new ArrayList<>();
+    long after = request.after();
+    for (int reads = 0; reads < READS_A_REQUEST && after >= 0; reads++) {
+      List<Detach> detaches = marks.trash().after(after, DETACHES_A_READ);
+      detaches.stream()
+          .map(Detach::size)
+          .filter(size -> request.limit().isPassedBy(size.objects(), size.reachable()))
+          .forEach(sizes::add);
+      after = detaches.isEmpty() ? -1 : detaches.getLast().commit();
+      replica.loop().giveWay();
+    }
+    return new Past(sizes, after);
+  }
+
+  /**
+   * An index that was built later lacks marks that the asker's has, until they are judged again.
+   */
+  private void requireMarksOf(long position) {
+    if (marks.builtAt() > position) {
+      throw new Unavailable("the index has been built again");
+    }
+  }
+}

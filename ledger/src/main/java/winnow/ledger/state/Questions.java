@@ -1,0 +1,140 @@
+package winnow.ledger.state;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import winnow.model.IdSet;
+import winnow.model.SweepLimit;
+import winnow.model.codec.Since;
+import winnow.model.log.Commit;
+import winnow.model.log.Entry;
+import winnow.model.log.JudgeRecord;
+import winnow.model.log.LedgerRecord;
+import winnow.model.log.Notice;
+import winnow.model.log.SweepRecord;
+import winnow.model.log.Write;
+import winnow.model.message.LimitCalls;
+import winnow.model.message.LimitCalls.Question;
+
+/**
+ * The sweep limit, the commits that have passed it, and whether the database is large enough for
+ * one to.
+ */
+public final class Questions {
+  /** An older approval is forgotten, unless its commit still has orphans. */
+  private static final int APPROVALS_KEPT = 256;
+
+  /**
+   * {@code mostObjects} is 0 in a state of 0.1.0, which did not count them. {@code limit} is empty
+   * in one of a release that stored only a number.
+   */
+  record Saved(
+      long mostObjects,
+      long[] approved,
+      @Since(3) List<Question> questions,
+      @Since(4) List<SweepLimit> limit,
+      @Since(4) long limitSetAt) {
+    static final Saved START = new Saved(1, new long[0], List.of(), List.of(SweepLimit.DEFAULT), 0);
+  }
+
+  private final Map<Long, Question> questions = new TreeMap<>();
+  private SweepLimit limit;
+  private long limitSetAt;
+  private long mostObjects;
+  private long[] approved;
+  private long version;
+
+  Questions(long storedLimit, Saved saved, long nextId, long position) {
+    limit = saved.limit().isEmpty() ? SweepLimit.ofStored(storedLimit) : saved.limit().getFirst();
+    limitSetAt = saved.limitSetAt();
+    mostObjects = saved.mostObjects() == 0 ? nextId : saved.mostObjects();
+    approved = saved.approved();
+    saved.questions().forEach(question -> questions.put(question.commit(), question));
+    version = position;
+  }
+
+  public LimitCalls.Terms terms() {
+    boolean mayBind = limit.isPassedBy(mostObjects, 0) || !questions.isEmpty();
+    return new LimitCalls.Terms(
+        limit, limitSetAt, mayBind, approved, version, List.copyOf(questions.values()));
+  }
+
+  Saved save() {
+    return new Saved(
+        mostObjects, approved, List.copyOf(questions.values()), List.of(limit), limitSetAt);
+  }
+
+  /** For a verdict that counts. */
+  void judged(long tid, JudgeRecord.Verdict verdict, long clockMs) {
+    for (JudgeRecord.Size size : verdict.sizes()) {
+      if (!questions.containsKey(size.commit())) {
+        ask(tid, size, new IdSet(), clockMs);
+      }
+    }
+  }
+
+  void apply(Entry entry, long clockMs) {
+    switch (entry.record()) {
+      case Commit commit -> {
+        for (Write write : commit.writes()) {
+          mostObjects += write.creates() ? 1 : 0;
+        }
+      }
+      case SweepRecord.Execute execute ->
+          mostObjects = Math.max(1, mostObjects - execute.objects());
+      case Notice.Base base -> mostObjects = 1 + Arrays.stream(base.objects()).sum();
+      case LedgerRecord.SetSweepLimit set -> {
+        limit = set.limit();
+        limitSetAt = entry.tid();
+      }
+      case LedgerRecord.ApproveOrphans approval -> approve(approval.commit());
+      case LedgerRecord.AskApproval ask -> ask(entry.tid(), ask.size(), ask.tops(), clockMs);
+      case LedgerRecord.WithdrawQuestion(long commit, IdSet tops) ->
+          change(entry.tid(), commit, old -> old.withTops(old.tops().without(tops)));
+      case LedgerRecord.Recount(long commit, long left, boolean topsAreBack) ->
+          change(entry.tid(), commit, old -> old.recounted(left, topsAreBack));
+      default -> {}
+    }
+  }
+
+  private void approve(long commit) {
+    long[] all =
+        LongStream.concat(LongStream.of(commit), Arrays.stream(approved)).distinct().toArray();
+    approved =
+        IntStream.range(0, all.length)
+            .filter(age -> age < APPROVALS_KEPT || questions.containsKey(all[age]))
+            .mapToLong(age -> all[age])
+            .toArray();
+  }
+
+  /** A record that comes after the limit was raised asks nothing. */
+  private void ask(long tid, JudgeRecord.Size size, IdSet tops, long clockMs) {
+    if (limit.isPassedBy(size.objects(), size.reachable())) {
+      long objects = size.objects();
+      questions.putIfAbsent(
+          size.commit(),
+          new Question(size.commit(), objects, objects, clockMs, new IdSet(), size.reachable()));
+    }
+    change(
+        tid,
+        size.commit(),
+        old -> {
+          IdSet all = old.tops().copy();
+          all.addAll(tops);
+          return old.withTops(all);
+        });
+  }
+
+  private void change(long tid, long commit, UnaryOperator<Question> change) {
+    Question old = questions.get(commit);
+    if (old != null) {
+      questions.put(commit, change.apply(old));
+      questions.computeIfPresent(commit, (_, now) -> now.objects() == 0 ? null : now);
+      version = tid;
+    }
+  }
+}
