@@ -128,7 +128,7 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
         List.of(),
         3,
         4,
-        SweepLimit.DEFAULT,
+        SweepLimit.ofObjects(500),
         0,
         "ledger-1",
         Lists.asList(store, others),
