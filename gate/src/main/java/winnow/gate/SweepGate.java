@@ -110,7 +110,8 @@ public final class SweepGate {
 
   /** In a fiber: ends the sets that hold any of its tops, and commits the question. */
   public void ask(LedgerRecord.AskApproval question) {
-    boolean stands = !log.terms().approves(question.commit()) && log.terms().allowance().waits(question.size());
+    boolean stands =
+        !log.terms().approves(question.commit()) && log.terms().allowance().waits(question.size());
     if (stands) {
       holdersOf(question.tops()).forEach(this::end);
     }

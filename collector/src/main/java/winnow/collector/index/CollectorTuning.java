@@ -87,6 +87,11 @@ public record CollectorTuning(
     return 16L * followRows;
   }
 
+  /** A commit that takes more rows is judged by itself, as is every one that is swept early. */
+  public int probeRows() {
+    return Math.min(sweepCandidates, early.objects() - 1);
+  }
+
   /** How many referents with several referrers a search holds at once. */
   public long mostShared() {
     return 512L * sweepCandidates;

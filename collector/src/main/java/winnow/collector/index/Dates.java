@@ -149,6 +149,13 @@ public final class Dates {
     }
   }
 
+  /** Like {@link #add}, on a page of its own. After a restart it may be added again. */
+  void addAlone(Change change) {
+    flush();
+    add(change);
+    flush();
+  }
+
   /** Comes before the object's change, if it has one. */
   void countCreated(long tid, long id) {
     openCreated++;

@@ -223,7 +223,7 @@ public final class Index {
     for (Use use : commit.uses()) {
       boolean isQueued = use.makesCandidate() && mayBeQueued(use.id());
       if (++seen > commit.done()) {
-        noteUse(tid, use, isQueued);
+        noteUse(tid, use, isQueued, maySave);
         commit.advance();
         maySave.run();
       }
@@ -237,7 +237,7 @@ public final class Index {
     open = null;
   }
 
-  private void noteUse(long tid, Use use, boolean isQueued) {
+  private void noteUse(long tid, Use use, boolean isQueued, Runnable maySave) {
     Row old = use.creates() ? Row.empty(use.id()) : rows.get(use.id());
     if (old == null) {
       alarm.raise(
@@ -251,6 +251,7 @@ public final class Index {
     } else {
       beforeUse.accept(old);
     }
+    date(tid, old, use, maySave);
     Row row = afterUse(tid, old, use);
     if (!changedBy(old.referrers(), row.referrers(), use.referrers())
         || !changedBy(old.referents(), row.referents(), use.referents())) {
@@ -262,18 +263,23 @@ public final class Index {
               + tid
               + " dropped, or had one that it added");
     }
-    date(tid, old, use);
     rows.put(isQueued ? row.withLost(tid) : row);
   }
 
   /** Nobody reads a row as of a commit before its creation, so that needs no undoing. */
-  private void date(long tid, Row old, Use use) {
+  private void date(long tid, Row old, Use use, Runnable maySave) {
     if (!use.creates()) {
       long previous = old.used() > marks.judged().through() ? old.used() : 0;
       var change =
           new Dates.Change(tid, use.id(), previous, false, use.referents(), use.referrers());
       boolean harmless = marks.of(old).isNone() && !change.dropsSupport(old.hints().support());
-      dates.add(harmless ? change.asHarmless() : change);
+      if (change.references() > limits.paging().linkIds()) {
+        // It is as large as the change of the row, so each may have a save of its own.
+        dates.addAlone(harmless ? change.asHarmless() : change);
+        maySave.run();
+      } else {
+        dates.add(harmless ? change.asHarmless() : change);
+      }
     } else if (use.makesCandidate() && use.id() != Ids.ROOT) {
       dates.add(new Dates.Change(tid, use.id(), 0, true, ReferenceDiff.NONE, ReferenceDiff.NONE));
     }
@@ -293,6 +299,9 @@ public final class Index {
                 referents.add(id, out, use.referents().added()),
                 referrers.add(id, in, use.referrers().added()));
     Hints hints = old.hints().after(use.referrers());
+    if (hints.holds() && !old.isSupported() && !marks.of(old).isNone()) {
+      hints = hints.withoutSupport();
+    }
     if (use.creates()) {
       return row.with(
           use.via() == id ? hints : hints.supportedBy(use.via(), true),

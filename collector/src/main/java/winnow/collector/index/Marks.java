@@ -267,10 +267,14 @@ public final class Marks {
     trash.add(orphans.entry(), orphans.isLarge(), stored);
   }
 
-  /** The former support of a detached object may move up in rank, and later link it again. */
+  /**
+   * The former support of a detached object may move up in rank, so its next link must not count as
+   * a support. This is for one that came before the mark. The index sees to later ones.
+   */
   private void forgetLostSupport(Dates.Change change, @Nullable Found orphans) {
     Row row = rows.get(change.id());
     if (row != null
+        && row.isSupported()
         && change.dropsSupport(row.hints().support())
         && (!of(row).isNone() || (orphans != null && orphans.ids().contains(row.id())))) {
       put(row.with(row.hints().withoutSupport(), row.rank()));

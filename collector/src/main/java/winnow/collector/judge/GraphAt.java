@@ -62,7 +62,7 @@ final class GraphAt {
     this.before = before;
     this.pins = pins;
     this.limits = limits;
-    rowsLeft = limits.sweepCandidates();
+    rowsLeft = limits.probeRows();
     looksLeft = LOOKS_A_ROW * rowsLeft;
     waitsLeft = WAITS_A_QUICK_SEARCH * limits.searching().quickRoundTrips();
   }

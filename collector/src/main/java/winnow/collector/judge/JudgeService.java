@@ -79,7 +79,7 @@ public final class JudgeService {
           earlier = page.tid() == tid ? earlier : ids.size();
           tid = page.tid();
           note(page);
-          if (ids.size() - earlier > index.limits().sweepCandidates()) {
+          if (ids.size() - earlier > index.limits().probeRows()) {
             tids.size(earlier);
             ids.size(earlier);
             return reply(tid - 1, tid);

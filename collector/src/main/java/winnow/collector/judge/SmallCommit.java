@@ -162,8 +162,7 @@ final class SmallCommit {
 
   private boolean climbsInTime(long id, LongSet covered) {
     WayUp way = new WayUp(graph.beside(), id, graph.of(id).rank(), graph::isMarked);
-    way.goOnOnlyFrom(
-        above -> covered.add(above) && covered.size() <= graph.limits().sweepCandidates());
+    way.goOnOnlyFrom(above -> covered.add(above) && covered.size() <= graph.limits().probeRows());
     try {
       way.climb(graph.limits().searching().confirmRounds());
       return true;

@@ -66,6 +66,7 @@ final class LargeGroups {
               : null;
       if (row != null
           && row.used() <= index.horizon()
+          && !isPrepared(id)
           && takenWhenDue.add(new Group(mark.commit(), id))) {
         candidates.remove(id);
         jobs.add(job.only(IdSet.of(id)).whole(mark.commit()));
@@ -84,6 +85,14 @@ final class LargeGroups {
       }
     }
     return groups;
+  }
+
+  /**
+   * A set that a later use keeps is condemned for that use's window, and must not be taken from
+   * there.
+   */
+  private boolean isPrepared(long top) {
+    return replica.reclaimed().openSets().stream().anyMatch(set -> set.hasMember(top));
   }
 
   private boolean isLarge(long objects) {

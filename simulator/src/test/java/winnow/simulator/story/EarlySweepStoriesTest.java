@@ -56,11 +56,10 @@ class EarlySweepStoriesTest {
   }
 
   @Test
-  void aCutThatIsPastedSoonCostsAFewRows() {
+  void aCutThatIsPastedAtOnceCostsAFewRows() {
     story.world.runFor(2 * GRACE_MS);
     long before = counted("index_rows_read");
     story.unlink(ROOT, folder[0]);
-    story.world.runFor(GRACE_MS / 20);
     story.link(ROOT, folder[0]);
     story.world.runFor(2 * GRACE_MS);
 
@@ -195,7 +194,7 @@ class EarlySweepStoriesTest {
     story.runUntilFloorPasses(detach);
     story.world.runFor(500);
     assertThat(story.present(shared, folder[0])).isEmpty();
-    assertThat(counted("sweeps_early")).isOne();
+    assertThat(counted("sweeps_early")).as("as it was marked, and as searched").isEqualTo(2);
   }
 
   @Test

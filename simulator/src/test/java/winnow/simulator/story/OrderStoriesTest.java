@@ -17,6 +17,7 @@ import winnow.gateway.Database;
 import winnow.gateway.Refusal;
 import winnow.model.Role;
 import winnow.model.message.Order;
+import winnow.model.message.Status;
 import winnow.runtime.Promise;
 import winnow.simulator.cluster.Node;
 
@@ -38,7 +39,8 @@ class OrderStoriesTest {
     frozen.machine().resume();
     story.world.runFor(10_000);
 
-    assertThat(story.status().pauseReason()).isEqualTo("second");
+    // A pause with no ticket may also have waited in the frozen gateway, and then acts again.
+    assertThat(story.status().pauses()).extracting(Status.Pause::reason).containsOnly("second");
     assertThat(story.present(x)).containsExactly(x);
     assertThat(late.await()).containsInstanceOf(Refusal.class);
   }

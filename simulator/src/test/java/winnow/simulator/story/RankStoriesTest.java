@@ -9,16 +9,16 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import winnow.model.Rank;
-import winnow.model.Role;
 import winnow.model.log.CollectorRecord;
 import winnow.model.log.CollectorRecord.Lowered;
+import winnow.model.log.JudgeRecord;
 import winnow.model.log.LedgerRecord;
 import winnow.model.log.Notice;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.Order;
-import winnow.simulator.cluster.Node;
 import winnow.world.Wires;
 
 /** Live candidates are kept by ranks, in a whole cluster. */
@@ -30,15 +30,16 @@ class RankStoriesTest {
 
   @Test
   void appendsToAListWithATailPointerDoNotEachWalkIt() {
-    story.runUntil(record -> record instanceof CollectorRecord.StartRanks);
-
     assertAppendsShareAWalk(() -> {});
   }
 
   @Test
-  void norDoAppendsToAListThatIsOlderThanTheRanks() {
+  void norDoAppendsToAListThatIsOlderThanTheIndex() {
     assertAppendsShareAWalk(
-        () -> story.runUntil(record -> record instanceof CollectorRecord.StartRanks));
+        () -> {
+          story.world.runFor(2 * Story.GRACE_MS);
+          rebuild(() -> {});
+        });
   }
 
   private void assertAppendsShareAWalk(Runnable beforeTheAppends) {
@@ -55,6 +56,7 @@ class RankStoriesTest {
           }
         });
     beforeTheAppends.run();
+    long before = story.counted("index_rows_read");
     for (int i = LINKS; i < links.length; i++) {
       long tail = links[i - 1];
       long next = links[i];
@@ -64,8 +66,7 @@ class RankStoriesTest {
     }
     story.world.runUntil(() -> story.counted("candidates_kept") >= APPENDS);
 
-    // The first tail was born beside the head, so the list is climbed and lowered once.
-    assertThat((story.counted("index_rows_read") - 2 * LINKS) / APPENDS)
+    assertThat((story.counted("index_rows_read") - before) / APPENDS)
         .as("rows an append")
         .isLessThan(5);
   }
@@ -75,9 +76,7 @@ class RankStoriesTest {
     reclaimAfterABuild();
   }
 
-  /** Each survivor that is queued costs a walk, and a large burst has millions. */
   @Test
-  @ExpectedToFail(value = "journal/bugs/slow-shapes.md", withExceptions = AssertionError.class)
   void norDoesOneWhoseFloodOfSupportsFailed() {
     story.world.wires().drop(message -> isNamed(message.request(), "Enlist"));
 
@@ -157,33 +156,41 @@ class RankStoriesTest {
     assertThat(story.present(ring)).isEmpty();
   }
 
-  @Test
-  void aPathThatDoesNotFitAboveItsAnchorTakesThatAlong() {
+  /** Each move puts a new path above the child, so the room below the parent soon runs out. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 100})
+  void aPathThatDoesNotFitAboveItsAnchorTakesThatAlong(int length) {
+    long parent = story.child(ROOT);
+    long[] child = {story.folder(3_000, 1)[0]};
+    story.commit(draft -> draft.unlink(ROOT, child[0]).link(parent, child[0]));
+    List<Long> lowered = new ArrayList<>();
+    story.oracle.watch(
+        entry -> {
+          if (entry.record() instanceof JudgeRecord.Verdict verdict) {
+            verdict.lines().forEach(line -> lowered.add(line.id()));
+          }
+        });
     story.settle();
-    // The first is for a quick sweep, and the second for a climb.
-    for (int length : new int[] {3, 100}) {
-      long parent = story.child(ROOT);
-      long child = story.child(parent);
-      rerank(
-          story.oracle.position(),
-          new Lowered(parent, new Rank(-1, 0), ROOT),
-          new Lowered(child, new Rank(-1, 2), parent));
+    lowered.clear();
+
+    for (int move = 0; move < 8; move++) {
       long[] path = story.newIds(length);
       story.commit(
           draft -> {
             draft
                 .create(path)
-                .unlink(parent, child)
+                .unlink(parent, child[0])
                 .link(parent, path[0])
-                .link(path[length - 1], child);
+                .link(path[length - 1], child[0]);
             for (int i = 1; i < length; i++) {
               draft.link(path[i - 1], path[i]);
             }
           });
-      story.world.runFor(3 * Story.GRACE_MS);
+      child[0] = path[0];
+      story.settle();
     }
 
-    assertThat(story.counted("ranks_lowered")).isEqualTo((1 + 3) + (1 + 100 + 1));
+    assertThat(lowered).contains(parent);
   }
 
   @Test
@@ -198,37 +205,20 @@ class RankStoriesTest {
     story.settle();
   }
 
+  /** The line would leave the child below its only referrer, with no candidate that leads to it. */
   @Test
-  void aSupportThatIsNotedAfterItsObjectFellIsIgnored() {
+  void aSweepsLineThatComesAfterARelinkIsIgnored() {
+    long parent = story.child(ROOT);
+    long child = story.child(parent);
+    long dropped = story.unlink(ROOT, parent);
+    story.world.runFor(Story.GRACE_MS / 2);
+    story.link(ROOT, parent);
     story.settle();
-    long older = story.child(ROOT);
-    long first = story.child(ROOT);
-    long child = story.child(first);
-    long newer = story.child(ROOT);
-    story.link(older, child);
-    List<Wires.Message> notes = new ArrayList<>();
-    story
-        .world
-        .wires()
-        .drop(
-            message ->
-                isNamed(message.request(), "NoteSupports")
-                    && notes.isEmpty()
-                    && notes.add(message));
-    story.unlink(first, child);
-    story.settle();
-    story.link(newer, child);
-    rerank(
-        story.oracle.position(),
-        new Lowered(newer, new Rank(-1, 0), ROOT),
-        new Lowered(child, new Rank(-1, 1), newer));
-    story.world.runFor(1_000);
 
-    assertThat(notes).hasSize(1);
-    for (Node node : story.fleet.nodes(Role.COLLECTOR)) {
-      story.forge(node.name(), notes.getFirst().request());
-    }
-    story.unlink(newer, child);
+    var line = new Lowered(child, new Rank(-1, 0), parent);
+    story.forge(
+        new LedgerCalls.Submit(
+            new CollectorRecord.Rerank(story.oracle.position(), List.of(line), dropped)));
 
     story.settle();
   }

@@ -36,7 +36,7 @@ class SpreadSearchStoriesTest {
           CollectorTuning.STANDARD.paging(),
           CollectorTuning.STANDARD.searching(),
           CollectorTuning.STANDARD.sweeping(),
-          new CollectorTuning.Early(Integer.MAX_VALUE, 0, 0),
+          new CollectorTuning.Early(8, 0, 0),
           new CollectorTuning.Spreading(8, 8, 64, 16, 256, 120_000, Integer.MAX_VALUE),
           CollectorTuning.STANDARD.storage());
 
@@ -63,7 +63,7 @@ class SpreadSearchStoriesTest {
     collectorOtherThanTheCoordinator().machine().crash();
 
     assertAllGoesAfterReadingLittleAgain();
-    assertThat(story.counted("sweeps_retried")).isZero();
+    assertThat(story.counted("verdicts_retried")).isZero();
   }
 
   @Test
@@ -108,12 +108,12 @@ class SpreadSearchStoriesTest {
     story.world.runFor(2_000);
     story.fleet.node(coordinator).machine().crash();
     story.world.runUntil(() -> story.counted("searches_resumed") > 0);
-    long retried = story.counted("sweeps_retried");
-    long kept = story.counted("candidates_kept");
+    long retried = story.counted("verdicts_retried");
+    long judged = story.oracle.verdicts().judged().through();
 
-    story.world.runUntil(() -> story.counted("candidates_kept") > kept);
+    story.world.runUntil(() -> story.oracle.verdicts().judged().through() > judged);
 
-    assertThat(story.counted("sweeps_retried")).as("searches begun anew").isGreaterThan(retried);
+    assertThat(story.counted("verdicts_retried")).as("searches begun anew").isGreaterThan(retried);
   }
 
   @Test

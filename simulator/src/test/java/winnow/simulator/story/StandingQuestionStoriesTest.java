@@ -3,8 +3,6 @@ package winnow.simulator.story;
 import static org.assertj.core.api.Assertions.assertThat;
 import static winnow.simulator.story.Story.ROOT;
 
-import java.util.ArrayList;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -12,6 +10,7 @@ import winnow.model.Role;
 import winnow.model.log.LedgerRecord;
 import winnow.model.message.ExplainCalls.Pending;
 import winnow.model.message.ExplainCalls.Subtree;
+import winnow.model.message.LimitCalls;
 import winnow.model.message.Order;
 
 /** While a question stands, the status tells the truth about it, and no work piles up behind it. */
@@ -90,7 +89,7 @@ class StandingQuestionStoriesTest extends SweepLimitStories {
     long top = ring(400)[0];
     story.unlink(ROOT, top);
     story.runUntil(LedgerRecord.AskApproval.class::isInstance);
-    story.world.wires().delay(message -> is("GetAbove", message.request()) ? 20 : 0);
+    story.world.wires().delay(message -> is("GetRemains", message.request()) ? 20 : 0);
     story.world.runFor(2 * LONG_ENOUGH_MS);
 
     story.link(ROOT, top);
@@ -99,46 +98,20 @@ class StandingQuestionStoriesTest extends SweepLimitStories {
     assertThat(waiting()).isEmpty();
   }
 
-  /** Each top's partition finds the whole set, and one of them is slow to count it. */
   @Test
-  void aSweepAsksNothingAboutWhatAnotherHasReclaimed() {
+  void aLateReviewAsksNothingAboutWhatHasBeenApproved() {
     long[] ring = ring(12);
     story.link(ROOT, ring[1]);
     story.order(new Order.SetSweepLimit(10));
+    story.world.wires().delay(message -> message.request() instanceof LimitCalls.Ask ? 1_800 : 0);
     long dropped = drop(ROOT, new long[] {ring[0], ring[1]});
-    List<Long> asked = new ArrayList<>();
-    story.oracle.watch(
-        entry -> {
-          if (entry.record() instanceof LedgerRecord.AskApproval ask) {
-            asked.add(ask.commit());
-          }
-        });
+    story.world.runUntil(() -> story.oracle.verdicts().judged().through() >= dropped);
+    story.world.runFor(1_000);
 
-    delayTheCountOfTheNextSweep();
-    story.runUntil(LedgerRecord.AskApproval.class::isInstance);
-    story.world.runFor(20);
     story.order(new Order.Approve(dropped));
     story.world.runFor(LONG_ENOUGH_MS);
 
     assertThat(story.present(ring)).isEmpty();
-    assertThat(asked).containsOnly(dropped);
-  }
-
-  /** A sweep looks up its candidates' commits once before its search, and again after it. */
-  private void delayTheCountOfTheNextSweep() {
-    List<String> views = new ArrayList<>();
-    story
-        .world
-        .wires()
-        .delay(
-            message -> {
-              if (message.reply() != null || !is("Classify", message.request())) {
-                return 0;
-              }
-              views.add(
-                  message.from()
-                      + message.request().toString().replaceAll(".*view=(.*), ids=.*", "$1"));
-              return views.size() > 1 && views.getLast().equals(views.getFirst()) ? 1_800 : 0;
-            });
+    assertThat(waiting()).isEmpty();
   }
 }

@@ -112,16 +112,15 @@ class SweepLimitStoriesTest extends SweepLimitStories {
     assertThat(waiting()).extracting(Status.Sweep::objects).containsExactly(202L);
   }
 
-  /** Otherwise the hub's part would be counted once more, by itself, after its release. */
   @Test
-  void aHubThatIsCountedGoesInOneSetWithTheRest() {
+  void aHubThatDiesWithTheRestGoesUnaskedIfBothAreWithinTheLimit() {
     story.folder(100, 1);
     story.order(new Order.SetSweepLimit(250));
     story.unlink(ROOT, folderWithAHub());
     story.world.runFor(LONG_ENOUGH_MS);
 
     assertThat(story.status().objectsReclaimed()).isEqualTo(202);
-    assertThat(story.counted("sweeps_executed")).as("sets").isOne();
+    assertThat(waiting()).isEmpty();
   }
 
   @Test
@@ -197,7 +196,7 @@ class SweepLimitStoriesTest extends SweepLimitStories {
     story.world.runFor(LONG_ENOUGH_MS);
 
     assertThat(story.present(folder)).isEmpty();
-    // The early probe, the search and the witnesses read each member once.
+    // The judge, the sweep and the witnesses read each member once.
     assertThat(story.counted("index_rows_read")).isLessThan(3 * folder.length + 50);
   }
 

@@ -8,8 +8,8 @@ import java.util.Arrays;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.model.Role;
 import winnow.model.log.SweepRecord;
 import winnow.model.message.LimitCalls;
@@ -92,9 +92,6 @@ class SweepQuestionStoriesTest extends SweepLimitStories {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/relink-before-the-count.md",
-      withExceptions = AssertionError.class)
   void norDoesAMoveOutOfTheDetachedSet() {
     story.order(new Order.SetSweepLimit(10));
     long[] project = project(2, 6);
@@ -163,7 +160,7 @@ class SweepQuestionStoriesTest extends SweepLimitStories {
   @ValueSource(ints = {9, 60})
   void aSharedObjectDoesNotCountForItsOldestUsers(int users) {
     long[] documents = folders(users, 0);
-    long keeper = chain(400)[399]; // So deep that the bound leaves it to the exact count.
+    long keeper = chain(400)[399];
     long newUser = story.child(ROOT);
     long library = story.child(documents[0]);
     long[] files = story.newIds(200);
@@ -234,7 +231,7 @@ class SweepQuestionStoriesTest extends SweepLimitStories {
 
     story.child(project[1]);
 
-    assertWaiting(dropped, 16);
+    assertWaiting(dropped, 15);
   }
 
   @Test
@@ -245,7 +242,7 @@ class SweepQuestionStoriesTest extends SweepLimitStories {
     story.world.runFor(Story.GRACE_MS / 2);
     story.child(project[1]);
 
-    assertWaiting(dropped, 16);
+    assertWaiting(dropped, 15);
   }
 
   @Test
@@ -263,7 +260,7 @@ class SweepQuestionStoriesTest extends SweepLimitStories {
     story.world.runFor(Story.GRACE_MS / 2);
     story.child(project[1]);
 
-    assertWaiting(dropped, 16 + Story.PARTITIONS);
+    assertWaiting(dropped, 15 + Story.PARTITIONS);
   }
 
   @Test
@@ -336,16 +333,13 @@ class SweepQuestionStoriesTest extends SweepLimitStories {
         .filter(sweep -> sweep.id() != dropped)
         .forEach(sweep -> story.order(new Order.Approve(sweep.id())));
 
-    assertWaiting(dropped, 16);
+    assertWaiting(dropped, 15);
     story.order(new Order.Approve(dropped));
     story.world.runFor(LONG_ENOUGH_MS);
     assertThat(story.present(folder)).isEmpty();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/relink-before-the-count.md",
-      withExceptions = AssertionError.class)
   void aDeletionInsideADetachedFolderDoesNotSplitTheCount() {
     story.order(new Order.SetSweepLimit(10));
     long[] project = project(2, 6);
@@ -702,23 +696,9 @@ class SweepQuestionStoriesTest extends SweepLimitStories {
     assertWaiting(dropped, 400);
   }
 
-  @Test
-  void deletionsFromALongLiveListShareOneWalkToTheRoot() {
-    assertDeletionsShareWalks(4_000, 0);
-  }
-
-  /** Near the list's end, a bound that counts all the rest of it needs no walk. */
-  @Test
-  void soDoDeletionsFarFromItsEnd() {
-    assertDeletionsShareWalks(4_000, 1_100);
-  }
-
-  @Test
-  void aWalkThatOutlastsTheWindowIsSharedToo() {
-    assertDeletionsShareWalks(12_000, 0);
-  }
-
-  private void assertDeletionsShareWalks(int links, int fromTheEnd) {
+  @ParameterizedTest
+  @CsvSource({"4000, 0", "4000, 1100", "12000, 0"})
+  void deletionsFromALongLiveListNeedNoWalkToTheRoot(int links, int fromTheEnd) {
     long[] list = chain(links);
     story.order(new Order.SetSweepLimit(1_000));
     long[] deleted = new long[40];
@@ -732,7 +712,6 @@ class SweepQuestionStoriesTest extends SweepLimitStories {
 
     assertThat(story.present(deleted)).isEmpty();
     assertThat(waiting()).isEmpty();
-    // Each partition walks it in up to four slots at once. Without memory it is walked 40 times.
-    assertThat(story.counted("index_rows_read")).isLessThan(24L * list.length);
+    assertThat(story.counted("index_rows_read")).isLessThan(10L * deleted.length);
   }
 }

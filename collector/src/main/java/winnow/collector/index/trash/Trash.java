@@ -126,7 +126,7 @@ public final class Trash {
   public void add(Entry entry, boolean isLarge, Rows rows) {
     if (isLarge) {
       hold(entry.detach);
-      edited.put(entry.detach.commit(), entry.detach);
+      storeLarge(entry.detach, rows);
     } else {
       rows.put(Keys.of(SMALL, entry.detach.commit()), CODEC.encode(entry.detach));
     }
