@@ -44,6 +44,11 @@ public record Rank(long major, long minor) implements Comparable<Rank> {
     return compareTo(other) < 0;
   }
 
+  /** Whether an object of this rank may be the support of one of that. A build ranks all alike. */
+  public boolean maySupport(Rank other) {
+    return isBelow(other) || (equals(OLD) && other.equals(OLD));
+  }
+
   public Rank min(Rank other) {
     return isBelow(other) ? this : other;
   }

@@ -356,11 +356,11 @@ public final class Index {
           if (row == null) {
             return;
           }
-          long due = row.used();
-          dues.accept(row.due());
+          long due = Math.max(row.used(), marks.of(row).commit());
+          dues.accept(Math.max(due, row.due()));
           boolean alreadyWaiting = due > horizon && due == row.lost();
           Hints hints = marks.of(row).isNone() ? row.hints() : row.hints().withoutSupport();
-          rows.put(row.withLost(due).with(hints, row.rank()));
+          rows.put(row.withLost(row.used()).with(hints, row.rank()));
           if (!alreadyWaiting) {
             byDue.computeIfAbsent(due, _ -> new IdSet()).add(id);
           }

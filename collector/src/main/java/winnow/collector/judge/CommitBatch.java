@@ -86,7 +86,7 @@ final class CommitBatch {
     try {
       SmallCommit commit = real.judgeNext();
       if (!commit.isConsistent()) {
-        throw Judge.inconsistent(context, tid);
+        throw new Inconsistent(tid);
       }
       reachable += agenda.takeCreatedThrough(tid - 1);
       if (commit.orphans() > 0) {

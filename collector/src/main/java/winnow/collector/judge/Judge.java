@@ -1,5 +1,7 @@
 package winnow.collector.judge;
 
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -86,14 +88,6 @@ public final class Judge {
     return Optional.ofNullable(large).map(commit -> new Progress(commit.tid(), commit.progress()));
   }
 
-  /** Raises the alarm, and returns what to throw. */
-  static Unavailable inconsistent(SearchContext context, long tid) {
-    String reason = "commit " + tid + " linked objects again that the root does not reach";
-    context.checkStillWanted();
-    context.alarm().raise("safety_alarms", reason);
-    return new Unavailable(reason);
-  }
-
   private void catchUp() {
     if (!replica.leads() || index.marks().awaitsOldGarbage()) {
       return;
@@ -110,6 +104,10 @@ public final class Judge {
     } catch (Unavailable e) {
       LOG.debug("the judge will try again: {}", e.getMessage());
       replica.counters().get("verdicts_retried").increment();
+    } catch (Inconsistent e) {
+      // This throws if another judge has come between, which would explain it.
+      verdicts.addLines(0, List.of());
+      index.alarm().raise("safety_alarms", Objects.requireNonNull(e.getMessage()));
     } finally {
       large = null;
     }
@@ -136,9 +134,14 @@ public final class Judge {
     if (used > Math.max(commit.tid(), triedAsPaste)) {
       replica.awaitPosition(used);
       Verdicts verdicts = new Verdicts(replica, index.marks());
-      JudgeRecord.Verdict verdict =
-          new CommitBatch(context(verdicts, used, false, 0), verdicts.last())
-              .judge(verdicts.newName());
+      JudgeRecord.Verdict verdict;
+      try {
+        verdict =
+            new CommitBatch(context(verdicts, used, false, 0), verdicts.last())
+                .judge(verdicts.newName());
+      } catch (Inconsistent e) {
+        throw new Unavailable("the walk has changed what the batch was reading");
+      }
       if (verdict.result().through() >= commit.tid()) {
         verdicts.add(verdict);
       }
@@ -205,7 +208,7 @@ public final class Judge {
         verdicts.newName(),
         position,
         Rank.BOTTOM,
-        () -> index.marks().judged().through() < tid,
+        verdicts::isUnbroken,
         RankLog.OF_SWEEPS);
   }
 }

@@ -102,11 +102,15 @@ final class JudgeCalls {
    * @param lacking those with no support, or with one of the fallen
    * @param supports those of the others
    */
-  record Supports(IdSet lacking, IdSet supports) {}
+  record Supports(IdSet lacking, List<Resting> supports) {}
 
-  /** Asks which of the objects the lens does not show. */
+  /** Something of this rank has that support. */
+  record Resting(long support, Rank rank) {}
+
+  /** Asks which of the supports the lens does not show, or do not rank below what rests on them. */
   @RequestId(0xb797cf5b465b01a3L)
-  record FindGone(int partition, Viewpoint view, IdSet ids) implements Request<Gone> {}
+  record FindFallen(int partition, Viewpoint view, List<Resting> supports)
+      implements Request<Fallen> {}
 
-  record Gone(IdSet ids) {}
+  record Fallen(IdSet ids) {}
 }

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectRBTreeMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
@@ -17,9 +18,9 @@ import winnow.collector.index.Row;
 import winnow.collector.reading.Lens;
 import winnow.collector.reading.Reading;
 import winnow.collector.reading.Viewpoint;
-import winnow.model.IdBits;
 import winnow.model.IdSet;
 import winnow.model.Ids;
+import winnow.model.Rank;
 import winnow.replica.Replica;
 import winnow.runtime.Network;
 import winnow.runtime.Unavailable;
@@ -46,7 +47,7 @@ public final class JudgeService {
     network.serve(JudgeCalls.GetLinks.class, partition, service::links);
     network.serve(JudgeCalls.GetTouched.class, partition, service::touched);
     network.serve(JudgeCalls.GetSupports.class, partition, service::supports);
-    network.serve(JudgeCalls.FindGone.class, partition, service::gone);
+    network.serve(JudgeCalls.FindFallen.class, partition, service::fallen);
   }
 
   /** One pass over the unjudged commits' dates. */
@@ -224,7 +225,7 @@ public final class JudgeService {
   private JudgeCalls.Supports supports(JudgeCalls.GetSupports request) {
     Reading reading = new Reading(replica, index, request.view());
     IdSet lacking = new IdSet();
-    IdBits supports = new IdBits();
+    Long2ObjectMap<Rank> lowest = new Long2ObjectRBTreeMap<>();
     request
         .ids()
         .forEach(
@@ -233,27 +234,31 @@ public final class JudgeService {
               if (row != null) {
                 Hints hints = row.hints();
                 if (hints.holds() && !request.fallen().contains(hints.support())) {
-                  supports.add(hints.support());
+                  lowest.merge(hints.support(), row.rank(), Rank::min);
                 } else {
                   lacking.add(id);
                 }
               }
             });
-    return new JudgeCalls.Supports(lacking, supports.toSet());
+    return new JudgeCalls.Supports(
+        lacking,
+        lowest.long2ObjectEntrySet().stream()
+            .map(each -> new JudgeCalls.Resting(each.getLongKey(), each.getValue()))
+            .toList());
   }
 
-  private JudgeCalls.Gone gone(JudgeCalls.FindGone request) {
+  private JudgeCalls.Fallen fallen(JudgeCalls.FindFallen request) {
     Reading reading = new Reading(replica, index, request.view());
-    IdSet gone = new IdSet();
-    request
-        .ids()
-        .forEach(
-            id -> {
-              if (reading.living(id) == null) {
-                gone.add(id);
-              }
-            });
-    return new JudgeCalls.Gone(gone);
+    IdSet fallen = new IdSet();
+    for (JudgeCalls.Resting resting : request.supports()) {
+      if (resting.support() != Ids.ROOT) {
+        Row row = reading.living(resting.support());
+        if (row == null || !row.rank().maySupport(resting.rank())) {
+          fallen.add(resting.support());
+        }
+      }
+    }
+    return new JudgeCalls.Fallen(fallen);
   }
 
   /** The row of an object that an unjudged commit used, which cannot have been purged. */

@@ -1,11 +1,12 @@
 package winnow.collector.judge;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.function.BiFunction;
-import java.util.function.Consumer;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import winnow.collector.reading.Lens;
 import winnow.collector.reading.Viewpoint;
@@ -13,9 +14,10 @@ import winnow.collector.search.Descent;
 import winnow.collector.search.Search;
 import winnow.collector.search.SearchContext;
 import winnow.model.IdSet;
+import winnow.model.Ids;
+import winnow.model.Rank;
 import winnow.model.log.JudgeRecord;
 import winnow.model.log.JudgeRecord.Judged;
-import winnow.model.message.Request;
 import winnow.replica.Replica;
 import winnow.runtime.Promise;
 import winnow.runtime.Unavailable;
@@ -83,7 +85,7 @@ final class LargeCommit {
     IdSet revived = revive(lost.isEmpty() ? touched.linkers() : touched().linkers());
     settle(revived);
     if (lost.size() > everLost) {
-      throw Judge.inconsistent(base, tid);
+      throw new Inconsistent(tid);
     }
     long orphans = everLost - lost.and(revived).size();
     long reachable = before.reachable() + touched.created() - everLost + revived.size();
@@ -132,7 +134,7 @@ final class LargeCommit {
 
   /** Unmarks all that the unmarked ones among the new referrers of marked objects reach. */
   private IdSet revive(IdSet linkers) {
-    IdSet sources = linkers.without(gone(linkers));
+    IdSet sources = unmarkedAmong(linkers);
     if (sources.isEmpty()) {
       return new IdSet();
     }
@@ -155,12 +157,15 @@ final class LargeCommit {
     }
   }
 
-  /** Those of the unmarked objects whose support does not refer to them, or is marked. */
+  /**
+   * Those of the unmarked objects whose support does not refer to them, is marked, or is not lower.
+   */
   private IdSet unseated(IdSet ids) {
     IdSet lacking = new IdSet();
     for (IdSet rest = ids.copy(); !rest.isEmpty(); ) {
       IdSet some = rest.take(base.limits().condemnIds());
-      IdSet fallen = gone(supportsOf(some, new IdSet(), lacking));
+      base.checkStillWanted();
+      IdSet fallen = fallenAmong(supportsOf(some, new IdSet(), lacking));
       if (!fallen.isEmpty()) {
         supportsOf(some, fallen, lacking);
       }
@@ -168,37 +173,48 @@ final class LargeCommit {
     return lacking;
   }
 
-  private IdSet supportsOf(IdSet ids, IdSet fallen, IdSet lacking) {
+  /** Adds to {@code lacking}, and returns each support with the lowest rank that rests on it. */
+  private List<JudgeCalls.Resting> supportsOf(IdSet ids, IdSet fallen, IdSet lacking) {
     Viewpoint view = living().view();
-    IdSet supports = new IdSet();
-    askInSlices(
-        ids,
-        (to, share) -> new JudgeCalls.GetSupports(to, view, share, fallen),
-        reply -> {
-          lacking.addAll(reply.lacking());
-          supports.addAll(reply.supports());
-        });
+    List<JudgeCalls.Resting> supports = new ArrayList<>();
+    for (JudgeCalls.Supports reply :
+        base.copies()
+            .askEach(
+                ids, view, (to, share) -> new JudgeCalls.GetSupports(to, view, share, fallen))) {
+      lacking.addAll(reply.lacking());
+      supports.addAll(reply.supports());
+    }
     return supports;
   }
 
-  private IdSet gone(IdSet ids) {
+  /** Those that are marked, or do not rank below what rests on them. */
+  private IdSet fallenAmong(List<JudgeCalls.Resting> supports) {
     Viewpoint view = living().view();
-    IdSet gone = new IdSet();
-    askInSlices(
-        ids,
-        (to, share) -> new JudgeCalls.FindGone(to, view, share),
-        reply -> gone.addAll(reply.ids()));
-    return gone;
+    List<Promise<JudgeCalls.Fallen>> replies = new ArrayList<>();
+    supports.stream()
+        .collect(
+            Collectors.groupingBy(
+                each -> Ids.partition(each.support(), replica.partitions()),
+                TreeMap::new,
+                Collectors.toList()))
+        .forEach(
+            (to, share) ->
+                replies.add(base.copies().ask(new JudgeCalls.FindFallen(to, view, share), view)));
+    IdSet fallen = new IdSet();
+    Promise.awaitAll(replies).forEach(reply -> fallen.addAll(reply.ids()));
+    return fallen;
   }
 
-  private <R> void askInSlices(
-      IdSet ids, BiFunction<Integer, IdSet, Request<R>> request, Consumer<R> onReply) {
+  private IdSet unmarkedAmong(IdSet ids) {
+    IdSet unmarked = ids.copy();
     for (IdSet rest = ids.copy(); !rest.isEmpty(); ) {
-      base.checkStillWanted();
-      base.copies()
-          .askEach(rest.take(base.limits().condemnIds()), base.view(), request)
-          .forEach(onReply);
+      unmarked.removeAll(
+          fallenAmong(
+              Arrays.stream(rest.take(base.limits().condemnIds()).toArray())
+                  .mapToObj(id -> new JudgeCalls.Resting(id, Rank.TOP))
+                  .toList()));
     }
+    return unmarked;
   }
 
   private JudgeCalls.Touched touched() {

@@ -7,7 +7,6 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import winnow.model.Ids;
-import winnow.model.Rank;
 import winnow.runtime.Loop;
 import winnow.runtime.Promise;
 
@@ -119,14 +118,10 @@ final class SmallCommit {
     return unseated;
   }
 
-  /**
-   * For an object that its support refers to. Objects that a build has ranked alike are in order.
-   */
+  /** For an object that its support refers to. */
   private boolean isSeated(long id) {
     Standing support = graph.of(graph.of(id).support());
-    Rank rank = graph.of(id).rank();
-    return !support.isMarked()
-        && (support.rank().isBelow(rank) || (rank.equals(Rank.OLD) && support.rank().equals(rank)));
+    return !support.isMarked() && support.rank().maySupport(graph.of(id).rank());
   }
 
   private void seatOrLose(long id, LongList fallen) {

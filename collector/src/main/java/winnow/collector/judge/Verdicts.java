@@ -15,10 +15,14 @@ final class Verdicts {
   private final Marks marks;
   private Judged last;
 
+  /** The name of the verdict that is on its way. */
+  private long sent;
+
   Verdicts(Replica replica, Marks marks) {
     this.replica = replica;
     this.marks = marks;
     last = marks.judged();
+    sent = last.name();
   }
 
   Judged last() {
@@ -26,7 +30,7 @@ final class Verdicts {
   }
 
   boolean isUnbroken() {
-    return marks.judged().name() == last.name();
+    return marks.judged().name() == last.name() || marks.judged().name() == sent;
   }
 
   long newName() {
@@ -35,9 +39,10 @@ final class Verdicts {
 
   /** In a fiber: returns once this copy has applied it, and throws unless it has counted. */
   void add(JudgeRecord.Verdict verdict) {
+    sent = verdict.result().name();
     replica.awaitPosition(replica.cluster().submit(verdict));
     last = verdict.result();
-    if (!isUnbroken()) {
+    if (marks.judged().name() != sent) {
       throw new Unavailable("another judge has given a verdict");
     }
   }

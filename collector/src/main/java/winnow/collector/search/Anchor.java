@@ -7,11 +7,11 @@ import winnow.collector.reading.Viewpoint;
 public enum Anchor {
   /** It does not. */
   NONE,
-  /** The root reached it at the horizon or later. The judge has given it its support. */
+  /** It has no mark, so the judge sees to its support. */
   LIVING,
   /** It is queued with a due TID above the horizon, and gets its own turn. */
   QUEUED,
-  /** It was used after the horizon, and may not be queued. */
+  /** It was used or detached after the horizon, and may not be queued. */
   USED,
   /** Its commit is past the sweep limit, and not approved. */
   WAITS,
@@ -23,13 +23,13 @@ public enum Anchor {
     if (view.judges()) {
       return NONE;
     }
-    if (!row.mark().isSetBy(view.horizon())) {
+    if (row.mark().isNone()) {
       return LIVING;
     }
     if (row.lost() > view.horizon()) {
       return QUEUED;
     }
-    if (row.used() > view.horizon()) {
+    if (Math.max(row.used(), row.mark().commit()) > view.horizon()) {
       return USED;
     }
     return view.allowance().waits(row.mark().size()) ? WAITS : NONE;

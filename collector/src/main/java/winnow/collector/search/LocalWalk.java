@@ -251,7 +251,8 @@ final class LocalWalk {
     if (row == null && id != Ids.ROOT) {
       row = reading.findIfAnalysed(id);
     }
-    if (row == null || Anchor.of(row, request.view()) == Anchor.LIVING) {
+    if (row == null
+        || (!request.view().judges() && !row.mark().isSetBy(request.view().horizon()))) {
       return;
     }
     if (row.lead() == Ids.ROOT || Anchor.of(row, request.view()) != Anchor.NONE) {

@@ -14,7 +14,9 @@ public sealed interface CollectorRecord extends LogRecord
         CollectorRecord.Rerank,
         CollectorRecord.StartRanks,
         JudgeRecord {
-  /** Queues each id as a possible orphan, due when its last use leaves the window. */
+  /**
+   * Queues each id as a possible orphan, due when its last use and its mark have left the window.
+   */
   @Tag(30)
   record Suspect(IdSet ids) implements CollectorRecord {}
 

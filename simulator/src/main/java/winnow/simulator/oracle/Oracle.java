@@ -317,4 +317,8 @@ public final class Oracle {
     }
     coverage.check(position);
   }
+
+  private void suspect(long id) {
+    coverage.queue(id, Math.max(graph.get(id).usedAt, verdicts.markOf(id)), position);
+  }
 }

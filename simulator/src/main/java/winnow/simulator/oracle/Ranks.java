@@ -80,6 +80,7 @@ final class Ranks {
   void check(long tid, Collection<Long> pending) {
     Set<Long> unsupported = new HashSet<>(ranks.keySet());
     pending.forEach(unsupported::remove);
+    unsupported.removeAll(graph.reach(linkedAgainUnjudged()));
     verdicts.judged().pins().forEach(pin -> unsupported.remove(pin.id()));
     for (Life life : graph.present()) {
       Rank rank = rankOf(life.id());
@@ -119,5 +120,16 @@ final class Ranks {
 
   private static Collection<Long> referentsInIndex(Life life) {
     return life.isReclaimed() ? life.unreleased : life.newest().refs();
+  }
+
+  /**
+   * Sweeps' lines are ignored for a part of what the judge is about to unmark. It checks all of it.
+   */
+  private List<Long> linkedAgainUnjudged() {
+    return graph.present().stream()
+        .filter(
+            life -> life.usedAt > verdicts.judged().through() && verdicts.markOf(life.id()) != 0)
+        .map(Life::id)
+        .toList();
   }
 }
