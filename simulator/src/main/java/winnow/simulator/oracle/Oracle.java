@@ -294,7 +294,7 @@ public final class Oracle {
   private void judgeCollector(CollectorRecord work) {
     switch (work) {
       case CollectorRecord.Suspect suspect -> {
-        suspect.ids().forEach(id -> coverage.queue(id, graph.get(id).lastUse(), position));
+        suspect.ids().forEach(id -> suspect(id));
       }
       case CollectorRecord.Release release -> {
         for (CollectorRecord.Released released : release.references()) {
@@ -306,7 +306,7 @@ public final class Oracle {
       case CollectorRecord.Cursor cursor -> coverage.settle(cursor, partitions);
       case CollectorRecord.Rerank rerank -> {
         List<Long> unsupported = ranks.rerank(rerank);
-        unsupported.forEach(id -> coverage.queue(id, graph.get(id).lastUse(), position));
+        unsupported.forEach(id -> suspect(id));
       }
       case JudgeRecord record -> {
         if (verdicts.apply(record) && record instanceof JudgeRecord.Verdict verdict) {
@@ -319,6 +319,6 @@ public final class Oracle {
   }
 
   private void suspect(long id) {
-    coverage.queue(id, Math.max(graph.get(id).usedAt, verdicts.markOf(id)), position);
+    coverage.queue(id, Math.max(graph.get(id).lastUse(), verdicts.markOf(id)), position);
   }
 }
