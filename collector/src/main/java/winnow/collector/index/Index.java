@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -274,7 +275,10 @@ public final class Index {
           new Dates.Change(tid, use.id(), previous, false, use.referents(), use.referrers());
       boolean harmless = marks.of(old).isNone() && !change.dropsSupport(old.hints().support());
       if (change.references() > limits.paging().linkIds()) {
-        // It is as large as the change of the row, so each may have a save of its own.
+        // The commit, its date and the change of the row are each large enough for a save of their
+        // own.
+        Objects.requireNonNull(open).flush(alarm);
+        maySave.run();
         dates.addAlone(harmless ? change.asHarmless() : change);
         maySave.run();
       } else {

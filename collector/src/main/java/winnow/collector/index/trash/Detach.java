@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import winnow.model.IdSet;
+import winnow.model.codec.Codec;
 import winnow.model.log.JudgeRecord;
 
 /**
@@ -17,6 +18,13 @@ import winnow.model.log.JudgeRecord;
 public record Detach(
     JudgeRecord.Size size, List<Group> groups, IdSet tops, List<FormerParents> parents) {
   private static final int MOST_PARENTS = 1_024;
+  private static final Codec<Stored> CODEC = Codec.of(Stored.class);
+
+  /**
+   * In an emptied folder most orphans are tops. The stored tops are then {@code inverted}: the
+   * others.
+   */
+  private record Stored(Detach detach, boolean inverted) {}
 
   /** Orphans that hang from one top. */
   public record Group(long top, IdSet ids) {}
@@ -48,8 +56,24 @@ public record Detach(
     return ids;
   }
 
-  Detach editable() {
-    return new Detach(size, new ArrayList<>(groups), tops, new ArrayList<>(parents));
+  byte[] encode() {
+    boolean inverted =
+        2 * tops.size() > groups.stream().mapToLong(group -> group.ids().size()).sum();
+    return CODEC.encode(new Stored(inverted ? withTopsInverted() : this, inverted));
+  }
+
+  static Detach decode(byte[] bytes) {
+    Stored stored = CODEC.decode(bytes);
+    Detach read = stored.inverted() ? stored.detach().withTopsInverted() : stored.detach();
+    return new Detach(
+        read.size, new ArrayList<>(read.groups), read.tops, new ArrayList<>(read.parents));
+  }
+
+  private Detach withTopsInverted() {
+    IdSet ids = ids();
+    IdSet inverted = ids.without(tops);
+    inverted.addAll(tops.without(ids));
+    return new Detach(size, groups, inverted, parents);
   }
 
   void addTop(long id, long[] formerParents) {

@@ -12,7 +12,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import winnow.model.IdSet;
-import winnow.model.codec.Codec;
 import winnow.model.log.JudgeRecord;
 import winnow.replica.Rows;
 import winnow.runtime.KeyValueReader;
@@ -30,7 +29,6 @@ public final class Trash {
   private static final char LARGE = 's';
   private static final int PART_BYTES = 1 << 20;
   private static final int MOST_EDITED = 1_024;
-  private static final Codec<Detach> CODEC = Codec.of(Detach.class);
 
   private final KeyValueReader stored;
   private final NavigableMap<Long, Detach> large = new TreeMap<>();
@@ -56,7 +54,7 @@ public final class Trash {
             .writeBytes(scan.value());
       }
     }
-    parts.values().forEach(bytes -> hold(CODEC.decode(bytes.toByteArray()).editable()));
+    parts.values().forEach(bytes -> hold(Detach.decode(bytes.toByteArray())));
   }
 
   /** The mark of an object whose row has none. */
@@ -97,7 +95,7 @@ public final class Trash {
       while (found.size() < most && scan.next()) {
         Detach newer = edited.get(Keys.number(scan.key(), 0));
         if (newer == null || !newer.isEmpty()) {
-          found.add(newer == null ? CODEC.decode(scan.value()) : newer);
+          found.add(newer == null ? Detach.decode(scan.value()) : newer);
         }
       }
     }
@@ -128,7 +126,7 @@ public final class Trash {
       hold(entry.detach);
       storeLarge(entry.detach, rows);
     } else {
-      rows.put(Keys.of(SMALL, entry.detach.commit()), CODEC.encode(entry.detach));
+      rows.put(Keys.of(SMALL, entry.detach.commit()), entry.detach.encode());
     }
   }
 
@@ -179,14 +177,14 @@ public final class Trash {
       } else if (detach.isEmpty()) {
         rows.delete(Keys.of(SMALL, detach.commit()));
       } else {
-        rows.put(Keys.of(SMALL, detach.commit()), CODEC.encode(detach));
+        rows.put(Keys.of(SMALL, detach.commit()), detach.encode());
       }
     }
     edited.clear();
   }
 
   private void storeLarge(Detach detach, Rows rows) {
-    byte[] bytes = detach.isEmpty() ? new byte[0] : CODEC.encode(detach);
+    byte[] bytes = detach.isEmpty() ? new byte[0] : detach.encode();
     int part = 0;
     for (int from = 0; from < bytes.length; from += PART_BYTES) {
       rows.put(
@@ -212,6 +210,6 @@ public final class Trash {
       return held;
     }
     byte[] saved = stored.get(Keys.of(SMALL, commit));
-    return saved == null ? null : CODEC.decode(saved).editable();
+    return saved == null ? null : Detach.decode(saved);
   }
 }
