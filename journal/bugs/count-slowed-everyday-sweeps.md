@@ -82,3 +82,7 @@ The load's graph ages toward one tangle: paths of hints pass 180 steps, and the 
 - **Still open.** The fall is later and milder, but a longer run would miss the ten minutes. Each sweep goes anew through all the garbage below its commits that uses keep, and this load makes that grow without end:
   the bound held 6 objects for each candidate at 200 s, and 22 at 680 s. Counting ahead of the sweeps is the option to try. No run without a limit lasted 700 s, so its share of the fall is not known.
   `CountCostTest.sweepsThatFollowOneAnotherShareTheirWayThroughGarbageInUse` is expected to fail.
+
+## Since the judge
+
+See [the judge](../judge.md). Sweeps no longer count. `EverydayCostTest` has the cases, and the one that was expected to fail passes.

@@ -38,3 +38,7 @@
   On real processes, the tester's 400 random histories left no question (7 before). In 800 harsher ones with relinks, 249 commits had relinked objects counted, and none more than it had orphaned.
 - **Still asked.** In 8 of those 800, a commit within the limit was asked about, with nothing relinked in its count. The build from before the first fix did so in 11, which differ from run to run.
   Each had other deletes in the same window. The likely cause is the rule that an orphan in doubt counts for both commits; that was not confirmed.
+
+## Since the judge
+
+See [the judge](../judge.md). A commit is now counted as of its own TID. Both stories that were expected to fail pass.

@@ -40,3 +40,7 @@ Each has a test that is expected to fail. None has been run at a size that passe
 The tester's script for the history expects 441 orphans too few, since it takes files that one commit replaced twice to be reachable. A walk of its input gives 1,148,352, which is what went.
 
 **Tests.** `SlowShapesTest`, whose random chains and histories have a bound on virtual time, and `AuditStoriesTest.aLongLiveListIsAuditedInFewRoundTrips` and `shortcutsMarkOnlyWhatIsReached`.
+
+## Since the judge
+
+See [the judge](../judge.md). It cured four of these: the live list that got new ranks, the chain in use under a limit, the tangle beside a live tree, and survivors that were queued for want of supports. The last now cost the judge a climb each instead.
