@@ -40,13 +40,15 @@ def needs(present: object, what: str) -> None:
 
 
 class Cluster:
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, offset: int = 0) -> None:
+        """It takes free ports, or those from $WINNOW_TEST_PORT plus the offset."""
         self.folder = folder
+        first = os.environ.get("WINNOW_TEST_PORT")
+        self._port = int(first) + offset if first else 0
 
     def __enter__(self) -> "Cluster":
         sizes = "--ledgers=1", "--stores=1", "--collectors=1", "--partitions=4", "--memory-mib=768"
-        port = os.environ.get("WINNOW_TEST_PORT", 0)
-        self.command("up", f"--port={port}", f"--grace={GRACE_SECONDS}s", *sizes)
+        self.command("up", f"--port={self._port}", f"--grace={GRACE_SECONDS}s", *sizes)
         self.urls: list[str] = self._file()["gateways"]
         self.ports = [int(url.rpartition(":")[2]) for url in self.urls]
         self.token: str = self._file()["token"]

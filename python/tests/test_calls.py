@@ -1,6 +1,7 @@
 import pickle
 import socket
 from datetime import timedelta
+from pathlib import Path
 from typing import Any
 
 import pytest
@@ -202,3 +203,14 @@ def test_a_tid_travels_with_its_history() -> None:
         feed = client.subscribe(client.changes(client.versions([], at=client.read([]))))
         next(feed), next(feed)
     assert [it[-9:] for it in requests[1:]] == [b"history %d" % it for it in (1, 2, 3, 4)]
+
+
+def test_another_database_refuses_a_snapshot(client: winnow.Client, tmp_path: Path) -> None:
+    with Cluster(tmp_path, offset=50) as other, other.client() as stranger:
+        foreign = stranger.transact(lambda it: it.create())
+    publish(client)
+
+    with pytest.raises(winnow.SnapshotTooOldError, match="database"):
+        client.get(ROOT, at=foreign)
+    with pytest.raises(winnow.SnapshotTooOldError, match="database"):
+        next(client.subscribe(foreign))
