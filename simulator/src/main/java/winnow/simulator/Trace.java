@@ -37,6 +37,9 @@ public final class Trace {
               + commit.writes().stream()
                   .map(write -> write.id() + "->" + Arrays.toString(write.refs()))
                   .toList();
+      case LedgerRecord.Prepared prepared ->
+          "Prepared %s until %d: %s"
+              .formatted(prepared.requestId(), prepared.untilMs(), describe(prepared.commit()));
       case LedgerRecord.Placement(Topology topology) ->
           "Placement stores=%s collectors=%s down=%s"
               .formatted(

@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import winnow.client.WinnowClient;
@@ -45,8 +46,36 @@ class LogErasureTest {
     }
   }
 
+  /**
+   * It stays prepared until the log has been cut past it, so that only the members' tables have it.
+   */
+  @Test
+  void theLedgerLetsGoOfAnAbortedTransactionsBodies() {
+    var options = TestCluster.smallest().ledgers(3).grace(Duration.ofSeconds(1));
+    LocalCluster cluster = LocalCluster.up(dir, options);
+    try (var client = WinnowClient.connect(cluster.file().gateways(), cluster.file().token());
+        var prepared =
+            client.prepare(
+                Duration.ofMinutes(5),
+                tx -> tx.create(List.of(), ByteString.copyFromUtf8(SECRET)))) {
+      Time.await(
+          Duration.ofMinutes(2), () -> "the log is not cut", () -> !holdsTheBody("ledger-1/raft"));
+      assertThat(ledgersHoldTheBody()).isTrue();
+
+      prepared.abort();
+
+      Time.await(Duration.ofMinutes(2), () -> "a file holds the body", () -> !holdsTheBody("."));
+    } finally {
+      cluster.down();
+    }
+  }
+
   private boolean ledgersHoldTheBody() {
-    var search = new ProcessBuilder("grep", "-rqsF", SECRET, "ledger-1", "ledger-2", "ledger-3");
+    return Stream.of("ledger-1", "ledger-2", "ledger-3").anyMatch(this::holdsTheBody);
+  }
+
+  private boolean holdsTheBody(String folder) {
+    var search = new ProcessBuilder("grep", "-rqsF", SECRET, folder);
     try {
       return search.directory(dir.toFile()).start().onExit().join().exitValue() == 0;
     } catch (IOException e) {

@@ -20,6 +20,10 @@ final class Timekeeper {
   private final VersionKeeper keeper;
   private Promise<Boolean> newestRecord = Promise.of(true);
   private long lastTickMs;
+
+  /** The log's clock once the last tick has committed. */
+  private long tickedToMs;
+
   private boolean ranAtLastTick;
 
   /** The time with no leader before this term, until a tick has logged it. */
@@ -34,11 +38,12 @@ final class Timekeeper {
     this.sequencer = sequencer;
     this.state = state;
     lastTickMs = loop.millis();
+    tickedToMs = state.clockMs();
   }
 
   /** The log's clock with the time that the next tick will add for what has already passed. */
   long nowMs() {
-    return state.clockMs() + Math.min(loop.millis() + 1 - lastTickMs, MAX_STEP_MS);
+    return tickedToMs + Math.min(loop.millis() + 1 - lastTickMs, MAX_STEP_MS);
   }
 
   /**
@@ -61,6 +66,7 @@ final class Timekeeper {
             loop.wallMicros() / 1_000);
     unledMs = 0;
     lastTickMs = now;
+    tickedToMs = state.clockMs() + step;
     ranAtLastTick = runs;
     Notice.Tick tick = state.clock().next(passed, state.holds(), sequencer.takeSlowestMicros());
     endTurn(sequencer.append(tick.with(keeper.next(tick.oldestSnapshot()))));

@@ -26,6 +26,7 @@ import winnow.runtime.Unavailable;
 import winnow.simulator.Trace;
 import winnow.simulator.oracle.Answers;
 import winnow.simulator.oracle.Previewed;
+import winnow.simulator.oracle.Violation;
 
 /**
  * The public interface, through a random gateway for each call, with every answer put before the
@@ -34,6 +35,7 @@ import winnow.simulator.oracle.Previewed;
  */
 public final class Client {
   private static final long TIMEOUT_MS = 4_000;
+  private static final long PREPARE_TIMEOUT_MS = 6_000;
   private static final long AUDIT_TIMEOUT_MS = 120_000;
   private static final String ADDRESS = "clients";
 
@@ -86,6 +88,50 @@ public final class Client {
       answers.refused(transaction, refusal);
       throw refusal;
     }
+  }
+
+  public Api.Vote prepare(Api.Transaction transaction, Api.Lease lease) {
+    Answers.Asked asked = answers.ask();
+    answers.sentToPrepare(transaction);
+    fleet.trace().note(() -> "a client prepares " + Trace.describe(transaction) + " " + lease);
+    try {
+      Api.Vote vote = call(PREPARE_TIMEOUT_MS, database -> database.prepare(transaction, lease));
+      fleet
+          .trace()
+          .note(() -> transaction.requestId() + " is told " + vote.getClass().getSimpleName());
+      answers.voted(asked, transaction, lease, vote);
+      return vote;
+    } catch (Refusal refusal) {
+      fleet.trace().note(() -> transaction.requestId() + " is refused: " + refusal.getMessage());
+      answers.refused(transaction, refusal);
+      throw refusal;
+    }
+  }
+
+  /** Returns the TID, or 0 if it has expired. */
+  public long finish(String requestId) {
+    return end(requestId, false, database -> database.finish(requestId));
+  }
+
+  /** Returns 0, or the TID if it has committed. */
+  public long abort(String requestId) {
+    return end(requestId, true, database -> database.abort(requestId).orElse(0));
+  }
+
+  private long end(String requestId, boolean aborts, Function<Database, Long> question) {
+    answers.sentToEnd(requestId, aborts);
+    fleet.trace().note(() -> "a client " + (aborts ? "aborts " : "finishes ") + requestId);
+    long tid = 0;
+    try {
+      tid = call(TIMEOUT_MS, question);
+    } catch (Refusal refusal) {
+      if (refusal.code() != Refusal.Code.EXPIRED) {
+        throw new Violation(
+            Violation.Kind.WRONG_ANSWER, "the end of " + requestId + " is told " + refusal.code());
+      }
+    }
+    answers.ended(requestId, tid);
+    return tid;
   }
 
   public Api.Snapshot read(long[] ids, long at) {

@@ -71,6 +71,33 @@ public final class Answers {
     known = Math.max(known, tid);
   }
 
+  public void sentToPrepare(Api.Transaction transaction) {
+    oracle.requests().sentToPrepare(transaction);
+  }
+
+  public void voted(Asked asked, Api.Transaction transaction, Api.Lease lease, Api.Vote vote) {
+    switch (vote) {
+      case Api.Prepared(long remainingMs) ->
+          oracle.twoSteps().toldPrepared(transaction, asked.clockMs(), lease.ms(), remainingMs);
+      case Api.Finished(long tid) -> acknowledged(transaction, tid);
+      case Api.Conflicts(long[] ids) ->
+          refused(transaction, new Refusal(Refusal.Code.CONFLICT, "its locks are kept", ids));
+    }
+  }
+
+  /** A finish that finds nothing prepared acts as an abort. */
+  public void sentToEnd(String requestId, boolean aborts) {
+    if (aborts || !oracle.twoSteps().wasPrepared(requestId)) {
+      oracle.twoSteps().abortSent(requestId);
+    }
+  }
+
+  /** {@code tid} is 0 if the client is told that nothing will commit under the request id. */
+  public void ended(String requestId, long tid) {
+    oracle.requests().ended(requestId, tid);
+    known = Math.max(known, tid);
+  }
+
   public void refused(Api.Transaction transaction, Refusal refusal) {
     oracle.requests().refused(transaction, refusal);
   }

@@ -38,7 +38,8 @@ public final class Oracle {
   private final Ranks ranks = new Ranks(graph);
   private final LargeDetaches detaches = new LargeDetaches(graph);
   private final Coverage coverage;
-  private final Requests requests = new Requests(graph);
+  private final TwoSteps twoSteps = new TwoSteps(graph);
+  private final Requests requests;
   private final Changes changes = new Changes();
   private final Undos undos = new Undos(graph);
   private final Window window;
@@ -58,6 +59,7 @@ public final class Oracle {
   public Oracle(World world, int tickEntries) {
     coverage = new Coverage(graph, ranks, tickEntries);
     window = new Window(world);
+    requests = new Requests(graph, twoSteps, world::millis);
     lag = new Lag(graph, window);
   }
 
@@ -129,6 +131,7 @@ public final class Oracle {
   public boolean isSettledThrough(long floor) {
     return graph.orphans().stream().allMatch(life -> life.dueAt() > floor)
         && openSweeps.keySet().stream().allMatch(sweep -> horizons.getOrDefault(sweep, 0L) > floor)
+        && twoSteps.isIdle()
         && coverage.isIdleThrough(floor);
   }
 
@@ -144,6 +147,10 @@ public final class Oracle {
 
   Changes changes() {
     return changes;
+  }
+
+  TwoSteps twoSteps() {
+    return twoSteps;
   }
 
   Requests requests() {
@@ -167,6 +174,9 @@ public final class Oracle {
       case SweepRecord _ when importing -> {} // Ids that were reclaimed in another database.
       case SweepRecord step -> judgeSweep(step);
       case CollectorRecord work -> judgeCollector(work);
+      case LedgerRecord.Prepared prepared -> requests.prepared(position, prepared);
+      case LedgerRecord.Renewed renewed -> twoSteps.renewed(renewed);
+      case LedgerRecord.Aborted aborted -> twoSteps.aborted(aborted);
       case LedgerRecord.Placement placement -> topology = placement.topology();
       case LedgerRecord.SetGrace grace -> window.setGrace(grace.graceMs());
       case LedgerRecord.Hold hold -> window.hold(hold);
@@ -199,6 +209,7 @@ public final class Oracle {
       }
       case Notice.Tick tick -> {
         window.tick(position, tick);
+        twoSteps.tick(tick.clockMs());
         coverage.tick(position, tick.floor(), partitions);
       }
       case Notice.Loading _ -> {
@@ -239,6 +250,7 @@ public final class Oracle {
       throw new Violation(Violation.Kind.SHORT_WINDOW, execute + " comes under a hold");
     }
     openSweeps.remove(execute.sweep());
+    twoSteps.checkExecute(members);
     detaches.checkExecute(members);
     graph.reclaim(position, members, window.time().floor());
     coverage.reclaimed(members);

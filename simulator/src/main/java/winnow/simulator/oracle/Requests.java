@@ -9,14 +9,17 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import winnow.gateway.Refusal;
 import winnow.model.log.Commit;
+import winnow.model.log.LedgerRecord;
 import winnow.model.message.Api;
 
 /**
@@ -29,6 +32,9 @@ final class Requests {
   /** The ledger repeats these from its log, without their ids. */
   private static final Set<Refusal.Code> REMEMBERED =
       EnumSet.of(Refusal.Code.INVALID, Refusal.Code.DANGLING_REFERENCE, Refusal.Code.TOO_LARGE);
+
+  /** How long a request waits for a lock before it is refused. */
+  private static final long LOCK_WAIT_MS = 4_000;
 
   private static final class Fate {
     final Api.Transaction transaction;
@@ -44,16 +50,53 @@ final class Requests {
   private final Map<Set<Written>, Fate> byContent = new HashMap<>();
   private final Map<String, Fate> committedById = new HashMap<>();
 
-  Requests(Graph graph) {
+  private final Map<String, Long> firstSentMs = new HashMap<>();
+  private final TwoSteps twoSteps;
+  private final LongSupplier trueMs;
+  private boolean anyLocks;
+
+  Requests(Graph graph, TwoSteps twoSteps, LongSupplier trueMs) {
     this.graph = graph;
+    this.twoSteps = twoSteps;
+    this.trueMs = trueMs;
   }
 
   void sent(Api.Transaction transaction) {
     fate(transaction);
+    firstSentMs.putIfAbsent(transaction.requestId(), trueMs.getAsLong());
+  }
+
+  void sentToPrepare(Api.Transaction transaction) {
+    sent(transaction);
+    anyLocks = true;
+  }
+
+  void prepared(long tid, LedgerRecord.Prepared record) {
+    twoSteps.prepared(admitted(tid, record.commit()).transaction, record);
+  }
+
+  /** An answer to a finish or an abort: the TID of the request id's commit, or 0 for none ever. */
+  void ended(String requestId, long tid) {
+    Fate fate = committedById.get(requestId);
+    if (tid != (fate == null ? 0 : fate.tid)) {
+      throw new Violation(
+          LOST_COMMIT, "request " + requestId + " is wrongly told that it ended with TID " + tid);
+    }
+    if (tid == 0) {
+      twoSteps.toldAborted(requestId);
+    }
   }
 
   /** Called before the graph shows the commit. */
   void committed(long tid, Commit commit) {
+    Fate fate = admitted(tid, commit);
+    twoSteps.committed(fate.transaction, commit.request());
+    committedById.put(fate.transaction.requestId(), fate);
+    fate.tid = tid;
+  }
+
+  /** What holds for a commit also holds for a transaction when it is prepared. */
+  private Fate admitted(long tid, Commit commit) {
     Fate fate =
         byContent.get(
             content(
@@ -63,7 +106,7 @@ final class Requests {
       throw new Violation(CONFLICTING_COMMIT, "no client sent commit " + tid);
     }
     String id = fate.transaction.requestId();
-    if (committedById.put(id, fate) != null) {
+    if (committedById.containsKey(id)) {
       throw new Violation(REPEATED_COMMIT, "request " + id + " commits again at " + tid);
     }
     if (!fate.refusals.isEmpty()) {
@@ -75,7 +118,7 @@ final class Requests {
             CONFLICTING_COMMIT, "request " + id + " commits at " + tid + " despite " + check);
       }
     }
-    fate.tid = tid;
+    return fate;
   }
 
   void acknowledged(Api.Transaction transaction, long tid) {
@@ -97,19 +140,30 @@ final class Requests {
           "request %s committed at %d, and is told %s"
               .formatted(transaction.requestId(), fate.tid, refusal.code()));
     }
+    if (refusal.code() == Refusal.Code.EXPIRED) {
+      ended(transaction.requestId(), 0);
+      return;
+    }
+    if (twoSteps.wasPrepared(fate.transaction)) {
+      throw new Violation(
+          WRONG_ANSWER,
+          "request " + transaction.requestId() + " was prepared, and is told " + refusal.code());
+    }
     boolean repeated =
         !fate.refusals.add(refusal.code())
             && refusal.ids().length == 0
             && REMEMBERED.contains(refusal.code());
     boolean justified =
         switch (refusal.code()) {
-          case INVALID -> committedById.containsKey(transaction.requestId());
+          case INVALID ->
+              committedById.containsKey(transaction.requestId())
+                  || twoSteps.wasPrepared(transaction.requestId());
           case TOO_LARGE -> referencesReplacedBy(transaction) > Api.MAX_REPLACED_REFS;
           default ->
               refusal.ids().length > 0
                   && atFault(transaction, refusal.code()).containsAll(Graph.list(refusal.ids()));
         };
-    if (!justified && !repeated) {
+    if (!justified && !repeated && !waitedForLocks(transaction, refusal)) {
       throw new Violation(
           WRONG_ANSWER,
           "request %s is wrongly told %s %s: %s"
@@ -119,6 +173,22 @@ final class Requests {
                   Arrays.toString(refusal.ids()),
                   refusal.getMessage()));
     }
+  }
+
+  /**
+   * Those that wait, or keep their locks after a conflict, are in no record. So any rival will do.
+   */
+  private boolean waitedForLocks(Api.Transaction transaction, Refusal refusal) {
+    long waitedMs = trueMs.getAsLong() - firstSentMs.getOrDefault(transaction.requestId(), 0L);
+    if (refusal.code() != Refusal.Code.CONFLICT || !anyLocks || waitedMs < LOCK_WAIT_MS - 1) {
+      return false;
+    }
+    Set<Long> contended = new HashSet<>();
+    byContent.values().stream()
+        .filter(rival -> !rival.transaction.requestId().equals(transaction.requestId()))
+        .forEach(rival -> contended.addAll(TwoSteps.locked(rival.transaction)));
+    contended.retainAll(TwoSteps.locked(transaction));
+    return !contended.isEmpty() && contended.containsAll(Graph.list(refusal.ids()));
   }
 
   private List<Long> atFault(Api.Transaction transaction, Refusal.Code code) {

@@ -2,6 +2,7 @@ package winnow.simulator.workload;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import winnow.model.Ids;
@@ -68,6 +69,17 @@ final class Edits {
   /** Other content under a request id that is taken. */
   Api.Transaction impostor(String requestId) {
     return new Draft(graph).create(newId()).finish(requestId, this::body);
+  }
+
+  /** The same edit under the same request id, on the versions that the objects have now. */
+  Api.Transaction resolved(Api.Transaction stale) {
+    Draft draft = new Draft(graph);
+    for (Api.Put put : stale.writes()) {
+      draft.write(put.id()).clear();
+      Arrays.stream(put.refs()).forEach(ref -> draft.link(put.id(), ref));
+    }
+    stale.checks().stream().filter(_ -> dice.chance(0.8)).forEach(check -> draft.check(check.id()));
+    return draft.finish(stale.requestId(), this::body);
   }
 
   private void edit(Draft draft) {

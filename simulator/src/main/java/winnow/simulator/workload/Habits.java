@@ -13,6 +13,7 @@ import winnow.simulator.Dice;
  * @param retries the chance that a request is also sent a second time, unprompted
  * @param reads the chance of a read just before, and of one just after, a change to the same
  *     objects
+ * @param twoSteps the chance that a transaction is prepared first
  * @param bodyBytes the longest body
  */
 public record Habits(
@@ -24,6 +25,7 @@ public record Habits(
     double backLinks,
     double retries,
     double reads,
+    double twoSteps,
     int bodyBytes) {
   public static Habits draw(Dice dice) {
     return new Habits(
@@ -35,16 +37,27 @@ public record Habits(
         dice.oneOf(0.0, 0.3, 1.0),
         dice.oneOf(0.0, 0.1, 0.4),
         dice.oneOf(0.0, 0.2, 0.7),
+        dice.oneOf(0.0, 0.0, 0.0, 0.2, 0.8),
         dice.oneOf(20, 200, 200, 20_000));
   }
 
   public Habits slower(int times) {
     return new Habits(
-        editors, objects, thinkMs * times, aim, pounce, backLinks, retries, reads, bodyBytes);
+        editors,
+        objects,
+        thinkMs * times,
+        aim,
+        pounce,
+        backLinks,
+        retries,
+        reads,
+        twoSteps,
+        bodyBytes);
   }
 
   /** Enough bodies of about a page that the living and the dead share many. */
   public Habits bulky() {
-    return new Habits(editors, 30, thinkMs, aim, pounce, backLinks, retries, reads, 12_000);
+    return new Habits(
+        editors, 30, thinkMs, aim, pounce, backLinks, retries, reads, twoSteps, 12_000);
   }
 }

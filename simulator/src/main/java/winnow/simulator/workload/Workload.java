@@ -29,6 +29,7 @@ public final class Workload {
   private final Loop loop;
   private final Habits habits;
   private final Edits edits;
+  private final Coordinator coordinator;
   private long followed;
   private boolean stopped;
 
@@ -40,6 +41,7 @@ public final class Workload {
     dice = fleet.dice();
     loop = client.loop();
     edits = new Edits(oracle, dice, habits, client.insist(() -> client.allocate(Edits.IDS)));
+    coordinator = new Coordinator(client, dice, edits, habits, this::later);
   }
 
   public void start() {
@@ -117,6 +119,10 @@ public final class Workload {
       // A gateway validates from what it has just read, however stale that has become.
       client.read(named, 0);
       loop.sleep(dice.spread(100));
+    }
+    if (dice.chance(habits.twoSteps())) {
+      coordinator.submit(transaction);
+      return;
     }
     if (dice.chance(habits.retries())) {
       later(dice.spread(3_000), () -> client.commit(transaction));

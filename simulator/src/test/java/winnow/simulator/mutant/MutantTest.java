@@ -36,11 +36,13 @@ class MutantTest {
   @TempDir Path scratch;
 
   static Stream<Mutant> mutants() {
-    return Mutants.ALL.stream().filter(MutantTest::isWanted);
+    return Stream.concat(Mutants.ALL.stream(), PrepareMutants.SEEDED.stream())
+        .filter(MutantTest::isWanted);
   }
 
   static Stream<ToldMutants.Told> told() {
-    return ToldMutants.ALL.stream().filter(told -> isWanted(told.mutant()));
+    return Stream.concat(ToldMutants.ALL.stream(), PrepareMutants.TOLD.stream())
+        .filter(told -> isWanted(told.mutant()));
   }
 
   @ParameterizedTest(allowZeroInvocations = true)

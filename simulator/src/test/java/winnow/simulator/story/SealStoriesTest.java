@@ -8,6 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import winnow.model.IdSet;
 import winnow.model.log.SweepRecord;
+import winnow.model.message.Api;
 import winnow.model.message.Outcome;
 import winnow.model.message.SweepStep;
 
@@ -62,6 +63,35 @@ class SealStoriesTest {
         .isInstanceOfSatisfying(
             Outcome.Refused.class,
             refused -> assertThat(refused.reason()).isEqualTo(Outcome.Reason.STALE));
+  }
+
+  /** A commit need not wait for what it only checks, since it takes effect before the Execute. */
+  @Test
+  void aTransactionThatChecksASealedObjectWaitsToBePrepared() {
+    long orphan = story.child(ROOT);
+    story.unlink(ROOT, orphan);
+    sealAndLoseTheRest();
+    Api.Transaction checking = story.transaction(16, draft -> draft.check(orphan).write(ROOT));
+
+    assertThat(
+            millisOf(
+                () -> story.ask(() -> story.client.prepare(checking, new Api.Lease(1_000, false)))))
+        .as("the wait of a prepare")
+        .isGreaterThan(SweepStep.SEAL_MS / 2);
+  }
+
+  /** A finish waits for no seal, so it must never drop a reference to a sealed object. */
+  @Test
+  void whatAPreparedTransactionUnlinksIsSparedBeforeTheSeal() {
+    long parent = story.child(ROOT);
+    long child = story.child(parent);
+    story.unlink(ROOT, parent);
+    Api.Transaction unlinking = story.transaction(16, draft -> draft.unlink(parent, child));
+    story.ask(() -> story.client.prepare(unlinking, new Api.Lease(60_000, false)));
+
+    sealAndLoseTheRest();
+
+    assertThat(story.oracle.condemned()).as("the sealed objects").isEmpty();
   }
 
   private long newestRecordOf(long sweep) {

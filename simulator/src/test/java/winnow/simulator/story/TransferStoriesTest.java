@@ -444,6 +444,16 @@ class TransferStoriesTest {
   }
 
   @Test
+  void aDatabaseWithAPreparedTransactionRefusesAnImport() {
+    Api.Transaction transaction = story.transaction(16, draft -> draft.write(Story.ROOT));
+    story.ask(() -> story.client.prepare(transaction, new Api.Lease(60_000, false)));
+
+    assertThatThrownBy(this::begin)
+        .as("an import beside a prepared transaction")
+        .hasMessageContaining("import into a new cluster");
+  }
+
+  @Test
   void aDatabaseThatHasHandedOutIdsRefusesAnImport() {
     story.ask(() -> story.client.allocate(1));
     assertThatThrownBy(this::begin).hasMessageContaining("has handed out ids");

@@ -17,6 +17,7 @@ import winnow.v1.ExplainReply;
 import winnow.v1.ExplainRequest;
 import winnow.v1.Failure;
 import winnow.v1.IdsReply;
+import winnow.v1.PrepareReply;
 import winnow.v1.PreviewReply;
 import winnow.v1.ReadReply;
 import winnow.v1.ReadRequest;
@@ -55,8 +56,9 @@ public final class Checker {
 
   public static Verdict check(Source record) {
     var checker = new Checker();
-    record.replay(checker::gather);
-    checker.compare(record);
+    Source commits = TwoStepCheck.asCommits(record);
+    commits.replay(checker::gather);
+    checker.compare(commits, new TwoStepCheck(record, checker.verdict));
     return checker.verdict;
   }
 
@@ -87,7 +89,7 @@ public final class Checker {
     blocks.put(block.getFirst(), block);
   }
 
-  private void compare(Source record) {
+  private void compare(Source record, TwoStepCheck twoSteps) {
     if (firstRoot == null || statuses.isEmpty()) {
       throw new IllegalArgumentException(
           "the record ends before its first status and read, so there is nothing to check.");
@@ -106,7 +108,7 @@ public final class Checker {
     var lateness = new Lateness(committing, statuses, history, verdict);
     var controls = new Controls(controlCalls, window, verdict);
     var reads = new ReadCheck(history, lateness, controls, verdict);
-    var commits = new CommitCheck(history, outcomes, reads, verdict);
+    var commits = new CommitCheck(history, outcomes, reads, twoSteps, verdict);
     var claims = new StatusCheck(history, controls, verdict);
     var explanations = new ExplainCheck(history, reads, verdict);
     var feed = new FeedCheck(committed, history, verdict);
@@ -131,6 +133,7 @@ public final class Checker {
                   reads.read(call, (ReadRequest) call.request(), reply, call.sent() >= lastLook);
               case CommitReply reply ->
                   commits.accepted(call, (CommitRequest) call.request(), reply);
+              case PrepareReply reply -> twoSteps.conflicts(call, reply, history);
               case ReferrersReply reply ->
                   reads.referrers(call, (ReferrersRequest) call.request(), reply);
               case StatusReply reply -> claims.status(call, reply, call.sent() >= lastLook);

@@ -24,10 +24,13 @@ final class CommitCheck {
   private final History history;
   private final Outcomes outcomes;
   private final ReadCheck reads;
+  private final TwoStepCheck twoSteps;
   private final Verdict verdict;
   private final Map<Failure.Error, Long> refusals = new EnumMap<>(Failure.Error.class);
 
-  CommitCheck(History history, Outcomes outcomes, ReadCheck reads, Verdict verdict) {
+  CommitCheck(
+      History history, Outcomes outcomes, ReadCheck reads, TwoStepCheck twoSteps, Verdict verdict) {
+    this.twoSteps = twoSteps;
     this.history = history;
     this.outcomes = outcomes;
     this.reads = reads;
@@ -35,6 +38,7 @@ final class CommitCheck {
   }
 
   void accepted(Entry.Call call, CommitRequest request, CommitReply reply) {
+    twoSteps.ended(request.getRequestId(), true, call.received());
     if (bytes(request) >= LARGE) {
       large.add(reply.getTid());
     }
@@ -52,13 +56,20 @@ final class CommitCheck {
 
   void refused(Entry.Call call, CommitRequest request, Failure failure) {
     refusals.merge(failure.getError(), 1L, Long::sum);
+    if (failure.getError() == Failure.Error.EXPIRED) {
+      twoSteps.ended(request.getRequestId(), false, call.received());
+      return;
+    }
     if (namesTheDead(request, call.sent()).isPresent()) {
       verdict.test(Promise.DEAD_REFUSED, true, String::new);
     }
     List<Long> blamed = failure.getIdsList();
     boolean justified =
         switch (failure.getError()) {
-          case CONFLICT -> isStale(request, history.timeline.newestPossibleAt(call.received()));
+          case CONFLICT ->
+              isStale(request, history.timeline.newestPossibleAt(call.received()))
+                  || twoSteps.mayHaveWaited(
+                      request, outcomes.firstSent(request.getRequestId()), call.received());
           case DANGLING_REFERENCE ->
               !blamed.isEmpty() && referenced(request).toList().containsAll(blamed);
           case RECLAIMED -> !blamed.isEmpty() && versioned(request).toList().containsAll(blamed);
@@ -118,7 +129,7 @@ final class CommitCheck {
     return request.getWritesList().stream().flatMap(write -> write.getRefsList().stream());
   }
 
-  private static Stream<Long> versioned(CommitRequest request) {
+  static Stream<Long> versioned(CommitRequest request) {
     return Stream.concat(
         request.getWritesList().stream().map(Write::getId),
         request.getChecksList().stream().map(Check::getId));

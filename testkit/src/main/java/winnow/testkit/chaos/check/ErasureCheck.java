@@ -25,10 +25,14 @@ import winnow.v1.ReadRequest;
 import winnow.v1.StoredObject;
 
 /**
- * Searches every file of every running node for the bodies of reclaimed objects. It knows a body by
- * its start, where the workload puts the object's id twice, the second time masked.
+ * Searches every file of every running node for the bodies of reclaimed objects and of aborted
+ * transactions. It knows a body by its start, where the workload puts the object's id twice, the
+ * second time masked.
  */
 public final class ErasureCheck {
+  /** In place of an id, it marks the bodies of transactions that are never to commit. */
+  public static final long ABORTED = (1L << 62) - 1;
+
   private static final long MARK = 0xE7A5_EDB0_D1E5_9C3FL;
   private static final int ID_BITS = 62;
   private static final int IDS_A_READ = 2_000;
@@ -58,6 +62,9 @@ public final class ErasureCheck {
       if (cluster.local().process(node.name()).isPresent()) {
         for (Path file : files(node.folder())) {
           LongSet ids = markedIds(file);
+          if (ids.contains(ABORTED)) {
+            return Optional.of(file + " holds a body of an aborted transaction");
+          }
           anyMarked |= !ids.isEmpty();
           Optional<Long> reclaimed = firstReclaimed(cluster.client(), ids);
           if (reclaimed.isPresent()) {

@@ -114,6 +114,15 @@ final class Outcomes {
     }
   }
 
+  /** When the request id was first sent, with any content. */
+  long firstSent(String requestId) {
+    return Objects.requireNonNull(byId.get(requestId))
+        .withNamesakes()
+        .mapToLong(each -> each.firstSent)
+        .min()
+        .orElseThrow();
+  }
+
   boolean hadSeveralContents(String requestId) {
     Request request = byId.get(requestId);
     return request != null && request.namesake != null;

@@ -12,6 +12,7 @@ public enum Promise {
   SERIAL("3  every version that a commit names is current at its TID"),
   AT_MOST_ONCE("3  a request id has one outcome, however often it is sent"),
   REFUSALS_JUSTIFIED("3  every refusal has the cause that it names"),
+  FINISH_SUCCEEDS("3  a prepared transaction finishes, unless it is aborted or its lease ends"),
   IDS_UNIQUE("3  no id is handed out twice"),
   ANALYSED_ONCE("3  referrers are exact at their analysed TID"),
   STAYS_RECLAIMED("4  a reclaimed object never comes back"),

@@ -65,6 +65,7 @@ final class Client {
       new PriorityQueue<>(Comparator.comparingLong(Errand::due));
   private long requests;
   private long acknowledged;
+  private int twoStepPercent;
 
   Client(String name, Shared shared, Caller caller, SplittableRandom random) {
     this.caller = caller;
@@ -101,6 +102,11 @@ final class Client {
   /** Plans work for about when an object that was used just now is reclaimed. */
   void atWindowsEnd(Runnable work) {
     later(shared.window.minusMillis(500), shared.window.plusMillis(1500), work);
+  }
+
+  /** From now on it prepares so many of its commits first, and gives some of those up. */
+  void prepareSome(int percent) {
+    twoStepPercent = percent;
   }
 
   boolean chance(int percent) {
@@ -198,6 +204,11 @@ final class Client {
    */
   boolean commit(CommitRequest.Builder content) {
     CommitRequest request = content.setRequestId(name + "/" + requests++).build();
+    if (chance(twoStepPercent)) {
+      boolean finished = new Coordinator(this, caller).commit(request);
+      acknowledged += finished ? 1 : 0;
+      return finished;
+    }
     CompletableFuture<Void> twin =
         chance(2) ? Parallel.start(() -> send(request)) : CompletableFuture.completedFuture(null);
     if (chance(1)) {

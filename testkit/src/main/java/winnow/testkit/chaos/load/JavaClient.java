@@ -6,10 +6,14 @@ import winnow.client.WinnowClient;
 import winnow.client.WinnowException;
 import winnow.testkit.chaos.record.Entry;
 import winnow.testkit.chaos.record.Recorder;
+import winnow.v1.AbortReply;
+import winnow.v1.AbortRequest;
 import winnow.v1.CommitReply;
 import winnow.v1.CommitRequest;
+import winnow.v1.FinishRequest;
 import winnow.v1.IdsReply;
 import winnow.v1.IdsRequest;
+import winnow.v1.PrepareRequest;
 import winnow.v1.ReadRequest;
 
 /** The Java client. It hides its attempts, so each call is recorded as one. */
@@ -27,6 +31,11 @@ record JavaClient(WinnowClient client, Recorder recorder) implements Caller {
     try {
       return switch (request) {
         case CommitRequest commit -> CommitReply.newBuilder().setTid(client.commit(commit)).build();
+        case PrepareRequest prepare -> client.prepare(prepare);
+        case FinishRequest finish ->
+            CommitReply.newBuilder().setTid(client.finish(finish.getRequestId())).build();
+        case AbortRequest abort ->
+            AbortReply.newBuilder().setTid(client.abort(abort.getRequestId()).orElse(0)).build();
         case ReadRequest read -> client.read(read);
         case IdsRequest ids ->
             IdsReply.newBuilder()

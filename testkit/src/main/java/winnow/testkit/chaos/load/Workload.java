@@ -25,6 +25,7 @@ import winnow.v1.WinnowGrpc;
 /** All the clients of a run, and its last look at the database. */
 public final class Workload {
   private static final int COMMITS_A_CLERK = 4;
+  private static final int TWO_STEP_PERCENT = 8;
 
   /** After a stall, clerks make up for this much of it. */
   private static final Duration BACKLOG = Duration.ofSeconds(10);
@@ -79,6 +80,7 @@ public final class Workload {
     List<Caller> callers = List.of(java, wire, shared.json(), wire, java, wire, wire, wire);
     for (int i = 0; i < clerks; i++) {
       Client client = client("clerk-" + i, callers.get(i % callers.size()));
+      client.prepareSome(TWO_STEP_PERCENT);
       var clerk = new Clerk(client, office, office.folder(i));
       launch(() -> pace(client, clerk, 1_000_000_000L * clerks / rate));
     }

@@ -5,6 +5,8 @@ import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import winnow.v1.CommitRequest;
+import winnow.v1.PrepareReply;
+import winnow.v1.PrepareRequest;
 import winnow.v1.ReadReply;
 import winnow.v1.StoredObject;
 
@@ -34,15 +36,27 @@ public final class Digest {
       copy.getWritesBuilderList().forEach(write -> write.setData(of(write.getData())));
       return copy.build();
     }
+    if (message instanceof PrepareRequest prepare) {
+      var copy = prepare.toBuilder();
+      copy.getWritesBuilderList().forEach(write -> write.setData(of(write.getData())));
+      return copy.build();
+    }
+    if (message instanceof PrepareReply vote) {
+      var copy = vote.toBuilder();
+      copy.getConflictsBuilderList().forEach(Digest::replaceBody);
+      return copy.build();
+    }
     if (message instanceof ReadReply read) {
       var copy = read.toBuilder();
-      for (var object : copy.getObjectsBuilderList()) {
-        if (object.getState() == StoredObject.State.PRESENT) {
-          object.setData(of(object.getData()));
-        }
-      }
+      copy.getObjectsBuilderList().forEach(Digest::replaceBody);
       return copy.build();
     }
     return message;
+  }
+
+  private static void replaceBody(StoredObject.Builder object) {
+    if (object.getState() == StoredObject.State.PRESENT) {
+      object.setData(of(object.getData()));
+    }
   }
 }

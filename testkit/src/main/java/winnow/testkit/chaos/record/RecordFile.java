@@ -16,6 +16,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.zip.GZIPInputStream;
 import winnow.testkit.Parallel;
+import winnow.v1.AbortReply;
+import winnow.v1.AbortRequest;
 import winnow.v1.AddHoldRequest;
 import winnow.v1.AuditReply;
 import winnow.v1.AuditRequest;
@@ -27,9 +29,12 @@ import winnow.v1.Done;
 import winnow.v1.ExplainReply;
 import winnow.v1.ExplainRequest;
 import winnow.v1.Failure;
+import winnow.v1.FinishRequest;
 import winnow.v1.IdsReply;
 import winnow.v1.IdsRequest;
 import winnow.v1.PauseRequest;
+import winnow.v1.PrepareReply;
+import winnow.v1.PrepareRequest;
 import winnow.v1.PreviewReply;
 import winnow.v1.PreviewRequest;
 import winnow.v1.ReadReply;
@@ -83,7 +88,12 @@ public final class RecordFile {
           TicketRequest.getDefaultInstance(),
           TicketReply.getDefaultInstance(),
           ChangesRequest.getDefaultInstance(),
-          ChangesReply.getDefaultInstance());
+          ChangesReply.getDefaultInstance(),
+          PrepareRequest.getDefaultInstance(),
+          PrepareReply.getDefaultInstance(),
+          FinishRequest.getDefaultInstance(),
+          AbortRequest.getDefaultInstance(),
+          AbortReply.getDefaultInstance());
 
   private RecordFile() {}
 

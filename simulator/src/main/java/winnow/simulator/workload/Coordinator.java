@@ -1,0 +1,69 @@
+package winnow.simulator.workload;
+
+import winnow.model.message.Api;
+import winnow.simulator.Dice;
+import winnow.simulator.cluster.Client;
+
+/**
+ * An application that commits in two steps. It dawdles, repeats itself, changes its mind and dies.
+ */
+record Coordinator(Client client, Dice dice, Edits edits, Habits habits, Scheduler later) {
+  private static final int RESOLUTIONS = 2;
+
+  /** Runs an action in a fiber of its own after a pause, and ignores its failure. */
+  interface Scheduler {
+    void after(long millis, Runnable action);
+  }
+
+  /** In a fiber. What follows the vote runs later, so that others can meet the locks. */
+  void submit(Api.Transaction first) {
+    var lease = new Api.Lease(dice.oneOf(150L, 1_000L, 1_000L, 3_000L, 7_000L), dice.chance(0.5));
+    String id = first.requestId();
+    if (dice.chance(0.08)) {
+      later.after(
+          dice.spread(50), dice.chance(0.7) ? () -> client.abort(id) : () -> client.finish(id));
+    }
+    Api.Transaction transaction = first;
+    for (int round = 0; prepare(transaction, lease) instanceof Api.Conflicts; round++) {
+      if (round == RESOLUTIONS || dice.chance(0.2)) {
+        later.after(dice.spread(2 * lease.ms()), () -> client.abort(id));
+        return;
+      }
+      transaction = edits.resolved(transaction);
+    }
+    conclude(transaction, lease);
+  }
+
+  private Api.Vote prepare(Api.Transaction transaction, Api.Lease lease) {
+    if (dice.chance(habits.retries())) {
+      later.after(dice.spread(3_000), () -> client.prepare(transaction, lease));
+    }
+    return client.insist(() -> client.prepare(transaction, lease));
+  }
+
+  private void conclude(Api.Transaction transaction, Api.Lease lease) {
+    String id = transaction.requestId();
+    long pauseMs = dice.chance(0.5) ? dice.spread(50) : dice.below((int) lease.ms() * 5 / 4);
+    if (dice.chance(0.2)) {
+      later.after(
+          pauseMs / 2,
+          () -> client.prepare(transaction, new Api.Lease(lease.ms() / dice.oneOf(1, 10), false)));
+    }
+    if (dice.chance(habits.retries() / 2)) {
+      later.after(pauseMs / 2, () -> client.commit(edits.impostor(id)));
+    }
+    if (dice.chance(0.75)) {
+      later.after(
+          pauseMs,
+          dice.chance(0.9)
+              ? () -> client.insist(() -> client.finish(id))
+              : () -> client.commit(transaction));
+    }
+    if (dice.chance(0.25)) {
+      later.after(pauseMs + dice.spread(20), () -> client.insist(() -> client.abort(id)));
+    }
+    if (dice.chance(habits.retries())) {
+      later.after(pauseMs + dice.spread(3_000), () -> client.finish(id));
+    }
+  }
+}

@@ -1,0 +1,132 @@
+package winnow.simulator.mutant;
+
+import static winnow.simulator.mutant.Edits.GATE;
+import static winnow.simulator.mutant.Edits.drop;
+import static winnow.simulator.mutant.Edits.never;
+import static winnow.simulator.mutant.Edits.swap;
+
+import java.util.List;
+import winnow.simulator.mutant.ToldMutants.Told;
+
+/** The rules of commits in two steps. */
+final class PrepareMutants {
+  private static final String ADMISSION = "ledger/leader/Admission";
+  private static final String HOLDERS = "ledger/leader/LockHolders";
+  private static final String LOCKS = "ledger/leader/Locks";
+  private static final String ATTEMPT = "ledger/leader/LockAttempt";
+  private static final String OUTCOMES = "ledger/leader/PreparedOutcomes";
+  private static final String RECORDS = "ledger/state/PreparedRecords";
+  private static final String PURPOSE = "gateway/Purpose";
+  private static final String STORIES = "PrepareStoriesTest";
+
+  static final List<Mutant> SEEDED =
+      List.of(
+          new Mutant("prepared_spared", drop(GATE, "spare(sweep, prepared);")),
+          new Mutant(
+              "prepared_links_kept",
+              drop(PURPOSE, "kept.addElements(kept.size(), proposal.linked());")),
+          new Mutant(
+              "prepared_objects_kept",
+              swap(PURPOSE, "new LongArrayList(proposal.expected())", "new LongArrayList()")),
+          new Mutant(
+              "prepared_locks_commits",
+              swap(ATTEMPT, "holders.areFree(proposal.expected(), written)", "true")),
+          new Mutant(
+              "prepared_locks_checks", swap(LOCKS, "writes || place.writes()", "place.writes()")),
+          new Mutant(
+              "prepared_taken_over",
+              swap(HOLDERS, "state.prepared().all()", "List.<PreparedRecords.Open>of()")),
+          new Mutant(
+              "prepared_saved",
+              drop(
+                  "ledger/state/LedgerTable",
+                  "state.prepared().save(state.clockMs(), rows::add);")),
+          new Mutant(
+              "prepared_abort_bars",
+              drop("ledger/state/LedgerState", "requests.addAbort(request, position);")),
+          new Mutant("prepared_lease_ends", drop("ledger/leader/Leader", "prepared.expire();")),
+          new Mutant(
+              "prepared_lease_not_shortened",
+              swap(HOLDERS, "wantedMs, old.untilMs(),", "wantedMs, 0,")),
+          new Mutant(
+              "prepared_lease_from_now",
+              swap("ledger/leader/Timekeeper", "return tickedToMs +", "return state.clockMs() +")),
+          new Mutant(
+              "prepared_finish_bars",
+              swap(OUTCOMES, "return abort(request);", "return new CommitCalls.Aborted();")),
+          new Mutant("prepared_id_taken", swap(ADMISSION, "&& holders.find(key).isEmpty()", "")));
+
+  static final List<Told> TOLD =
+      List.of(
+          new Told(
+              new Mutant(
+                  "prepared_after_seal",
+                  never(ADMISSION, "sweeps.awaitSealChange(prepare.kept())")),
+              "SealStoriesTest",
+              "aTransactionThatChecksASealedObjectWaitsToBePrepared",
+              "the wait of a prepare"),
+          new Told(
+              new Mutant(
+                  "prepared_unlinks_kept",
+                  drop(PURPOSE, "kept.addElements(kept.size(), write.undo().middle());")),
+              "SealStoriesTest",
+              "whatAPreparedTransactionUnlinksIsSparedBeforeTheSeal",
+              "the sealed objects"),
+          new Told(
+              new Mutant(
+                  "prepared_renewal_saved",
+                  swap(RECORDS, "summary.untilMs()[open.size()]", "record.untilMs()")),
+              STORIES,
+              "aPreparedTransactionAndItsRenewalOutliveLogCutsRestartsAndStateCopies",
+              "aborted unasked"),
+          new Told(
+              new Mutant(
+                  "prepared_five_minutes",
+                  swap(HOLDERS, "old.sinceMs() + Api.MAX_LEASE_MS", "Long.MAX_VALUE")),
+              STORIES,
+              "renewalsEndAfterFiveMinutes",
+              "overdraws"),
+          new Told(
+              new Mutant(
+                  "prepared_erased",
+                  drop(
+                      RECORDS,
+                      "loop.awaitOffloaded(() -> table.compact(Keys.of(RECORDS), Keys.after(RECORDS)));")),
+              STORIES,
+              "theBodiesOfAnAbortedTransactionLeaveTheLedgersTablesAlsoAfterARestart",
+              "the ledger's files"),
+          new Told(
+              new Mutant(
+                  "prepared_fair",
+                  swap(
+                      LOCKS,
+                      "writes || place.writes()",
+                      "(writes || place.writes()) && place.claim().granted == place.claim().ids.length")),
+              STORIES,
+              "checkersShareALockButDoNotPassAWriterThatWaits",
+              "the late checker"),
+          new Told(
+              new Mutant(
+                  "prepared_wait_is_final",
+                  swap(
+                      ADMISSION,
+                      "refusing(key, Ground.LOCKED, new CommitCalls.Locked(locks.claim().awaitedIds()))",
+                      "new CommitCalls.Locked(locks.claim().awaitedIds())")),
+              STORIES,
+              "aCommitThatHasWaitedTooLongIsRefusedForGood",
+              "was refused, and commits"),
+          new Told(
+              new Mutant(
+                  "prepared_room",
+                  swap("ledger/leader/DiskRoom", "admitted + reserved +", "admitted +")),
+              STORIES,
+              "othersLeaveAPreparedTransactionItsRoomOnTheDisks",
+              "reserved room"),
+          new Told(
+              new Mutant("prepared_memory", drop(HOLDERS, "memory.add(holder.weight());")),
+              STORIES,
+              "preparedTransactionsTakeABoundedPartOfTheHeapAlsoAfterAnElection",
+              "the prepared transactions"));
+
+  private PrepareMutants() {}
+}
