@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import winnow.model.IdSet;
 import winnow.model.message.Request;
+import winnow.model.message.UndoCalls;
 import winnow.platform.RealHost;
 import winnow.platform.net.Address;
 import winnow.platform.security.Secret;
@@ -84,6 +85,11 @@ public final class DirectClient implements AutoCloseable {
 
   public <R> R askLedger(Request<R> request) {
     return call(transferClient -> transferClient.askLedger(request));
+  }
+
+  /** Declares that bodies hold ids or, with false, only asks. Returns whether that is now so. */
+  public boolean declare(boolean bodiesHoldIds) {
+    return askLedger(new UndoCalls.Declare(bodiesHoldIds)).bodiesHoldIdsAt() != 0;
   }
 
   public <R> R askStore(Request<R> request) {

@@ -56,6 +56,9 @@ public final class Export {
     Pass last =
         cluster.call(
             transferClient -> Passes.run(transferClient, export.new Reader(transferClient.loop())));
+    if (cluster.declare(false)) {
+      file.addBodiesHoldIds();
+    }
     return new Result(last.tid(), file.objects(), export.lost);
   }
 

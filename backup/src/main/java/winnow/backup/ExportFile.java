@@ -170,6 +170,10 @@ final class ExportFile {
     }
   }
 
+  void addBodiesHoldIds() {
+    append(List.of(new Part.BodiesHoldIds()));
+  }
+
   synchronized boolean hasAny(IdSet ids) {
     return ids.intersects(objects);
   }

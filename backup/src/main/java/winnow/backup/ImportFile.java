@@ -118,6 +118,7 @@ public final class ImportFile {
               }));
       writer.flush();
       load.addMissing(missing);
+      cluster.declare(inventory.bodiesHoldIds());
       load.finish(
           objects(),
           inventory.nextIdAt(load.tid()),

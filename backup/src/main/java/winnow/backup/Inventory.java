@@ -23,6 +23,7 @@ final class Inventory {
   private final List<IdSet> laterObjects = new ArrayList<>();
 
   private boolean hasReplaced;
+  private boolean bodiesHoldIds;
   private long tid;
 
   private Part.@Nullable Start start;
@@ -50,6 +51,7 @@ final class Inventory {
       }
       case Part.Stored _, Part.Lost _ -> add(placed.part().object().orElseThrow());
       case Part.Gone gone -> add(gone);
+      case Part.BodiesHoldIds _ -> bodiesHoldIds = true;
       case Part.End end -> {
         end(end.objects());
         require(
@@ -72,6 +74,10 @@ final class Inventory {
    */
   boolean hasReplaced() {
     return hasReplaced;
+  }
+
+  boolean bodiesHoldIds() {
+    return bodiesHoldIds;
   }
 
   /** After the last record: for one reading of the file, hands on the objects that count. */

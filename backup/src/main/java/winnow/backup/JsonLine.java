@@ -30,6 +30,7 @@ final class JsonLine {
               StreamReadConstraints.builder().maxStringLength(Format.MAX_RECORD_BYTES).build())
           .build();
 
+  private static final String BODIES_HOLD_IDS = "bodiesHoldIds";
   private static final String EXAMPLE = "{\"id\": \"7\", \"refs\": [\"8\"], \"data\": \"aGk=\"}";
   private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(StandardCharsets.UTF_8);
 
@@ -88,6 +89,7 @@ final class JsonLine {
         json.writeStringField("later", Long.toString(later.tid()));
         json.writeStringField("nextId", Long.toString(later.nextId()));
       }
+      case Part.BodiesHoldIds _ -> json.writeBooleanField(BODIES_HOLD_IDS, true);
       case Part.End end -> json.writeStringField("objects", Long.toString(end.objects()));
       case Part.EndWithDigest end -> {
         json.writeStringField("objects", Long.toString(end.objects()));
@@ -141,9 +143,11 @@ final class JsonLine {
       case "lost" -> {
         repeated = lost;
         lost = true;
-        if (!json.hasToken(JsonToken.VALUE_TRUE)) {
-          throw flaw("\"lost\" must be true, or be left out");
-        }
+        requireTrue(name);
+      }
+      case BODIES_HOLD_IDS -> {
+        repeated = numbers.put(name, 1L) != null;
+        requireTrue(name);
       }
       case "digest" -> repeated = numbers.put(name, digest()) != null;
       default -> throw flaw("unknown field " + quote(name) + "; an object is like " + EXAMPLE);
@@ -153,7 +157,16 @@ final class JsonLine {
     }
   }
 
+  private void requireTrue(String name) {
+    if (!json.hasToken(JsonToken.VALUE_TRUE)) {
+      throw flaw(quote(name) + " must be true, or be left out");
+    }
+  }
+
   private Part toPart() {
+    if (numbers.remove(BODIES_HOLD_IDS) != null) {
+      return new Part.BodiesHoldIds();
+    }
     if (numbers.containsKey("export")) {
       Format.requireKnown(take("export"), line);
       return new Part.Start(take("tid"), take("nextId"));

@@ -39,6 +39,10 @@ sealed interface Part {
   @Tag(6)
   record Lost(long id, long[] refs) implements Part {}
 
+  /** The application had declared that its bodies hold ids. */
+  @Tag(79)
+  record BodiesHoldIds() implements Part {}
+
   /** The object that the record holds, if any. A lost body is given as empty. */
   default Optional<BulkCalls.Item> object() {
     return switch (this) {
@@ -65,6 +69,7 @@ sealed interface Part {
       case Lost lost -> digest(6, lost.id(), lost.refs().length, lost.refs(), new byte[0]);
       case Gone gone -> digest(2, gone.first(), gone.count(), new long[0], new byte[0]);
       case Later later -> digest(5, later.tid(), later.nextId(), new long[0], new byte[0]);
+      case BodiesHoldIds _ -> digest(79, 0, 0, new long[0], new byte[0]);
       case End _, EndWithDigest _ -> 0;
     };
   }

@@ -31,6 +31,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import winnow.backup.DirectClient;
 import winnow.backup.Progress;
 import winnow.backup.continuous.Backup;
@@ -40,6 +42,7 @@ import winnow.backup.continuous.SubtreeRestore;
 import winnow.backup.folder.Catalog;
 import winnow.cli.SharedCluster.Output;
 import winnow.client.WinnowClient;
+import winnow.model.IdSet;
 import winnow.model.message.Api;
 import winnow.testkit.JavaProcess;
 import winnow.testkit.TestCluster;
@@ -357,6 +360,126 @@ class ContinuousBackupTest {
   }
 
   @Test
+  void twoFoldersComeBackInOneCommitWithOneCopyOfWhatTheyShare() throws IOException {
+    long news = child(0, "news");
+    long sport = child(0, "sport");
+    long shared = child(news, "shared");
+    client.update(tx -> tx.link(sport, shared));
+    whileBackingUp(
+        () -> {
+          client.update(tx -> tx.write(0, List.of(), text("")));
+          awaitReclaimed(shared);
+        });
+    Path map = scratch.resolve("map");
+
+    assertThat(restoreSubtree(sport, news, "--map", map).out())
+        .contains("Restored 3 objects", "Not restored");
+
+    List<Long> copies = client.read(0).getRefsList();
+    assertThat(copies)
+        .map(id -> client.read(id).getData().toStringUtf8())
+        .containsExactly("sport", "news");
+    assertThat(client.read(copies.get(0)).getRefsList())
+        .hasSize(1)
+        .isEqualTo(client.read(copies.get(1)).getRefsList());
+    assertThat(Files.readAllLines(map)).hasSize(3);
+    assertThat(restoreSubtree(news).err()).contains("already refers to " + copies.get(1));
+  }
+
+  @Test
+  void aTopThatWasEditedAfterAnotherHadGoneDoesNotComeBackStale() {
+    long early = child(0, "early");
+    long late = child(0, "late");
+    whileBackingUp(
+        () -> {
+          client.update(tx -> tx.unlink(0, early));
+          awaitReclaimed(early);
+          rewrite(late, "edited");
+          client.update(tx -> tx.unlink(0, late));
+          awaitReclaimed(late);
+        });
+
+    assertThat(restoreSubtree(early, late).err()).contains("[" + late + "] were written after");
+    assertThat(client.read(0).getRefsList()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aParentPointerDoesNotBringBackADeletedFolderUnasked(boolean documentWentFirst) {
+    long old = child(0, "old folder");
+    long wanted = child(old, "wanted");
+    long secret = child(old, "private");
+    long picture = child(wanted, "picture");
+    client.update(
+        tx -> {
+          tx.link(wanted, old);
+          tx.link(secret, old);
+          tx.link(picture, wanted);
+        });
+    whileBackingUp(
+        () -> {
+          if (documentWentFirst) {
+            client.update(tx -> tx.unlink(old, wanted));
+          }
+          client.update(tx -> tx.unlink(0, old));
+          awaitReclaimed(secret);
+          awaitReclaimed(wanted);
+        });
+
+    Output refused = restoreSubtree(wanted);
+    assertThat(refused.exitCode()).isOne();
+    assertThat(refused.err()).contains("[" + old + "]", "--without", "--with-parents");
+    assertThat(client.read(0).getRefsList()).isEmpty();
+
+    assertThat(restoreSubtree(wanted, "--without", old).out()).contains("Restored 2 objects");
+    assertThat(client.read(client.read(0).getRefs(0)).getRefsList()).hasSize(1);
+    assertThat(restoreSubtree(wanted, "--with-parents", "--again").out())
+        .contains("Restored 4 objects");
+  }
+
+  @Test
+  void aDocumentThatWasMovedInIsNotTakenForAParent() {
+    long top = child(0, "folder");
+    long document = child(0, "document");
+    whileBackingUp(
+        () -> {
+          client.update(
+              tx -> {
+                tx.unlink(0, document);
+                tx.link(top, document);
+                tx.link(document, top);
+              });
+          client.update(tx -> tx.unlink(0, top));
+          awaitReclaimed(top);
+        });
+
+    assertThat(restoreSubtree(top).out()).contains("Restored 2 objects");
+  }
+
+  @Test
+  void theDeclarationThatBodiesHoldIdsStopsNewIdsAndSurvivesEveryWayOut() {
+    long top = reclaimedAfterABackup();
+    client.declareBodiesHoldIds();
+    assertThat(restoreSubtree(top).err()).contains("bodies hold ids");
+    assertThat(command("relink", child(0, "a"), "--under", 0, "--dir", dir()).err())
+        .contains("bodies hold ids");
+    backUpOnce();
+    Path lines = scratch.resolve("export.jsonl");
+    Path binary = scratch.resolve("export.bin");
+    command("export", "--dir", dir(), lines);
+    command("export", "--dir", dir(), binary);
+
+    for (Object[] words :
+        new Object[][] {{"restore", "--from", folder}, {"import", lines}, {"import", binary}}) {
+      try (TestCluster fresh = TestCluster.throwaway(scratch, TestCluster.smallest())) {
+        Object[] target = {"--dir", fresh.local().dir()};
+        assertThat(command(ObjectArrays.concat(words, target, Object.class)).exitCode()).isZero();
+        assertThat(fresh.client().status().getBodiesHoldIds()).as("after %s", words[1]).isTrue();
+      }
+    }
+  }
+
+  @Test
   void aSubtreeThatIsRestoredAgainWithoutAMapIsLinkedOnce() {
     long top = reclaimedAfterABackup();
     Object[] restore = {"restore-subtree", top, "--under", 0, "--from", folder, "--dir", dir()};
@@ -372,7 +495,8 @@ class ContinuousBackupTest {
     assertThat(second.err()).contains("already refers to " + copy);
 
     // As for a run that began before the first had linked.
-    var subtree = new Subtree(client, folder, Catalog.read(folder), OptionalLong.empty(), top);
+    var subtree =
+        new Subtree(client, folder, Catalog.read(folder), OptionalLong.empty(), new IdSet(), top);
     assertThatThrownBy(() -> new SubtreeRestore(client, subtree).linkUnder(0, false, () -> {}))
         .hasMessageContaining("already refers to " + copy);
 
@@ -430,7 +554,8 @@ class ContinuousBackupTest {
   void aSubtreeIsLinkedUnderAParentThatIsSavedBetweenAnyTwoCalls() throws IOException {
     long top = reclaimedAfterABackup();
     long parent = child(0, "busy");
-    var subtree = new Subtree(client, folder, Catalog.read(folder), OptionalLong.empty(), top);
+    var subtree =
+        new Subtree(client, folder, Catalog.read(folder), OptionalLong.empty(), new IdSet(), top);
     try (var editor = new Interloper(live.access().gateways().getFirst());
         WinnowClient behind =
             WinnowClient.builder(List.of(editor.url()), live.access().token())
@@ -453,6 +578,20 @@ class ContinuousBackupTest {
     assertThat(command("forget-backups", "--dir", dir()).exitCode()).isZero();
 
     assertThat(client.status().getBackupLagMs()).isZero();
+  }
+
+  private Output restoreSubtree(Object... words) {
+    Object[] common = {"restore-subtree", "--under", 0, "--from", folder, "--dir", dir()};
+    return command(ObjectArrays.concat(common, words, Object.class));
+  }
+
+  private void whileBackingUp(Runnable work) {
+    try (DirectClient visit = live.visit();
+        Backup backup = new Backup(visit, folder, Backup.Retention.STANDARD, _ -> {})) {
+      catchUp(backup);
+      work.run();
+      catchUp(backup);
+    }
   }
 
   private long reclaimedAfterABackup() {

@@ -5,6 +5,7 @@ import io.grpc.MethodDescriptor;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import winnow.v1.AddHoldRequest;
 import winnow.v1.ApproveSweepRequest;
 import winnow.v1.AuditReply;
@@ -138,12 +139,33 @@ public final class Operator {
 
   /** Appends a reference, and leaves the body. Returns a version of the parent that has it. */
   public long relink(long id, long parent) {
-    return relink(RelinkRequest.newBuilder().setId(id).setUnder(parent));
+    return relink(List.of(id), parent);
+  }
+
+  /** The same for several objects, in one commit. */
+  public long relink(List<Long> ids, long parent) {
+    RelinkRequest.Builder request = RelinkRequest.newBuilder().setId(ids.get(0)).setUnder(parent);
+    ids.stream().skip(1).forEach(id -> request.addMoreBuilder().setId(id));
+    return relink(request);
   }
 
   /** The same, but {@code INVALID} if the parent has another restored copy of the original. */
   public long linkOnlyCopy(long id, long parent, long original) {
-    return relink(RelinkRequest.newBuilder().setId(id).setUnder(parent).setOnlyCopyOf(original));
+    return linkOnlyCopies(Map.of(original, id), parent);
+  }
+
+  /** The same for several, in one commit. The map gives each original's copy. */
+  public long linkOnlyCopies(Map<Long, Long> copies, long parent) {
+    RelinkRequest.Builder request = RelinkRequest.newBuilder().setUnder(parent);
+    copies.forEach(
+        (original, id) -> {
+          if (request.hasOnlyCopyOf()) {
+            request.addMoreBuilder().setId(id).setOnlyCopyOf(original);
+          } else {
+            request.setId(id).setOnlyCopyOf(original);
+          }
+        });
+    return relink(request);
   }
 
   /**

@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import winnow.model.IdSet;
 import winnow.model.ReferenceDiff;
+import winnow.model.SortedIds;
 import winnow.model.log.Write;
 import winnow.model.message.Api;
 import winnow.model.message.Order;
@@ -40,29 +41,31 @@ public final class Rescues {
   }
 
   /**
-   * Appends a reference to a parent, unless it has one. Returns a version of the parent that does.
+   * Appends the references that a parent lacks. Returns a version of the parent that has them all.
    *
-   * @param check sees the parent before the reference is added, and may refuse
+   * @param check sees the parent before anything is added, and may refuse
    */
   public long relink(
-      Optional<Order.Ticket> brought, long id, long parentId, Consumer<Stored> check) {
+      Optional<Order.Ticket> brought, long[] ids, long parentId, Consumer<Stored> check) {
     Order.Ticket ticket = usable(brought);
-    String requestId = Api.RELINK_PREFIX + "%d/%d/%d".formatted(ticket.nonce(), id, parentId);
+    String requestId = Api.RELINK_PREFIX + "%d/%d/%d".formatted(ticket.nonce(), ids[0], parentId);
     return once(
         requestId,
         TRIES,
         () -> {
           refuseIfBodiesHoldIds();
           Stored parent = parents(new long[] {parentId}).objects().getFirst();
-          if (Longs.contains(parent.refs(), id)) {
+          long[] present = SortedIds.of(parent.refs());
+          long[] lacking =
+              Arrays.stream(ids).filter(id -> Arrays.binarySearch(present, id) < 0).toArray();
+          if (lacking.length == 0) {
             // Another attempt may have made it since this one began, and the parent been saved
             // again.
             return database.committedAt(requestId).orElse(parent.version());
           }
           check.accept(parent);
-          requireNotDroppedSince(ticket, IdSet.of(id));
-          return commit(
-              requestId, List.of(withRefs(parent, Longs.concat(parent.refs(), new long[] {id}))));
+          requireNotDroppedSince(ticket, IdSet.of(lacking));
+          return commit(requestId, List.of(withRefs(parent, Longs.concat(parent.refs(), lacking))));
         });
   }
 

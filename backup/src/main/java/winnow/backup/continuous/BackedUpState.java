@@ -112,14 +112,7 @@ record BackedUpState(
     // A scan's reclaimed ids are newer than the first part of its stretch's log.
     scans().forEach(stretch -> FrameReader.readWhole(folder, stretch.reclaimedFile(), taker));
     for (Stretch stretch : sources.reversed()) {
-      readLog(stretch, taker);
-      if (stretch.hasObjects() && isNeeded(stretch)) {
-        RescuedBodies.read(folder, stretch, taker);
-        Workers.each(
-            catalog.partitions(),
-            THREADS,
-            partition -> FrameReader.readWhole(folder, stretch.objectsFile(partition), taker));
-      }
+      readStretch(stretch, taker);
     }
     for (BulkCalls.Version version :
         RescuedBodies.search(folder, catalog, lost, sound -> receiver.accept(List.of(sound)))) {
@@ -132,6 +125,47 @@ record BackedUpState(
       receiver.accept(List.of(version.item()));
     }
     return found;
+  }
+
+  /**
+   * Hands over every version through the TID that its files have, one at a time and in any order.
+   */
+  void readHistory(Consumer<BulkCalls.Version> receiver) {
+    Object turn = new Object();
+    Consumer<Piece> taker =
+        piece -> {
+          if (piece instanceof Piece.Versions page) {
+            synchronized (turn) {
+              page.versions().stream().filter(it -> it.version() <= tid).forEach(receiver);
+            }
+          }
+        };
+    sources.forEach(stretch -> readStretch(stretch, taker));
+  }
+
+  /**
+   * What the backup has from this state's last stretch to its end. It serves only for {@link
+   * #readHistory}.
+   */
+  BackedUpState onward() {
+    List<Stretch> all = catalog.stretches();
+    return new BackedUpState(
+        folder,
+        catalog,
+        all.subList(all.indexOf(sources.getLast()), all.size()),
+        Long.MAX_VALUE,
+        true);
+  }
+
+  private void readStretch(Stretch stretch, Consumer<Piece> taker) {
+    readLog(stretch, taker);
+    if (stretch.isScanned() && stretch.hasObjects() && isNeeded(stretch)) {
+      RescuedBodies.read(folder, stretch, taker);
+      Workers.each(
+          catalog.partitions(),
+          THREADS,
+          partition -> FrameReader.readWhole(folder, stretch.objectsFile(partition), taker));
+    }
   }
 
   private void readLog(Stretch stretch, Consumer<Piece> taker) {

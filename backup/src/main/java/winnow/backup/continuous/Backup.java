@@ -182,6 +182,9 @@ public final class Backup implements AutoCloseable {
     long began = System.nanoTime();
     beginBaseIfDue();
     LedgerCalls.Newest end = cluster.askLedger(new LedgerCalls.GetNewest());
+    if (!catalog().bodiesHoldIds() && cluster.declare(false)) {
+      folder.noteBodiesHoldIds();
+    }
     boolean reachedEnd = stepUnlessDamaged(end);
     Catalog catalog = folder.catalog();
     Optional<Catalog.Covered> newest = catalog.newest();

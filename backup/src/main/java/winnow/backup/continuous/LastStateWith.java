@@ -1,6 +1,5 @@
 package winnow.backup.continuous;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -14,10 +13,11 @@ import winnow.backup.folder.Catalog;
 import winnow.backup.folder.FrameReader;
 import winnow.backup.folder.Piece;
 import winnow.backup.folder.Stretch;
+import winnow.model.IdSet;
 import winnow.transfer.TransferFailure;
 
 /**
- * Finds the newest covered state in which an id is not yet reclaimed.
+ * Finds the newest covered state in which none of some ids is reclaimed yet.
  *
  * <p>Only a log says when an id went. A scan lists all that had gone by its end, however long
  * before or after its own TID, so it speaks only for the states that are made from it.
@@ -25,17 +25,17 @@ import winnow.transfer.TransferFailure;
 final class LastStateWith {
   private final Path folder;
   private final Catalog catalog;
-  private final long id;
+  private final IdSet ids;
   private final Map<Stretch, Long> goneAfter = new HashMap<>();
   private final Map<Stretch, Boolean> inScan = new HashMap<>();
 
-  LastStateWith(Path folder, Catalog catalog, long id) {
+  LastStateWith(Path folder, Catalog catalog, long... ids) {
     this.folder = folder;
     this.catalog = catalog;
-    this.id = id;
+    this.ids = IdSet.of(ids);
   }
 
-  /** The newest state of all, if the id is reclaimed in every one. */
+  /** The newest state of all, if every one lacks one of the ids. */
   BackedUpState find() {
     for (Catalog.Covered range : catalog.listed().reversed()) {
       try {
@@ -46,8 +46,11 @@ final class LastStateWith {
       } catch (BadFile e) {
         if (!wentBefore(range)) {
           throw new TransferFailure(
-              "%s, and the last state with object %d may need it. --at takes another state; %s"
-                  .formatted(e.getMessage(), id, catalog.describeCoverage()));
+              "%s, and the last state with %s may need it. --at takes another state; %s"
+                  .formatted(
+                      e.getMessage(),
+                      ids.size() == 1 ? "object " + ids.last() : "these objects",
+                      catalog.describeCoverage()));
         }
       }
     }
@@ -97,12 +100,15 @@ final class LastStateWith {
     return inScan.computeIfAbsent(stretch, this::searchScan);
   }
 
-  /** The TID after which the stretch's log saw the id reclaimed, or the highest of all. */
+  /**
+   * The TID after which the stretch's log first saw one of the ids reclaimed, or the highest of
+   * all.
+   */
   private long searchLog(Stretch stretch) {
-    LongArrayList found = new LongArrayList();
+    Map<Long, Long> found = new HashMap<>();
     BadFile flaw = null;
-    // The log has an id only once, so the file that has it makes all others needless.
-    for (int i = stretch.log().size() - 1; i >= 0 && found.isEmpty(); i--) {
+    // The log has an id only once, so the files that have the ids make all others needless.
+    for (int i = stretch.log().size() - 1; i >= 0 && found.size() < ids.size(); i--) {
       try {
         FrameReader.readBackwards(
             folder, stretch.logFile(i), stretch.log().get(i).durable(), noting(found));
@@ -110,22 +116,23 @@ final class LastStateWith {
         flaw = e;
       }
     }
-    if (found.isEmpty() && flaw != null) {
+    if (found.size() < ids.size() && flaw != null) {
       throw flaw;
     }
-    return found.longStream().min().orElse(Long.MAX_VALUE);
+    return found.values().stream().min(Long::compare).orElse(Long.MAX_VALUE);
   }
 
   private boolean searchScan(Stretch stretch) {
-    LongArrayList found = new LongArrayList();
+    Map<Long, Long> found = new HashMap<>();
     FrameReader.readWhole(folder, stretch.reclaimedFile(), noting(found));
     return !found.isEmpty();
   }
 
-  private Consumer<Piece> noting(LongArrayList found) {
+  /** Notes after which TID each of the ids went. */
+  private Consumer<Piece> noting(Map<Long, Long> found) {
     return piece -> {
-      if (piece instanceof Piece.Reclaimed gone && gone.ids().contains(id)) {
-        found.add(gone.after());
+      if (piece instanceof Piece.Reclaimed gone) {
+        gone.ids().and(ids).forEach(id -> found.merge(id, gone.after(), Math::min));
       }
     };
   }

@@ -122,6 +122,7 @@ public final class Restore {
     try {
       send(load);
       load.addMissing(dangling);
+      cluster.declare(state.catalog().bodiesHoldIds());
       load.finish(
           objects() + dangling.size(),
           Import.idAfterRestore(newest.nextId(), newest.place().position(), load.tid()),

@@ -1,6 +1,7 @@
 package winnow.backup.continuous;
 
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,28 +16,52 @@ import winnow.v1.ReadRequest;
 import winnow.v1.StoredObject;
 
 /**
- * The part of a backup that a running database has lost below one object. It ends at the objects
+ * The part of a backup that a running database has lost below some objects. It ends at the objects
  * that the database still has, such as the old parent or a shared picture.
  */
 public final class Subtree {
   private static final int IDS_A_READ = 10_000;
 
   final BackedUpState state;
-  final long top;
+  final long[] tops;
+  final IdSet leftOut;
   final IdSet members = new IdSet();
   final IdSet lostInState = new IdSet();
   private final List<String> notes = new ArrayList<>();
   private long shared;
+  private IdSet formerParents = new IdSet();
 
-  /** Without a TID, it takes the last state before the top was reclaimed. It changes nothing. */
-  public Subtree(WinnowClient client, Path folder, Catalog catalog, OptionalLong at, long top) {
-    this.top = top;
-    requireReclaimed(client.read(top));
+  /**
+   * Without a TID, it takes the last state before any top was reclaimed. It changes nothing.
+   *
+   * @param leftOut objects at which it ends too. The references to them are dropped
+   */
+  public Subtree(
+      WinnowClient client,
+      Path folder,
+      Catalog catalog,
+      OptionalLong at,
+      IdSet leftOut,
+      long... tops) {
+    this.tops = tops;
+    this.leftOut = leftOut;
+    client
+        .versions(ReadRequest.newBuilder().addAllIds(Longs.asList(tops)).build())
+        .getObjectsList()
+        .forEach(Subtree::requireReclaimed);
     BackedUpState wanted =
         at.isPresent()
             ? BackedUpState.of(folder, catalog, at)
-            : new LastStateWith(folder, catalog, top).find();
+            : new LastStateWith(folder, catalog, tops).find();
     state = wanted.fromASoundBase(candidate -> collect(client, candidate), notes::add);
+    if (at.isEmpty() && tops.length > 1) {
+      requireLastVersions();
+    }
+  }
+
+  /** The members that seem to have stood above a top. See {@link FormerParents}. */
+  public IdSet formerParents() {
+    return formerParents.and(members);
   }
 
   /** What an operator should know about the folder, although it does not harm this subtree. */
@@ -73,15 +98,46 @@ public final class Subtree {
                 }
               });
       graph.index();
-      walk(client, graph, from, ids.objects());
+      IdSet all = walk(client, graph, from, ids.objects(), new IdSet());
+      formerParents = new FormerParents(from, graph, IdSet.of(tops), all).find();
+      IdSet strangers = leftOut.without(all);
+      if (!strangers.isEmpty()) {
+        throw new TransferFailure(
+            "--without names objects that would not be restored anyway: "
+                + TransferFailure.some(strangers));
+      }
+      members.addAll(leftOut.isEmpty() ? all : walk(client, graph, from, ids.objects(), leftOut));
       lostInState.addAll(ids.lost());
       return from;
     }
   }
 
-  private void walk(WinnowClient client, ScratchGraph graph, BackedUpState from, IdSet inBackup) {
-    IdSet seen = IdSet.of(top);
-    for (List<Long> level = List.of(top); !level.isEmpty(); ) {
+  /** A top that was reclaimed later than another may have been edited in between. */
+  private void requireLastVersions() {
+    IdSet written = new IdSet();
+    state
+        .onward()
+        .readHistory(
+            version -> {
+              if (version.version() > state.tid() && members.contains(version.item().id())) {
+                written.add(version.item().id());
+              }
+            });
+    if (!written.isEmpty()) {
+      throw new TransferFailure(
+          ("the last state with all these objects is at TID %d, and %s were written after it. Restore the later ones apart, or give --at %d to take the older versions")
+              .formatted(state.tid(), TransferFailure.some(written), state.tid()));
+    }
+  }
+
+  /** Returns the reclaimed objects that the tops lead to. */
+  private IdSet walk(
+      WinnowClient client, ScratchGraph graph, BackedUpState from, IdSet inBackup, IdSet ends) {
+    IdSet found = new IdSet();
+    IdSet seen = IdSet.of(tops);
+    seen.addAll(ends);
+    shared = 0;
+    for (List<Long> level = Longs.asList(tops); !level.isEmpty(); ) {
       LongArrayList below = new LongArrayList();
       for (List<Long> some : Lists.partition(level, IDS_A_READ)) {
         var request = ReadRequest.newBuilder().addAllIds(some).build();
@@ -91,7 +147,7 @@ public final class Subtree {
             continue;
           }
           requireIn(from, inBackup, object.getId());
-          members.add(object.getId());
+          found.add(object.getId());
           graph.visit(
               object.getId(),
               ref -> {
@@ -103,6 +159,7 @@ public final class Subtree {
       }
       level = below;
     }
+    return found;
   }
 
   private static void requireIn(BackedUpState state, IdSet inBackup, long id) {
@@ -116,7 +173,7 @@ public final class Subtree {
   private static void requireReclaimed(StoredObject top) {
     if (top.getState() == StoredObject.State.PRESENT) {
       throw new TransferFailure(
-          "object %d has not been reclaimed. 'winnow relink' brings it back, with its own ids"
+          "object %d has not been reclaimed. 'winnow undo' or 'winnow relink' brings it back, with its own ids"
               .formatted(top.getId()));
     }
     if (top.getState() != StoredObject.State.RECLAIMED) {

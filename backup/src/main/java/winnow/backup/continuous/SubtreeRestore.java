@@ -1,11 +1,14 @@
 package winnow.backup.continuous;
 
+import com.google.common.base.Joiner;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -29,10 +32,10 @@ import winnow.v1.Write;
  * Commits a {@link Subtree} under new ids, in ordinary commits of any number.
  *
  * <p>All its objects are first created empty, so that cycles may span commits, and then written.
- * The last commit links the top, so applications see all or nothing. A short hold keeps the objects
- * until then. If this is interrupted, the hold lapses and they go like any orphans.
+ * The last commit links the tops, so applications see all or nothing. A short hold keeps the
+ * objects until then. If this is interrupted, the hold lapses and they go like any orphans.
  *
- * <p>The new top's id has a {@link CopyMark}, so a later run can tell that the parent has a copy.
+ * <p>Each new top's id has a {@link CopyMark}, so a later run can tell that the parent has a copy.
  */
 public final class SubtreeRestore {
   /** So many empty objects fit every node's memory. */
@@ -52,7 +55,9 @@ public final class SubtreeRestore {
 
   private final CommitRequest.Builder unsent = CommitRequest.newBuilder();
   private long unsentBytes;
-  private long newTop;
+
+  /** By old id, in the order in which they were given. */
+  private final Map<Long, Long> newTops = new LinkedHashMap<>();
 
   public SubtreeRestore(WinnowClient client, Subtree subtree) {
     this.client = client;
@@ -80,7 +85,7 @@ public final class SubtreeRestore {
   }
 
   /**
-   * Returns the TID at which the parent refers to the new top.
+   * Returns the TID at which the parent refers to the new tops.
    *
    * @param again whether the parent may have a copy already
    * @param onceNumbered is run when the new ids are known, and before anything is linked
@@ -90,7 +95,7 @@ public final class SubtreeRestore {
     long from = now.getTid();
     AddHoldRequest hold =
         AddHoldRequest.newBuilder()
-            .setName("restore-%d-%d".formatted(subtree.top, from))
+            .setName("restore-%d-%d".formatted(subtree.tops[0], from))
             .setFrom(from)
             .setHistory(now.getHistory())
             .setLifetimeMs(HOLD.toMillis())
@@ -113,9 +118,14 @@ public final class SubtreeRestore {
           .addHold(hold.toBuilder().setLifetimeMs(HOLD_FOR_A_RELINK.toMillis()).build());
       throw new TransferFailure(
           ("the copy is whole but NOT LINKED, because others keep rewriting %d. The hold %s keeps it"
-                  + " for %d minutes: run 'winnow relink %d --under %d'. With --map, then run this"
+                  + " for %d minutes: run 'winnow relink %s --under %d'. With --map, then run this"
                   + " command again, which only renames the map")
-              .formatted(parent, hold.getName(), HOLD_FOR_A_RELINK.toMinutes(), newTop, parent));
+              .formatted(
+                  parent,
+                  hold.getName(),
+                  HOLD_FOR_A_RELINK.toMinutes(),
+                  Joiner.on(' ').join(newTops.values()),
+                  parent));
     }
     try {
       client.operator().releaseHold(hold.getName());
@@ -130,14 +140,15 @@ public final class SubtreeRestore {
     try {
       return OptionalLong.of(
           again
-              ? client.operator().relink(newTop, parent)
-              : client.operator().linkOnlyCopy(newTop, parent, subtree.top));
+              ? client.operator().relink(List.copyOf(newTops.values()), parent)
+              : client.operator().linkOnlyCopies(newTops, parent));
     } catch (WinnowException e) {
       if (e.error() == Failure.Error.CONFLICT) {
         return OptionalLong.empty();
       }
       if (e.error() == Failure.Error.INVALID && !again) {
-        requireNoCopy(client, client.read(parent), subtree.top);
+        StoredObject under = client.read(parent);
+        newTops.keySet().forEach(top -> requireNoCopy(client, under, top));
       }
       throw e;
     }
@@ -149,8 +160,9 @@ public final class SubtreeRestore {
 
   /** An object that the database still has keeps its id. */
   public long newId(long old) {
-    if (old == subtree.top) {
-      return newTop;
+    Long top = newTops.get(old);
+    if (top != null) {
+      return top;
     }
     int index = Arrays.binarySearch(oldIds, old);
     return index < 0 ? old : firstIds.getLong(index / WRITES_A_COMMIT) + index % WRITES_A_COMMIT;
@@ -165,7 +177,9 @@ public final class SubtreeRestore {
   }
 
   private void createEmpty() {
-    newTop = new CopyMark(subtree.top).newId(count -> client.allocate((int) count));
+    for (long top : subtree.tops) {
+      newTops.put(top, new CopyMark(top).newId(count -> client.allocate((int) count)));
+    }
     for (int done = 0; done < oldIds.length; done += WRITES_A_COMMIT) {
       int count = Math.min(WRITES_A_COMMIT, oldIds.length - done);
       firstIds.add(client.allocate(count));
@@ -189,7 +203,10 @@ public final class SubtreeRestore {
                 .setId(newId(item.id()))
                 .setVersion(versions.getLong(index / WRITES_A_COMMIT))
                 .setData(ByteString.copyFrom(item.body()));
-        LongStream.of(item.refs()).map(this::newId).forEach(write::addRefs);
+        LongStream.of(item.refs())
+            .filter(ref -> !subtree.leftOut.contains(ref))
+            .map(this::newId)
+            .forEach(write::addRefs);
         unsentBytes += item.bytes();
       }
     }

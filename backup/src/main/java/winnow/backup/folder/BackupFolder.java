@@ -61,7 +61,7 @@ public final class BackupFolder implements AutoCloseable {
         Catalog catalog =
             CatalogFiles.exist(path)
                 ? Catalog.read(path, notes)
-                : new Catalog(founded, partitions, List.of());
+                : new Catalog(founded, partitions, List.of(), false);
         if (catalog.founded() != founded) {
           throw new BadFile(path, "holds the backup of another database; choose an empty folder");
         }
@@ -86,6 +86,10 @@ public final class BackupFolder implements AutoCloseable {
   /** Begins a base that owes nothing to earlier ones. See {@link Stretch.Start#resumesAt}. */
   public synchronized void beginAnew(Stretch.Head head, long resumesAt) {
     begin(catalog.stretches(), true, 0, head, resumesAt);
+  }
+
+  public synchronized void noteBodiesHoldIds() {
+    save(new Catalog(catalog.founded(), catalog.partitions(), catalog.stretches(), true));
   }
 
   /** Begins a base where the log ends. */

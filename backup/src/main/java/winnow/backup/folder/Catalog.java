@@ -9,14 +9,17 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import winnow.model.Topology;
+import winnow.model.codec.Since;
 
 /**
  * What a backup durably holds, and which TIDs that covers.
  *
  * @param founded tells the database from any other
  * @param stretches oldest first; the first is a base
+ * @param bodiesHoldIds whether the application has declared so. It then holds for every state
  */
-public record Catalog(long founded, int partitions, List<Stretch> stretches) {
+public record Catalog(
+    long founded, int partitions, List<Stretch> stretches, @Since(4) boolean bodiesHoldIds) {
   /** The TIDs that can be restored from the stretch at an index, both ends included. */
   public record Covered(int index, long from, long through) {
     public boolean has(long tid) {
@@ -205,7 +208,7 @@ public record Catalog(long founded, int partitions, List<Stretch> stretches) {
   }
 
   Catalog with(List<Stretch> others) {
-    return new Catalog(founded, partitions, List.copyOf(others));
+    return new Catalog(founded, partitions, List.copyOf(others), bodiesHoldIds);
   }
 
   private List<Stretch> sinceLast(Predicate<Stretch> kind) {

@@ -1,5 +1,7 @@
 package winnow.cli.operator;
 
+import com.google.common.base.Joiner;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -14,8 +16,8 @@ import winnow.v1.ExplainReply;
     description =
         "Appends a reference to a parent. Unlike 'undo', it restores no body and no order.")
 public final class RelinkCommand extends ClusterCommand {
-  @Parameters(paramLabel = "ID", converter = WholeNumber.class)
-  long id;
+  @Parameters(paramLabel = "ID", arity = "1..*", converter = WholeNumber.class)
+  List<Long> ids = List.of();
 
   @Option(
       names = "--under",
@@ -27,15 +29,22 @@ public final class RelinkCommand extends ClusterCommand {
 
   @Override
   int run(WinnowClient client, Screen screen) {
-    long tid = client.operator().relink(id, parent);
+    long tid = client.operator().relink(ids, parent);
     screen.result(
         CommitReply.newBuilder().setTid(tid).build(),
         () -> {
-          screen.line("Object " + parent + " refers to " + id + ", as of TID " + tid + ".");
+          screen.line(
+              "Object "
+                  + parent
+                  + " refers to "
+                  + Joiner.on(", ").join(ids)
+                  + ", as of TID "
+                  + tid
+                  + ".");
           screen.line(
               "Its body and the order of its references were not restored; 'winnow undo' does that.");
         });
-    return isReached(client, screen, id, parent) ? 0 : 1;
+    return isReached(client, screen, ids.getFirst(), parent) ? 0 : 1;
   }
 
   /**

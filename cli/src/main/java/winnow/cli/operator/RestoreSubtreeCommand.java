@@ -7,8 +7,13 @@ import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,16 +24,23 @@ import winnow.backup.continuous.Subtree;
 import winnow.backup.continuous.SubtreeRestore;
 import winnow.backup.folder.Catalog;
 import winnow.client.WinnowClient;
+import winnow.model.IdSet;
+import winnow.model.message.Api;
 import winnow.platform.Folders;
 import winnow.transfer.TransferFailure;
 import winnow.v1.StoredObject;
 
 @Command(
     name = "restore-subtree",
-    description = "Brings a reclaimed object back from a backup, with all below it, under new ids.")
+    description =
+        "Brings reclaimed objects back from a backup, with all below them, under new ids.")
 public final class RestoreSubtreeCommand extends ClusterCommand {
-  @Parameters(paramLabel = "ID", converter = WholeNumber.class)
-  long id;
+  @Parameters(
+      paramLabel = "ID",
+      arity = "1..*",
+      converter = WholeNumber.class,
+      description = "Name all in one command, so that what they share comes back once.")
+  List<Long> ids = List.of();
 
   @Option(
       names = "--from",
@@ -49,7 +61,7 @@ public final class RestoreSubtreeCommand extends ClusterCommand {
       names = "--at",
       paramLabel = "TID",
       converter = WholeNumber.class,
-      description = "The state to take. Without it, the last before the object was reclaimed.")
+      description = "The state to take. Without it, the last before any of them was reclaimed.")
   @Nullable Long at;
 
   @Option(
@@ -71,8 +83,34 @@ public final class RestoreSubtreeCommand extends ClusterCommand {
   @Option(names = "--again", description = "Links a copy although the parent has an earlier run's.")
   boolean again;
 
+  @Option(
+      names = "--without",
+      paramLabel = "ID",
+      split = ",",
+      converter = WholeNumber.class,
+      description =
+          "Leaves out an object, such as a former parent, and drops the references to it.")
+  List<Long> without = List.of();
+
+  @Option(
+      names = "--with-parents",
+      description =
+          "Also restores deleted former parents that the objects refer to, with all that is in them.")
+  boolean withParents;
+
   @Override
   int run(WinnowClient client, Screen screen) {
+    long[] tops = ids.stream().mapToLong(id -> id).distinct().toArray();
+    if (tops.length > Api.MAX_RELINKED) {
+      return screen.refuse("one run restores at most " + Api.MAX_RELINKED + " ids");
+    }
+    if (!Collections.disjoint(ids, without)) {
+      return screen.refuse("--without names an object that is also to be restored");
+    }
+    if (client.status().getBodiesHoldIds()) {
+      return screen.refuse(
+          "the application has declared that its bodies hold ids, and this command gives new ids and changes no body. Restore the backup into a new cluster with 'winnow restore --at TID', and copy the objects through the application");
+    }
     StoredObject under = client.read(parent);
     if (under.getState() != StoredObject.State.PRESENT) {
       return screen.refuse("the parent " + parent + " is not an object in this database");
@@ -81,14 +119,14 @@ public final class RestoreSubtreeCommand extends ClusterCommand {
       return screen.refuse(map + " exists; give --map a new file");
     }
     for (Path draft : drafts()) {
-      OptionalLong linkedBefore = topIn(draft);
-      if (linkedBefore.isPresent() && under.getRefsList().contains(linkedBefore.getAsLong())) {
+      Map<Long, Long> copies = topsIn(draft);
+      if (copies.size() == tops.length && under.getRefsList().containsAll(copies.values())) {
         nameMap(draft);
-        return reportEarlierRun(client, screen, linkedBefore.getAsLong());
+        return reportEarlierRun(client, screen, copies);
       }
     }
     if (!again) {
-      SubtreeRestore.requireNoCopy(client, under, id);
+      ids.forEach(id -> SubtreeRestore.requireNoCopy(client, under, id));
     }
     OptionalLong tid = at == null ? OptionalLong.empty() : OptionalLong.of(at);
     Catalog catalog = Catalog.read(folder, note -> screen.note("winnow: " + note));
@@ -100,8 +138,17 @@ public final class RestoreSubtreeCommand extends ClusterCommand {
     }
     Subtree subtree =
         screen.whileWaiting(
-            "reading the backup", () -> new Subtree(client, folder, catalog, tid, id));
+            "reading the backup",
+            () ->
+                new Subtree(client, folder, catalog, tid, IdSet.of(Longs.toArray(without)), tops));
     subtree.notes().forEach(note -> screen.note("winnow: " + note));
+    if (!withParents && !subtree.formerParents().isEmpty()) {
+      return screen.refuse(
+          ("the objects refer to %s, which seem to have been their parents. Those were deleted too, and would come back with all that was in them: %s in all. Leave them out with --without, or add --with-parents")
+              .formatted(
+                  TransferFailure.some(subtree.formerParents()),
+                  Figures.objects(subtree.objects())));
+    }
     String lost = TransferFailure.some(subtree.lost());
     if (!subtree.lost().isEmpty() && !lostAsEmpty) {
       return screen.refuse(
@@ -115,7 +162,7 @@ public final class RestoreSubtreeCommand extends ClusterCommand {
             "committing", () -> graft.linkUnder(parent, again, () -> draftMap(graft)));
     nameMap(draftOf(graft));
 
-    long top = graft.newId(id);
+    long top = graft.newId(tops[0]);
     screen.result(
         present(top),
         () -> {
@@ -125,9 +172,13 @@ public final class RestoreSubtreeCommand extends ClusterCommand {
                       Figures.objects(subtree.objects()),
                       subtree.tid(),
                       Figures.objects(subtree.shared())));
+          for (long id : tops) {
+            screen.line(
+                "Object %d is now %d, and %d refers to it as of TID %d."
+                    .formatted(id, graft.newId(id), parent, linked));
+          }
           screen.line(
-              "Object %d is now %d, and %d refers to it as of TID %d."
-                  .formatted(id, top, parent, linked));
+              "Not restored: their old ids, the parent's body and order, and other objects' references to them. No id inside a body was changed.");
         });
     if (!subtree.lost().isEmpty()) {
       screen.note(
@@ -136,13 +187,16 @@ public final class RestoreSubtreeCommand extends ClusterCommand {
     return RelinkCommand.isReached(client, screen, top, parent) && subtree.lost().isEmpty() ? 0 : 1;
   }
 
-  private int reportEarlierRun(WinnowClient client, Screen screen, long top) {
+  private int reportEarlierRun(WinnowClient client, Screen screen, Map<Long, Long> copies) {
+    long top = Objects.requireNonNull(copies.get(ids.getFirst()));
     screen.result(
         present(top),
         () ->
-            screen.line(
-                "An earlier run has restored object %d as %d, and %d refers to it."
-                    .formatted(id, top, parent)));
+            copies.forEach(
+                (id, copy) ->
+                    screen.line(
+                        "An earlier run has restored object %d as %d, and %d refers to it."
+                            .formatted(id, copy, parent))));
     return RelinkCommand.isReached(client, screen, top, parent) ? 0 : 1;
   }
 
@@ -163,17 +217,24 @@ public final class RestoreSubtreeCommand extends ClusterCommand {
     }
   }
 
-  /** The top's new id in the map that an interrupted run has left. */
-  private OptionalLong topIn(Path draft) {
-    String old = id + " ";
+  /** The tops' new ids, by their old ones, in the map that an interrupted run has left. */
+  private Map<Long, Long> topsIn(Path draft) {
+    Set<Long> tops = Set.copyOf(ids);
+    Map<Long, Long> copies = new TreeMap<>();
     try (Stream<String> lines = Files.lines(draft, StandardCharsets.ISO_8859_1)) {
-      return lines
-          .filter(line -> line.startsWith(old))
-          .flatMap(line -> Stream.ofNullable(Longs.tryParse(line.substring(old.length()))))
-          .mapToLong(Long::longValue)
-          // New ids are higher. A lower one is what remains of a line that was cut short.
-          .filter(top -> top > id)
-          .findFirst();
+      lines
+          .map(line -> line.split(" ", 2))
+          .filter(pair -> pair.length == 2)
+          .forEach(
+              pair -> {
+                Long old = Longs.tryParse(pair[0]);
+                Long copy = Longs.tryParse(pair[1]);
+                // New ids are higher. A lower one is what remains of a line that was cut short.
+                if (old != null && copy != null && tops.contains(old) && copy > old) {
+                  copies.putIfAbsent(old, copy);
+                }
+              });
+      return copies;
     } catch (IOException e) {
       throw new UncheckedIOException("cannot read " + draft + ": " + e, e);
     }
@@ -210,6 +271,6 @@ public final class RestoreSubtreeCommand extends ClusterCommand {
 
   /** Each run has its own, since any of them may be the one that links. */
   private Path draftOf(SubtreeRestore graft) {
-    return Path.of(map + "." + graft.newId(id) + ".partial");
+    return Path.of(map + "." + graft.newId(ids.getFirst()) + ".partial");
   }
 }

@@ -20,6 +20,7 @@ public final class Api {
   public static final long MAX_REPLACED_REFS = 4_000_000;
 
   public static final int MAX_REQUEST_ID_CHARS = 1_000;
+  public static final int MAX_RELINKED = 1_000;
   public static final int MAX_REFERRERS = 100_000;
 
   public static final int MAX_CHANGES = 100_000;

@@ -11,6 +11,8 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import winnow.gateway.Database;
 import winnow.gateway.Refusal;
 import winnow.gateway.Rescues;
@@ -158,15 +160,28 @@ final class OperatorCalls {
   }
 
   private CompletableFuture<CommitReply> relink(RelinkRequest request) {
-    long id = inRange(request.getId(), "id");
-    long parent = inRange(request.getUnder(), "under");
-    if (id == parent) {
-      throw Rejection.invalid("a reference to itself cannot keep object " + id);
+    if (request.getMoreCount() >= Api.MAX_RELINKED) {
+      throw Rejection.tooLarge("a relink takes at most " + Api.MAX_RELINKED + " objects");
     }
-    Optional<CopyMark> onlyCopy =
-        request.hasOnlyCopyOf()
-            ? Optional.of(new CopyMark(inRange(request.getOnlyCopyOf(), "onlyCopyOf")))
-            : Optional.empty();
+    long parent = inRange(request.getUnder(), "under");
+    long[] ids =
+        LongStream.concat(
+                LongStream.of(request.getId()),
+                request.getMoreList().stream().mapToLong(RelinkRequest.More::getId))
+            .map(id -> inRange(id, "id"))
+            .distinct()
+            .toArray();
+    if (Longs.contains(ids, parent)) {
+      throw Rejection.invalid("a reference to itself cannot keep object " + parent);
+    }
+    List<CopyMark> onlyCopies =
+        Stream.concat(
+                request.hasOnlyCopyOf() ? Stream.of(request.getOnlyCopyOf()) : Stream.empty(),
+                request.getMoreList().stream()
+                    .filter(RelinkRequest.More::hasOnlyCopyOf)
+                    .map(RelinkRequest.More::getOnlyCopyOf))
+            .map(original -> new CopyMark(inRange(original, "onlyCopyOf")))
+            .toList();
     Optional<Order.Ticket> ticket = ticketOf(request);
     return rescue(
         database ->
@@ -176,10 +191,10 @@ final class OperatorCalls {
                     new Rescues(database)
                         .relink(
                             ticket,
-                            id,
+                            ids,
                             parent,
                             read ->
-                                onlyCopy.ifPresent(mark -> requireNoCopy(database, read, mark)))));
+                                onlyCopies.forEach(mark -> requireNoCopy(database, read, mark)))));
   }
 
   private CompletableFuture<UndoReply> undo(UndoRequest request) {

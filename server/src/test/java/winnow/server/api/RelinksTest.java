@@ -43,7 +43,7 @@ class RelinksTest {
   }
 
   private long link() {
-    return new Rescues(database).relink(Optional.of(ticket), CHILD, PARENT, _ -> {});
+    return new Rescues(database).relink(Optional.of(ticket), new long[] {CHILD}, PARENT, _ -> {});
   }
 
   private long saveParent(long... refs) {

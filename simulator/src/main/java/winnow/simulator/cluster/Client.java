@@ -237,7 +237,9 @@ public final class Client {
     return () ->
         call(
             TIMEOUT_MS,
-            database -> new Rescues(database).relink(Optional.of(ticket), id, parent, _ -> {}));
+            database ->
+                new Rescues(database)
+                    .relink(Optional.of(ticket), new long[] {id}, parent, _ -> {}));
   }
 
   public long declare(boolean bodiesHoldIds) {
