@@ -6,4 +6,4 @@
 - **Fix.** A relink takes a ticket, which the Java client and the command bring. Its commit has a request id made from that, so the ledger lets one attempt through. A ticket older than 8 minutes is refused, since the ledger forgets request ids after 10.
 - **Test.** `OperatorCommandsTest.aLateAttemptOfARelinkDoesNotUndoANewerDetach`.
 
-What is left: a relink that finds the reference already there commits nothing, so nothing records its ticket. A late attempt of that same call can still link the object after a later detach. That keeps an object, and loses none.
+A relink that finds the reference already there commits nothing, so nothing records its ticket. [A later fix](late-relink-undid-a-later-detach.md) covers that.
