@@ -125,7 +125,7 @@ public final class Subtree {
             });
     if (!written.isEmpty()) {
       throw new TransferFailure(
-          ("the last state with all these objects is at TID %d, and %s were written after it. Restore the later ones apart, or give --at %d to take the older versions")
+          "the last state with all these objects is at TID %d, and %s were written after it. Restore the later ones apart, or give --at %d to take the older versions"
               .formatted(state.tid(), TransferFailure.some(written), state.tid()));
     }
   }

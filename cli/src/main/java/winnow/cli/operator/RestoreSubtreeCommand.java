@@ -144,7 +144,7 @@ public final class RestoreSubtreeCommand extends ClusterCommand {
     subtree.notes().forEach(note -> screen.note("winnow: " + note));
     if (!withParents && !subtree.formerParents().isEmpty()) {
       return screen.refuse(
-          ("the objects refer to %s, which seem to have been their parents. Those were deleted too, and would come back with all that was in them: %s in all. Leave them out with --without, or add --with-parents")
+          "the objects refer to %s, which seem to have been their parents. Those were deleted too, and would come back with all that was in them: %s in all. Leave them out with --without, or add --with-parents"
               .formatted(
                   TransferFailure.some(subtree.formerParents()),
                   Figures.objects(subtree.objects())));
