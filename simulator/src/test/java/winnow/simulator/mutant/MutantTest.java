@@ -41,7 +41,8 @@ class MutantTest {
   }
 
   static Stream<ToldMutants.Told> told() {
-    return Stream.concat(ToldMutants.ALL.stream(), PrepareMutants.TOLD.stream())
+    return Stream.of(ToldMutants.ALL, PrepareMutants.TOLD, UndoMutants.TOLD)
+        .flatMap(List::stream)
         .filter(told -> isWanted(told.mutant()));
   }
 

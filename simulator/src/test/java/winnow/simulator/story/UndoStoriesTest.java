@@ -1,11 +1,13 @@
 package winnow.simulator.story;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static winnow.simulator.story.Story.ROOT;
 
 import com.google.common.primitives.Bytes;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,6 +18,7 @@ import winnow.model.message.Api;
 import winnow.model.message.Order;
 import winnow.simulator.cluster.Node;
 import winnow.simulator.oracle.Life;
+import winnow.world.MemoryDisk;
 
 /** An operator takes a commit back. The oracle checks every undo's commit against the history. */
 class UndoStoriesTest {
@@ -33,7 +36,7 @@ class UndoStoriesTest {
   @Test
   void everyRewrittenObjectGetsItsBodyAndOrderBackWithNoCollector() {
     Life.Version other = newest(folder[9]);
-    story.fleet.nodes(Role.COLLECTOR).forEach(node -> node.machine().crash());
+    stopCollectors();
     long created = story.newId();
     long tid =
         story.commit(
@@ -133,12 +136,13 @@ class UndoStoriesTest {
     story.world.runFor(LONG_MS);
     assertThat(isOnDisk(original)).isTrue();
 
+    stopCollectors();
     story.order(new Order.Resume());
     story.world.runFor(20_000);
 
-    assertThat(isOnDisk(original)).isFalse();
+    assertThat(isOnDisk(original)).as("what the pause kept").isFalse();
     refusal(() -> undo(tid, false), Refusal.Code.SNAPSHOT_TOO_OLD);
-    assertThat(story.status().blockers()).isEmpty();
+    assertThat(story.status().blockers()).noneMatch(it -> it.contains("undo"));
   }
 
   @Test
@@ -174,9 +178,53 @@ class UndoStoriesTest {
     refusal(() -> undo(smallDetach, false), Refusal.Code.SNAPSHOT_TOO_OLD);
     assertThat(story.status().blockers())
         .anyMatch(it -> it.endsWith("undo works for commit " + tid));
-    undo(tid, false);
+    assertUndone(tid);
     assertIsAgain(parent, original);
     story.settle();
+  }
+
+  @Test
+  void aQuestionThatIsAskedAfterTheWindowStillKeepsItsCommit() {
+    story.order(new Order.SetSweepLimit(10));
+    stopCollectors();
+    long tid = emptyTheFolder();
+    story.world.runFor(30_000);
+    story.fleet.nodes(Role.COLLECTOR).forEach(Node::start);
+    story.world.runFor(2 * LONG_MS);
+
+    assertUndone(tid);
+    assertIsAgain(parent, original);
+  }
+
+  @Test
+  void aKeptBodyThatIsDamagedIsRepaired() {
+    story.order(new Order.Pause("accident"));
+    long tid = story.unlink(parent, folder[5]);
+    story.world.runFor(LONG_MS);
+    MemoryDisk disk = story.fleet.node("store-1").machine().disk();
+    // The scrub finds the current body, and then checks all.
+    for (Life.Version version : List.of(original, newest(parent))) {
+      for (String path : disk.files("")) {
+        int at = Bytes.indexOf(disk.inspect(path), version.body());
+        if (at >= 0) {
+          disk.damage(path, at);
+        }
+      }
+    }
+
+    story.world.runFor(LONG_MS);
+
+    assertThat(story.counted("store_repaired_bodies")).as("repaired bodies").isEqualTo(2);
+    assertUndone(tid);
+  }
+
+  @Test
+  void aRelinkThatFoundNothingToDoDoesNotLinkLater() {
+    Supplier<Long> relink = story.client.relink(ticket(), folder[5], parent);
+    assertThat(story.ask(relink)).isEqualTo(original.tid());
+    story.unlink(parent, folder[5]);
+
+    refusal(() -> story.ask(relink), Refusal.Code.CONFLICT);
   }
 
   @Test
@@ -186,10 +234,11 @@ class UndoStoriesTest {
     story.world.runFor(2 * LONG_MS);
     assertThat(isOnDisk(original)).isTrue();
 
+    stopCollectors();
     story.order(new Order.Approve(tid));
     story.world.runFor(20_000);
 
-    assertThat(isOnDisk(original)).isFalse();
+    assertThat(isOnDisk(original)).as("what the approved commit replaced").isFalse();
   }
 
   @Test
@@ -209,7 +258,7 @@ class UndoStoriesTest {
     story.unlink(small[0], small[1]);
     story.world.runFor(60_000);
 
-    assertThat(isOnDisk(other)).isFalse();
+    assertThat(isOnDisk(other)).as("a reclaimed object's version").isFalse();
     assertThat(undo(tid, false).reclaimed()).containsExactly(small[1]);
     assertIsAgain(parent, original);
   }
@@ -250,6 +299,10 @@ class UndoStoriesTest {
     assertIsAgain(parent, original);
   }
 
+  private void stopCollectors() {
+    story.fleet.nodes(Role.COLLECTOR).forEach(node -> node.machine().crash());
+  }
+
   private long emptyTheFolder() {
     return story.commit(draft -> draft.write(parent).clear());
   }
@@ -260,6 +313,10 @@ class UndoStoriesTest {
 
   private Api.Undone undo(long tid, boolean linksOnly) {
     return story.ask(story.client.undo(ticket(), tid, linksOnly));
+  }
+
+  private void assertUndone(long tid) {
+    assertThatCode(() -> undo(tid, false)).as("the undo fails").doesNotThrowAnyException();
   }
 
   private static Refusal refusal(Runnable call, Refusal.Code code) {

@@ -1,0 +1,80 @@
+package winnow.simulator.mutant;
+
+import static winnow.simulator.mutant.Edits.drop;
+import static winnow.simulator.mutant.Edits.never;
+import static winnow.simulator.mutant.Edits.swap;
+
+import java.util.List;
+import winnow.simulator.mutant.ToldMutants.Told;
+
+/** The rules by which replaced versions are kept for an undo, and a late relink is refused. */
+final class UndoMutants {
+  private static final String KEEPER = "ledger/leader/VersionKeeper";
+  private static final String DROPS = "ledger/feed/DropHistory";
+  private static final String KEPT = "store/objects/KeptVersions";
+
+  static final List<Told> TOLD =
+      List.of(
+          told(
+              "pause_keeps_versions",
+              swap(KEEPER, "if (state.pauses().isEmpty()) {", "if (true) {"),
+              "aPauseKeepsWhatADetachReplacedAndNothingElse",
+              "to match given predicate"),
+          told(
+              "saves_are_not_kept",
+              never(KEPT, "!kept.contains(version.tid())"),
+              "aPauseKeepsWhatADetachReplacedAndNothingElse",
+              "what a plain save replaced"),
+          told(
+              "kept_until_decided",
+              never(KEEPER, "state.sweepTerms().mayBind()"),
+              "aQuestionThatIsAskedAfterTheWindowStillKeepsItsCommit",
+              "the undo fails"),
+          told(
+              "asked_ids_stay",
+              never(DROPS, "!asked.isEmpty()"),
+              "aQuestionKeepsItsOwnCommitAndNoOther",
+              "the undo fails"),
+          told(
+              "approval_releases",
+              never(KEPT, "time.keeping().askedHash() != reviewedUnder.askedHash()"),
+              "anApprovalLetsItGo",
+              "what the approved commit replaced"),
+          told(
+              "resume_releases",
+              never(KEPT, "time.keeping().after() != reviewedUnder.after()"),
+              "whatWasKeptIsErasedAfterTheResume",
+              "what the pause kept"),
+          told(
+              "kept_goes_with_object",
+              never(KEPT, "replica.reclaimed().contains(version.id())"),
+              "aKeptVersionGoesWithItsObject",
+              "a reclaimed object's version"),
+          told(
+              "kept_is_copied",
+              swap(
+                  "store/bulk/ReplicaBackfill",
+                  "replica.time().mayWantReplacedAt(old.replacedAt())",
+                  "old.replacedAt() > replica.time().oldestSnapshot()"),
+              "newCopiesTakeWhatIsKept",
+              "is wrongly told"),
+          told(
+              "kept_is_repaired",
+              swap(
+                  "store/repair/Bodies",
+                  "replica.time().mayWantReplacedAt(header.replaced().at())",
+                  "header.replaced().at() > replica.time().oldestSnapshot()"),
+              "aKeptBodyThatIsDamagedIsRepaired",
+              "repaired bodies"),
+          told(
+              "late_relink",
+              drop("gateway/Rescues", "requireNotDroppedSince(ticket, IdSet.of(lacking));"),
+              "aRelinkThatFoundNothingToDoDoesNotLinkLater",
+              "no client sent"));
+
+  private UndoMutants() {}
+
+  private static Told told(String rule, Mutant.Edit edit, String story, String symptom) {
+    return new Told(new Mutant(rule, edit), "UndoStoriesTest", story, symptom);
+  }
+}
