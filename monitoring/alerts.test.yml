@@ -177,3 +177,43 @@ tests:
         eval_time: 9m
         exp_samples:
           - { labels: '{alertname="WinnowBackupSilent"}', value: 1 }
+
+  - name: a cluster that is well hides nothing of another, and gets none of its alerts
+    interval: 1m
+    input_series:
+      - { series: 'winnow_ledger_reachable{job="live"}', values: 0x10 }
+      - { series: 'winnow_ledger_reachable{job="copy"}', values: 1x10 }
+      - { series: 'winnow_window_stopped{job="live"}', values: 1x10 }
+      - { series: 'winnow_window_stopped{job="copy"}', values: 0x10 }
+      - { series: 'winnow_backup_restorable{job="live"}', values: 1 0x9 }
+      - { series: 'winnow_backup_restorable{job="copy"}', values: 1x10 }
+      - { series: 'winnow_reclaim_lag_seconds{job="live"}', values: 200x10 }
+      - { series: 'winnow_reclaim_lag_seconds{job="copy"}', values: 0x10 }
+    promql_expr_test:
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing"})
+        eval_time: 9m
+        exp_samples:
+          - { labels: '{alertname="WinnowUnreachable",job="live"}', value: 1 }
+          - { labels: '{alertname="WinnowWindowStopped",job="live"}', value: 1 }
+          - { labels: '{alertname="WinnowBackupSilent",job="live"}', value: 1 }
+          - { labels: '{alertname="WinnowLagging",job="live"}', value: 1 }
+
+  - name: a cluster whose gateways are all gone alerts beside one that is well
+    interval: 1m
+    input_series:
+      - { series: 'winnow_ledger_reachable{job="db",cluster="well"}', values: 1x130 }
+      - { series: 'up{job="db",cluster="well"}', values: 1x130 }
+      - { series: 'winnow_ledger_reachable{job="db",cluster="dead"}', values: 1x3 stale }
+      - { series: 'up{job="db",cluster="dead"}', values: 1x3 0x126 }
+      - { series: 'winnow_ledger_reachable{job="db",cluster="unlisted"}', values: 1x3 stale }
+      - { series: 'up{job="something else"}', values: 0x130 }
+    promql_expr_test:
+      - expr: count by (cluster) (ALERTS{alertstate="firing"})
+        eval_time: 9m
+        exp_samples:
+          - { labels: '{cluster="dead"}', value: 1 }
+          - { labels: '{cluster="unlisted"}', value: 1 }
+      - expr: count by (cluster) (ALERTS{alertstate="firing"})
+        eval_time: 2h
+        exp_samples:
+          - { labels: '{cluster="dead"}', value: 1 }

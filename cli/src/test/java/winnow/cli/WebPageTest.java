@@ -148,6 +148,7 @@ class WebPageTest {
     whenFetched("if (window.cut) throw new TypeError('Failed to fetch');");
     browser.executeScript("window.cut = true");
     awaitText("blockers", "cannot be reached");
+    assertThat(textOf("charts")).contains("now not known").doesNotContainPattern("now \\d");
     Time.sleep(Duration.ofSeconds(4));
     browser.executeScript("window.cut = false");
 
@@ -188,8 +189,21 @@ class WebPageTest {
     browser.executeScript("window.silent = true");
     awaitText("nodes", "down");
 
-    assertThat(textOf("charts")).doesNotContain("now 1.0 MiB");
+    assertThat(textOf("charts")).contains("now 2.0 MiB; uncertain, as 1 of them");
     assertThat(textOf("nodes")).doesNotContain(" 0 B");
+  }
+
+  @Test
+  void theDiskTotalSaysThatItLacksANodeWhichWasAlreadyDown() {
+    whenStatusArrives(
+        """
+        status.nodes = status.nodes.slice(0, 2);
+        status.nodes[0].counters = {disk_used_bytes: '1048576'};
+        Object.assign(status.nodes[1], {up: false, counters: {}});
+        """);
+    type("token", cluster.file.applicationToken());
+
+    awaitText("charts", "now 1.0 MiB; uncertain, as 1 of them");
   }
 
   @Test

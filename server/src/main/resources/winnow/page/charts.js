@@ -3,9 +3,9 @@
 import { bytes, count, element, time } from "./text.js";
 
 /**
- * @typedef {{at: number, status: Omit<import("./api.js").Status, "nodes">, diskBytes: number}} Sample
+ * @typedef {{at: number, status: Omit<import("./api.js").Status, "nodes">, diskBytes: number, silentNodes: number}} Sample
  * @typedef {(now: Sample, before: Sample) => number} Series
- * @typedef {{title: string, format: (value: number) => string, series: Record<string, Series>}} Chart
+ * @typedef {{title: string, format: (value: number) => string, series: Record<string, Series>, isRate?: boolean, note?: (now: Sample) => string}} Chart
  */
 
 const WIDTH = 380;
@@ -27,7 +27,7 @@ const level = (field) => (now) => Number(now.status[field]);
 
 /** @type {Chart[]} */
 const CHARTS = [
-  { title: "Commits a second", format: count, series: { now: rate("commits") } },
+  { title: "Commits a second", format: count, series: { now: rate("commits") }, isRate: true },
   {
     title: "Lag",
     format: time,
@@ -38,19 +38,29 @@ const CHARTS = [
       erasure: level("erasureLagMs"),
     },
   },
-  { title: "Disk use, all nodes", format: bytes, series: { now: (now) => now.diskBytes } },
-  { title: "Objects reclaimed a second", format: count, series: { now: rate("objectsReclaimed") } },
+  {
+    title: "Disk use, all nodes",
+    format: bytes,
+    series: { now: (now) => now.diskBytes },
+    note: (now) => (now.silentNodes ? `; uncertain, as ${now.silentNodes} of them do not report` : ""),
+  },
+  {
+    title: "Objects reclaimed a second",
+    format: count,
+    series: { now: rate("objectsReclaimed") },
+    isRate: true,
+  },
   { title: "Objects reclaimed", format: count, series: { "in all": level("objectsReclaimed") } },
   { title: "Bytes reclaimed", format: bytes, series: { "in all": level("bytesReclaimed") } },
 ];
 
-/** @param {Sample[]} samples oldest first @returns {HTMLElement[]} */
-export function charts(samples) {
-  return CHARTS.map((chart) => draw(chart, samples));
+/** @param {Sample[]} samples oldest first @param {boolean} current whether the last one is @returns {HTMLElement[]} */
+export function charts(samples, current) {
+  return samples.length ? CHARTS.map((chart) => draw(chart, samples, current)) : [];
 }
 
-/** @param {Chart} chart @param {Sample[]} samples */
-function draw(chart, samples) {
+/** @param {Chart} chart @param {Sample[]} samples @param {boolean} current */
+function draw(chart, samples, current) {
   const shown = samples.slice(1);
   const lines = Object.entries(chart.series).map(([name, series]) => ({
     name,
@@ -67,8 +77,8 @@ function draw(chart, samples) {
     shape("line", { x1: LEFT, x2: WIDTH, y1: BOTTOM, y2: BOTTOM }),
     label(chart.format(highest), LEFT - 5, TOP + 4, "end"),
     label("0", LEFT - 5, BOTTOM + 3, "end"),
-    label(`${time(Math.round(span / 1000) * 1000)} ago`, LEFT, HEIGHT - 2, "start"),
-    label("now", WIDTH, HEIGHT - 2, "end"),
+    label(`${time(Math.round(span / 1000) * 1000)} ${current ? "ago" : "before"}`, LEFT, HEIGHT - 2, "start"),
+    label(current ? "now" : "last status", WIDTH, HEIGHT - 2, "end"),
   );
   const legend = element("div", "legend");
   lines.forEach(({ name, values }, index) => {
@@ -88,7 +98,11 @@ function draw(chart, samples) {
     plot.append(
       ...runs.map((run) => shape("polyline", { class: `series-${index}`, points: run.join(" ") })),
     );
-    const latest = values.length ? chart.format(values[values.length - 1]) : "…";
+    const last = values.length - 1;
+    // A rate across a gap is the outage's average, and not the present one.
+    const known = last >= 0 && !(chart.isRate && shown[last].at - samples[last].at > GAP_MS);
+    const figure = known ? chart.format(values[last]) + (chart.note?.(shown[last]) ?? "") : "…";
+    const latest = current ? figure : "not known";
     legend.append(element("span", `series-${index}`, `${name} ${latest}`));
   });
   return element("div", "card chart", element("h2", "", chart.title), legend, plot);

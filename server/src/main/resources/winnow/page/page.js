@@ -46,6 +46,7 @@ async function poll() {
 /** @param {string} why */
 function showOld(why) {
   showVerdict("broken", "No status: the figures below are old.", [why]);
+  byId("charts").replaceChildren(...charts(samples, false));
 }
 
 /** The next token may be another database's. */
@@ -70,9 +71,10 @@ function show({ nodes, ...status }) {
     if ("disk_used_bytes" in counters) usedBytes.set(name, Number(counters.disk_used_bytes));
   }
   const diskBytes = nodes.reduce((sum, node) => sum + (usedBytes.get(node.name) ?? 0), 0);
-  samples.push({ at: performance.now(), status, diskBytes });
+  const silentNodes = nodes.filter((node) => !node.up || !usedBytes.has(node.name)).length;
+  samples.push({ at: performance.now(), status, diskBytes, silentNodes });
   samples.splice(0, samples.length - MOST_SAMPLES);
-  byId("charts").replaceChildren(...charts(samples));
+  byId("charts").replaceChildren(...charts(samples, true));
 
   const troubledFirst = [...nodes].sort((a, b) => Number(isWell(a)) - Number(isWell(b)));
   fill("nodes", ["node", "address", "state", "copies", "used", "free"], troubledFirst, (node) => [
