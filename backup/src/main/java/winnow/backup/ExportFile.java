@@ -20,6 +20,7 @@ import java.util.function.Function;
 import org.apache.commons.io.output.CloseShieldOutputStream;
 import winnow.model.IdSet;
 import winnow.platform.Folders;
+import winnow.platform.TrustedPaths;
 import winnow.store.BulkCalls;
 import winnow.transfer.TransferFailure;
 
@@ -57,6 +58,7 @@ final class ExportFile {
     Path folder = Folders.parent(path);
     try {
       if (isPipe(path)) {
+        TrustedPaths.require(path);
         try (OutputStream pipe = Compression.pack(path, new FileOutputStream(path.toFile()))) {
           return stream(pipe, binary, progress, filler);
         }

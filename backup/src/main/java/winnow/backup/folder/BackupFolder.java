@@ -18,6 +18,7 @@ import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import winnow.platform.Folders;
+import winnow.platform.TrustedPaths;
 
 /**
  * A backup's folder, as its one writer has it. Files are durable before the catalog lists them, and
@@ -46,7 +47,7 @@ public final class BackupFolder implements AutoCloseable {
   /** Takes up the backup of this database in a folder, or begins one if it is empty or missing. */
   public static BackupFolder open(Path path, long founded, int partitions, Consumer<String> notes) {
     try {
-      Folders.create(path);
+      TrustedPaths.createFolder(path);
       if (!CatalogFiles.exist(path) && !BEFORE_A_CATALOG.containsAll(Folders.list(path))) {
         throw new BadFile(
             path,

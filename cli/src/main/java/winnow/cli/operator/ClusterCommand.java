@@ -13,6 +13,7 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 import winnow.client.WinnowClient;
 import winnow.client.WinnowException;
+import winnow.platform.TrustedPaths;
 import winnow.server.local.ClusterFile;
 
 /** A command that talks to a running cluster through its gateways. */
@@ -70,6 +71,9 @@ abstract class ClusterCommand implements Callable<Integer> {
     if ((dir == null) == urls.isEmpty()) {
       throw mistake("give either --dir, or --url and a token");
     }
+    if (authority != null && urls.stream().noneMatch(url -> url.startsWith("https://"))) {
+      throw mistake("--authority goes with an https --url");
+    }
     if (dir != null) {
       ClusterFile cluster = ClusterFile.read(dir);
       Path own = cluster.authority() == null ? null : Path.of(cluster.authority());
@@ -88,7 +92,7 @@ abstract class ClusterCommand implements Callable<Integer> {
   private WinnowClient connect(List<String> gateways, String token, @Nullable Path authority) {
     try {
       WinnowClient.Builder client = WinnowClient.builder(gateways, token).timeout(timeout);
-      return (authority == null ? client : client.trust(authority)).connect();
+      return (authority == null ? client : client.trust(TrustedPaths.require(authority))).connect();
     } catch (IllegalArgumentException e) {
       throw mistake(String.valueOf(e.getMessage()));
     }

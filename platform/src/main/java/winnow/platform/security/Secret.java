@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import winnow.platform.Folders;
 import winnow.platform.JsonFiles;
 import winnow.platform.SetupFailure;
+import winnow.platform.TrustedPaths;
 import winnow.platform.net.Address;
 
 /**
@@ -45,7 +46,7 @@ public record Secret(
 
   /** Makes a new cluster's credentials, as two files in the folder. It never replaces any. */
   public static Secret create(Path folder) {
-    Path file = folder.resolve(FILE);
+    Path file = TrustedPaths.require(folder).resolve(FILE);
     if (Folders.exists(file)) {
       throw new SetupFailure(
           file + " exists, and its cluster's data is useless without it. Choose another folder.");
@@ -64,8 +65,9 @@ public record Secret(
             base64.encodeToString(authority),
             base64.encodeToString(keys.getPrivate().getEncoded()));
     try {
-      Folders.create(folder);
-      Folders.sync(Files.writeString(folder.resolve(AUTHORITY_FILE), Certificates.pem(authority)));
+      TrustedPaths.createFolder(folder);
+      Path forClients = TrustedPaths.require(folder.resolve(AUTHORITY_FILE));
+      Folders.sync(Files.writeString(forClients, Certificates.pem(authority)));
     } catch (IOException e) {
       throw new UncheckedIOException("cannot write to " + folder + ": " + e, e);
     }
@@ -80,7 +82,7 @@ public record Secret(
               + file
               + ". Copy the cluster's there, or make a new cluster's with 'winnow credentials'.");
     }
-    Secret secret = JsonFiles.read(file, Secret.class);
+    Secret secret = JsonFiles.read(TrustedPaths.require(file), Secret.class);
     if (secret.format != FORMAT) {
       throw new SetupFailure(
           "%s is not a secret of format %d, the one that this version reads."

@@ -10,6 +10,7 @@ import winnow.model.Role;
 import winnow.platform.Folders;
 import winnow.platform.JsonFiles;
 import winnow.platform.SetupFailure;
+import winnow.platform.TrustedPaths;
 import winnow.platform.net.Address;
 import winnow.platform.security.Secret;
 
@@ -41,7 +42,7 @@ public record ClusterFile(
     if (!Folders.exists(dir.resolve(NAME))) {
       throw noCluster(dir);
     }
-    return JsonFiles.read(dir.resolve(NAME), ClusterFile.class);
+    return JsonFiles.read(TrustedPaths.require(dir.resolve(NAME)), ClusterFile.class);
   }
 
   public List<Node> nodes(Role role) {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import winnow.model.Role;
 import winnow.platform.JsonFiles;
 import winnow.platform.SetupFailure;
+import winnow.platform.TrustedPaths;
 import winnow.platform.net.Address;
 import winnow.platform.security.Secret;
 import winnow.server.node.Durations;
@@ -64,7 +65,7 @@ record Layout(
   }
 
   static Layout read(Path dir) {
-    Layout layout = JsonFiles.read(dir.resolve(FILE), Layout.class);
+    Layout layout = JsonFiles.read(TrustedPaths.require(dir.resolve(FILE)), Layout.class);
     if (layout.format != FORMAT) {
       throw new SetupFailure(
           "%s has format %d, and this version reads only format %d."

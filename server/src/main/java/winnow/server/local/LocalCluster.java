@@ -21,6 +21,7 @@ import winnow.model.message.Heartbeat;
 import winnow.platform.Folders;
 import winnow.platform.JsonFiles;
 import winnow.platform.SetupFailure;
+import winnow.platform.TrustedPaths;
 import winnow.platform.security.Secret;
 import winnow.server.node.Durations;
 import winnow.server.node.NodeFolder;
@@ -109,7 +110,7 @@ public final class LocalCluster {
 
   private LocalCluster(Path dir) {
     try {
-      this.dir = dir.toRealPath();
+      this.dir = TrustedPaths.require(dir).toRealPath();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -122,7 +123,7 @@ public final class LocalCluster {
    */
   public static LocalCluster up(Path dir, Options options) {
     try {
-      Folders.create(dir);
+      TrustedPaths.createFolder(dir);
     } catch (IOException e) {
       throw new SetupFailure("cannot make the folder " + dir + ": " + e, e);
     }

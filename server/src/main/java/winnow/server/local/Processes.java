@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import winnow.platform.Folders;
 import winnow.platform.SetupFailure;
+import winnow.platform.TrustedPaths;
 import winnow.server.node.NodeJvm;
 import winnow.server.node.NodeProcess;
 
@@ -40,12 +41,22 @@ final class Processes {
     for (ProcessHandle process : ProcessHandle.allProcesses().toList()) {
       String commandLine = process.info().commandLine().orElse("");
       for (Layout.Slot slot : layout.slots()) {
-        if (NodeJvm.runs(commandLine, dir.resolve(slot.name()))) {
+        if (NodeJvm.runs(commandLine, dir.resolve(slot.name())) && isOurs(process)) {
           found.put(slot.name(), process);
         }
       }
     }
     return found;
+  }
+
+  /** Any user can start a process with a node's command line. */
+  private static boolean isOurs(ProcessHandle process) {
+    try {
+      return TrustedPaths.hasTrustedOwner(Path.of("/proc/" + process.pid()));
+    } catch (IOException e) {
+      // It has ended.
+      return false;
+    }
   }
 
   /** Starts the node in a session of its own, so that it outlives this process and its terminal. */

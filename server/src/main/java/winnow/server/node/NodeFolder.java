@@ -5,10 +5,12 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.stream.Stream;
 import winnow.model.Role;
 import winnow.platform.Folders;
 import winnow.platform.JsonFiles;
 import winnow.platform.SetupFailure;
+import winnow.platform.TrustedPaths;
 
 /** A node's hold on its folder: no other process uses it, and it is this very node's. */
 public final class NodeFolder implements AutoCloseable {
@@ -78,7 +80,7 @@ public final class NodeFolder implements AutoCloseable {
   }
 
   private static FileChannel openLockToWrite(Path dir) throws IOException {
-    Folders.create(dir);
+    TrustedPaths.createFolder(dir);
     return FileChannel.open(dir.resolve(LOCK), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
   }
 
@@ -90,6 +92,8 @@ public final class NodeFolder implements AutoCloseable {
   /** Refuses a folder that is not this node's, and changes nothing. Returns false for a new one. */
   public static boolean check(NodeSettings node, String clusterId) {
     Path dir = node.dir();
+    Stream.of(dir, dir.resolve("data"), dir.resolve("raft"), dir.resolve(LOCK), node.log())
+        .forEach(TrustedPaths::require);
     if (!Folders.exists(dir.resolve(LABEL))) {
       if (Folders.exists(dir.resolve("data")) || Folders.exists(dir.resolve("raft"))) {
         throw refusal(dir, "holds data but no " + LABEL + " to say whose", "Restore that file");

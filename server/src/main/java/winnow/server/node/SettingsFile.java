@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import winnow.platform.SetupFailure;
+import winnow.platform.TrustedPaths;
 
 /**
  * Lines of {@code name = value}. It is stricter than a properties file, in which a comment or
@@ -22,7 +23,7 @@ public final class SettingsFile {
 
   public static Map<String, String> read(Path file) {
     Map<String, String> settings = new TreeMap<>();
-    List<String> lines = lines(file);
+    List<String> lines = lines(TrustedPaths.require(file));
     for (int i = 0; i < lines.size(); i++) {
       String line = lines.get(i).strip();
       if (line.isEmpty() || line.startsWith("#")) {
