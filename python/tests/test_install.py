@@ -37,7 +37,7 @@ def test_the_manual_runs_from_a_wheel_on_the_oldest_protobuf(
     python = install(tmp_path, *tmp_path.glob("*.whl"), "protobuf==4.25.*")
     manual = (CHECKOUT / "docs/python.md").read_text()
     program = "".join(re.findall(r"```python\n(.*?)```", manual, re.DOTALL))
-    (tmp_path / "manual.py").write_text(program.replace("/tmp/winnow", str(cluster.folder)))
+    (tmp_path / "manual.py").write_text(program.replace("~/winnow-data", str(cluster.folder)))
 
     assert "Hello" in run(python, "manual.py", cwd=tmp_path)
     run(sys.executable, "-m", "mypy", "--strict", "manual.py", cwd=tmp_path)

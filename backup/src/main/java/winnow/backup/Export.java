@@ -10,6 +10,7 @@ import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
 import winnow.model.IdSet;
+import winnow.model.message.Safeguards;
 import winnow.runtime.Loop;
 import winnow.store.BulkCalls;
 import winnow.transfer.Pass;
@@ -64,7 +65,7 @@ public final class Export {
 
   private void readObjects(Pass pass) {
     if (pass.after() == 0) {
-      file.start(pass.tid(), pass.nextId());
+      file.start(pass.tid(), pass.nextId(), cluster.askLedger(new Safeguards.Get()));
     } else {
       file.later(pass.tid(), pass.nextId());
     }

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.function.Function;
 import org.apache.commons.io.output.CloseShieldOutputStream;
 import winnow.model.IdSet;
+import winnow.model.message.Safeguards;
 import winnow.platform.Folders;
 import winnow.platform.TrustedPaths;
 import winnow.store.BulkCalls;
@@ -136,6 +137,10 @@ final class ExportFile {
 
   void start(long tid, long nextId) {
     append(List.of(new Part.Start(tid, nextId)));
+  }
+
+  void start(long tid, long nextId, Safeguards safeguards) {
+    append(List.of(new Part.StartWithSettings(new Part.Start(tid, nextId), safeguards)));
   }
 
   /** What is added after this replaces what was added before. */

@@ -10,8 +10,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A way to put {@link Part}s in a file. Only cutting it into chunks needs a single thread. */
 interface Format {
-  /** What is written. Version 1, which is still read, had no digest. */
-  int VERSION = 2;
+  /**
+   * What is written. Older ones are still read: version 1 had no digest, and 2 no settings. There
+   * is no 3, because one flipped bit would make it a 2.
+   */
+  int VERSION = 4;
 
   /** Room for the largest object, in either form. */
   int MAX_RECORD_BYTES = 80 << 20;

@@ -100,12 +100,17 @@ public final class ImportFile {
     return List.copyOf(dangling);
   }
 
-  /** Loads it, or finishes a load of the same file that was interrupted. Reclaiming is paused. */
-  public void loadInto(DirectClient cluster) {
+  /**
+   * Loads it, or finishes a load of the same file that was interrupted. Reclaiming is paused.
+   * Returns what became of an exported database's settings.
+   */
+  public List<String> loadInto(DirectClient cluster) {
     long hash = readers.stream().mapToLong(ImportReader::hash).reduce(0, (a, b) -> 31 * a + b);
     Import load = Import.beginUnchecked(cluster, hash, inventory.tid());
     Import.Writer writer = load.writer();
     try {
+      List<String> settings =
+          restores() ? RestoredSafeguards.apply(cluster, inventory.safeguards()) : List.of();
       read(
           "loading",
           inventory.counting(
@@ -126,6 +131,7 @@ public final class ImportFile {
           (restores() ? "the database was restored from an export" : Import.IMPORTED)
               + ", and "
               + unreached.summary());
+      return settings;
     } catch (TransferFailure e) {
       throw new TransferFailure(
           e.getMessage()

@@ -7,8 +7,10 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import winnow.ledger.state.GraceClock;
 import winnow.model.IdSet;
 import winnow.model.Ids;
+import winnow.model.message.Safeguards;
 import winnow.store.BulkCalls;
 
 /** What a file holds, gathered in file order, and the rules that it must keep as a whole. */
@@ -27,6 +29,7 @@ final class Inventory {
   private long tid;
 
   private Part.@Nullable Start start;
+  private Optional<Safeguards> safeguards = Optional.empty();
   private boolean ended;
   private long digest;
   private long objects;
@@ -39,10 +42,10 @@ final class Inventory {
     require(!ended, "more follows the record that ends the export");
 
     switch (placed.part()) {
-      case Part.Start given -> {
-        require(first, "the record that starts an export must come first");
-        start = given;
-        moveTo(given.tid(), given.nextId());
+      case Part.Start given -> begin(given, first);
+      case Part.StartWithSettings given -> {
+        begin(given.start(), first);
+        add(given.safeguards());
       }
       case Part.Later later -> {
         require(restores(), "only an export can move on to a later TID");
@@ -175,6 +178,29 @@ final class Inventory {
     }
     objects++;
     nextId = Math.max(nextId, id + 1);
+  }
+
+  Optional<Safeguards> safeguards() {
+    return safeguards;
+  }
+
+  private void begin(Part.Start given, boolean first) {
+    require(first, "the record that starts an export must come first");
+    start = given;
+    moveTo(given.tid(), given.nextId());
+  }
+
+  private void add(Safeguards given) {
+    String objection = GraceClock.objectionToGrace(given.graceMs());
+    require(objection.isEmpty(), objection);
+    if (given.hasOwnLimit()) {
+      try {
+        RestoredSafeguards.limitOrder(given.sweepLimit());
+      } catch (IllegalArgumentException e) {
+        throw flaw("\"sweepLimit\" must be as 'winnow sweep limit' takes it");
+      }
+    }
+    safeguards = Optional.of(given);
   }
 
   private void add(Part.Gone gone) {

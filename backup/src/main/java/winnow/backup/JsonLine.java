@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import winnow.model.message.Api;
+import winnow.model.message.Safeguards;
 import winnow.store.BulkCalls;
 
 /** The fields of one line. */
@@ -42,6 +43,7 @@ final class JsonLine {
   private long @Nullable [] refs;
   private byte @Nullable [] data;
   private boolean lost;
+  private @Nullable String sweepLimit;
 
   private JsonLine(long line, JsonParser json) {
     this.line = line;
@@ -68,11 +70,7 @@ final class JsonLine {
   static void write(JsonGenerator json, Part part) throws IOException {
     json.writeStartObject();
     switch (part) {
-      case Part.Start start -> {
-        json.writeNumberField("export", Format.VERSION);
-        json.writeStringField("tid", Long.toString(start.tid()));
-        json.writeStringField("nextId", Long.toString(start.nextId()));
-      }
+      case Part.Start start -> writeStart(json, start);
       case Part.Stored(BulkCalls.Item item) -> {
         writeIdAndRefs(json, item.id(), item.refs());
         json.writeBinaryField("data", item.body());
@@ -90,6 +88,11 @@ final class JsonLine {
         json.writeStringField("nextId", Long.toString(later.nextId()));
       }
       case Part.BodiesHoldIds _ -> json.writeBooleanField(BODIES_HOLD_IDS, true);
+      case Part.StartWithSettings(Part.Start start, Safeguards safeguards) -> {
+        writeStart(json, start);
+        json.writeStringField("graceMs", Long.toString(safeguards.graceMs()));
+        json.writeStringField("sweepLimit", safeguards.sweepLimit());
+      }
       case Part.End end -> json.writeStringField("objects", Long.toString(end.objects()));
       case Part.EndWithDigest end -> {
         json.writeStringField("objects", Long.toString(end.objects()));
@@ -97,6 +100,12 @@ final class JsonLine {
       }
     }
     json.writeEndObject();
+  }
+
+  private static void writeStart(JsonGenerator json, Part.Start start) throws IOException {
+    json.writeNumberField("export", Format.VERSION);
+    json.writeStringField("tid", Long.toString(start.tid()));
+    json.writeStringField("nextId", Long.toString(start.nextId()));
   }
 
   private static void writeIdAndRefs(JsonGenerator json, long id, long[] refs) throws IOException {
@@ -121,7 +130,9 @@ final class JsonLine {
       throw flaw("more follows the object; put one on each line, and end lines with LF or CRLF");
     }
     Part part = toPart();
-    if (!numbers.isEmpty() || (part.object().isEmpty() && (refs != null || data != null || lost))) {
+    if (!numbers.isEmpty()
+        || (sweepLimit != null && !(part instanceof Part.StartWithSettings))
+        || (part.object().isEmpty() && (refs != null || data != null || lost))) {
       throw flaw("fields of different kinds of line are mixed; an object is like " + EXAMPLE);
     }
     return part;
@@ -149,6 +160,11 @@ final class JsonLine {
         repeated = numbers.put(name, 1L) != null;
         requireTrue(name);
       }
+      case "graceMs" -> repeated = numbers.put(name, number(name)) != null;
+      case "sweepLimit" -> {
+        repeated = sweepLimit != null;
+        sweepLimit = json.getText();
+      }
       case "digest" -> repeated = numbers.put(name, digest()) != null;
       default -> throw flaw("unknown field " + quote(name) + "; an object is like " + EXAMPLE);
     }
@@ -169,7 +185,10 @@ final class JsonLine {
     }
     if (numbers.containsKey("export")) {
       Format.requireKnown(take("export"), line);
-      return new Part.Start(take("tid"), take("nextId"));
+      var start = new Part.Start(take("tid"), take("nextId"));
+      return sweepLimit == null
+          ? start
+          : new Part.StartWithSettings(start, new Safeguards(take("graceMs"), sweepLimit));
     }
     if (numbers.containsKey("later")) {
       return new Part.Later(take("later"), take("nextId"));

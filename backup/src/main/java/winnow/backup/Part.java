@@ -3,8 +3,10 @@ package winnow.backup;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Optional;
 import winnow.model.codec.Tag;
+import winnow.model.message.Safeguards;
 import winnow.store.BulkCalls;
 
 /** One record of an import or export file. A change here changes the binary format. */
@@ -43,6 +45,10 @@ sealed interface Part {
   @Tag(79)
   record BodiesHoldIds() implements Part {}
 
+  /** The start of an export since version 4. A salvaged file has no settings, and a plain one. */
+  @Tag(70)
+  record StartWithSettings(Start start, Safeguards safeguards) implements Part {}
+
   /** The object that the record holds, if any. A lost body is given as empty. */
   default Optional<BulkCalls.Item> object() {
     return switch (this) {
@@ -70,6 +76,13 @@ sealed interface Part {
       case Gone gone -> digest(2, gone.first(), gone.count(), new long[0], new byte[0]);
       case Later later -> digest(5, later.tid(), later.nextId(), new long[0], new byte[0]);
       case BodiesHoldIds _ -> digest(79, 0, 0, new long[0], new byte[0]);
+      case StartWithSettings(Start start, Safeguards it) ->
+          digest(
+              70,
+              start.tid(),
+              start.nextId(),
+              new long[] {it.graceMs()},
+              it.sweepLimit().getBytes(StandardCharsets.UTF_8));
       case End _, EndWithDigest _ -> 0;
     };
   }

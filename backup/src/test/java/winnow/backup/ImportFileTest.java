@@ -91,7 +91,7 @@ class ImportFileTest {
           [7]                                    | one JSON object
           {"export": 1, "tid": 1, "nextId": 1}   | must come first
           {"later": 5, "nextId": 1}              | only an export
-          {"export": 3}                          | format 3
+          {"export": 5}                          | format 5
           {"objects": "5"}                       | made with 5 objects, but 1
           """)
   void aBadLineIsRefusedWithItsNumber(String line, String problem) {

@@ -10,6 +10,8 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import winnow.backup.DirectClient;
 import winnow.backup.continuous.Backup;
+import winnow.backup.folder.Piece;
+import winnow.backup.folder.SavedSettings;
 import winnow.transfer.TransferClient;
 import winnow.transfer.TransferFailure;
 
@@ -30,8 +32,9 @@ final class BackupCommand extends TransferCommand {
   @Option(
       names = "--keep",
       paramLabel = "TIME",
-      description = "How far back it can restore (7d). Older files are deleted.")
-  Duration keep = Backup.Retention.STANDARD.keep();
+      description =
+          "How far back it can restore (7d, or as in the last run if that was longer). Older files are deleted.")
+  @Nullable Duration givenKeep;
 
   @Option(
       names = "--base-every",
@@ -83,12 +86,19 @@ final class BackupCommand extends TransferCommand {
   }
 
   private Backup.Retention retention() {
+    Duration keep = givenKeep != null ? givenKeep : usualKeep();
     Duration usual = Backup.Retention.STANDARD.baseEvery();
     Duration every = baseEvery != null ? baseEvery : keep.compareTo(usual) < 0 ? keep : usual;
     if (every.toSeconds() < 1 || keep.toSeconds() < 1) {
       throw new ParameterException(spec.commandLine(), "--keep and --base-every are at least 1s");
     }
     return new Backup.Retention(keep, every);
+  }
+
+  /** A run without the option must not delete what the last one kept. */
+  private Duration usualKeep() {
+    long lastMs = SavedSettings.read(folder).map(Piece.Settings::keepMs).orElse(0L);
+    return Duration.ofMillis(Math.max(lastMs, Backup.Retention.STANDARD.keep().toMillis()));
   }
 
   private void stop(Backup backup) {

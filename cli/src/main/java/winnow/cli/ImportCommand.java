@@ -35,13 +35,11 @@ final class ImportCommand extends TransferCommand {
     }
     DirectClient cluster = visit();
     ImportFile checked = ImportFile.check(files, losses.missingAsLost, progress());
-    checked.loadInto(cluster);
+    List<String> settings = checked.loadInto(cluster);
     say("Imported %,d objects. The index is being built.".formatted(checked.objects()));
     describe(checked);
     say("Reclaiming is paused, as after every import. Start it with 'winnow resume'.");
-    if (checked.restores()) {
-      say(Losses.SETTINGS);
-    }
+    settings.forEach(this::say);
     failIfBodiesAreLost(checked);
   }
 

@@ -4,12 +4,9 @@ import picocli.CommandLine.Option;
 import winnow.model.IdSet;
 import winnow.transfer.TransferFailure;
 
-/** How commands that move a whole database treat what it had lost, or does not pass on. */
+/** How commands that move a whole database treat what it had lost. */
 final class Losses {
   static final String MISSING = "These ids were missing, and become objects whose body is lost:";
-
-  static final String SETTINGS =
-      "First set the old database's grace window, sweep limit and holds again: they do not come with its objects.";
 
   @Option(
       names = "--missing-as-lost",

@@ -1,6 +1,7 @@
 package winnow.cli;
 
 import java.nio.file.Path;
+import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -50,10 +51,10 @@ final class RestoreCommand extends TransferCommand {
       say("The backup is sound for %s; %s.".formatted(state, restore.describeCoverage()));
     } else {
       say("Loading " + state + ".");
-      restore.loadWithMissingAsLost(cluster);
+      List<String> settings = restore.loadWithMissingAsLost(cluster);
       say("Restored " + state + ". The index is being built.");
       say("Reclaiming is paused, as after every restore. Start it with 'winnow resume'.");
-      say(Losses.SETTINGS);
+      settings.forEach(this::say);
     }
     if (restore.dangling().length > 0) {
       say(Losses.MISSING + " " + TransferFailure.some(IdSet.of(restore.dangling())));

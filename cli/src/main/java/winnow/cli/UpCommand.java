@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import winnow.platform.Folders;
 import winnow.server.local.ClusterFile;
 import winnow.server.local.LocalCluster;
 
@@ -13,6 +14,7 @@ import winnow.server.local.LocalCluster;
     description = "Starts a cluster on this machine, or those of its nodes that are not running.")
 final class UpCommand implements Runnable {
   private final LocalCluster.Options options = new LocalCluster.Options();
+  private boolean setsMemory;
 
   @Option(
       names = "--dir",
@@ -82,15 +84,20 @@ final class UpCommand implements Runnable {
       description = "Memory that each node plans for (its part of the machine's, up to 8192).")
   void memoryMib(int each) {
     options.memoryMib(each);
+    setsMemory = true;
   }
 
   @Override
   public void run() {
+    boolean existed = Folders.exists(dir.resolve("cluster.json"));
     ClusterFile cluster = LocalCluster.up(dir, options).file();
     System.out.printf(
         "%d nodes are up and take commits at %s%nThe tokens are in %s%n",
         cluster.nodes().size(),
         String.join(" and ", cluster.gateways()),
         dir.resolve("cluster.json"));
+    if (existed && setsMemory) {
+      System.out.println("A node that was already running takes --memory-mib at its next start.");
+    }
   }
 }

@@ -19,11 +19,14 @@ import winnow.backup.DirectClient;
 import winnow.backup.folder.BackupFolder;
 import winnow.backup.folder.BadFile;
 import winnow.backup.folder.Catalog;
+import winnow.backup.folder.Piece;
+import winnow.backup.folder.SavedSettings;
 import winnow.backup.folder.Stretch;
 import winnow.ledger.BackupCalls;
 import winnow.model.IdSet;
 import winnow.model.log.LedgerRecord;
 import winnow.model.message.LedgerCalls;
+import winnow.model.message.Safeguards;
 import winnow.transfer.TransferClient;
 import winnow.transfer.TransferFailure;
 
@@ -186,6 +189,8 @@ public final class Backup implements AutoCloseable {
       folder.noteBodiesHoldIds();
     }
     boolean reachedEnd = stepUnlessDamaged(end);
+    Safeguards safeguards = cluster.askLedger(new Safeguards.Get());
+    SavedSettings.save(folder, new Piece.Settings(safeguards, retention.keep().toMillis()));
     Catalog catalog = folder.catalog();
     Optional<Catalog.Covered> newest = catalog.newest();
     boolean current =

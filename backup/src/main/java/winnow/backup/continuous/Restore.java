@@ -13,8 +13,11 @@ import java.util.stream.LongStream;
 import winnow.backup.DirectClient;
 import winnow.backup.Import;
 import winnow.backup.Progress;
+import winnow.backup.RestoredSafeguards;
 import winnow.backup.folder.BadFile;
 import winnow.backup.folder.Catalog;
+import winnow.backup.folder.Piece;
+import winnow.backup.folder.SavedSettings;
 import winnow.backup.folder.Stretch;
 import winnow.ledger.BackupCalls;
 import winnow.model.IdSet;
@@ -115,11 +118,17 @@ public final class Restore {
     loadWithMissingAsLost(cluster);
   }
 
-  /** The same, and each of the {@link #dangling} ids becomes an object whose body is lost. */
-  public void loadWithMissingAsLost(DirectClient cluster) {
+  /**
+   * The same, and each of the {@link #dangling} ids becomes an object whose body is lost. Returns
+   * what became of the old database's settings.
+   */
+  public List<String> loadWithMissingAsLost(DirectClient cluster) {
     Stretch.Head newest = state.catalog().stretches().getLast().head();
     Import load = Import.beginUnchecked(cluster, loadName(), newest.place().position());
     try {
+      List<String> settings =
+          RestoredSafeguards.apply(
+              cluster, SavedSettings.read(state.folder()).map(Piece.Settings::safeguards));
       send(load);
       load.addMissing(dangling);
       cluster.declare(state.catalog().bodiesHoldIds());
@@ -128,6 +137,7 @@ public final class Restore {
           Import.idAfterRestore(newest.nextId(), newest.place().position(), load.tid()),
           ids.reclaimed().without(dangling),
           "the database was restored from a backup, as of TID " + tid());
+      return settings;
     } catch (TransferFailure | BadFile e) {
       throw new TransferFailure(
           "%s. The restore is incomplete: run it again, or restore into another new cluster"

@@ -27,6 +27,7 @@ import winnow.client.WinnowClient;
 import winnow.model.IdSet;
 import winnow.model.message.Api;
 import winnow.platform.Folders;
+import winnow.platform.TrustedPaths;
 import winnow.transfer.TransferFailure;
 import winnow.v1.StoredObject;
 
@@ -221,7 +222,8 @@ public final class RestoreSubtreeCommand extends ClusterCommand {
   private Map<Long, Long> topsIn(Path draft) {
     Set<Long> tops = Set.copyOf(ids);
     Map<Long, Long> copies = new TreeMap<>();
-    try (Stream<String> lines = Files.lines(draft, StandardCharsets.ISO_8859_1)) {
+    try (Stream<String> lines =
+        Files.lines(TrustedPaths.require(draft), StandardCharsets.ISO_8859_1)) {
       lines
           .map(line -> line.split(" ", 2))
           .filter(pair -> pair.length == 2)
@@ -244,7 +246,7 @@ public final class RestoreSubtreeCommand extends ClusterCommand {
   private void draftMap(SubtreeRestore graft) {
     if (map != null) {
       Path draft = draftOf(graft);
-      try (Writer lines = Files.newBufferedWriter(draft)) {
+      try (Writer lines = Files.newBufferedWriter(TrustedPaths.require(draft))) {
         for (long old : graft.oldIds().toArray()) {
           lines.write(old + " " + graft.newId(old) + "\n");
         }

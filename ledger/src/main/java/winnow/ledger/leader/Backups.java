@@ -8,6 +8,7 @@ import winnow.model.IdSet;
 import winnow.model.Topology;
 import winnow.model.log.LedgerRecord;
 import winnow.model.message.Request;
+import winnow.model.message.Safeguards;
 import winnow.model.message.Status;
 
 /**
@@ -76,6 +77,12 @@ final class Backups {
   Request.Done hear(BackupCalls.Report report) {
     sequencer.append(report.progress()).await();
     return new Request.Done();
+  }
+
+  /** In a fiber. */
+  Safeguards safeguards() {
+    sequencer.confirm();
+    return state.safeguards();
   }
 
   /** The lag is worked out here, so that it grows when the backup has died. */

@@ -31,6 +31,7 @@ import winnow.model.message.Order;
 import winnow.model.message.Outcome;
 import winnow.model.message.ReachCalls;
 import winnow.model.message.Request;
+import winnow.model.message.Safeguards;
 import winnow.model.message.Status;
 import winnow.model.message.SweepStep;
 import winnow.model.message.UndoCalls;
@@ -107,6 +108,7 @@ public final class Leader {
     router.serve(ImportCalls.Reclaim.class, (it, step) -> it.imports.reclaim(step));
     router.serve(ImportCalls.Finish.class, (it, step) -> it.imports.finish(step));
     router.serve(BackupCalls.GetNews.class, (it, request) -> it.backups.news(request));
+    router.serve(Safeguards.Get.class, (it, _) -> it.backups.safeguards());
     router.serve(BackupCalls.Report.class, (it, report) -> it.backups.hear(report));
   }
 
@@ -211,6 +213,10 @@ public final class Leader {
     setsInUse = new SetsInUse(sequencer, state, recent::wasReclaimed);
     orders = new Orders(sequencer, state, timekeeper, sweeps, approvals, controller);
 
+    ConfiguredSettings settings = new ConfiguredSettings(sequencer, state, roster);
+    settings.hear(host.counters().read());
+
+    every(Heartbeat.INTERVAL_MS, settings::check);
     every(Timekeeper.TICK_MS, timekeeper::tick);
     every(
         Timekeeper.TICK_MS,

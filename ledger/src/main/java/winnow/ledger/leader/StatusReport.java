@@ -96,6 +96,7 @@ final class StatusReport {
     note(
         "some partitions lack a third copy or a third rack, until these stores have the room and the time to take them",
         Planner.storesStillNeeded(topology));
+    findSettingsThatDiffer();
     long lostBodies = findLostBodies();
 
     long now = state.clockMs();
@@ -138,6 +139,17 @@ final class StatusReport {
         inUse.size(),
         backup,
         prepared);
+  }
+
+  private void findSettingsThatDiffer() {
+    note(
+        "these nodes' setting 'grace' is not the database's window; change it, or use 'winnow grace'",
+        ConfiguredSettings.differing(
+            roster, Heartbeat.CONFIGURED_GRACE_MS, state.clock().graceMs()));
+    note(
+        "these nodes' setting 'partitions' is not the database's number, which cannot change",
+        ConfiguredSettings.differing(
+            roster, Heartbeat.CONFIGURED_PARTITIONS, topology.partitions()));
   }
 
   private void findUnhealthy() {

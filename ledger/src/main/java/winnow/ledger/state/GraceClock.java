@@ -1,6 +1,7 @@
 package winnow.ledger.state;
 
 import com.google.common.collect.Lists;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collections;
@@ -59,12 +60,18 @@ public final class GraceClock {
       List<Mark> marks,
       @Since(2) long excusedUntilMs,
       @Since(3) List<LostTime.Gap> gaps,
-      @Since(3) long foundingCommit) {
-    static final Saved START = new Saved(0, Tick.START, 0, 0, List.of(), 0, List.of(), 0);
+      @Since(3) long foundingCommit,
+      @Since(4) long[] configuredMs) {
+    static final Saved START =
+        new Saved(0, Tick.START, 0, 0, List.of(), 0, List.of(), 0, new long[0]);
   }
 
   private final ArrayDeque<Mark> marks;
   private final LostTime lost;
+
+  /** The windows that nodes' settings have asked for. Each acts once, so an order outlasts it. */
+  private final LongArrayList configuredMs;
+
   private long graceMs;
   private Tick time;
   private long tickTid;
@@ -77,6 +84,7 @@ public final class GraceClock {
   GraceClock(Saved saved) {
     marks = new ArrayDeque<>(saved.marks());
     lost = new LostTime(saved.gaps());
+    configuredMs = new LongArrayList(saved.configuredMs());
     graceMs = saved.graceMs();
     time = saved.time();
     tickTid = saved.tickTid();
@@ -224,6 +232,17 @@ public final class GraceClock {
     foundingCommit = commit;
   }
 
+  public boolean wasConfigured(long settingMs) {
+    return configuredMs.contains(settingMs);
+  }
+
+  void configure(long settingMs) {
+    if (!wasConfigured(settingMs)) {
+      configuredMs.add(settingMs);
+      graceMs = Math.max(graceMs, settingMs);
+    }
+  }
+
   void setGrace(long graceMs) {
     this.graceMs = graceMs;
   }
@@ -279,7 +298,8 @@ public final class GraceClock {
         List.copyOf(marks),
         excusedUntilMs,
         lost.save(),
-        foundingCommit);
+        foundingCommit,
+        configuredMs.toLongArray());
   }
 
   private boolean expired(Mark mark, long now) {

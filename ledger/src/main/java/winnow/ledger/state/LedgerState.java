@@ -28,6 +28,7 @@ import winnow.model.log.SweepRecord;
 import winnow.model.message.InUseCalls;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.LimitCalls;
+import winnow.model.message.Safeguards;
 import winnow.model.message.Status;
 
 /** What every ledger member derives from the committed log. Only {@link #apply} changes it. */
@@ -336,6 +337,7 @@ public final class LedgerState {
       case LedgerRecord.Ordered order -> orders.add(position, clockMs(), order);
       case Hold hold -> holds.put(hold.name(), hold);
       case LedgerRecord.ReleaseHold release -> holds.remove(release.name());
+      case LedgerRecord.ConfiguredGrace setting -> clock.configure(setting.graceMs());
       case LedgerRecord.SetGrace grace -> clock.setGrace(grace.graceMs());
       case LedgerRecord.SetSweepLimit _,
           LedgerRecord.ApproveOrphans _,
@@ -488,6 +490,13 @@ public final class LedgerState {
 
   public ClockHistory history() {
     return history;
+  }
+
+  public Safeguards safeguards() {
+    long limit = sweepLimit.terms().limit();
+    return new Safeguards(
+        clock.graceMs(),
+        limit == DEFAULT_SWEEP_LIMIT ? Safeguards.DEFAULT_LIMIT : Long.toString(limit));
   }
 
   public LimitCalls.Terms sweepTerms() {

@@ -170,6 +170,13 @@ public sealed interface LedgerRecord extends LogRecord {
   @Tag(79)
   record BodiesHoldIds() implements LedgerRecord {}
 
+  /**
+   * A node was started with this window as a setting. If none was before, and the database's window
+   * is shorter, it takes this one.
+   */
+  @Tag(70)
+  record ConfiguredGrace(long graceMs) implements LedgerRecord {}
+
   /** Drops every backup's last report. */
   @Tag(104)
   record ForgetBackups() implements LedgerRecord {}

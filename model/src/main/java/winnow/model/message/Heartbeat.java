@@ -46,6 +46,12 @@ public record Heartbeat(
   /** The counter of the node's copies whose build ran out of room, until they are replaced. */
   public static final String BUILDS_WITHOUT_ROOM = "index_builds_without_room";
 
+  /** The counter of the node's setting {@code grace}, if it has one. */
+  public static final String CONFIGURED_GRACE_MS = "configured_grace_ms";
+
+  /** The counter of the node's setting {@code partitions}, if it has one. */
+  public static final String CONFIGURED_PARTITIONS = "configured_partitions";
+
   /** From a node that has seen nothing of the log. */
   public Heartbeat(
       Member member,

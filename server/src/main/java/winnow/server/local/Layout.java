@@ -138,7 +138,7 @@ record Layout(
     }
     if (slot.role == Role.LEDGER) {
       text.put("partitions", String.valueOf(partitions));
-      text.put("grace", Durations.format(Duration.ofMillis(graceMs)));
+      text.put("first-grace", Durations.format(Duration.ofMillis(graceMs)));
       text.put("stores", String.valueOf(stores));
       text.put("collectors", String.valueOf(collectors));
     }

@@ -18,6 +18,7 @@ import winnow.consensus.RatisConsensus;
 import winnow.ledger.Founding;
 import winnow.model.Member;
 import winnow.model.Role;
+import winnow.model.message.Heartbeat;
 import winnow.node.Roles;
 import winnow.platform.Folders;
 import winnow.platform.Libc;
@@ -107,6 +108,12 @@ public final class NodeProcess {
         Holes.requireOwnSegments(data);
       }
       NodeLog.writeTo(node.log());
+      if (!node.unused().isEmpty()) {
+        String notice =
+            "This %s does not use the settings %s".formatted(node.role().word(), node.unused());
+        LOG.warn(notice);
+        System.out.println(notice);
+      }
       startRole();
       LOG.info(
           "Started {} of cluster {} at {}, with {}",
@@ -131,6 +138,7 @@ public final class NodeProcess {
                 (long) node.share().tablesMib(node.role()) << 20,
                 NodeProcess::halt));
     Usage.report(host, node.dir());
+    reportSettings(host);
     if (holdsData()) {
       keepBallast(host);
     }
@@ -144,6 +152,16 @@ public final class NodeProcess {
       case STORE -> saveAtExit(Roles.startStore(host, peers));
       case COLLECTOR -> Roles.startCollector(host, peers);
       case GATEWAY -> startGateway(host, peers);
+    }
+  }
+
+  /** The ledger's leader compares them with the database's. */
+  private void reportSettings(Host host) {
+    if (node.named().contains("grace")) {
+      host.counters().get(Heartbeat.CONFIGURED_GRACE_MS).add(node.grace().toMillis());
+    }
+    if (node.named().contains("partitions")) {
+      host.counters().get(Heartbeat.CONFIGURED_PARTITIONS).add(node.partitions());
     }
   }
 

@@ -1,6 +1,7 @@
 package winnow.server.node;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Streams;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.file.Path;
@@ -24,6 +25,7 @@ import winnow.platform.net.Address;
  * @param http where a gateway serves the public API
  * @param publicNames further host names for a gateway's certificate
  * @param partitions with the next three, used only by the ledger of a new database
+ * @param named the settings that were given
  */
 public record NodeSettings(
     Role role,
@@ -40,7 +42,8 @@ public record NodeSettings(
     int partitions,
     Duration grace,
     int stores,
-    int collectors) {
+    int collectors,
+    Set<String> named) {
 
   public static final Duration DEFAULT_GRACE = Duration.ofMinutes(10);
   public static final int DEFAULT_HTTP_PORT = 7400;
@@ -67,9 +70,10 @@ public record NodeSettings(
         .put(
             "partitions",
             "For the ledger of a new database: how many partitions (16 for each store, from 64 to 4,096).")
-        .put("grace", "Likewise: the grace window (10m).")
         .put("stores", "Likewise: the stores to wait for before placing partitions (3).")
         .put("collectors", "Likewise: the collectors to wait for (3).")
+        .put("first-grace", "Likewise: the grace window (10m).")
+        .put("grace", "The same, and an existing database takes it if it is new and longer.")
         .buildOrThrow();
   }
 
@@ -97,9 +101,13 @@ public record NodeSettings(
                     "memory-mib", between(Share.LEAST_MEMORY_MIB, 1 << 22), usual.memoryMib())),
             given.optional("log", GivenPaths::parse, dir.resolve("logs/node.log")),
             given.optional("partitions", between(1, 65_536), Math.clamp(16L * stores, 64, 4_096)),
-            given.optional("grace", NodeSettings::grace, DEFAULT_GRACE),
+            given.optional(
+                "grace",
+                NodeSettings::grace,
+                given.optional("first-grace", NodeSettings::grace, DEFAULT_GRACE)),
             stores,
-            given.optional("collectors", between(1, 10_000), 3));
+            given.optional("collectors", between(1, 10_000), 3),
+            Set.copyOf(text.keySet()));
     given.refuseRest();
     settings.checkLedgers();
     if (address.resolve().isAnyLocalAddress()) {
@@ -107,6 +115,19 @@ public record NodeSettings(
           "other nodes cannot reach " + address + ". Give this machine's own address.");
     }
     return settings;
+  }
+
+  /** Those given that do nothing here. They are allowed, since all nodes may share one file. */
+  public List<String> unused() {
+    Stream<String> ofGateways =
+        role == Role.GATEWAY ? Stream.of() : Stream.of("http", "public-names");
+    Stream<String> ofLedgers =
+        role == Role.LEDGER ? Stream.of() : Stream.of("stores", "collectors", "first-grace");
+    Stream<String> replaced = named.contains("grace") ? Stream.of("first-grace") : Stream.of();
+    return Streams.concat(ofGateways, ofLedgers, replaced)
+        .distinct()
+        .filter(named::contains)
+        .toList();
   }
 
   /** Every port that the node opens. Ledger members speak Raft on the port after their own. */

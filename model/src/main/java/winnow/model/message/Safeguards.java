@@ -1,0 +1,20 @@
+package winnow.model.message;
+
+/**
+ * The settings that protect a database's orphans. Backups and exports store them, so a change here
+ * changes those formats.
+ *
+ * @param sweepLimit as {@code winnow sweep limit} takes it, or {@link #DEFAULT_LIMIT}
+ */
+public record Safeguards(long graceMs, String sweepLimit) {
+  /** No operator has set a limit. */
+  public static final String DEFAULT_LIMIT = "default";
+
+  /** Asks the ledger's leader. */
+  @RequestId(0x3c9d51e7a80b64f2L)
+  public record Get() implements Request<Safeguards> {}
+
+  public boolean hasOwnLimit() {
+    return !sweepLimit.equals(DEFAULT_LIMIT);
+  }
+}
