@@ -2,49 +2,79 @@ package winnow.audit;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.model.Member;
 import winnow.model.message.AuditCalls;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.Outcome;
+import winnow.model.message.Request;
 import winnow.replica.Cluster;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
 import winnow.runtime.Promise;
 import winnow.runtime.Unavailable;
 
-/** Runs audits on a collector node, one at a time: on demand, and once a day. */
+/**
+ * Runs audits on a collector node, one at a time: on demand, and once a day. A caller names its
+ * audit, so it can ask again through any gateway without starting another.
+ */
 public final class Auditor {
   /** On the log's clock, from the end of the last audit. */
   public static final long SCHEDULE_MS = 24 * 3_600_000;
 
   private static final Logger LOG = LoggerFactory.getLogger(Auditor.class);
   private static final long CHECK_SCHEDULE_MS = 600_000;
-  private static final long KEEP_RESULT_MS = 60_000;
+  private static final long KEEP_RESULT_MS = 600_000;
   private static final long REBUILD_PATIENCE_MS = 600_000;
   private static final long REBUILD_POLL_MS = 250;
 
+  /**
+   * For so long after a caller was first told of a failure, its next poll starts the audit again.
+   * After that the failure stands, so that a caller who repeats until it has an answer gives up.
+   */
+  private static final long RETRY_MS = 60_000;
+
+  /** What is known of one name that a caller gave. */
+  private static final class Asked {
+    Run run;
+    boolean toldOfFailure;
+    long retriesEndMs = Long.MAX_VALUE;
+
+    Asked(Run run) {
+      this.run = run;
+    }
+  }
+
   private final Loop loop;
+  private final Network network;
   private final Cluster cluster;
-  private final Audit audit;
-  private final Map<Long, Promise<AuditCalls.Progress>> asked = new HashMap<>();
-  private Promise<AuditCalls.Progress> newest = Promise.of(new AuditCalls.Running());
-  private boolean newestStarted = true;
+  private final AuditTuning tuning;
+  private final Map<Long, Asked> asked = new HashMap<>();
+  private Promise<AuditCalls.Progress> newest = Promise.of(new AuditCalls.Failed("none has run"));
+
+  /** The audit that has yet to start, if there is one. */
+  private @Nullable Run waiting;
 
   /** Call on {@code loop}. */
   public static Auditor start(
       Loop loop, Network network, Cluster cluster, Member self, AuditTuning tuning) {
-    Auditor auditor = new Auditor(loop, cluster, new Audit(loop, network, cluster, tuning));
+    Auditor auditor = new Auditor(loop, network, cluster, tuning);
     network.serve(AuditCalls.Poll.class, auditor::poll);
+    network.serve(
+        AuditCalls.Find.class,
+        find -> new AuditCalls.Found(auditor.asked.containsKey(find.audit())));
     loop.repeat(CHECK_SCHEDULE_MS, () -> auditor.runIfDue(self));
     return auditor;
   }
 
-  private Auditor(Loop loop, Cluster cluster, Audit audit) {
+  private Auditor(Loop loop, Network network, Cluster cluster, AuditTuning tuning) {
     this.loop = loop;
+    this.network = network;
     this.cluster = cluster;
-    this.audit = audit;
+    this.tuning = tuning;
   }
 
   /**
@@ -52,55 +82,112 @@ public final class Auditor {
    * Returns false if it is wrong, and another build may do better.
    */
   public boolean seed() {
-    AuditCalls.Findings findings = audit.seed();
+    AuditCalls.Findings findings = new Audit(loop, network, cluster, tuning).seed();
     LOG.info("audit of the new index: {}", findings);
     return findings.indexMismatches() == 0 || findings.storesAreWrong();
   }
 
   private AuditCalls.Progress poll(AuditCalls.Poll poll) {
-    Promise<AuditCalls.Progress> result =
-        asked.computeIfAbsent(
-            poll.audit(),
-            id -> {
-              Promise<AuditCalls.Progress> next = enqueue();
-              next.whenDone(() -> loop.after(KEEP_RESULT_MS, () -> asked.remove(id)));
-              return next;
-            });
-    return result.isDone() ? result.await() : new AuditCalls.Running();
+    Asked ask = asked.computeIfAbsent(poll.audit(), id -> new Asked(enqueueFor(id)));
+    if (ask.toldOfFailure && loop.millis() < ask.retriesEndMs) {
+      ask.toldOfFailure = false;
+      ask.run = enqueueFor(poll.audit());
+    }
+    AuditCalls.Progress progress = ask.run.progress();
+    if (progress instanceof AuditCalls.Failed) {
+      ask.toldOfFailure = true;
+      ask.retriesEndMs = Math.min(ask.retriesEndMs, loop.millis() + RETRY_MS);
+    }
+    return progress;
+  }
+
+  private Run enqueueFor(long id) {
+    Run run = enqueue();
+    Runnable forget = () -> asked.computeIfPresent(id, (_, ask) -> ask.run == run ? null : ask);
+    run.result.whenDone(() -> loop.after(KEEP_RESULT_MS, forget));
+    return run;
   }
 
   private void runIfDue(Member self) {
     if (cluster.topology().isFirstUp(self)
         && newest.isDone()
         && cluster.askLedger(new LedgerCalls.GetNewest()).sinceAuditMs() >= SCHEDULE_MS) {
-      enqueue().await();
+      enqueue().result.await();
     }
   }
 
   /** An audit whose marker comes after this call. All who ask before it starts share it. */
-  private Promise<AuditCalls.Progress> enqueue() {
-    if (newestStarted) {
-      Promise<AuditCalls.Progress> previous = newest;
-      newestStarted = false;
-      newest =
-          loop.fork(
-              () -> {
-                previous.await();
-                newestStarted = true;
-                return run();
-              });
+  private Run enqueue() {
+    if (waiting != null) {
+      return waiting;
     }
-    return newest;
+    Run run = new Run();
+    Promise<AuditCalls.Progress> previous = newest;
+    waiting = run;
+    newest = run.result;
+    loop.spawn(
+        () -> {
+          previous.await();
+          waiting = null;
+          run.result.complete(run.check());
+        });
+    return run;
   }
 
-  private AuditCalls.Progress run() {
-    try {
-      AuditCalls.Findings findings = audit.check(markOnceBuilt());
-      LOG.info("audit: {}", findings);
-      return findings;
-    } catch (Unavailable e) {
-      LOG.warn("the audit did not finish: {}", e.getMessage());
-      return new AuditCalls.Failed(e.getMessage());
+  /** One audit. It is also that audit's network, and so counts the work in the stores' replies. */
+  private final class Run implements Network {
+    final Promise<AuditCalls.Progress> result = new Promise<>();
+    private final long askedMs = loop.millis();
+    private String stage = "waiting for an earlier audit";
+    private long compared;
+    private long marked;
+
+    AuditCalls.Progress progress() {
+      return result.isDone()
+          ? result.await()
+          : new AuditCalls.Running(stage, loop.millis() - askedMs, compared, marked);
+    }
+
+    /** In a fiber. */
+    AuditCalls.Progress check() {
+      try {
+        stage = "waiting for a whole index";
+        long marker = markOnceBuilt();
+        stage = "comparing the copies";
+        AuditCalls.Findings findings = new Audit(loop, this, cluster, tuning).check(marker);
+        LOG.info("audit: {}", findings);
+        return findings;
+      } catch (Unavailable e) {
+        LOG.warn("the audit did not finish: {}", e.getMessage());
+        return new AuditCalls.Failed(e.getMessage());
+      }
+    }
+
+    @Override
+    public <R> Promise<R> call(String address, Request<R> request, long timeoutMillis) {
+      Promise<R> reply = network.call(address, request, timeoutMillis);
+      reply.whenDone(
+          () -> {
+            if (reply.succeeded()) {
+              count(reply.await());
+            }
+          });
+      return reply;
+    }
+
+    @Override
+    public <Q extends Request<R>, R> Binding serve(
+        Class<Q> type, int partition, Function<Q, R> handler) {
+      return network.serve(type, partition, handler);
+    }
+
+    private void count(Object reply) {
+      if (reply instanceof Calls.StoreSums slice) {
+        compared += slice.objects();
+      } else if (reply instanceof Calls.Marked slice) {
+        stage = "marking from the root";
+        marked += slice.objects();
+      }
     }
   }
 

@@ -13,9 +13,12 @@ import io.grpc.Status;
 import io.grpc.stub.BlockingClientCall;
 import io.grpc.stub.ClientCalls;
 import io.grpc.stub.MetadataUtils;
+import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import winnow.v1.ChangesReply;
 import winnow.v1.ChangesRequest;
@@ -23,17 +26,29 @@ import winnow.v1.PipedCall;
 import winnow.v1.PipedReply;
 import winnow.v1.WinnowGrpc;
 
-/** One connection to a gateway, which opens on first use and again after it is lost. */
+/**
+ * One connection to a gateway, which opens on first use and again after it is lost or has failed a
+ * call. One address may stand for many gateways, so a new connection may reach a better one.
+ */
 final class Connection {
   private static final Metadata.Key<String> AUTHORIZATION =
       Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
 
   private static final long MOST_OPENING_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /** A connection is kept for so long, so that an outage causes no storm of handshakes. */
+  private static final long LEAST_LIFE_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  /** gRPC would otherwise always begin with a host name's first address. */
+  private static final Map<String, ?> ANY_ADDRESS =
+      Map.of(
+          "loadBalancingConfig", List.of(Map.of("pick_first", Map.of("shuffleAddressList", true))));
+
   private final ManagedChannel channel;
   private final String token;
   private final long attemptMs;
-  private @Nullable Pipe pipe;
+  private final AtomicLong dialledNanos = new AtomicLong(System.nanoTime());
+  private volatile @Nullable Pipe pipe;
 
   /** Since when every {@link #redial} has found it trying to open. */
   private volatile OptionalLong openingSinceNanos = OptionalLong.empty();
@@ -45,6 +60,7 @@ final class Connection {
         Grpc.newChannelBuilderForAddress(host, port, credentials)
             .directExecutor()
             .disableRetry()
+            .defaultServiceConfig(ANY_ADDRESS)
             .maxInboundMessageSize(Integer.MAX_VALUE)
             .keepAliveTime(10, TimeUnit.SECONDS)
             .keepAliveTimeout(10, TimeUnit.SECONDS)
@@ -95,8 +111,10 @@ final class Connection {
 
   synchronized void pipe(
       PipedCall.Builder call, long timeoutMs, Gateway.Listener<PipedReply> listener) {
-    while (pipe == null || !pipe.offer(call, timeoutMs, listener)) {
-      pipe = new Pipe(channel, headers(), attemptMs);
+    Pipe current = pipe;
+    while (current == null || !current.offer(call, timeoutMs, listener)) {
+      current = new Pipe(channel, headers(), attemptMs);
+      pipe = current;
     }
   }
 
@@ -113,6 +131,29 @@ final class Connection {
     openingSinceNanos = opening && !stuck ? OptionalLong.of(since) : OptionalLong.empty();
     if (stuck) {
       channel.enterIdle();
+    }
+  }
+
+  /**
+   * Call as an attempt begins, and run the result if it ends as {@code UNAVAILABLE}. Later calls
+   * then get a new connection and a new pipe, while those under way finish on the old ones. An
+   * attempt that had to wait for the connection to open says nothing of the gateway.
+   */
+  Runnable onUnavailable() {
+    long dialled = dialledNanos.get();
+    return isOpen() ? () -> replace(dialled) : () -> {};
+  }
+
+  /** Takes no lock, since a pipe calls its listeners while it holds its own. */
+  private void replace(long dialled) {
+    long now = System.nanoTime();
+    if (now - dialled >= LEAST_LIFE_NANOS && dialledNanos.compareAndSet(dialled, now)) {
+      channel.enterIdle();
+      channel.getState(true);
+      Pipe old = pipe;
+      if (old != null) {
+        old.retire();
+      }
     }
   }
 

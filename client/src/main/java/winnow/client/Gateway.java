@@ -52,8 +52,15 @@ final class Gateway {
     PROBE_FAILED
   }
 
-  /** A stream of changes. {@code line} is to be left when it is cancelled. */
-  record Feed(BlockingClientCall<?, ChangesReply> stream, LongCallConnections.Line line) {}
+  /**
+   * A stream of changes. {@code line} is to be left when it is cancelled.
+   *
+   * @param onUnavailable see {@link Connection#onUnavailable}
+   */
+  record Feed(
+      BlockingClientCall<?, ChangesReply> stream,
+      LongCallConnections.Line line,
+      Runnable onUnavailable) {}
 
   private static final Executor AFTER_PROBE_PAUSE =
       CompletableFuture.delayedExecutor(250, TimeUnit.MILLISECONDS, Runnable::run);
@@ -94,14 +101,15 @@ final class Gateway {
 
   /** Sends a call on a stream of its own. */
   <Q, R> void send(MethodDescriptor<Q, R> method, Q request, long timeoutMs, Listener<R> listener) {
-    next().send(method, request, timeoutMs, watched(listener::answered, listener));
+    Connection connection = next();
+    connection.send(method, request, timeoutMs, watched(connection, listener::answered, listener));
   }
 
   /** The same for a call that may wait for long. */
   <Q, R> void sendSlow(
       MethodDescriptor<Q, R> method, Q request, long timeoutMs, Listener<R> listener) {
     LongCallConnections.Line line = longCalls.take();
-    Listener<R> watched = watched(listener::answered, listener);
+    Listener<R> watched = watched(line.connection(), listener::answered, listener);
     line.connection()
         .send(
             method,
@@ -133,22 +141,23 @@ final class Gateway {
           }
         };
     if (request.getIdsCount() > MAX_PIPED_IDS
-        || !pipe(PipedCall.newBuilder().setRead(request), timeoutMs, watched(onReply, listener))) {
+        || !pipe(PipedCall.newBuilder().setRead(request), timeoutMs, onReply, listener)) {
       alone.run();
     }
   }
 
   void commit(CommitRequest request, long timeoutMs, Listener<CommitReply> listener) {
-    Listener<PipedReply> piped = watched(reply -> listener.answered(reply.getCommit()), listener);
+    Consumer<PipedReply> onReply = reply -> listener.answered(reply.getCommit());
     if (request.getSerializedSize() > MAX_PIPED_BYTES
-        || !pipe(PipedCall.newBuilder().setCommit(request), timeoutMs, piped)) {
+        || !pipe(PipedCall.newBuilder().setCommit(request), timeoutMs, onReply, listener)) {
       send(WinnowGrpc.getCommitMethod(), request, timeoutMs, listener);
     }
   }
 
   Feed follow(ChangesRequest request) {
     LongCallConnections.Line line = longCalls.take();
-    return new Feed(line.connection().follow(request), line);
+    Runnable onUnavailable = line.connection().onUnavailable();
+    return new Feed(line.connection().follow(request), line, onUnavailable);
   }
 
   void close() {
@@ -156,11 +165,12 @@ final class Gateway {
     longCalls.close();
   }
 
-  private boolean pipe(PipedCall.Builder call, long timeoutMs, Listener<PipedReply> listener) {
+  private boolean pipe(
+      PipedCall.Builder call, long timeoutMs, Consumer<PipedReply> onReply, Listener<?> onFailure) {
     Connection connection = next();
     boolean fits = connection.canPipe(timeoutMs);
     if (fits) {
-      connection.pipe(call, timeoutMs, listener);
+      connection.pipe(call, timeoutMs, watched(connection, onReply, onFailure));
     }
     return fits;
   }
@@ -169,7 +179,9 @@ final class Gateway {
     return connections.get(Math.floorMod(turn.getAndIncrement(), connections.size()));
   }
 
-  private <R> Listener<R> watched(Consumer<R> onReply, Listener<?> onFailure) {
+  private <R> Listener<R> watched(
+      Connection connection, Consumer<R> onReply, Listener<?> onFailure) {
+    Runnable onUnavailable = connection.onUnavailable();
     return new Listener<>() {
       @Override
       public void answered(R reply) {
@@ -179,6 +191,7 @@ final class Gateway {
       @Override
       public void failed(Failure failure, boolean timedOut) {
         if (failure.getError() == Failure.Error.UNAVAILABLE) {
+          onUnavailable.run();
           if (raise(timedOut ? Doubt.CALL_UNANSWERED : Doubt.CALL_FAILED) == Doubt.NONE) {
             AFTER_PROBE_PAUSE.execute(Gateway.this::probe);
           }
@@ -198,6 +211,7 @@ final class Gateway {
       return;
     }
     first.redial();
+    Runnable onUnavailable = first.onUnavailable();
     first.send(
         WinnowGrpc.getReadMethod(),
         ReadRequest.getDefaultInstance(),
@@ -211,6 +225,7 @@ final class Gateway {
           @Override
           public void failed(Failure failure, boolean timedOut) {
             if (failure.getError() == Failure.Error.UNAVAILABLE) {
+              onUnavailable.run();
               raise(Doubt.PROBE_FAILED);
               AFTER_PROBE_PAUSE.execute(Gateway.this::probe);
             } else {

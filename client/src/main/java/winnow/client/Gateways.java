@@ -21,6 +21,7 @@ import winnow.v1.FinishRequest;
 import winnow.v1.PrepareRequest;
 import winnow.v1.ReadReply;
 import winnow.v1.ReadRequest;
+import winnow.v1.WinnowGrpc;
 
 /** Spreads calls over the gateways, and repeats each unchanged until it has a verdict. */
 final class Gateways {
@@ -28,6 +29,12 @@ final class Gateways {
 
   /** An attempt gets a millisecond more for each so many bytes of its request. */
   private static final int BYTES_PER_MS = 2_000;
+
+  /**
+   * Later attempts get a stream of their own. A proxy then picks a gateway for each, and can refuse
+   * one by itself instead of breaking the pipe.
+   */
+  private static final int PIPED_ATTEMPTS = 2;
 
   private static final int READS_REMEMBERED = 8_191;
 
@@ -67,7 +74,7 @@ final class Gateways {
   }
 
   <Q extends Message, R> CompletableFuture<R> call(MethodDescriptor<Q, R> method, Q request) {
-    return call(alone(method), request, turn.getAndIncrement());
+    return call(alone(method), method, request, turn.getAndIncrement());
   }
 
   CompletableFuture<ReadReply> read(ReadRequest request) {
@@ -75,7 +82,7 @@ final class Gateways {
     for (int i = 0; i < request.getIdsCount(); i++) {
       readAt.setOpaque(slot(request.getIds(i)), first);
     }
-    return call(Gateway::read, request, first);
+    return call(Gateway::read, WinnowGrpc.getReadMethod(), request, first);
   }
 
   /**
@@ -92,7 +99,7 @@ final class Gateways {
                     readAt.updateAndGet(
                         slot(write.getId()), last -> last != 0 ? last : turn.getAndIncrement()))
             .orElseGet(turn::getAndIncrement);
-    return call(Gateway::commit, request, first);
+    return call(Gateway::commit, WinnowGrpc.getCommitMethod(), request, first);
   }
 
   private static <Q, R> Method<Q, R> alone(MethodDescriptor<Q, R> method) {
@@ -105,9 +112,9 @@ final class Gateways {
   }
 
   private <Q extends Message, R> CompletableFuture<R> call(
-      Method<Q, R> method, Q request, int first) {
+      Method<Q, R> atFirst, MethodDescriptor<Q, R> method, Q request, int first) {
     long attemptMs = attemptTimeout.toMillis() + request.getSerializedSize() / BYTES_PER_MS;
-    return new Call<>(method, request, first, attemptMs, Duration.ZERO).start();
+    return new Call<>(atFirst, alone(method), request, first, attemptMs, Duration.ZERO).start();
   }
 
   /** For a call that works for up to {@code patience}. Only keepalives notice a frozen gateway. */
@@ -115,7 +122,8 @@ final class Gateways {
       MethodDescriptor<Q, R> method, Q request, Duration patience) {
     Method<Q, R> slow =
         (gateway, it, timeoutMs, listener) -> gateway.sendSlow(method, it, timeoutMs, listener);
-    return new Call<>(slow, request, turn.getAndIncrement(), patience.toMillis(), patience).start();
+    return new Call<>(slow, slow, request, turn.getAndIncrement(), patience.toMillis(), patience)
+        .start();
   }
 
   /** Waits for a call, and throws its failure with the caller's own stack. */
@@ -178,7 +186,8 @@ final class Gateways {
 
   /** One request's attempts, which run one at a time. */
   private final class Call<Q, R> implements Gateway.Listener<R> {
-    private final Method<Q, R> method;
+    private final Method<Q, R> atFirst;
+    private final Method<Q, R> later;
     private final Q request;
     private final long patienceMs;
     private final CompletableFuture<R> result = new CompletableFuture<>();
@@ -188,9 +197,16 @@ final class Gateways {
     private String cause = "";
     private int current;
 
-    Call(Method<Q, R> method, Q request, int first, long attemptMs, Duration patience) {
+    Call(
+        Method<Q, R> atFirst,
+        Method<Q, R> later,
+        Q request,
+        int first,
+        long attemptMs,
+        Duration patience) {
       this.current = first;
-      this.method = method;
+      this.atFirst = atFirst;
+      this.later = later;
       this.request = request;
       this.attemptMs = attemptMs;
       this.patienceMs = patience.toMillis();
@@ -207,6 +223,7 @@ final class Gateways {
       }
       current = pick(current + 1);
       long allowedMs = Math.max(1, Math.min(attemptMs, remainingMs() + patienceMs));
+      Method<Q, R> method = failures < PIPED_ATTEMPTS ? atFirst : later;
       // A caller that is itself a gRPC handler must not lend its deadline to our retries.
       Context.ROOT.run(() -> method.send(gateways.get(current), request, allowedMs, this));
     }
@@ -253,7 +270,8 @@ final class Gateways {
 
     /** A refusal that is not about a commit's content says nothing of its earlier attempts. */
     private WinnowException verdict(Failure failure) {
-      boolean aboutThisAttempt = failure.getError() == Failure.Error.UNAUTHENTICATED;
+      boolean aboutThisAttempt =
+          failure.getError() == Failure.Error.UNAUTHENTICATED || ProxyReplies.isRefusal(failure);
       boolean mayHaveActed =
           request instanceof CommitRequest
               || request instanceof PrepareRequest

@@ -6,6 +6,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
+import java.util.function.Consumer;
 import winnow.v1.AddHoldRequest;
 import winnow.v1.ApproveSweepRequest;
 import winnow.v1.AuditReply;
@@ -36,6 +38,7 @@ import winnow.v1.UndoRequest;
 public final class Operator {
   private static final Duration SCAN_PATIENCE = Duration.ofHours(24);
   private static final Duration AT_ONCE = Duration.ofSeconds(1);
+  private static final Duration POLL_PATIENCE = Duration.ofMinutes(1);
 
   private final Gateways gateways;
 
@@ -45,9 +48,24 @@ public final class Operator {
 
   /** Checks the collector against a full mark from the root. */
   public AuditReply audit() {
-    return Gateways.await(
-        gateways.callSlow(
-            OperatorGrpc.getAuditMethod(), AuditRequest.getDefaultInstance(), SCAN_PATIENCE));
+    return audit(UUID.randomUUID().toString(), progress -> {});
+  }
+
+  /**
+   * The same, but it joins the audit with this request id if there is one. {@code onProgress} is
+   * told every few seconds how far it has come.
+   */
+  public AuditReply audit(String requestId, Consumer<AuditReply.Progress> onProgress) {
+    AuditRequest poll =
+        AuditRequest.newBuilder().setRequestId(requestId).setWaitMs(WinnowClient.POLL_MS).build();
+    while (true) {
+      AuditReply reply =
+          Gateways.await(gateways.callSlow(OperatorGrpc.getAuditMethod(), poll, POLL_PATIENCE));
+      if (!reply.hasProgress()) {
+        return reply;
+      }
+      onProgress.accept(reply.getProgress());
+    }
   }
 
   /** A dry run: the detached subtrees that wait to be reclaimed. */

@@ -66,6 +66,11 @@ final class Pipe extends ClientCall.Listener<PipedReply> {
     return true;
   }
 
+  /** It takes no more calls. Those that it has may still be answered. */
+  void retire() {
+    retired = true;
+  }
+
   @Override
   public void onMessage(PipedReply reply) {
     if (reply.hasFailure()) {
@@ -81,7 +86,12 @@ final class Pipe extends ClientCall.Listener<PipedReply> {
   @Override
   public void onClose(Status status, Metadata trailers) {
     retired = true;
-    Failure failure = WinnowException.failureOf(status, trailers);
+    Failure ending = WinnowException.failureOf(status, trailers);
+    // A proxy refuses the stream as a whole, and may have passed on some of its calls.
+    Failure failure =
+        ProxyReplies.isRefusal(ending)
+            ? ending.toBuilder().setError(Failure.Error.UNAVAILABLE).build()
+            : ending;
     awaited.keySet().forEach(number -> fail(number, failure, false));
   }
 

@@ -6,6 +6,7 @@ import io.grpc.Status;
 import io.grpc.StatusException;
 import io.grpc.stub.BlockingClientCall;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
@@ -73,7 +74,7 @@ public final class Subscription implements AutoCloseable {
         Thread.currentThread().interrupt();
         throw new WinnowException(Failure.Error.UNAVAILABLE, "interrupted");
       }
-      hangUp();
+      hangUp().ifPresent(failed -> failed.onUnavailable().run());
       if (failure.getError() != Failure.Error.UNAVAILABLE
           || System.nanoTime() - start > gateways.timeout().toNanos()) {
         throw new WinnowException(failure);
@@ -113,12 +114,14 @@ public final class Subscription implements AutoCloseable {
     return current.stream();
   }
 
-  private synchronized void hangUp() {
+  /** Returns the stream that was open. */
+  private synchronized Optional<Gateway.Feed> hangUp() {
     Gateway.Feed current = feed;
     if (current != null) {
       current.stream().cancel("the subscriber has left", null);
       current.line().leave();
       feed = null;
     }
+    return Optional.ofNullable(current);
   }
 }

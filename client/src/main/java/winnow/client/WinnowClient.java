@@ -40,6 +40,12 @@ import winnow.v1.WinnowGrpc;
  * Builder#timeout}. Every failure is a {@link WinnowException}.
  */
 public final class WinnowClient implements AutoCloseable {
+  /** The longest that the client asks a gateway to keep a call waiting. */
+  static final int POLL_MS = 5_000;
+
+  /** A gateway refuses a longer wait for changes. */
+  private static final int MAX_WAIT_MS = 60_000;
+
   /** What a transaction's work returned, and the TID at which it took effect. */
   public record Committed<T>(T value, long tid) {}
 
@@ -107,8 +113,21 @@ public final class WinnowClient implements AutoCloseable {
 
   /** One page of the change feed. */
   public ChangesReply changes(ChangesRequest request) {
-    Duration patience = gateways.attemptTimeout().plusMillis(request.getWaitMs());
-    return Gateways.await(gateways.callSlow(WinnowGrpc.getChangesMethod(), request, patience));
+    // A proxy ends a call that is silent for long, so a long wait is made of short ones.
+    ChangesRequest.Builder next = request.toBuilder();
+    int leftMs = request.getWaitMs();
+    while (true) {
+      int waitMs = leftMs > MAX_WAIT_MS ? leftMs : Math.min(leftMs, POLL_MS);
+      ChangesRequest poll = next.setWaitMs(waitMs).build();
+      Duration patience = gateways.attemptTimeout().plusMillis(waitMs);
+      ChangesReply reply =
+          Gateways.await(gateways.callSlow(WinnowGrpc.getChangesMethod(), poll, patience));
+      leftMs -= waitMs;
+      if (leftMs == 0 || reply.getCommitsCount() > 0) {
+        return reply;
+      }
+      next.setAfter(reply.getTid()).setHistory(reply.getHistory());
+    }
   }
 
   /** Follows the change feed from the commit after a TID, given the history that came with it. */

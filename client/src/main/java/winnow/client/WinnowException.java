@@ -28,7 +28,7 @@ public final class WinnowException extends RuntimeException {
     this(Failure.newBuilder().setError(error).setMessage(message).build());
   }
 
-  /** Anything but a gateway's own verdict, such as a lost connection, leaves the outcome open. */
+  /** Anything but a gateway's verdict or a proxy's refusal leaves the outcome open. */
   static Failure failureOf(io.grpc.Status status, Metadata trailers) {
     Failure verdict = trailers.get(TRAILER);
     if (verdict != null) {
@@ -36,10 +36,13 @@ public final class WinnowException extends RuntimeException {
     }
     Throwable cause = status.getCause();
     String reason = cause == null ? status.getDescription() : cause.getMessage();
-    return Failure.newBuilder()
-        .setError(Failure.Error.UNAVAILABLE)
-        .setMessage(Objects.requireNonNullElse(reason, status.getCode().name()))
-        .build();
+    return ProxyReplies.failureOf(status)
+        .orElseGet(
+            () ->
+                Failure.newBuilder()
+                    .setError(Failure.Error.UNAVAILABLE)
+                    .setMessage(Objects.requireNonNullElse(reason, status.getCode().name()))
+                    .build());
   }
 
   public Failure.Error error() {

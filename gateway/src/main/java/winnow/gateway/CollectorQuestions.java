@@ -1,6 +1,8 @@
 package winnow.gateway;
 
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.model.message.AuditCalls;
@@ -86,19 +88,17 @@ final class CollectorQuestions {
         .toList();
   }
 
-  AuditCalls.Findings audit() {
-    AuditCalls.Progress end = auditOnAnyCollector();
-    if (end instanceof AuditCalls.Failed failed) {
-      throw new Unavailable("the audit did not finish: " + failed.reason());
-    }
-    return (AuditCalls.Findings) end;
-  }
-
-  private AuditCalls.Progress auditOnAnyCollector() {
+  AuditCalls.Progress audit(long id, long waitMs) {
     Unavailable failure = new Unavailable("the audit runs on a collector, and none is up");
-    for (String collector : addressesUp(cluster.topology().nodes(Role.COLLECTOR))) {
+    long beganMs = loop.millis();
+    for (String collector : auditors(id)) {
       try {
-        return auditOn(collector);
+        AuditCalls.Progress progress = poll(collector, id);
+        while (progress instanceof AuditCalls.Running && loop.millis() - beganMs < waitMs) {
+          loop.sleep(AUDIT_POLL_MS);
+          progress = poll(collector, id);
+        }
+        return progress;
       } catch (Unavailable e) {
         failure = e;
       }
@@ -106,16 +106,21 @@ final class CollectorQuestions {
     throw failure;
   }
 
-  private AuditCalls.Progress auditOn(String address) {
-    AuditCalls.Poll poll = new AuditCalls.Poll(loop.random().nextLong());
-    while (true) {
-      AuditCalls.Progress progress =
-          network.call(address, poll, Cluster.DEFAULT_TIMEOUT_MS).await();
-      if (!(progress instanceof AuditCalls.Running)) {
-        return progress;
-      }
-      loop.sleep(AUDIT_POLL_MS);
-    }
+  /** The collectors that are up: first those that have this audit, and last the silent ones. */
+  private List<String> auditors(long id) {
+    List<String> up = addressesUp(cluster.topology().nodes(Role.COLLECTOR));
+    Map<String, AuditCalls.Found> found =
+        network.canvass(up, new AuditCalls.Find(id), Cluster.DEFAULT_TIMEOUT_MS);
+    Stream<String> having =
+        found.entrySet().stream().filter(reply -> reply.getValue().here()).map(Map.Entry::getKey);
+    return Stream.of(having, found.keySet().stream(), up.stream())
+        .flatMap(addresses -> addresses)
+        .distinct()
+        .toList();
+  }
+
+  private AuditCalls.Progress poll(String collector, long id) {
+    return network.call(collector, new AuditCalls.Poll(id), Cluster.DEFAULT_TIMEOUT_MS).await();
   }
 
   /** Refuses at once if there is none, so that the caller learns why before it gives up. */

@@ -136,6 +136,9 @@ public interface Database {
    */
   long declare(boolean bodiesHoldIds);
 
-  /** Runs a full audit and waits for it. */
-  AuditCalls.Findings audit();
+  /**
+   * Starts the audit that this random number names, or joins it, and waits about so long for its
+   * end. One that has failed may start again when it is next asked for.
+   */
+  AuditCalls.Progress audit(long id, long waitMs);
 }

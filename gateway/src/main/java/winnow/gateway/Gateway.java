@@ -206,8 +206,8 @@ public final class Gateway implements Database {
   }
 
   @Override
-  public AuditCalls.Findings audit() {
-    return refusing(collectors::audit);
+  public AuditCalls.Progress audit(long id, long waitMs) {
+    return refusing(() -> collectors.audit(id, waitMs));
   }
 
   private static <T> T refusing(Supplier<T> call) {

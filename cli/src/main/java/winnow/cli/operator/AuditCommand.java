@@ -1,7 +1,9 @@
 package winnow.cli.operator;
 
 import java.util.List;
+import java.util.UUID;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import winnow.client.WinnowClient;
 import winnow.v1.AuditReply;
 
@@ -9,9 +11,15 @@ import winnow.v1.AuditReply;
     name = "audit",
     description = "Checks the collector against a full mark from the root. Exits 1 on a finding.")
 public final class AuditCommand extends ClusterCommand {
+  @Option(
+      names = "--id",
+      paramLabel = "TEXT",
+      description = "Joins the audit with this id, or starts one under it.")
+  String id = UUID.randomUUID().toString();
+
   @Override
   int run(WinnowClient client, Screen screen) {
-    AuditReply audit = screen.whileWaiting("Auditing", client.operator()::audit);
+    AuditReply audit = client.operator().audit(id, progress -> screen.note(describe(progress)));
     boolean clean =
         audit.getExamplesCount() == 0
             && audit.getMissedOrphans() == 0
@@ -36,6 +44,16 @@ public final class AuditCommand extends ClusterCommand {
                   row("lostBodies", audit.getLostBodies())));
         });
     return clean ? 0 : 1;
+  }
+
+  private String describe(AuditReply.Progress progress) {
+    return "Audit %s is %s, %s so far: %d objects compared over all copies, %d marked"
+        .formatted(
+            id,
+            progress.getStage(),
+            Figures.time(progress.getElapsedMs()),
+            progress.getCompared(),
+            progress.getMarked());
   }
 
   private static List<String> row(String name, long count) {

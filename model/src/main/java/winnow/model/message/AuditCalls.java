@@ -11,11 +11,25 @@ public final class AuditCalls {
   @RequestId(0xc7c77701e09ef02bL)
   public record Poll(long audit) implements Request<Progress> {}
 
+  /** Asks whether this collector runs that audit or has its result. It starts nothing. */
+  @RequestId(0x5d1e83b7a94c26f1L)
+  public record Find(long audit) implements Request<Found> {}
+
+  /** The answer to a {@link Find}. */
+  public record Found(boolean here) {}
+
   /** The answer to a {@link Poll}. */
   public sealed interface Progress {}
 
+  /**
+   * How far an audit has come.
+   *
+   * @param stage in plain words
+   * @param compared objects that the stores have read for the comparison, over all copies
+   */
   @Tag(0)
-  public record Running() implements Progress {}
+  public record Running(String stage, long elapsedMs, long compared, long marked)
+      implements Progress {}
 
   @Tag(1)
   public record Failed(String reason) implements Progress {}

@@ -101,7 +101,9 @@ final class CallService implements HttpService {
                     over.thenRun(ClientConnection.of(context).beginTransfer()::end);
                   }
                   metrics.called(call.name(), System.nanoTime() - start);
-                  return thrown == null ? response : refuse(encoding, Rejection.of(thrown));
+                  return thrown == null
+                      ? response
+                      : refuse(encoding, Rejection.ofCall(thrown, context));
                 }));
   }
 

@@ -143,7 +143,7 @@ final class ChangeCalls {
     }
 
     private @Nullable Void end(Throwable cause) {
-      if (replies.tryWrite(GrpcEncoding.trailers(Rejection.of(cause)))) {
+      if (replies.tryWrite(GrpcEncoding.trailers(Rejection.ofCall(cause, exchange.context())))) {
         replies.close();
       }
       return null;

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.util.Base64;
 import java.util.List;
 import winnow.model.message.Api;
+import winnow.v1.AuditRequest;
 
 /**
  * Reads a request in protobuf's JSON mapping, strictly and in one pass. Protobuf's own reader
@@ -41,7 +42,9 @@ final class JsonReader {
   static Message read(byte[] text, Message prototype) {
     try (JsonParser parser = JSON.createParser(text)) {
       if (parser.nextToken() == null) {
-        if (prototype.getDescriptorForType().getFields().isEmpty()) {
+        // Programs written for 0.2.0 ask for an audit with no body.
+        if (prototype.getDescriptorForType().getFields().isEmpty()
+            || prototype instanceof AuditRequest) {
           return prototype;
         }
         throw Rejection.invalid(

@@ -17,12 +17,10 @@ import winnow.gateway.Database;
 import winnow.gateway.Refusal;
 import winnow.gateway.Rescues;
 import winnow.model.message.Api;
-import winnow.model.message.AuditCalls;
 import winnow.model.message.Order;
 import winnow.model.message.StoreCalls;
 import winnow.runtime.Heap;
 import winnow.transfer.CopyMark;
-import winnow.v1.AuditReply;
 import winnow.v1.CommitReply;
 import winnow.v1.Done;
 import winnow.v1.ListHoldsReply;
@@ -54,8 +52,7 @@ final class OperatorCalls {
 
   List<Call> calls() {
     return List.of(
-        Call.of(OperatorGrpc.getAuditMethod(), _ -> lanes.run(OperatorCalls::audit))
-            .withoutTimeout(),
+        Call.of(OperatorGrpc.getAuditMethod(), new Audits(lanes)::answer).withoutTimeout(),
         Call.of(OperatorGrpc.getPreviewMethod(), this::preview).withoutTimeout(),
         Call.of(OperatorGrpc.getRelinkMethod(), this::relink),
         Call.of(OperatorGrpc.getUndoMethod(), this::undo),
@@ -126,21 +123,6 @@ final class OperatorCalls {
   private static ListHoldsReply holds(Database database) {
     return ListHoldsReply.newBuilder()
         .addAllHolds(StatusReplies.of(database.status()).getHoldsList())
-        .build();
-  }
-
-  private static AuditReply audit(Database database) {
-    AuditCalls.Findings findings = database.audit();
-    return AuditReply.newBuilder()
-        .setTid(findings.tid())
-        .setReachable(findings.reachable())
-        .setObjects(findings.objects())
-        .setMissedOrphans(findings.missedOrphans())
-        .setDanglingReferences(findings.danglingReferences())
-        .setIndexMismatches(findings.indexMismatches())
-        .setReplicaMismatches(findings.replicaMismatches())
-        .setLostBodies(database.status().lostBodies())
-        .addAllExamples(findings.examples())
         .build();
   }
 

@@ -32,6 +32,7 @@ final class Pipe implements Subscriber<HttpObject> {
   private static final Encoding GRPC = new GrpcEncoding();
 
   private final HttpResponseWriter replies = HttpResponse.streaming();
+  private final ServiceRequestContext context;
   private final Executor eventLoop;
   private final ClientConnection connection;
   private final Budget.Share share;
@@ -46,9 +47,10 @@ final class Pipe implements Subscriber<HttpObject> {
   /** The trailers to end with, once no more calls are taken. */
   private @Nullable HttpHeaders ending;
 
-  private Pipe(Executor eventLoop, ClientConnection connection, Budget.Share share, Pipes calls) {
-    this.eventLoop = eventLoop;
-    this.connection = connection;
+  private Pipe(ServiceRequestContext context, Budget.Share share, Pipes calls) {
+    this.context = context;
+    this.eventLoop = context.eventLoop().withoutContext();
+    this.connection = ClientConnection.of(context);
     this.share = share;
     this.calls = calls;
   }
@@ -58,7 +60,7 @@ final class Pipe implements Subscriber<HttpObject> {
   static HttpResponse open(
       ServiceRequestContext context, HttpRequest request, Budget.Share share, Pipes calls) {
     var eventLoop = context.eventLoop().withoutContext();
-    Pipe pipe = new Pipe(eventLoop, ClientConnection.of(context), share, calls);
+    Pipe pipe = new Pipe(context, share, calls);
     pipe.replies.write(GrpcEncoding.HEADERS);
     request.subscribe(pipe, eventLoop);
     // The server's timeout would reset the stream, which gRPC reports as INTERNAL.
@@ -126,7 +128,7 @@ final class Pipe implements Subscriber<HttpObject> {
           (PipedCall)
               GRPC.decode(Arrays.copyOfRange(bytes, from, to), PipedCall.getDefaultInstance());
       open++;
-      calls.start(call, length, answer -> eventLoop.execute(() -> send(answer)));
+      calls.start(context, call, length, answer -> eventLoop.execute(() -> send(answer)));
       from = to;
     }
     unread = Arrays.copyOfRange(bytes, from, bytes.length);

@@ -55,7 +55,7 @@ record Pipes(
 
   /** {@code answered} is told once, on any thread. */
   @SuppressWarnings("FutureReturnValueIgnored") // The handler catches what the call throws.
-  void start(PipedCall call, int bytes, Consumer<Answer> answered) {
+  void start(ServiceRequestContext context, PipedCall call, int bytes, Consumer<Answer> answered) {
     long start = System.nanoTime();
     Budget.Share share;
     try {
@@ -76,7 +76,8 @@ record Pipes(
               metrics.called(call.hasCommit() ? "commit" : "read", System.nanoTime() - start);
               answered.accept(
                   new Answer(
-                      thrown == null ? frame : refusal(call, Rejection.of(thrown)), share::close));
+                      thrown == null ? frame : refusal(call, Rejection.ofCall(thrown, context)),
+                      share::close));
             });
   }
 

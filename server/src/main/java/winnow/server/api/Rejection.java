@@ -6,11 +6,13 @@ import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.MediaType;
 import com.linecorp.armeria.common.ResponseHeaders;
+import com.linecorp.armeria.server.ServiceRequestContext;
 import java.util.Arrays;
 import java.util.concurrent.CompletionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.gateway.Refusal;
+import winnow.server.api.clients.ClientConnection;
 import winnow.v1.Failure;
 
 /** A call's failure on its way to the client. */
@@ -65,6 +67,18 @@ final class Rejection extends RuntimeException {
         yield unavailable("the gateway failed unexpectedly (see its log)");
       }
     };
+  }
+
+  /**
+   * The same, for the failure of a call that was admitted. Another gateway may be able to answer
+   * what is unavailable here, so that client is sent away.
+   */
+  static Rejection ofCall(Throwable thrown, ServiceRequestContext context) {
+    Rejection rejection = of(thrown);
+    if (rejection.failure.getError() == Failure.Error.UNAVAILABLE) {
+      ClientConnection.sendAway(context);
+    }
+    return rejection;
   }
 
   /** A client's text, cut short enough to show in a message. */

@@ -184,4 +184,16 @@ class JsonApiTest {
   private static String json(String singleQuoted) {
     return singleQuoted.replace('\'', '"');
   }
+
+  @Test
+  void anAuditShowsProgressOnlyToACallerWhoCanAskAgain() throws IOException {
+    assertThat(gateway.post("/v1/audit", "{}").json().has("progress")).isFalse();
+    gateway.database.auditsTakeMs = 60_000;
+
+    assertThat(gateway.post("/v1/audit", "{'requestId': 'a', 'waitMs': 1}").text())
+        .contains("\"stage\":\"marking from the root\"");
+    assertThat(gateway.post("/v1/audit", "{'waitMs': 1}").failure()).startsWith("400 INVALID");
+    assertThat(gateway.post("/v1/audit", "{'requestId': 'a', 'waitMs': 60001}").failure())
+        .startsWith("413 TOO_LARGE");
+  }
 }

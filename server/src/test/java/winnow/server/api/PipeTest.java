@@ -108,9 +108,14 @@ class PipeTest {
   @Test
   void aPipeNeedsTheToken() throws Exception {
     var pipe = open("wrong");
-    pipe.write(commit(1, 10));
 
-    assertThatThrownBy(pipe::read).hasMessageContaining("UNAUTHENTICATED");
+    // The refusal may arrive before the call is written.
+    assertThatThrownBy(
+            () -> {
+              pipe.write(commit(1, 10));
+              pipe.read();
+            })
+        .hasMessageContaining("UNAUTHENTICATED");
     assertThat(gateway.database.commits).isEmpty();
   }
 

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
@@ -50,9 +51,12 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
 
   final List<Api.Transaction> commits = new CopyOnWriteArrayList<>();
   final List<Order> orders = new CopyOnWriteArrayList<>();
+  final Map<Long, Long> auditsBeganMs = new ConcurrentHashMap<>();
   final Semaphore stalledCalls = new Semaphore(0);
   volatile List<ChangePage.Change> changes = List.of();
   volatile long changesTakeMs;
+  volatile boolean waitsForChanges;
+  volatile long auditsTakeMs;
   volatile Refusal refusal;
   volatile boolean storesAreDown;
   volatile boolean commitsAreRefused;
@@ -158,6 +162,15 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
     execute(() -> gate.complete(true));
   }
 
+  private void pause(long millis) {
+    if (millis > 0) {
+      Promise<Boolean> over = new Promise<>();
+      CompletableFuture.delayedExecutor(millis, TimeUnit.MILLISECONDS, Runnable::run)
+          .execute(() -> execute(() -> over.complete(true)));
+      over.await();
+    }
+  }
+
   private void enter() {
     if (!gate.isDone()) {
       stalledCalls.release();
@@ -207,12 +220,7 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
   public Named<ChangePage> changes(long after, HistoryId history, long limit, long waitMs) {
     histories.add(history);
     enter();
-    if (changesTakeMs > 0) {
-      Promise<Boolean> taken = new Promise<>();
-      CompletableFuture.delayedExecutor(changesTakeMs, TimeUnit.MILLISECONDS, Runnable::run)
-          .execute(() -> execute(() -> taken.complete(true)));
-      taken.await();
-    }
+    pause(waitsForChanges && changes.isEmpty() ? waitMs : changesTakeMs);
     return new Named<>(new ChangePage(after, changes), HISTORY);
   }
 
@@ -340,8 +348,13 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
   }
 
   @Override
-  public AuditCalls.Findings audit() {
-    return new AuditCalls.Findings(tid, 1, 1, 0, 0, 0, 0, List.of());
+  public AuditCalls.Progress audit(long id, long waitMs) {
+    long nowMs = System.currentTimeMillis();
+    long elapsedMs = nowMs - auditsBeganMs.computeIfAbsent(id, _ -> nowMs);
+    pause(Math.min(waitMs, auditsTakeMs - elapsedMs));
+    return waitMs < auditsTakeMs - elapsedMs
+        ? new AuditCalls.Running("marking from the root", elapsedMs + waitMs, 3, 1)
+        : new AuditCalls.Findings(tid, 1, 1, 0, 0, 0, 0, List.of());
   }
 
   @Override

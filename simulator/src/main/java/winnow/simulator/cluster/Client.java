@@ -36,6 +36,7 @@ import winnow.simulator.oracle.Violation;
 public final class Client {
   private static final long TIMEOUT_MS = 4_000;
   private static final long PREPARE_TIMEOUT_MS = 6_000;
+  private static final long AUDIT_WAIT_MS = 1_000;
   private static final long AUDIT_TIMEOUT_MS = 120_000;
   private static final String ADDRESS = "clients";
 
@@ -254,7 +255,23 @@ public final class Client {
   }
 
   public AuditCalls.Findings unjudgedAudit() {
-    return call(AUDIT_TIMEOUT_MS, Database::audit);
+    long id = loop.random().nextLong();
+    long deadline = loop.millis() + AUDIT_TIMEOUT_MS;
+    while (loop.millis() < deadline) {
+      switch (audit(id, AUDIT_WAIT_MS)) {
+        case AuditCalls.Findings findings -> {
+          return findings;
+        }
+        case AuditCalls.Failed failed -> throw new Unavailable(failed.reason());
+        case AuditCalls.Running _ -> {}
+      }
+    }
+    throw new Unavailable("the audit has not ended");
+  }
+
+  /** Starts or joins an audit, through any gateway. */
+  public AuditCalls.Progress audit(long id, long waitMs) {
+    return call(AUDIT_TIMEOUT_MS, database -> database.audit(id, waitMs));
   }
 
   /** Reads objects of one partition from one copy, past the gateways. */

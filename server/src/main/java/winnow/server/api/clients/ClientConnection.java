@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 import winnow.platform.net.ConnectionLimit;
 
@@ -31,6 +32,9 @@ import winnow.platform.net.ConnectionLimit;
 public final class ClientConnection extends ChannelDuplexHandler {
   private static final AttributeKey<ClientConnection> KEY = AttributeKey.valueOf("winnow.client");
   private static final int MAX_UNCOUNTED_STREAMS = 4;
+
+  /** A connection is kept for so long, so that an outage causes no storm of handshakes. */
+  private static final Duration LEAST_LIFE = Duration.ofSeconds(5);
 
   /**
    * How long a client may take.
@@ -48,6 +52,8 @@ public final class ClientConnection extends ChannelDuplexHandler {
   private final LongSupplier refusals;
   private final OtherRequests others;
   private final SequencedSet<Transfer> transfers = new LinkedHashSet<>();
+  private final long openedNanos = System.nanoTime();
+  private final AtomicBoolean sentAway = new AtomicBoolean();
   private boolean watched;
   private volatile boolean trusted;
 
@@ -109,6 +115,19 @@ public final class ClientConnection extends ChannelDuplexHandler {
     if (!trusted) {
       trusted = true;
       ConnectionLimit.trust(channel);
+    }
+  }
+
+  /**
+   * Asks the client to make its next calls on a new connection, which a load balancer can give to a
+   * gateway that is ready. The calls under way go on. From any thread.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored") // It completes when the client has left.
+  public static void sendAway(ServiceRequestContext context) {
+    ClientConnection connection = of(context);
+    if (System.nanoTime() - connection.openedNanos >= LEAST_LIFE.toNanos()
+        && connection.sentAway.compareAndSet(false, true)) {
+      context.initiateConnectionShutdown();
     }
   }
 
