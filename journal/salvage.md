@@ -11,8 +11,8 @@ are not one snapshot.
 | Export all that each partition held at one TID, through old versions | A partition that is ahead may have purged objects that a partition behind still refers to, from a dead member of the same sweep. The import would refuse the file |
 | **Mark from the root at one TID** | Whatever the root reached is inside its window on every copy, so anything missing is a real loss and stops the run |
 
-Only the last was built. The TID is the oldest of the partitions' newest copies. The price is the orphans that could still have been
-relinked, and reads in the graph's order, not the disk's; batches of the lowest ids keep most of them close.
+Only the last was built. The TID is the oldest of the partitions' newest copies. The price is reads in the graph's order,
+not the disk's; batches of the lowest ids keep most of them close. Orphans were at first left out, and are [now kept](bugs/salvage-dropped-orphans.md).
 
 **Tried.** The default cluster with 8 partitions, under 500 commits/s, had every process killed and its ledger folders deleted.
 Salvage wrote 365,446 objects in 8.3 s on a busy machine, from a TID about 0.6 s before the last one that a status had shown. The restored

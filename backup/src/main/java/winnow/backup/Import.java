@@ -5,9 +5,13 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import winnow.model.IdLine;
 import winnow.model.IdSet;
 import winnow.model.Ids;
@@ -21,10 +25,10 @@ import winnow.transfer.TransferFailure;
  * machines.
  *
  * <p>Each process calls {@link #begin} with the same {@code load}. Each thread takes a {@link
- * #writer}, adds its share and flushes. Then one process calls {@link #finish}. That fails if the
- * root is not among the objects, or a reference names none of them. Failures are {@link
- * TransferFailure}s. After one, begin again with the same {@code load}, and add all the objects
- * again.
+ * #writer}, adds its share and flushes. Then one process calls {@link #finish}. That fails if a
+ * writer has failed or is not flushed, the root is not among the objects, or a reference names none
+ * of them. Failures are {@link TransferFailure}s. After one, begin again with the same {@code
+ * load}, and add all the objects again.
  */
 public final class Import {
   static final String IMPORTED = "the database was imported";
@@ -41,6 +45,11 @@ public final class Import {
   private final int partitions;
   private final boolean checks;
   private final SendWindow window = new SendWindow();
+  private final Set<Writer> unflushed = ConcurrentHashMap.newKeySet();
+
+  /** Why the first batch that did not reach the stores failed. */
+  private final AtomicReference<@Nullable String> failure = new AtomicReference<>();
+
   private long highestMissing = -1;
 
   private Import(DirectClient cluster, Loading loading, boolean checks) {
@@ -111,6 +120,10 @@ public final class Import {
 
   /** The same, with the reason that the status gives for the pause. */
   public synchronized void finish(long objects, long nextId, IdSet reclaimed, String pauseReason) {
+    requireNoFailure();
+    if (!unflushed.isEmpty()) {
+      throw new TransferFailure("a writer has objects that may not be durable; flush it first");
+    }
     long aboveAll = Math.max(nextId, highestMissing + 1);
     checkId(Math.max(Ids.ROOT, Math.max(aboveAll - 1, reclaimed.last())));
     cluster.call(
@@ -118,6 +131,13 @@ public final class Import {
           loading.finish(transferClient, objects, aboveAll, reclaimed, pauseReason);
           return true;
         });
+  }
+
+  private void requireNoFailure() {
+    String problem = failure.get();
+    if (problem != null) {
+      throw new TransferFailure("a writer has failed: " + problem);
+    }
   }
 
   private void checkId(long id) {
@@ -141,6 +161,15 @@ public final class Import {
 
     /** Keeps the arrays. Waits while the stores are behind. */
     public void add(long id, long[] refs, byte[] body) {
+      add(id, refs, body, false);
+    }
+
+    /** Adds an object whose body is lost. Reads of it fail until it is written again. */
+    public void addLost(long id, long[] refs) {
+      add(id, refs, new byte[0], true);
+    }
+
+    private void add(long id, long[] refs, byte[] body, boolean lost) {
       int partition = Ids.partition(id, partitions);
       Batch batch = batches.get(partition);
       BulkCalls.Item item = new BulkCalls.Item(id, refs, body);
@@ -148,6 +177,12 @@ public final class Import {
       checkId(id);
       for (long ref : refs) {
         checkId(ref);
+      }
+      if (heldBytes == 0) {
+        unflushed.add(this);
+      }
+      if (lost) {
+        batch.lost.add(id);
       }
       batch.items.add(item);
       batch.bytes += item.bytes();
@@ -159,18 +194,14 @@ public final class Import {
       }
     }
 
-    /** Adds an object whose body is lost. Reads of it fail until it is written again. */
-    public void addLost(long id, long[] refs) {
-      batches.get(Ids.partition(id, partitions)).lost.add(id);
-      add(id, refs, new byte[0]);
-    }
-
     /** Waits until all that this writer has added is durable. */
     public void flush() {
       sendAll();
       while (!sent.isEmpty()) {
-        DirectClient.await(sent.remove());
+        awaitOldest();
       }
+      requireNoFailure();
+      unflushed.remove(this);
     }
 
     private void sendAll() {
@@ -195,7 +226,16 @@ public final class Import {
                   })
               .whenComplete((_, _) -> answered.run()));
       while (!sent.isEmpty() && sent.getFirst().isDone()) {
+        awaitOldest();
+      }
+    }
+
+    private void awaitOldest() {
+      try {
         DirectClient.await(sent.remove());
+      } catch (RuntimeException e) {
+        failure.compareAndSet(null, String.valueOf(e.getMessage()));
+        throw e;
       }
     }
   }

@@ -42,7 +42,7 @@ public final class Salvage {
       }
       SalvageReader remains =
           new SalvageReader(
-              disks, damage -> warnings.accept("A copy is passed over: " + damage.getMessage()));
+              disks, damage -> warnings.accept("Damage is passed over: " + damage.getMessage()));
       return remains.read(
           attempt -> {
             if (!attempt.equals(remains) && Folders.exists(path)) {

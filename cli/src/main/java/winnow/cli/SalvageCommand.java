@@ -32,7 +32,7 @@ final class SalvageCommand implements Runnable {
         Salvage.write(stores, target.file, target.binary(), new ProgressNotes(err), err::println);
     PrintWriter out = target.notes(spec.commandLine());
     out.printf(
-        "Salvaged the %,d objects that the root reached at TID %d.%n"
+        "Salvaged the %,d objects that there were at TID %d, orphans included.%n"
             + "Later commits are NOT in the file; the furthest store had got %,d ms further.%n",
         result.objects(), result.tid(), (result.newestTid() - result.tid()) / 1000);
     out.flush();

@@ -114,7 +114,7 @@ class FormatsTest {
   }
 
   @Test
-  void theStoreAloneGivesAllThatTheRootReaches() {
+  void theStoreAloneGivesEveryObject() {
     Path file = dir.resolve("salvaged");
     assertThatThrownBy(
             () -> Salvage.write(List.of(dir.resolve("ledger-1")), file, true, QUIET, _ -> {}))
@@ -122,9 +122,6 @@ class FormatsTest {
 
     Salvage.write(List.of(dir.resolve("store-1")), file, true, QUIET, _ -> {});
 
-    for (long orphan : List.of(ORPHAN, expected.get(ORPHAN).getRefs(0))) {
-      expected.put(orphan, StoredObject.newBuilder().setId(orphan).setState(State.ABSENT).build());
-    }
     assertRestores(file);
   }
 

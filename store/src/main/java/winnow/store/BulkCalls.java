@@ -44,7 +44,8 @@ public final class BulkCalls {
   /**
    * How many objects the copy holds durably.
    *
-   * @param differing the request's ids that it had loaded already, with other content
+   * @param differing the request's ids that it had loaded already, with other content, and one such
+   *     id of any earlier request
    */
   public record Loaded(long objects, IdSet differing) {}
 

@@ -3,6 +3,7 @@ package winnow.store;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import winnow.model.IdSet;
 import winnow.replica.RescueCalls;
@@ -16,6 +17,8 @@ import winnow.store.segments.SegmentFiles;
 
 /** The objects in a stopped store's copy of a partition. Its methods block. */
 public final class SavedObjects implements AutoCloseable {
+  private static final int PAGES_A_LISTING = 64;
+
   private final SavedCopy copy;
   private final RegionMap space;
   private final SegmentFiles files;
@@ -34,10 +37,7 @@ public final class SavedObjects implements AutoCloseable {
    * @param lost gets the id if none of those has the body whole, which is then given as empty
    */
   public BulkCalls.Item read(long id, long snapshot, List<SavedObjects> bodies, IdSet lost) {
-    Header header = headerAt(id, snapshot);
-    if (header == null) {
-      throw new Damaged("it is missing");
-    }
+    Header header = requireAt(id, snapshot);
     long[] refs = header.refs(copy.rows());
     for (SavedObjects source : bodies) {
       byte[] body = source.soundBody(id, header.version());
@@ -47,6 +47,29 @@ public final class SavedObjects implements AutoCloseable {
     }
     lost.add(id);
     return new BulkCalls.Item(id, refs, new byte[0]);
+  }
+
+  /** Throws as {@link #read} does. */
+  public long[] refs(long id, long snapshot) {
+    return requireAt(id, snapshot).refs(copy.rows());
+  }
+
+  /**
+   * Hands over the next few ids that existed at the snapshot, and that the copy has not purged.
+   * Returns the id at which to go on, or a negative one at the end.
+   */
+  public long list(long from, long snapshot, LongConsumer receiver) {
+    return HeaderPage.walk(
+        copy.rows(),
+        from,
+        _ -> true,
+        PAGES_A_LISTING,
+        newest -> {
+          if (OldVersions.at(copy.rows(), newest, snapshot) != null) {
+            receiver.accept(newest.id());
+          }
+          return true;
+        });
   }
 
   /** The newest version up to the snapshot whose body this copy has whole. */
@@ -87,6 +110,14 @@ public final class SavedObjects implements AutoCloseable {
       }
     }
     return found;
+  }
+
+  private Header requireAt(long id, long snapshot) {
+    Header header = headerAt(id, snapshot);
+    if (header == null) {
+      throw new Damaged("it is missing");
+    }
+    return header;
   }
 
   private @Nullable Header headerAt(long id, long snapshot) {

@@ -1,6 +1,7 @@
 package winnow.store;
 
 import java.util.Arrays;
+import java.util.OptionalLong;
 import winnow.model.codec.Decoder;
 import winnow.model.codec.Encoder;
 import winnow.replica.Rows;
@@ -48,6 +49,9 @@ public final class Totals {
   /** The id at which the ledger went on after an import, or 0. Only salvage needs it. */
   public long idAfterImport;
 
+  /** An id that the import under way was given twice, with different content. It cannot finish. */
+  public OptionalLong importedTwice = OptionalLong.empty();
+
   private byte[] written = {};
 
   private Totals() {}
@@ -69,6 +73,7 @@ public final class Totals {
     Totals source = new Totals(rows);
     empty.loading = source.loading;
     empty.idAfterImport = source.idAfterImport;
+    empty.importedTwice = source.importedTwice;
     return new RowPage.Row(KEY, empty.encode());
   }
 
@@ -83,6 +88,7 @@ public final class Totals {
     oldVersions = in.number();
     oldVersionRowBytes = in.number();
     idAfterImport = in.remaining() > 0 ? in.number() : 0;
+    importedTwice = in.remaining() > 0 ? OptionalLong.of(in.number()) : OptionalLong.empty();
   }
 
   /** That format knew neither what was left in the files, nor how large the removed rows were. */
@@ -110,6 +116,8 @@ public final class Totals {
     Encoder out = new Encoder().number(FORMAT).number(end).number(objects).number(liveBytes);
     out.number(removedRowBytes).number(scrubFrom).number(loading).number(unerasedRegions);
     out.number(oldVersions).number(oldVersionRowBytes);
-    return (idAfterImport == 0 ? out : out.number(idAfterImport)).toArray();
+    out.number(idAfterImport);
+    importedTwice.ifPresent(out::number);
+    return out.toArray();
   }
 }

@@ -109,6 +109,39 @@ class BackupTest {
   }
 
   @Test
+  void anImportIsNotFinishedWhileAWriterHasObjectsThatAreNotDurable() {
+    try (LocalRun run = new LocalRun(folder.resolve("cluster"))) {
+      Import load = Import.begin(run.visit, 1, 0);
+      Import.Writer first = load.writer();
+      first.add(0, new long[0], new byte[] {1});
+      first.flush();
+      Import.Writer second = load.writer();
+      second.add(0, new long[0], new byte[] {2});
+
+      assertThatThrownBy(() -> load.finish(1, 1, new IdSet())).hasMessageContaining("flush");
+      assertThatThrownBy(second::flush).hasMessageContaining("added twice");
+      assertThatThrownBy(second::flush).hasMessageContaining("added twice");
+      assertThatThrownBy(() -> load.finish(1, 1, new IdSet()))
+          .hasMessageContainingAll("a writer has failed", "added twice");
+    }
+  }
+
+  @Test
+  void aLostObjectThatWasRefusedLeavesNoMark() {
+    try (LocalRun run = new LocalRun(folder.resolve("cluster"))) {
+      Import load = Import.begin(run.visit, 1, 0);
+      Import.Writer writer = load.writer();
+      assertThatThrownBy(() -> writer.addLost(0, new long[] {-7}))
+          .hasMessageContaining("out of range");
+      writer.add(0, new long[0], new byte[] {1});
+      writer.flush();
+      load.finish(1, 1, new IdSet());
+
+      assertThat(run.client.read(0).getData().toByteArray()).containsExactly(1);
+    }
+  }
+
+  @Test
   void anExportThatOutlastsTheWindowRestoresWhatWasCommittedMeanwhile() throws IOException {
     Path file = folder.resolve("export");
     long doomed;

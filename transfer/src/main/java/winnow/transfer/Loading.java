@@ -40,13 +40,7 @@ public record Loading(long tid) {
   /** The same, where some have a body that is lost. They stay so until they are written again. */
   public void send(
       TransferClient transferClient, int partition, List<BulkCalls.Item> items, IdSet lost) {
-    for (BulkCalls.Loaded copy :
-        load(transferClient, new BulkCalls.Load(partition, tid, items, lost))) {
-      // Each copy keeps what reached it first.
-      requireNone(
-          copy.differing(),
-          "import into a new cluster, because these ids were added twice, with different content");
-    }
+    load(transferClient, new BulkCalls.Load(partition, tid, items, lost));
   }
 
   /**
@@ -134,6 +128,12 @@ public record Loading(long tid) {
     while (loop.millis() < deadline) {
       List<BulkCalls.Loaded> answers =
           transferClient.askEveryCopy(request, deadline - loop.millis());
+      // Each copy keeps what reached it first, so they may now differ.
+      for (BulkCalls.Loaded copy : answers) {
+        requireNone(
+            copy.differing(),
+            "import into a new cluster, because these ids were added twice, with different content");
+      }
       if (answers.size() >= enough(transferClient, partition)) {
         return answers;
       }

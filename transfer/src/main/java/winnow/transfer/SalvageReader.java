@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -23,8 +24,8 @@ import winnow.store.SavedObjects;
  * The newest snapshot that stopped stores hold between them, read without a ledger. All blocks.
  *
  * <p>Partitions stop at different TIDs, and those that are ahead are read through their old
- * versions. They may have purged what a partition that is behind still holds, so only what the root
- * reaches is taken: that was inside its window, and is whole.
+ * versions. They may have purged what a partition that is behind still holds. What the root reaches
+ * was inside its window, and must be whole. Of the rest, {@link WholeOrphans} are taken.
  */
 public final class SalvageReader {
   private static final int BATCH_OBJECTS = 4_096;
@@ -43,6 +44,9 @@ public final class SalvageReader {
 
   private final Consumer<Damaged> onDamage;
   private final IdSet lost = new IdSet();
+
+  /** The orphans that lead to a missing object. */
+  private final IdSet leftOut = new IdSet();
 
   /** For each partition, the copies that hold the snapshot, newest first. */
   private final List<List<SavedCopy>> copies;
@@ -207,7 +211,7 @@ public final class SalvageReader {
     return newestTid;
   }
 
-  /** Hands over, in batches, each object that the root reaches. */
+  /** Hands over, in batches, each object that the root reaches, and then the orphans. */
   public void readObjects(Consumer<List<Item>> receiver) {
     IdSet seen = IdSet.of(Ids.ROOT);
     IdSet next = IdSet.of(Ids.ROOT);
@@ -224,10 +228,82 @@ public final class SalvageReader {
                         receiver.accept(items);
                       }));
     }
+    IdSet orphans = wholeOrphans(seen);
+    while (!orphans.isEmpty()) {
+      orphans
+          .take(BATCH_OBJECTS)
+          .byPartition(copies.size())
+          .forEach((partition, ids) -> read(partition, ids, receiver));
+    }
   }
 
-  /** Hands over, in batches, the ids that the newest copies know to be reclaimed. */
+  /**
+   * Damage among orphans is only reported. To pass over a copy for their sake could cost commits.
+   */
+  private IdSet wholeOrphans(IdSet reached) {
+    IdSet orphans = new IdSet();
+    IntStream.range(0, copies.size()).forEach(partition -> list(partition, orphans));
+    orphans.removeAll(reached);
+    readKnownAsReclaimed(orphans::removeAll);
+    leftOut.addAll(orphans);
+    WholeOrphans.keepIn(
+        orphans,
+        reached,
+        (all, receiver) ->
+            all.byPartition(copies.size())
+                .forEach((partition, ids) -> readRefs(partition, ids, receiver)));
+    leftOut.removeAll(orphans);
+    return orphans;
+  }
+
+  private void list(int partition, IdSet into) {
+    List<SavedObjects> sources = openSound(copies.get(partition));
+    try {
+      for (long next = 0; next >= 0; ) {
+        long from = next;
+        next = fromAny(partition, sources, "its ids", it -> it.list(from, tid, into::add));
+      }
+    } catch (Unreadable e) {
+      reportOrphansLeftOut(e);
+    } finally {
+      sources.forEach(SavedObjects::close);
+    }
+  }
+
+  private void readRefs(int partition, IdSet ids, BiConsumer<Long, long[]> receiver) {
+    List<SavedObjects> sources = openSound(copies.get(partition));
+    try {
+      ids.forEach(
+          id -> {
+            try {
+              receiver.accept(
+                  id, fromAny(partition, sources, "object " + id, it -> it.refs(id, tid)));
+            } catch (Unreadable e) {
+              reportOrphansLeftOut(e);
+            }
+          });
+    } finally {
+      sources.forEach(SavedObjects::close);
+    }
+  }
+
+  private void reportOrphansLeftOut(Unreadable e) {
+    onDamage.accept(
+        new Damaged(
+            "orphans of partition %d may be left out, with those that lead to them, since no copy gives %s"
+                .formatted(e.partition, e.getMessage())));
+  }
+
+  /**
+   * Hands over, in batches, the ids that the newest copies know to be reclaimed, and the orphans
+   * that {@link #readObjects} has left out.
+   */
   public void readReclaimed(Consumer<IdSet> receiver) {
+    readKnownAsReclaimed(receiver);
+    Passes.inBatches(from -> leftOut.slice(from, Integer.MAX_VALUE, BATCH_BLOCKS), receiver);
+  }
+
+  private void readKnownAsReclaimed(Consumer<IdSet> receiver) {
     for (List<SavedCopy> holders : copies) {
       int partition = holders.getFirst().partition();
       Passes.inBatches(

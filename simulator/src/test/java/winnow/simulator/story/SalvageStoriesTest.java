@@ -65,6 +65,71 @@ class SalvageStoriesTest {
   }
 
   @Test
+  void orphansInsideTheirWindowAreKept() {
+    story.order(new Order.SetGrace(600_000));
+    story.link(folder[1], folder[0]);
+    story.unlink(Story.ROOT, folder[0]);
+    Map<Long, String> present = presentOnceSaved();
+
+    assertThat(objects(remains(stop("store-1")))).containsKey(folder[1]).isEqualTo(present);
+  }
+
+  @Test
+  void whatLeadsToAnObjectThatAPartitionAheadHasReclaimedCountsAsReclaimed() {
+    story.order(new Order.Hold("keep", 3_600_000));
+    story.unlink(Story.ROOT, folder[0]);
+    story.world.runFor(2 * Story.GRACE_MS);
+    long upload = story.newId();
+    long uploaded = story.commit(draft -> draft.create(upload));
+    Map<Long, String> present = presentOnceSaved();
+    MemoryDisk early = stop("store-1");
+    // The floor passes the detach, and stays before the upload.
+    story.order(new Order.Hold("later", 3_600_000, uploaded - 1, false));
+    story.order(new Order.ReleaseHold("keep"));
+    assertThat(presentOnceSaved()).containsOnlyKeys(Story.ROOT, upload);
+    MemoryDisk late = stop("store-2");
+    late.delete(partitionOf(folder[0]));
+
+    SalvageReader remains = remains(early, late);
+
+    Map<Long, String> found = objects(remains);
+    IdSet reclaimed = new IdSet();
+    remains.readReclaimed(reclaimed::addAll);
+    assertThat(found).containsKey(upload).doesNotContainKey(folder[0]);
+    assertThat(present).containsAllEntriesOf(found);
+    for (long id : folder) {
+      assertThat(reclaimed.contains(id)).isNotEqualTo(found.containsKey(id));
+    }
+  }
+
+  @Test
+  void damageAmongOrphansAloneCostsOnlyThoseAndIsReported() {
+    story.order(new Order.SetGrace(600_000));
+    long kept = story.newId();
+    story.commit(draft -> draft.create(kept));
+    story.unlink(Story.ROOT, folder[0]);
+    presentOnceSaved();
+    long damaged =
+        Arrays.stream(folder)
+            .filter(id -> Stream.of(Story.ROOT, kept).noneMatch(it -> sharePartition(it, id)))
+            .max()
+            .orElseThrow();
+    MemoryDisk disk = stop("store-1");
+    disk.damageRows(partitionOf(damaged) + "/1/rows", Kinds.HEADERS);
+    List<Damaged> reported = new ArrayList<>();
+
+    Map<Long, String> found =
+        new SalvageReader(List.of(disk), reported::add).read(SalvageStoriesTest::objects);
+
+    assertThat(found).containsKeys(Story.ROOT, kept).doesNotContainKeys(damaged, folder[0]);
+    assertThat(reported).singleElement().asString().contains("orphans");
+  }
+
+  private static boolean sharePartition(long one, long other) {
+    return partitionOf(one).equals(partitionOf(other));
+  }
+
+  @Test
   void aDamagedBodyIsTakenFromAnotherCopyAndNeverPassedOn() {
     Map<Long, String> present = presentOnceSaved();
     MemoryDisk damaged = stop("store-1");

@@ -234,6 +234,20 @@ class TransferStoriesTest {
   }
 
   @Test
+  void andThenNoSenderCanFinishEvenAfterTheStoresHaveRestarted() {
+    Item last = items.getLast();
+    Loading loading = begin();
+    send(loading, items);
+    assertThatThrownBy(() -> send(loading, List.of(new Item(last.id(), last.refs(), new byte[1]))))
+        .hasMessageContaining("added twice");
+    story.restart(story.fleet.nodes(Role.STORE));
+    Loading again = call(() -> Loading.begin(transferClient, 1, FAR_TID));
+
+    assertThatThrownBy(() -> run(() -> again.finish(transferClient, 40, NEXT_ID, new IdSet(), "")))
+        .hasMessageContainingAll("added twice", "[" + last.id() + "]");
+  }
+
+  @Test
   void noIdThatWasImportedAsReclaimedIsHandedOut() {
     Loading loading = begin();
     send(loading, items);

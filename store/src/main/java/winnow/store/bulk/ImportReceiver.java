@@ -1,6 +1,7 @@
 package winnow.store.bulk;
 
 import java.util.Arrays;
+import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import winnow.model.IdSet;
 import winnow.model.Ids;
@@ -46,11 +47,13 @@ public final class ImportReceiver {
     long tid = request.tid();
     awaitTurn(tid);
     IdSet differing = new IdSet();
+    contents.totals().importedTwice.ifPresent(differing::add);
     for (BulkCalls.Item item : request.items()) {
       Header present = contents.headers().get(item.id());
       if (present != null && present.version() == tid) {
         if (!isSame(present, item, request.lost().contains(item.id()))) {
           differing.add(item.id());
+          contents.totals().importedTwice = OptionalLong.of(item.id());
         }
         continue;
       }
@@ -120,6 +123,7 @@ public final class ImportReceiver {
   public void end(Notice.Base base) {
     contents.totals().idAfterImport = base.nextId();
     contents.totals().loading = 0;
+    contents.totals().importedTwice = OptionalLong.empty();
   }
 
   /** The root is there from the start, and counts only once it has been replaced. */
