@@ -52,9 +52,13 @@ public final class Libc {
     fallocate(file, KEEP_SIZE_AND_PUNCH_HOLE, offset, length);
   }
 
-  /** Gives the file so much space, without writing it. Its length stays. */
+  /** Gives a file with no holes so much space in all, without writing it. Its length stays. */
   public static void allocate(Path file, long length) throws IOException {
-    fallocate(file, KEEP_SIZE, 0, length);
+    // XFS wants the whole range free, even the part that the file already has.
+    long held = allocatedBytes(file);
+    if (held < length) {
+      fallocate(file, KEEP_SIZE, held, length - held);
+    }
   }
 
   /** A channel hides its descriptor, so this opens another. An fsync of either covers the file. */
@@ -74,7 +78,11 @@ public final class Libc {
     try (Arena arena = Arena.ofConfined()) {
       int descriptor = OPEN.make(arena, arena.allocateFrom(file.toString()), O_RDONLY);
       try {
-        FADVISE.make(arena, descriptor, 0L, 0L, FADV_DONTNEED);
+        // Unlike the others, this call returns its error, and leaves errno alone.
+        int error = FADVISE.make(arena, descriptor, 0L, 0L, FADV_DONTNEED);
+        if (error != 0) {
+          throw new IOException("posix_fadvise failed with errno " + error);
+        }
       } finally {
         CLOSE.makeOnce(arena, descriptor);
       }

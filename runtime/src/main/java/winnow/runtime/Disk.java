@@ -29,6 +29,9 @@ public interface Disk {
   /** The space that a file, or a folder and all in it, takes up, as the file system counts it. */
   long allocatedBytes(String path);
 
+  /** Has the next reads of a folder's files come from the device, as far as they are fsynced. */
+  default void dropFromPageCache(String folder) {}
+
   long freeBytes();
 
   long totalBytes();

@@ -20,6 +20,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import winnow.client.WinnowClient;
 import winnow.platform.Folders;
+import winnow.platform.Libc;
 import winnow.platform.disk.Ballast;
 import winnow.platform.disk.FolderDisk;
 import winnow.runtime.Damaged;
@@ -103,6 +104,25 @@ class FileSystemsTest {
       Ballast.adjust(volume.folder(), disk);
 
       assertThat(disk.allocatedBytes("ballast") >> 20).isEqualTo(everyByte ? 70 : 30);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void theBallastGrowsWithLessFreeThanItsOwnSize(Volume.Format format) throws IOException {
+    try (Volume volume = new Volume(scratch, format)) {
+      try (FolderDisk disk = open(volume.folder())) {
+        Path ballast = Files.createFile(FolderDisk.dataFolder(volume.folder()).resolve("ballast"));
+        Libc.allocate(ballast, 25 << 20);
+        volume.fill();
+        for (int i = 0; disk.freeBytes() > 28 << 20; i++) {
+          Libc.allocate(Files.createFile(volume.folder().resolve("more-" + i)), 2 << 20);
+        }
+
+        Ballast.adjust(volume.folder(), disk);
+
+        assertThat(disk.allocatedBytes("ballast") >> 20).isEqualTo(30);
+      }
     }
   }
 

@@ -22,6 +22,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import winnow.platform.Folders;
+import winnow.platform.Libc;
 import winnow.platform.SetupFailure;
 import winnow.runtime.DataFile;
 import winnow.runtime.Disk;
@@ -170,6 +171,21 @@ public final class FolderDisk implements Disk, AutoCloseable {
   @Override
   public long allocatedBytes(String path) {
     return Folders.allocatedBytes(resolve(path));
+  }
+
+  @Override
+  public void dropFromPageCache(String folder) {
+    for (String name : list(folder)) {
+      Path file = resolve(folder).resolve(name);
+      try {
+        Libc.dropFromPageCache(file);
+      } catch (IOException e) {
+        // The cleaner and RocksDB delete files at any time.
+        if (Folders.exists(file)) {
+          throw new UncheckedIOException("cannot drop " + file + " from the page cache: " + e, e);
+        }
+      }
+    }
   }
 
   @Override

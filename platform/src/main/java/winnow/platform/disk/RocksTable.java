@@ -3,6 +3,7 @@ package winnow.platform.disk;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -33,9 +34,6 @@ final class RocksTable implements KeyValues {
   /** What a deleted row is taken to hold on disk until its deletion is compacted. */
   private static final int DELETED_ROW_BYTES = 64;
 
-  /** RocksDB's own bound on one compaction: 25 files. */
-  private static final long LARGEST_COMPACTION_BYTES = 400L << 20;
-
   /** The files that a table has only once it has been created whole. */
   private static final Pattern HOLDS_ROWS = Pattern.compile(".*\\.(sst|log)|" + HighWater.FILE);
 
@@ -53,7 +51,9 @@ final class RocksTable implements KeyValues {
   private final Lock writing = new ReentrantLock();
 
   private long writes;
-  private boolean compactsByItself;
+
+  /** Empty after a change has failed: RocksDB applies it first, and may then fail to save it. */
+  private Optional<Boolean> compactsByItself = Optional.of(false);
 
   /** Opens or creates the table. A damaged one is refused, and its files are left as they are. */
   RocksTable(Path folder, Options options, Lock compactionTurn, Consumer<RocksTable> onClose) {
@@ -224,16 +224,16 @@ final class RocksTable implements KeyValues {
   /** Lets RocksDB compact by itself only while there is room: running out would stop the node. */
   void compactWhile(LongPredicate hasRoomToRewrite) {
     try {
-      long bytes = handle.use(db -> db.getLongProperty("rocksdb.live-sst-files-size"));
-      boolean room = hasRoomToRewrite.test(Math.min(bytes, LARGEST_COMPACTION_BYTES));
-      if (room != compactsByItself) {
+      boolean room = hasRoomToRewrite.test(handle.use(LargestCompaction::bytesIn));
+      if (!compactsByItself.equals(Optional.of(room))) {
+        compactsByItself = Optional.empty();
         var change = MutableColumnFamilyOptions.builder().setDisableAutoCompactions(!room).build();
         handle.use(
             db -> {
               db.setOptions(change);
               return true;
             });
-        compactsByItself = room;
+        compactsByItself = Optional.of(room);
       }
     } catch (Unavailable | Damaged | UncheckedIOException e) {
       // It was closed meanwhile, or the next call tries again.

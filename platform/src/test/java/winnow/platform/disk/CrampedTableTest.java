@@ -2,9 +2,14 @@ package winnow.platform.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.Random;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,6 +44,62 @@ class CrampedTableTest {
         }
         assertThat(table.get(Keys.of('r', 1))).hasSize(100);
       }
+    }
+  }
+
+  @Test
+  void itCompactsAgainAlthoughRocksDbCouldNotSaveThatItStopped() throws Exception {
+    try (Rocks rocks = new Rocks(64 << 20);
+        RocksTable table = open(rocks)) {
+      table.compactWhile(_ -> true);
+      List<Path> obstacles =
+          IntStream.range(0, 50)
+              .mapToObj(i -> folder.resolve(String.format(Locale.ROOT, "OPTIONS-%06d.dbtmp", i)))
+              .toList();
+      for (Path obstacle : obstacles) {
+        Files.createDirectory(obstacle);
+      }
+      table.compactWhile(_ -> false);
+      for (Path obstacle : obstacles) {
+        Files.deleteIfExists(obstacle);
+      }
+      for (int i = 0; i < FILES; i++) {
+        flush(table, new byte[100 << 10]);
+      }
+
+      table.compactWhile(_ -> true);
+
+      for (int i = 0; i < 3_000 && files() > 1; i++) {
+        Thread.sleep(10);
+      }
+      assertThat(files()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  @Timeout(300)
+  void filesThatHavePiledUpNeedRoomForAllOfThemAtOnce() throws InterruptedException {
+    byte[] row = new byte[16 << 20];
+    new Random(1).nextBytes(row);
+    try (Rocks rocks = new Rocks(256 << 20);
+        RocksTable table = open(rocks)) {
+      for (int i = 0; i < 27; i++) {
+        flush(table, row);
+      }
+      List<Long> asked = new ArrayList<>();
+
+      table.compactWhile(bytes -> !asked.add(bytes));
+
+      assertThat(asked).isNotEmpty().allMatch(bytes -> bytes > 26L * row.length);
+    }
+  }
+
+  /** Writes the same row again, into a file of its own. */
+  private void flush(RocksTable table, byte[] row) throws InterruptedException {
+    table.write(List.of(new Change(Keys.of('r', 1), row)));
+    assertThat(table.flushRecent(() -> true)).isTrue();
+    while (RocksTable.logBytesIn(folder) > 0) {
+      Thread.sleep(10);
     }
   }
 

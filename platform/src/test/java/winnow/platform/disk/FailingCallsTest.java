@@ -1,6 +1,7 @@
 package winnow.platform.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -10,9 +11,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import winnow.platform.Libc;
 import winnow.runtime.DataFile;
 import winnow.runtime.KeyValueReader;
 import winnow.runtime.KeyValues;
@@ -53,6 +56,14 @@ class FailingCallsTest extends Stored {
       assertThat(readAll()).as("after call %d failed", turn).isEqualTo(WHOLE);
     }
     assertThat(errors).isPositive();
+  }
+
+  @Test
+  void aPageCacheThatCouldNotBeDroppedIsAnError() throws IOException {
+    Path file = Files.write(folder.resolve("file"), BODY);
+    try (var _ = Strace.inject("fadvise64", "error=EIO", List.of(file))) {
+      assertThatThrownBy(() -> Libc.dropFromPageCache(file)).hasMessageContaining("errno 5");
+    }
   }
 
   private List<Object> readAll() {
