@@ -16,7 +16,7 @@ Each was read in the code or seen once, by a model. None has a test. Remove a li
 
 ## Stores
 
-- Table damage in several copies at once. A new copy's bodies are checked and fsynced, but not read back. The archive of 0.1.0 may keep bodies.
+- Table damage in several copies at once. The archive of 0.1.0 may keep bodies.
 - The memory bound leaves out an audit's marks, the plans of large sets and an import's decoded requests.
 - On a full disk, a flood of small saves can get an application's own re-link refused. A member that must catch up on a full disk stops again.
 - Neither the conversion of a 0.1.0 index nor RocksDB's own flush asks for disk room.

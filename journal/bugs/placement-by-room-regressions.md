@@ -20,7 +20,7 @@
   After the two restarts the third store kept its 0 and 4 copies and refused no commit, in one run each; the tester had seen 4 and 8 copies, and 18 and 32 refusals.
 - **Cost.** After a call-off a store may hold fewer copies than would fit, until an election or until it has more room.
   A cluster founded on one or two stores, which all stop before others join, gives those others nothing until one of the first serves again.
-- **Still open.** An emptied holder begins its copies without knowing their size, so it fills up until they have moved. On real processes they moved in 5 s, and 2 commits were refused meanwhile. The peer would have to tell the size before the copy begins; that was not tried. `SmallStoreStoriesTest.aHolderThatIsEmptiedBeginsNoCopyThatWouldFillIt` is expected to fail.
+- **An emptied holder** had a [cause of its own](emptied-store-filled-up.md).
 - **Limits.** The size counts live bodies and 32 bytes for each header, and leaves out references and old versions' rows. If those make a copy much larger, a try can still fill the store for a moment; the doubling remains for that, and an election forgets it.
   A copy that has just restarted reports the size that it has replayed so far. A third copy that was placed and then outgrows its disk is not called off.
   A rack that lacks room does not make the status unhealthy, since every partition has three copies.

@@ -12,7 +12,9 @@
 | No pause while the last turn found something | Tried in `SpaceTest`'s world, on 40 MB of 200-byte bodies. After one burst it returned 778 KB of 800 in ten minutes, where the ration returns 410. With one body in 200 dying each minute for 20 minutes, it wrote 384 MB where the ration writes 61, to return 0.5 MB more |
 | Count specks in `purgeLagMs` | Not tried. Every busy store has some, so the lag would stand at weeks and hide all other lag |
 
-- **What is left.** The ration is 2.8 GiB a day for each copy. A partition of 58 GB with specks in every region takes three weeks, and no lag shows that.
+- **What is left.** The ration is 2.8 GiB a day for each copy. A partition of 58 GB with specks in every region takes three weeks.
   Ten minutes are out of reach there: returning one part in 50 means writing the other 49, which is 2.8 TB on a node of the brief's size. Less than a page of a region can never be returned.
+- **Shown as bytes.** Nothing showed that space, so the status said that all had come back. `FileCheck` already reads every map in each round, and now sums the pages that packing each region would return.
+  The status has the total as `bytesWaiting`. A running total in the rows would be fresher, but needs a first count for old folders, and can drift. The sum is as old as a round: about 90 s for 58 GB, by its pauses.
 - **Cost.** Up to 35 KB/s of writes for each copy, while it has specks.
-- **Test.** `SpaceTest.tinyScatteredBodiesGiveTheirSpaceBack`. `soDoTheyInALargerPartitionWithinTenMinutesOrTheLagShows` is expected to fail.
+- **Test.** `SpaceTest.tinyScatteredBodiesGiveTheirSpaceBack`. `inALargerPartitionWhatHasNotComeBackIsShownAsWaitingUntilItHas` checks that exactly the bytes shown come back later. It replaces an expected failure that asked for a lag, which the table above rejects.

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.ByteBuffer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.model.message.StoreCalls;
 import winnow.runtime.DataFile;
 import winnow.runtime.Promise;
@@ -65,18 +64,24 @@ class SpaceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/specks-keep-their-space.md",
-      withExceptions = AssertionError.class)
-  void soDoTheyInALargerPartitionWithinTenMinutesOrTheLagShows() {
+  void inALargerPartitionWhatHasNotComeBackIsShownAsWaitingUntilItHas() {
     stores.fill(200_000, 200);
     long before = stores.fileBytes();
     log.reclaim(LongStream.range(0, 200_000).filter(id -> id % 50 == 0));
     stores.settle();
     stores.world.runFor(600_000);
+    stores.world.machine("a").crash();
+    stores.start("a");
+    stores.settle();
+    long waiting = stores.counter("store_waiting_bytes");
+    long tenMinutesOn = stores.fileBytes();
+    assertThat(waiting).isPositive();
+    assertThat(before - tenMinutesOn + waiting).isGreaterThan(4_000 * 200 * 3 / 4);
 
-    boolean lags = stores.replica().store.settledMs() < stores.replica().time().clockMs();
-    assertThat(lags || before - stores.fileBytes() > 4_000 * 200 * 3 / 4).isTrue();
+    stores.world.runFor(3_600_000);
+
+    assertThat(stores.counter("store_waiting_bytes")).isZero();
+    assertThat(tenMinutesOn - stores.fileBytes()).isEqualTo(waiting);
   }
 
   @Test

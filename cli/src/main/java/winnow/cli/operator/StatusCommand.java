@@ -35,6 +35,7 @@ public final class StatusCommand extends ClusterCommand {
             List.of("analysis lag", Figures.time(status.getAnalysisLagMs())),
             List.of("reclaim lag", Figures.time(status.getReclaimLagMs())),
             List.of("purge lag", Figures.time(status.getPurgeLagMs())),
+            List.of("space waiting", Figures.bytes(status.getBytesWaiting())),
             List.of("erasure lag", Figures.time(status.getErasureLagMs())),
             List.of("backup lag", backupLag(status)),
             List.of(

@@ -246,6 +246,9 @@ final class StatusReport {
     note(
         "collectors whose disk had no room to build the index",
         nodesWith(Heartbeat.BUILDS_WITHOUT_ROOM, 1));
+    note(
+        "stores whose disk has no room for a copy that they should hold",
+        nodesWith(Heartbeat.COPIES_WITHOUT_ROOM, 1));
     for (Status.Sweep sweep : sweeps) {
       if (sweep.awaitsApproval()) {
         blockers.add(

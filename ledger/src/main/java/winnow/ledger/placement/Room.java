@@ -20,10 +20,12 @@ record Room(boolean full, long freeBytes, long reserveBytes, int doubts) {
 
   /** Nothing says how large an index's partition is. */
   static Room of(Heartbeat node, int movesCalledOff) {
+    // A store that holds back a copy for lack of room would be full if it had begun.
+    boolean holdsBack = node.counter(Heartbeat.COPIES_WITHOUT_ROOM) > 0;
     return node.member().role() == Role.STORE
         ? new Room(
-            node.full(),
-            node.freeBytes(),
+            node.full() || holdsBack,
+            holdsBack ? 0 : node.freeBytes(),
             node.counter(Heartbeat.DISK_RESERVE_BYTES),
             movesCalledOff)
         : new Room(node.full(), 0, 0, 0);

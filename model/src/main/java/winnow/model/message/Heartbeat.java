@@ -52,6 +52,9 @@ public record Heartbeat(
   /** The counter of the node's setting {@code partitions}, if it has one. */
   public static final String CONFIGURED_PARTITIONS = "configured_partitions";
 
+  /** The counter of the copies that a store has not begun, because they would fill its disk. */
+  public static final String COPIES_WITHOUT_ROOM = "replicas_without_room";
+
   /** From a node that has seen nothing of the log. */
   public Heartbeat(
       Member member,

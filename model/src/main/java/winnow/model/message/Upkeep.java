@@ -21,6 +21,9 @@ public record Upkeep(
   /** A node's figure: the partitions that have moved away, and whose files it still has. */
   public static final String PARTITIONS_TO_DELETE = "partitions_to_delete";
 
+  /** A node's figure: the space of bodies that are erased, and share their pages with live ones. */
+  public static final String WAITING_BYTES = "store_waiting_bytes";
+
   public Upkeep asUnchecked() {
     return new Upkeep(erasedMs, true, lostBodies, lostIds, bytes);
   }

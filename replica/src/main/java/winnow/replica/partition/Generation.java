@@ -113,6 +113,11 @@ record Generation(Disk disk, int partition, long generation) {
     disk.delete(ROOT + "/" + partition);
   }
 
+  /** The space that all of a partition's generations take. */
+  static long allocatedBytes(Disk disk, int partition) {
+    return disk.allocatedBytes(ROOT + "/" + partition);
+  }
+
   String files() {
     return path() + "/files";
   }

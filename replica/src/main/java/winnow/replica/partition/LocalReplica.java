@@ -286,8 +286,14 @@ final class LocalReplica<S> implements Replica, Saver.Source, Applier.Parts {
 
   private RoutingCalls.Standing standing() {
     boolean keepingUp = !behind && waiters.longestWaitMs() < STALLED_MS;
+    Upkeep upkeep = applier.upkeep();
     return new RoutingCalls.Standing(
-        position(), time().clockMs(), keepingUp, keeper.isDamaged(), isUnchecked());
+        position(),
+        time().clockMs(),
+        keepingUp,
+        keeper.isDamaged(),
+        upkeep.unchecked(),
+        upkeep.bytes());
   }
 
   /** Whether it has yet to check and repair its bodies. Until then it replaces no other copy. */

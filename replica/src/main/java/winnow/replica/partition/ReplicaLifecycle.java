@@ -49,6 +49,7 @@ final class ReplicaLifecycle<S> {
   private final int partition;
   private final Siblings siblings;
   private final Shortage shortage;
+  private final CopyRoom copyRoom;
   private @Nullable LocalReplica<S> replica;
   private @Nullable RebuildSession refill;
   private long placedAt;
@@ -66,6 +67,7 @@ final class ReplicaLifecycle<S> {
     this.partition = partition;
     this.siblings = new Siblings(lane, partition);
     this.shortage = new Shortage(disk, lane.host().counters());
+    this.copyRoom = new CopyRoom(disk, lane.host().counters());
   }
 
   static <S> ReplicaLifecycle<S> start(Lane<S> lane, int partition, Runnable onDeleted) {
@@ -140,6 +142,9 @@ final class ReplicaLifecycle<S> {
     // The partition can come back during any wait, even while its folder is being deleted.
     do {
       hold();
+      if (!belongsHere()) {
+        copyRoom.end();
+      }
     } while (belongsHere() || !reportAndDelete() || belongsHere());
     lane.membership().stopReporting(partition);
     lane.membership().forgetOldFiles(partition);
@@ -150,6 +155,7 @@ final class ReplicaLifecycle<S> {
     Generation.Opened opened = open();
     while (opened != null) {
       Stop reason = follow(opened);
+      copyRoom.release();
       reportNotServing(0);
       if (reason == Stop.GIVEN_UP) {
         loop.awaitOffloaded(opened.folder()::delete);
@@ -309,6 +315,7 @@ final class ReplicaLifecycle<S> {
 
   private void noteCopied(boolean withDamage) {
     damaged = withDamage;
+    copyRoom.end();
     lane.host().counters().get("replicas_copied").increment();
     LOG.info("Partition {} has been copied", partition);
   }
@@ -320,6 +327,7 @@ final class ReplicaLifecycle<S> {
       loop.sleep(RETRY_MS);
     }
     damaged &= !opened.standIn();
+    copyRoom.end();
     running.deleteOlderGenerations();
     while (damaged) {
       loop.sleep(REPAIR_RETRY_MS);
@@ -356,6 +364,7 @@ final class ReplicaLifecycle<S> {
       } catch (Damaged damage) {
         noteDamage(damage);
       }
+      copyRoom.release();
       reportNotServing(0);
       loop.sleep(RETRY_MS);
     }
@@ -433,6 +442,11 @@ final class ReplicaLifecycle<S> {
   private Generation.Opened copyFromPeer(Stop reason) {
     Sibling peer =
         choosePeer(reason).orElseThrow(() -> new Unavailable("no other copy is serving it"));
+    if (lane.role() == Role.STORE) {
+      // The old generations go if both do not fit.
+      long oldBytes = loop.offload(() -> Generation.allocatedBytes(disk, partition)).await();
+      copyRoom.claim(peer.standing().bytes() - oldBytes);
+    }
     LOG.info("Partition {} ({}) is being copied, first from {}", partition, reason, peer.address());
     Generation.Opened copy =
         new CopyFetch(lane, partition, peer.address(), old -> isSafeElsewhere(loop, old))

@@ -41,7 +41,13 @@ public final class RoutingCalls {
    * @param keepingUp false if a request for a recent position would have to wait for long
    * @param damaged whether it has met damage that no peer could repair
    * @param unchecked whether it has yet to check and repair its bodies
+   * @param bytes about what a new copy would take, or 0 if it cannot tell
    */
   public record Standing(
-      long position, long clockMs, boolean keepingUp, boolean damaged, boolean unchecked) {}
+      long position,
+      long clockMs,
+      boolean keepingUp,
+      boolean damaged,
+      boolean unchecked,
+      long bytes) {}
 }

@@ -4,6 +4,7 @@ import com.google.common.primitives.Longs;
 import java.util.Arrays;
 import java.util.Comparator;
 import winnow.model.message.Status;
+import winnow.model.message.Upkeep;
 import winnow.v1.StatusReply;
 
 /** The ledger's status as the API gives it, with a verdict on the 10-minute promise. */
@@ -48,6 +49,10 @@ final class StatusReplies {
         .map(StatusReplies::node)
         .sorted(Comparator.comparing(StatusReply.Node::getName))
         .forEach(reply::addNodes);
+    reply.setBytesWaiting(
+        reply.getNodesList().stream()
+            .mapToLong(node -> node.getCountersOrDefault(Upkeep.WAITING_BYTES, 0))
+            .sum());
     for (Status.Hold hold : status.holds()) {
       reply
           .addHoldsBuilder()

@@ -460,7 +460,7 @@ final class ToldMutants {
               "theSpaceIsBackASecondAfterTheWindowAndNothingMovesThen",
               "damaged reads"),
           new Told(
-              new Mutant("check_new_copy", never(FILLER, "stored.checksum() != checksum")),
+              new Mutant("check_new_copy", drop(FILLER, "contents.damage().checkNewCopy();")),
               "DamageStoriesTest",
               "aNewCopyRepairsWhatArrivedDamagedBeforeItCounts",
               "every body is read"),

@@ -141,6 +141,19 @@ class CopyStoriesTest {
   }
 
   @Test
+  void aBodyThatDidNotReachItsDiskWholeIsMendedBeforeItCounts() {
+    beginCopy();
+    story.world.runUntil(() -> copy.counter("replica_bytes_copied") > DOCUMENTS * SIZE * 3L / 4);
+    MemoryDisk disk = copy.machine().disk();
+    String segment =
+        disk.files("partitions").stream().filter(it -> it.endsWith(".seg")).findAny().orElseThrow();
+    disk.damage(segment, disk.size(segment) - 1);
+    awaitCopy();
+
+    assertThat(copy.counter("store_repaired_bodies")).as("repairs").isEqualTo(1);
+  }
+
+  @Test
   void aPowerCutCostsItOnlyTheLastSecondOrTwo() {
     beginCopy();
     story.world.runUntil(() -> copy.counter("replica_bytes_copied") > DOCUMENTS * SIZE * 3L / 4);

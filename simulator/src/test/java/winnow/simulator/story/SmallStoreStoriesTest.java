@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.collector.index.CollectorTuning;
 import winnow.model.Role;
 import winnow.model.message.Order;
@@ -62,9 +61,6 @@ class SmallStoreStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/placement-by-room-regressions.md",
-      withExceptions = AssertionError.class)
   void aHolderThatIsEmptiedBeginsNoCopyThatWouldFillIt() {
     Node store = addStore(100 * COPY_BYTES);
     story.world.runFor(30_000);
@@ -75,6 +71,25 @@ class SmallStoreStoriesTest {
     disk.fill(disk.reserveBytes() + COPY_BYTES / 2);
 
     assertThat(story.world.runUntil(disk::isFull, 10_000)).as("it was full").isFalse();
+  }
+
+  /** Each copy fits alone, and with none the disk has plenty of room. */
+  @Test
+  void whatItHasNoRoomForWaitsAndGoesToAStoreThatHas() {
+    Node store = story.fleet.node("store-1");
+    MemoryDisk disk = store.machine().disk();
+    store.machine().crash();
+    disk.wipe();
+    disk.setTotalBytes(COPY_BYTES * 7 / 2);
+    store.start();
+
+    assertThat(story.world.runUntil(disk::isFull, 60_000)).as("it was full").isFalse();
+    assertThat(story.status().blockers()).anyMatch(it -> it.matches(".*no room.*store-1"));
+    assertGrowsFor(5);
+
+    story.fleet.add(Role.STORE);
+    story.rest.await("health", () -> story.client.status().healthy());
+    assertThat(story.status().blockers()).isEmpty();
   }
 
   private Node addStore(long bytes) {

@@ -25,7 +25,8 @@ import winnow.store.objects.OldVersions;
  * <p>Peers leave out what has died since, so an answer is taken only once this copy is as far in
  * the log as its sender was. The copy has then seen every death that the sender knew of, and checks
  * for later ones itself. How far each stripe has got is saved with what it brought, so a restart
- * goes on from there. A body that fails its checksum is noted as damaged, and repaired like any.
+ * goes on from there. At the end every body is read back from the disk, and repaired like any if it
+ * is damaged.
  */
 public final class ReplicaBackfill {
   private static final int STRIPES = 4;
@@ -49,8 +50,16 @@ public final class ReplicaBackfill {
         IntStream.range(0, STRIPES)
             .mapToObj(i -> replica.loop().fork(() -> fill(new BulkCalls.Stripe(i, STRIPES))))
             .toList());
+    replica.awaitSaved();
+    replica.loop().awaitOffloaded(this::dropFromPageCache);
+    contents.damage().checkNewCopy();
     IntStream.range(0, STRIPES).forEach(stripe -> replica.rows().delete(key(stripe)));
     filling.finish();
+  }
+
+  private void dropFromPageCache() {
+    replica.disk().dropFromPageCache(replica.filesFolder());
+    replica.disk().dropFromPageCache(replica.rowsFolder());
   }
 
   /** Its row holds the key of the header or old version that comes next, and at the end nothing. */
@@ -97,7 +106,7 @@ public final class ReplicaBackfill {
       BulkCalls.Item item = version.item();
       bytes += item.bytes();
       if (!replica.reclaimed().contains(item.id()) && contents.headers().get(item.id()) == null) {
-        Body body = append(item.id(), version.version(), item.body(), version.checksum());
+        Body body = append(item.body(), version.checksum());
         contents.headers().write(item.id(), version.version(), body, item.refs());
         contents.totals().objects++;
       }
@@ -123,7 +132,7 @@ public final class ReplicaBackfill {
       if (replica.time().mayWantReplacedAt(old.replacedAt())
           && !replica.reclaimed().contains(old.id())
           && !kept.has(old.id(), old.replacedAt())) {
-        Body body = append(old.id(), old.version(), old.body(), old.checksum());
+        Body body = append(old.body(), old.checksum());
         var header = new Header(old.id(), old.version(), body, null);
         kept.keepCopied(
             new OldVersions.Listed(header, old.replacedAt(), old.refs(), old.dropped()));
@@ -145,13 +154,9 @@ public final class ReplicaBackfill {
   }
 
   /** The body keeps the checksum that it was committed with. */
-  private Body append(long id, long version, byte[] bytes, int checksum) {
+  private Body append(byte[] bytes, int checksum) {
     Body stored = contents.segments().append(bytes);
-    Body body = new Body(stored.address(), stored.size(), checksum);
-    if (stored.checksum() != checksum) {
-      contents.damage().add(new Header(id, version, body, null));
-    }
-    return body;
+    return new Body(stored.address(), stored.size(), checksum);
   }
 
   private static byte[] key(int stripe) {

@@ -60,13 +60,9 @@ final class SmallGapFinder {
     nextRegion = regions.size() < REGIONS_READ ? 0 : regions.getLast().number() + 1;
     return regions.stream()
         .filter(region -> region.area().pages() == 0 && !futile.contains(region.number()))
-        .filter(region -> deadBytes(region) >= Region.PAGE)
-        .sorted(Comparator.comparingLong(region -> -deadBytes(region)))
+        .filter(region -> region.waitingBytes() > 0)
+        .sorted(Comparator.comparingLong(region -> -region.waitingBytes()))
         .limit(REGIONS_REWRITTEN)
         .toList();
-  }
-
-  private static long deadBytes(Region region) {
-    return region.pageBytes() - region.liveBytes();
   }
 }

@@ -73,6 +73,17 @@ public final class Damage {
     if (check.isEmpty()) {
       LOG.warn("Partition {} checks all its bodies, because {}", replica.partition(), why);
     }
+    beginCheck();
+  }
+
+  /** Has every body of a copy that has just been filled read back, before the copy counts. */
+  public void checkNewCopy() {
+    // No check runs during the filling, so this one also covers all damage that was met then.
+    setCheck(Optional.empty());
+    beginCheck();
+  }
+
+  private void beginCheck() {
     setCheck(Optional.of(new Check(check.map(Check::from).orElse(FIRST), check.isPresent())));
     checkWanted.complete(true);
   }

@@ -281,6 +281,11 @@ public final class Region {
     return (long) pagesInUse().cardinality() * PAGE;
   }
 
+  /** The space that would come back if its live bytes were packed together. */
+  public long waitingBytes() {
+    return pageBytes() - Math.ceilDiv(liveBytes(), PAGE) * PAGE;
+  }
+
   public BitSet pagesInUse() {
     BitSet pages = new BitSet(PAGES);
     for (long piece : pieces) {

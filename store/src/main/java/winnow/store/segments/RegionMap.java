@@ -66,6 +66,10 @@ public final class RegionMap {
     return regionsOf(segment).map(number -> region(number).liveBytes()).sum();
   }
 
+  public long waitingBytes(long segment) {
+    return regionsOf(segment).map(number -> region(number).waitingBytes()).sum();
+  }
+
   /** The space that a segment's files need at most. */
   public long pageBytes(long segment, long written) {
     return regionsOf(segment)
