@@ -24,7 +24,10 @@ import winnow.backup.folder.Piece;
 import winnow.backup.folder.Stretch;
 import winnow.model.IdSet;
 
-/** Two folders of format 1 that fd991a4 wrote side by side, one of them in an Arabic locale. */
+/**
+ * Two folders of format 1 that fd991a4 wrote side by side, one of them in an Arabic locale, and one
+ * of format 2 from 0.2.0.
+ */
 class OldBackupsTest {
   private static final Path FIXTURE = Path.of("src/test/resources/backups/fd991a4.zip");
   private static final long EDITED_AT = 1799337540499015L;
@@ -50,6 +53,21 @@ class OldBackupsTest {
       }
       assertRestores(path);
     }
+  }
+
+  @Test
+  void oneOfFormat2PassesAScrubAndRestoresWithItsCatalogWrittenAnew() throws IOException {
+    Path path = unpack(FIXTURE.resolveSibling("0.2.0.zip"), "second");
+    Map<Long, String> before = bodies(path, OptionalLong.empty());
+    assertThat(before.values()).containsExactlyInAnyOrder("", "first", "second");
+
+    try (BackupFolder folder = open(path)) {
+      folder.scrub(folder.catalog().stretches().getFirst(), () -> {});
+      folder.beginBase();
+      assertThat(folder.catalog().stretches()).noneMatch(Stretch::damaged);
+    }
+
+    assertThat(bodies(path, OptionalLong.empty())).isEqualTo(before);
   }
 
   @Test
@@ -87,7 +105,11 @@ class OldBackupsTest {
   }
 
   private Path unpack(String name) throws IOException {
-    try (FileSystem zip = FileSystems.newFileSystem(FIXTURE);
+    return unpack(FIXTURE, name);
+  }
+
+  private Path unpack(Path fixture, String name) throws IOException {
+    try (FileSystem zip = FileSystems.newFileSystem(fixture);
         Stream<Path> entries = Files.walk(zip.getPath(name))) {
       for (Path entry : entries.toList()) {
         Files.copy(entry, scratch.resolve(entry.toString()));
