@@ -82,6 +82,23 @@ class OperatorCommandsTest {
   }
 
   @Test
+  void anUndoMayDetachWhatTheCommitHadLinked() {
+    long folder = cluster.publish();
+    cluster.detach(folder);
+    long linked =
+        cluster.client.update(
+            it -> {
+              it.link(0, folder);
+              it.link(folder, folder);
+            });
+
+    succeeds("undo", linked);
+
+    assertThat(cluster.client.read(0).getRefsList()).doesNotContain(folder);
+    succeeds("relink", folder, "--under", 0);
+  }
+
+  @Test
   void theAdviceForTheEndOfALongChainNamesItsFirstLink() {
     long folder = cluster.publish();
     long[] chain = new long[1_200];

@@ -53,9 +53,7 @@ public final class UndoCommand extends ClusterCommand {
           "winnow: the commit also wrote objects that have been reclaimed since, and are NOT RESTORED: "
               + TransferFailure.some(IdSet.of(Longs.toArray(reply.getReclaimedList()))));
     }
-    return areReached(client, screen, reply.getWrittenList()) && reply.getReclaimedCount() == 0
-        ? 0
-        : 1;
+    return areReached(client, screen, reply) && reply.getReclaimedCount() == 0 ? 0 : 1;
   }
 
   private String describe(UndoReply reply) {
@@ -72,15 +70,16 @@ public final class UndoCommand extends ClusterCommand {
   }
 
   /**
-   * A parent that another commit has detached keeps nothing, and the operator must not think it
+   * A parent that a later commit has detached keeps nothing, and the operator must not think it
    * does.
    */
-  private static boolean areReached(WinnowClient client, Screen screen, List<Long> written) {
+  private boolean areReached(WinnowClient client, Screen screen, UndoReply undone) {
+    List<Long> written = undone.getWrittenList();
     for (long id : Iterables.limit(written, MOST_EXPLAINED)) {
       String doubt;
       try {
         ExplainReply reply = client.explain(id);
-        if (reply.getFate() == ExplainReply.Fate.REACHABLE) {
+        if (reply.getFate() == ExplainReply.Fate.REACHABLE || isAsBefore(reply, undone)) {
           continue;
         }
         doubt =
@@ -99,10 +98,16 @@ public final class UndoCommand extends ClusterCommand {
     }
     if (written.size() > MOST_EXPLAINED) {
       screen.note(
-          "winnow: the root reaches the first "
+          "winnow: only the first "
               + MOST_EXPLAINED
-              + " of them. 'winnow preview' lists whatever is still detached.");
+              + " of them were looked up.  'winnow preview' lists whatever is still detached.");
     }
     return true;
+  }
+
+  /** An object that the root did not reach before the commit is rightly detached after its undo. */
+  private boolean isAsBefore(ExplainReply object, UndoReply undone) {
+    long by = object.getDetachedBy();
+    return by != 0 && (by < tid || by == undone.getTid());
   }
 }
