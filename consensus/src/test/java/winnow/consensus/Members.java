@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.io.MoreFiles;
 import java.io.Closeable;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -19,13 +17,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import winnow.platform.net.FreePorts;
 import winnow.platform.security.Secret;
 import winnow.runtime.Unavailable;
 
@@ -35,9 +32,6 @@ final class Members implements Closeable {
   static final int HUGE_ENTRY_BYTES = 96 << 20;
 
   record Backup(int member, Path copy, Node.State saved) {}
-
-  private static final AtomicInteger NEXT_PORT =
-      new AtomicInteger(ThreadLocalRandom.current().nextInt(12_000));
 
   final Secret secret;
   final List<String> addresses = new ArrayList<>();
@@ -59,9 +53,7 @@ final class Members implements Closeable {
   private Members(Path root, int size, Secret secret) {
     this.root = root;
     this.secret = secret;
-    while (addresses.size() < size) {
-      addresses.add(freeAddress());
-    }
+    addresses.addAll(freeAddresses(root, size));
   }
 
   /** All running and proven, with the one entry "first". */
@@ -77,17 +69,14 @@ final class Members implements Closeable {
     return members;
   }
 
-  /** Below the range of outgoing ports, where nothing takes them while their member is down. */
-  static String freeAddress() {
-    while (true) {
-      int port = 20_000 + Math.floorMod(NEXT_PORT.addAndGet(2), 12_000);
-      try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
-          var _ = new ServerSocket(port + 1, 1, InetAddress.getLoopbackAddress())) {
-        return InetAddress.getLoopbackAddress().getHostAddress() + ":" + port;
-      } catch (IOException taken) {
-        // Try the next.
-      }
-    }
+  /** Nothing takes them while their member is down. A member also listens on the next port. */
+  static List<String> freeAddresses(Path owner, int count) {
+    int first = FreePorts.reserve(owner, 2 * count);
+    return IntStream.range(0, count).mapToObj(i -> "127.0.0.1:" + (first + 2 * i)).toList();
+  }
+
+  String freeAddress() {
+    return freeAddresses(root, 1).getFirst();
   }
 
   Path folder(int member) {

@@ -134,7 +134,7 @@ class ReplicationTest {
       members.awaitAgreement();
       members.stop(2);
       members.wipe(2);
-      members.addresses.set(2, Members.freeAddress());
+      members.addresses.set(2, members.freeAddress());
 
       members.start(2);
       for (int member : List.of(0, 1)) {

@@ -28,7 +28,7 @@ class SilentLinkTest {
   void startBehindRelays() throws IOException {
     members = new Members(root, 3);
     for (String address : members.addresses) {
-      String front = Members.freeAddress();
+      String front = members.freeAddress();
       int from = HostAndPort.fromString(front).getPort();
       int to = HostAndPort.fromString(address).getPort();
       var _ = new Relay(from, to);

@@ -26,8 +26,8 @@ class VoteFileTest {
 
   @BeforeEach
   void open() throws IOException {
-    String self = Members.freeAddress();
-    List<String> members = List.of(self, Members.freeAddress(), Members.freeAddress());
+    List<String> members = Members.freeAddresses(root, 3);
+    String self = members.getFirst();
     var settings = new RatisConsensus.Settings(root.resolve("raft"), "c", self, members, null);
     LogFolder folder = new LogFolder(settings, new MemberFile(settings));
     folder.reconcile(Place.START);

@@ -22,6 +22,7 @@ import winnow.platform.Folders;
 import winnow.platform.JsonFiles;
 import winnow.platform.SetupFailure;
 import winnow.platform.TrustedPaths;
+import winnow.platform.net.FreePorts;
 import winnow.platform.security.Secret;
 import winnow.server.node.Durations;
 import winnow.server.node.NodeFolder;
@@ -224,7 +225,7 @@ public final class LocalCluster {
     }
     int port = options.port.orElse(NodeSettings.DEFAULT_HTTP_PORT);
     if (port == 0) {
-      port = Ports.freeRange(Layout.found(options, 1).slots().getLast().lastPort());
+      port = FreePorts.reserve(dir, Layout.found(options, 1).slots().getLast().lastPort());
     }
     return Layout.found(options, port);
   }

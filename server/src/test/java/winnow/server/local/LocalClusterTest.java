@@ -21,6 +21,7 @@ import winnow.client.WinnowClient;
 import winnow.model.Role;
 import winnow.platform.JsonFiles;
 import winnow.platform.SetupFailure;
+import winnow.platform.net.FreePorts;
 import winnow.platform.security.Secret;
 import winnow.server.local.LocalCluster.Options;
 
@@ -103,7 +104,7 @@ class LocalClusterTest {
   @Test
   void aTakenPortIsNamedAndLeavesNoClusterBehind() throws IOException {
     try (ServerSocket taken =
-        new ServerSocket(Ports.freeRange(10), 1, InetAddress.getLoopbackAddress())) {
+        new ServerSocket(FreePorts.reserve(dir, 10), 1, InetAddress.getLoopbackAddress())) {
       assertRefused(smallest().port(taken.getLocalPort()), "port " + taken.getLocalPort());
     }
 
