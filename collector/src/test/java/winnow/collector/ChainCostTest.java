@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import winnow.collector.index.CollectorTuning;
+import winnow.world.RequestNames;
 
 /** What chains cost whose links lie in different partitions. {@code -Dchains=N} tries more. */
 class ChainCostTest {
@@ -55,7 +56,7 @@ class ChainCostTest {
         .wires()
         .watch(
             message -> {
-              if (message.request().getClass().getSimpleName().equals("Poll")) {
+              if (RequestNames.is("Poll", message.request())) {
                 polledBytes += message.bytes();
               }
             });

@@ -9,6 +9,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.model.IdSet;
 import winnow.model.log.CollectorRecord;
 import winnow.model.log.Notice;
+import winnow.world.RequestNames;
 
 /**
  * Counting for the sweep limit reads the everyday orphans of many commits in shared round trips.
@@ -176,8 +177,7 @@ class CountCostTest {
         .wires()
         .watch(
             message -> {
-              if (message.reply() == null
-                  && message.request().getClass().getSimpleName().equals(request)) {
+              if (message.reply() == null && RequestNames.is(request, message.request())) {
                 requests++;
               }
             });

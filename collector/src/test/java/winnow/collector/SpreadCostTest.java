@@ -16,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import winnow.collector.index.CollectorTuning;
 import winnow.model.Ids;
+import winnow.world.RequestNames;
 
 /** What long walks cost where ids lie as years of editing leave them. */
 class SpreadCostTest {
@@ -44,7 +45,7 @@ class SpreadCostTest {
               String name = message.request().getClass().getSimpleName();
               bytes.merge(name, (long) message.bytes(), Long::sum);
               requests.merge(name, message.reply() == null ? 1L : 0L, Long::sum);
-              if (name.equals("Follow")
+              if (RequestNames.is("Follow", message.request())
                   && message.reply() == null
                   && !message.from().equals(message.to())) {
                 followsBetweenNodes++;

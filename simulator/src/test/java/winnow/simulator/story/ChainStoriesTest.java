@@ -7,6 +7,7 @@ import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import winnow.collector.index.CollectorTuning;
 import winnow.simulator.cluster.Layout;
+import winnow.world.RequestNames;
 import winnow.world.Wires;
 
 /** A search that jumps along a chain does not jump over what is alive. */
@@ -43,7 +44,7 @@ class ChainStoriesTest {
     if (message.reply() != null) {
       return 0;
     }
-    if (!message.request().getClass().getSimpleName().equals("Deliver")) {
+    if (!RequestNames.is("Deliver", message.request())) {
       return HOP_MS;
     }
     leastBatchBytes = Math.min(leastBatchBytes, message.bytes());

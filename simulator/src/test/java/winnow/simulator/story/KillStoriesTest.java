@@ -12,6 +12,7 @@ import winnow.model.log.SweepRecord;
 import winnow.model.message.SweepStep;
 import winnow.simulator.cluster.Layout;
 import winnow.simulator.cluster.Node;
+import winnow.world.RequestNames;
 import winnow.world.Wires;
 
 /**
@@ -96,11 +97,10 @@ class KillStoriesTest {
       if (message.request() instanceof SweepStep step) {
         return step.step() instanceof SweepStep.Condemn ? 300 : 0;
       }
-      return switch (message.request().getClass().getSimpleName()) {
-        case "Deliver" -> 200;
-        case "FindOutsiders" -> 800;
-        default -> 0;
-      };
+      if (RequestNames.is("Deliver", message.request())) {
+        return 200;
+      }
+      return RequestNames.is("FindOutsiders", message.request()) ? 800 : 0;
     }
   }
 

@@ -11,6 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import winnow.model.message.ExplainCalls.Pending;
 import winnow.model.message.ExplainCalls.Subtree;
 import winnow.model.message.Order;
+import winnow.world.RequestNames;
 
 /** Commits come between two of a preview's reads. Each story tries every such gap. */
 class MovingPreviewStoriesTest {
@@ -151,8 +152,7 @@ class MovingPreviewStoriesTest {
         .wires()
         .delay(
             message ->
-                message.reply() != null
-                        && message.request().getClass().getSimpleName().equals(slowCall)
+                message.reply() != null && RequestNames.is(slowCall, message.request())
                     ? delayMs
                     : 0);
     List<Pending> answers = new ArrayList<>();

@@ -19,6 +19,7 @@ import winnow.model.log.Notice;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.Order;
 import winnow.simulator.cluster.Node;
+import winnow.world.RequestNames;
 import winnow.world.Wires;
 
 /** Live candidates are kept by ranks, in a whole cluster. */
@@ -79,7 +80,7 @@ class RankStoriesTest {
   @Test
   @ExpectedToFail(value = "journal/bugs/slow-shapes.md", withExceptions = AssertionError.class)
   void norDoesOneWhoseFloodOfSupportsFailed() {
-    story.world.wires().drop(message -> isNamed(message.request(), "Enlist"));
+    story.world.wires().drop(message -> RequestNames.is("Enlist", message.request()));
 
     reclaimAfterABuild();
   }
@@ -88,10 +89,10 @@ class RankStoriesTest {
   void slowAndLostAnswersCostABuildNoSupport() {
     Set<String> lost = new HashSet<>();
     Wires wires = story.world.wires();
-    wires.delay(message -> isNamed(message.request(), "SetHints") ? 4_000 : 0);
+    wires.delay(message -> RequestNames.is("SetHints", message.request()) ? 4_000 : 0);
     wires.drop(
         message ->
-            isNamed(message.request(), "Step")
+            RequestNames.is("Step", message.request())
                 && message.reply() != null
                 && lost.add(message.from()));
 
@@ -148,7 +149,7 @@ class RankStoriesTest {
     long[] ring = story.newIds(2);
     story.commit(draft -> draft.create(ring).link(ring[0], ring[1]).link(ring[1], ring[0]));
     // Without the flood, a sole referrer is all that the new index knows of supports.
-    story.world.wires().drop(message -> isNamed(message.request(), "Enlist"));
+    story.world.wires().drop(message -> RequestNames.is("Enlist", message.request()));
     rebuild(() -> story.link(folder, ring[0]));
 
     story.unlink(folder, ring[0]);
@@ -212,7 +213,7 @@ class RankStoriesTest {
         .wires()
         .drop(
             message ->
-                isNamed(message.request(), "NoteSupports")
+                RequestNames.is("NoteSupports", message.request())
                     && notes.isEmpty()
                     && notes.add(message));
     story.unlink(first, child);
@@ -243,9 +244,5 @@ class RankStoriesTest {
 
   private void rerank(long position, Lowered... lines) {
     story.forge(new LedgerCalls.Submit(new CollectorRecord.Rerank(position, List.of(lines))));
-  }
-
-  private static boolean isNamed(Object request, String name) {
-    return request.getClass().getSimpleName().equals(name);
   }
 }

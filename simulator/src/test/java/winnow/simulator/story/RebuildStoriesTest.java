@@ -14,6 +14,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import winnow.audit.Auditor;
 import winnow.collector.rebuild.GraphSender;
 import winnow.model.IdSet;
 import winnow.model.Ids;
@@ -33,6 +34,7 @@ import winnow.replica.ReplicaTuning;
 import winnow.replica.stream.StreamCalls;
 import winnow.runtime.Promise;
 import winnow.simulator.cluster.Node;
+import winnow.world.RequestNames;
 import winnow.world.Wires;
 
 /** The index is built again from the stores, and finds the garbage that the old one knew of. */
@@ -105,7 +107,7 @@ class RebuildStoriesTest {
 
   private static boolean isAuditRequest(Wires.Message message) {
     return message.reply() == null
-        && message.request().getClass().getPackageName().equals("winnow.audit");
+        && message.request().getClass().getPackage().equals(Auditor.class.getPackage());
   }
 
   @ParameterizedTest
@@ -165,10 +167,10 @@ class RebuildStoriesTest {
   }
 
   private static boolean speaksFor(String coordinator, Wires.Message message) {
-    String kind = message.request().getClass().getName();
     return message.reply() == null
-        && (kind.endsWith("RebuildScheduler$AskRole")
-            || (kind.endsWith("RebuildScheduler$Report") && message.from().equals(coordinator)));
+        && (RequestNames.is("RebuildScheduler$AskRole", message.request())
+            || (RequestNames.is("RebuildScheduler$Report", message.request())
+                && message.from().equals(coordinator)));
   }
 
   /** The slices take 12 s. The coordinator returns 10 s after its crash. */
@@ -199,8 +201,7 @@ class RebuildStoriesTest {
   }
 
   private static void noteHinter(Wires.Message message, List<String> hinters) {
-    if (message.reply() == null
-        && message.request().getClass().getName().endsWith("HintSetter$Enlist")) {
+    if (message.reply() == null && RequestNames.is("HintSetter$Enlist", message.request())) {
       hinters.add(message.from());
     }
   }

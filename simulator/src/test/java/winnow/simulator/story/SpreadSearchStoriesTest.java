@@ -12,6 +12,7 @@ import winnow.model.Topology;
 import winnow.model.log.SweepRecord;
 import winnow.simulator.cluster.Layout;
 import winnow.simulator.cluster.Node;
+import winnow.world.RequestNames;
 import winnow.world.Wires;
 
 /**
@@ -193,6 +194,6 @@ class SpreadSearchStoriesTest {
   }
 
   private static boolean isRequest(Wires.Message message, String name) {
-    return message.reply() == null && message.request().getClass().getSimpleName().equals(name);
+    return message.reply() == null && RequestNames.is(name, message.request());
   }
 }

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
 import winnow.model.message.Status;
+import winnow.world.RequestNames;
 
 /** The graphs and checks that the stories of the sweep limit share. */
 abstract class SweepLimitStories {
@@ -72,7 +73,7 @@ abstract class SweepLimitStories {
   }
 
   static boolean is(String kind, Object request) {
-    return request.getClass().getSimpleName().equals(kind);
+    return RequestNames.is(kind, request);
   }
 
   List<Status.Sweep> waiting() {

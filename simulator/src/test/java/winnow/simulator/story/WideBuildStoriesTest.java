@@ -11,11 +11,13 @@ import winnow.collector.index.CollectorTuning;
 import winnow.model.log.LedgerRecord;
 import winnow.model.message.Order;
 import winnow.simulator.cluster.Layout;
+import winnow.world.RequestNames;
 import winnow.world.Wires;
 
 /** What a build's coordinator holds may grow with the partitions, but not with their square. */
 class WideBuildStoriesTest {
-  private static final List<String> TO_EVERY_PARTITION = List.of("Send", "Brief", "Step");
+  private static final List<String> TO_EVERY_PARTITION =
+      List.of("GraphSender$Send", "GraphSender$Brief", "HintSetter$Step");
 
   @Test
   void fourTimesThePartitionsPutNoMoreThanSixTimesTheBytesInFlight() {
@@ -69,9 +71,8 @@ class WideBuildStoriesTest {
 
   private static void count(
       Wires.Message message, Map<String, Long> unanswered, Map<String, Long> most) {
-    Class<?> type = message.request().getClass();
-    String kind = type.getSimpleName();
-    if (type.getPackageName().endsWith("rebuild") && TO_EVERY_PARTITION.contains(kind)) {
+    String kind = message.request().getClass().getSimpleName();
+    if (TO_EVERY_PARTITION.stream().anyMatch(name -> RequestNames.is(name, message.request()))) {
       if (message.reply() == null) {
         most.merge(kind, unanswered.merge(kind, 1L, Long::sum) * message.bytes(), Math::max);
       } else {
