@@ -3,16 +3,25 @@ package winnow.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static winnow.cli.Programs.CHECKOUT;
 
+import com.google.common.base.Splitter;
 import java.io.IOException;
+import java.net.URL;
+import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import winnow.cli.Programs.Result;
+import winnow.server.local.LocalCluster;
+import winnow.server.node.NodeProcess;
+import winnow.simulator.Simulation;
+import winnow.testkit.chaos.fault.Fault;
+import winnow.world.World;
 
 /** Builds the archive, and uses it outside the checkout as an operator would. */
 @Timeout(value = 15, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -50,6 +59,7 @@ class ReleaseTest {
           .succeeded();
 
       assertThat(run("winnow/winnow", "status", "--dir", dir).succeeded()).contains("healthy");
+      assertOnlyANodesCode(LocalCluster.open(folder.resolve(dir)).process("store-1").orElseThrow());
     } finally {
       assertThat(run("winnow/winnow", "down", "--dir", dir).succeeded())
           .contains("Stopped 4 nodes");
@@ -115,6 +125,18 @@ class ReleaseTest {
         .containsPattern("killing collector-192.0.2.[678]")
         .containsPattern("killing store-192.0.2.[678]")
         .contains("clean audit", "check=passed");
+  }
+
+  private static void assertOnlyANodesCode(ProcessHandle node) throws IOException {
+    List<String> words =
+        Splitter.on('\0').splitToList(Files.readString(Path.of("/proc/" + node.pid(), "cmdline")));
+    URL classPath = Path.of(words.get(words.indexOf("-cp") + 1)).toUri().toURL();
+    try (var loader = new URLClassLoader(new URL[] {classPath}, null)) {
+      assertThat(Stream.of(NodeProcess.class, Simulation.class, World.class, Fault.class))
+          .filteredOn(
+              type -> loader.getResource(type.getName().replace('.', '/') + ".class") != null)
+          .containsExactly(NodeProcess.class);
+    }
   }
 
   private static String runInOwnNetwork(String script) throws IOException, InterruptedException {

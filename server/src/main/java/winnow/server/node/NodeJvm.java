@@ -2,13 +2,20 @@ package winnow.server.node;
 
 import com.google.common.base.Splitter;
 import java.io.File;
+import java.io.IOException;
+import java.net.URISyntaxException;
+import java.net.URL;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.jar.Attributes.Name;
+import java.util.jar.JarFile;
 import java.util.stream.Collectors;
 import winnow.model.Role;
+import winnow.platform.SetupFailure;
 
 /** The command line of a node's JVM, and how to find the process again. */
 public final class NodeJvm {
@@ -19,7 +26,7 @@ public final class NodeJvm {
   private NodeJvm() {}
 
   /**
-   * Runs a node on this JVM's own JDK and class path.
+   * Runs a node on this JVM's own JDK and code.
    *
    * @param neighbours how many nodes share the machine, as far as is known
    */
@@ -98,6 +105,28 @@ public final class NodeJvm {
   }
 
   private static String classPath() {
+    return selfSufficientJar().orElseGet(NodeJvm::wholeClassPath);
+  }
+
+  /** In a release, this module's jar names all the others that a node needs, and no more. */
+  private static Optional<String> selfSufficientJar() {
+    try {
+      URL code = NodeJvm.class.getProtectionDomain().getCodeSource().getLocation();
+      String path = Path.of(code.toURI()).toString();
+      if (!path.endsWith(".jar")) {
+        return Optional.empty();
+      }
+      try (var jar = new JarFile(path)) {
+        return Optional.ofNullable(jar.getManifest())
+            .filter(manifest -> manifest.getMainAttributes().containsKey(Name.CLASS_PATH))
+            .map(_ -> path);
+      }
+    } catch (IOException | URISyntaxException e) {
+      throw new SetupFailure("cannot read the program's own jar: " + e, e);
+    }
+  }
+
+  private static String wholeClassPath() {
     return Splitter.on(File.pathSeparator)
         .omitEmptyStrings()
         .splitToStream(System.getProperty("java.class.path"))
