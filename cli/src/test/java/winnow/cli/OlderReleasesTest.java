@@ -25,8 +25,13 @@ class OlderReleasesTest {
   @TempDir Path folder;
 
   @ParameterizedTest
-  @CsvSource({"59c3cdb, 0.1.0-final.zip", "fd991a4, fd991a4.zip"})
-  void anUpgradedFolderIsRefusedUntouched(String commit, String fixture) throws Exception {
+  @CsvSource({
+    "59c3cdb, 0.1.0-final.zip, format 1",
+    "fd991a4, fd991a4.zip, format 1",
+    "fa252377, 0.2.0.zip, formats 1 to 2"
+  })
+  void anUpgradedFolderIsRefusedUntouched(String commit, String fixture, String known)
+      throws Exception {
     String older = unpack(commit);
     Path dir = Files.createDirectory(folder.resolve("cluster"));
     Fixture.unpack(Fixture.FOLDER.resolve(fixture), dir);
@@ -35,7 +40,7 @@ class OlderReleasesTest {
 
     Result salvage = Programs.run(folder, older, "salvage", "salvaged", dir + "/store-1");
     assertThat(contents(dir)).as(salvage.output()).isEqualTo(upgraded);
-    assertRefused(salvage);
+    assertRefused(salvage, known);
 
     for (String node : Fixture.NODES) {
       Result start =
@@ -50,13 +55,13 @@ class OlderReleasesTest {
               "--address=127.0.0.1:1",
               "--ledgers=127.0.0.1:" + (node.startsWith("ledger") ? 1 : 9));
       assertThat(contents(dir)).as(start.output()).isEqualTo(upgraded);
-      assertRefused(start);
+      assertRefused(start, known);
     }
   }
 
-  private static void assertRefused(Result result) {
+  private static void assertRefused(Result result, String known) {
     assertThat(result.exit()).isOne();
-    assertThat(result.output()).contains("has format", "reads only format 1");
+    assertThat(result.output()).contains("has format", "reads only " + known);
   }
 
   /** Returns that release's launcher. */

@@ -19,7 +19,7 @@ import winnow.consensus.restart.RejoinTerms;
 import winnow.runtime.Consensus.Place;
 
 /** A candidate makes its term durable before it asks for votes. */
-class GateTest {
+class RaftMessageFilterTest {
   private static final RequestVoteRequestProto CANDIDACY =
       RequestVoteRequestProto.newBuilder().setCandidateTerm(1).build();
 

@@ -13,7 +13,7 @@ import winnow.model.message.StoreCalls.ReadResult;
 import winnow.model.message.StoreCalls.Stored;
 
 /** An object's id is also the size of its body. */
-class PiecesTest {
+class ChunkedReadTest {
   private static final long PIECE_BYTES = GatewayTuning.STANDARD.pieceBytes();
   private static final long MIB = 1 << 20;
 

@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 import winnow.model.message.StoreCalls.Head;
 import winnow.model.message.StoreCalls.State;
 
-class SightingsTest {
+class RecentReadCacheTest {
   private static final int OBJECTS = 100_000;
 
   private final RecentReadCache sightings = new RecentReadCache(GatewayTuning.STANDARD.cache());

@@ -9,7 +9,7 @@ import winnow.runtime.Loop;
 import winnow.runtime.Promise;
 import winnow.world.World;
 
-class RoundsTest {
+class CoalescedCallTest {
   private final World world = new World(1);
   private final Loop loop = world.host("a").newLoop("loop");
   private final List<Long> begun = new ArrayList<>();

@@ -16,7 +16,7 @@ import winnow.runtime.Loop;
 import winnow.runtime.Unavailable;
 
 /** Nodes meet a ledger, or a peer, that is not the one that they belong with. */
-class OriginTest {
+class DatabaseIdentityTest {
   private final Scene scene = new Scene(1);
 
   @Test

@@ -36,7 +36,7 @@ class RandomHistoryTest {
               "a"));
     } catch (AssertionError | RuntimeException e) {
       throw new AssertionError(
-          "replay with: mvn -pl database -am test -Dtest=RandomHistoryTest -Dseed=" + seed, e);
+          "replay with: ./winnow test -pl store -am -Dtest=RandomHistoryTest -Dseed=" + seed, e);
     }
   }
 

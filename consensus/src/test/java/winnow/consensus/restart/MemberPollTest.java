@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 import winnow.runtime.Consensus.Place;
 
 /** An empty member hears a leader, which may be another database's. */
-class SurveyTest {
+class MemberPollTest {
   private static final MemberStatus EMPTY =
       new MemberStatus(new Seat(1, 3), 0, 0, 0, Place.START, Condition.EMPTY, false, false, 0);
 

@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import winnow.model.Member;
 import winnow.model.Role;
 
-class SpreadTest {
+class ReplicaAssignmentTest {
   @ParameterizedTest
   @CsvSource({"3, 64", "16, 64", "64, 256", "64, 1024"})
   void sweepingAndWitnessingAreBothShared(int nodes, int count) {
