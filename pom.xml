@@ -28,6 +28,7 @@
     <module>backup</module>
     <module>testkit</module>
     <module>cli</module>
+    <module>suite</module>
   </modules>
 
   <properties>
@@ -37,6 +38,7 @@
     <maven.compiler.target>25</maven.compiler.target>
     <!-- The launcher builds without the checks, so it uses a folder of its own. -->
     <build.folder>target</build.folder>
+    <junit.version>6.1.3</junit.version>
     <jvm.flags>--add-exports=java.base/jdk.internal.vm=ALL-UNNAMED --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</jvm.flags>
     <errorprone>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.* -Xep:ArrayRecordComponent:OFF -Xep:MissingSummary:OFF</errorprone>
   </properties>
@@ -120,7 +122,7 @@
     <dependency>
       <groupId>org.junit.jupiter</groupId>
       <artifactId>junit-jupiter</artifactId>
-      <version>6.1.3</version>
+      <version>${junit.version}</version>
       <scope>test</scope>
     </dependency>
     <!-- For @ExpectedToFail, which marks the tests of the README's known issues. -->
@@ -168,7 +170,8 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.4</version>
         <configuration>
-          <argLine>${jvm.flags}</argLine>
+          <!-- As in suite's Forks. The JVM's cache of host names is off. -->
+          <argLine>${jvm.flags} -Dsun.net.inetaddr.ttl=0</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
         </configuration>
       </plugin>
@@ -188,6 +191,33 @@
   </build>
 
   <profiles>
+    <!-- ./winnow test only builds with Maven, and then runs the tests on these class paths. -->
+    <profile>
+      <id>suite</id>
+      <properties>
+        <skipTests>true</skipTests>
+      </properties>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-dependency-plugin</artifactId>
+            <version>3.8.1</version>
+            <executions>
+              <execution>
+                <id>test-class-path</id>
+                <phase>package</phase>
+                <goals>
+                  <goal>build-classpath</goal>
+                </goals>
+                <configuration>
+                  <outputFile>${project.build.directory}/test-class-path</outputFile>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <!-- Formatting, Error Prone, NullAway and forbidden calls. -Dquick leaves them out. -->
     <profile>
       <id>checks</id>

@@ -29,16 +29,4 @@
       <artifactId>RoaringBitmap</artifactId>
     </dependency>
   </dependencies>
-
-  <build>
-    <plugins>
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <!-- Each class runs a cluster, so they overlap only on a machine with many cores. -->
-          <forkCount>0.125C</forkCount>
-        </configuration>
-      </plugin>
-    </plugins>
-  </build>
 </project>

@@ -1,0 +1,129 @@
+package winnow.suite;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Runs the tests of a built checkout side by side. {@code ./winnow test} starts it in the root. */
+final class Suite {
+  /** Their tests start processes and wait on real clocks, so the others yield the cores to them. */
+  private static final Set<String> REAL_TIME =
+      Set.of("platform", "consensus", "client", "server", "backup", "testkit", "cli");
+
+  private static final Path ROOT = Path.of("").toAbsolutePath();
+  private static final Path CENSUS = Path.of("suite/census.txt");
+
+  private Suite() {}
+
+  static void main(String[] arguments) throws IOException {
+    boolean recording = List.of(arguments).equals(List.of("--record"));
+    boolean partial = arguments.length == 2 && arguments[0].equals("--only");
+    if (arguments.length > 0 && !recording && !partial) {
+      System.err.println("usage: ./winnow test [--record | --only REGEX | MAVEN'S OPTIONS]");
+      System.exit(2);
+    }
+    Runtime.getRuntime()
+        .addShutdownHook(
+            new Thread(() -> ProcessHandle.current().children().forEach(ProcessHandle::destroy)));
+    Census recorded = Census.read(CENSUS);
+    long start = System.nanoTime();
+    Tally tally = run(Pattern.compile(partial ? arguments[1] : "").asPredicate(), recorded);
+
+    Census now = tally.census();
+    System.out.printf(
+        "%d tests of %d classes in %d s%n",
+        now.tests(), now.classes().size(), (System.nanoTime() - start) / 1_000_000_000);
+    now.write(Path.of("target/suite/census.txt"));
+    if (now.tests() == 0) {
+      tally.fail("no test has run");
+    } else if (recording && tally.passed()) {
+      now.write(CENSUS);
+    } else if (!partial && now.tests() < recorded.tests()) {
+      tally.fail(
+          "%s counts %d tests, and only %d ran. There are fewer in %s. If that is meant, run ./winnow test --record"
+              .formatted(CENSUS, recorded.tests(), now.tests(), now.shrunkSince(recorded)));
+    }
+    tally.printTotals();
+    System.exit(tally.passed() ? 0 : 1);
+  }
+
+  private static Tally run(Predicate<String> wanted, Census census) throws IOException {
+    int clusterForks = forks(3, 10);
+    int simulatedForks = forks(2, 8);
+    List<Job> jobs = new ArrayList<>();
+    jobs.addAll(Job.plan(find(REAL_TIME::contains, wanted), census, clusterForks));
+    jobs.addAll(Job.plan(find(name -> !REAL_TIME.contains(name), wanted), census, simulatedForks));
+    System.out.printf(
+        "Testing in %d forks on real time and %d on simulated time%n",
+        clusterForks, simulatedForks);
+    Tally tally = new Tally(jobs, System.out);
+    Forks forks = new Forks(ROOT, ROOT.resolve("target/suite"));
+    try (ExecutorService real = Executors.newFixedThreadPool(clusterForks);
+        ExecutorService simulated = Executors.newFixedThreadPool(simulatedForks)) {
+      for (int i = 0; i < jobs.size(); i++) {
+        Job job = jobs.get(i);
+        String name = job.module() + "-" + i;
+        boolean yielding = !REAL_TIME.contains(job.module());
+        (yielding ? simulated : real)
+            .execute(
+                () -> {
+                  try {
+                    tally.add(job, forks.run(name, job, yielding), forks.log(name).toString());
+                  } catch (IOException | InterruptedException | RuntimeException e) {
+                    tally.fail(job.classes() + ": " + e + ". See " + forks.log(name));
+                  }
+                });
+      }
+    }
+    return tally;
+  }
+
+  /** How many forks this machine runs at once, if it needs so many cores and GiB for each. */
+  private static int forks(int cores, int gib) {
+    var machine = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    return Math.clamp(
+        (machine.getTotalMemorySize() >> 30) / gib,
+        1,
+        Math.max(1, machine.getAvailableProcessors() / cores));
+  }
+
+  /** The names of the test classes, by module. */
+  private static Map<String, List<String>> find(Predicate<String> modules, Predicate<String> wanted)
+      throws IOException {
+    Map<String, List<String>> found = new TreeMap<>();
+    var listed =
+        Pattern.compile("<module>(.+)</module>").matcher(Files.readString(ROOT.resolve("pom.xml")));
+    for (String module : listed.results().map(match -> match.group(1)).filter(modules).toList()) {
+      if (Files.readString(ROOT.resolve(module).resolve("pom.xml")).contains("surefire")) {
+        throw new IOException(
+            module
+                + "/pom.xml has settings for Surefire, which these forks would not get. Put them in the root's pom.xml and in Forks");
+      }
+      Path classes = Files.createDirectories(ROOT.resolve(module).resolve("target/test-classes"));
+      try (Stream<Path> files = Files.walk(classes)) {
+        found.put(
+            module,
+            files
+                .map(file -> classes.relativize(file).toString())
+                .filter(path -> path.endsWith("Test.class") && !path.contains("$"))
+                .map(path -> path.replaceFirst("\\.class$", "").replace('/', '.'))
+                .filter(wanted)
+                .sorted()
+                .toList());
+      }
+    }
+    return found;
+  }
+}
