@@ -19,7 +19,9 @@ import java.util.List;
 import java.util.function.Function;
 import org.apache.commons.io.output.CloseShieldOutputStream;
 import winnow.model.IdSet;
+import winnow.model.message.Safeguards;
 import winnow.platform.Folders;
+import winnow.platform.TrustedPaths;
 import winnow.store.BulkCalls;
 import winnow.transfer.TransferFailure;
 
@@ -57,6 +59,7 @@ final class ExportFile {
     Path folder = Folders.parent(path);
     try {
       if (isPipe(path)) {
+        TrustedPaths.require(path);
         try (OutputStream pipe = Compression.pack(path, new FileOutputStream(path.toFile()))) {
           return stream(pipe, binary, progress, filler);
         }
@@ -136,6 +139,10 @@ final class ExportFile {
     append(List.of(new Part.Start(tid, nextId)));
   }
 
+  void start(long tid, long nextId, Safeguards safeguards) {
+    append(List.of(new Part.StartWithSettings(new Part.Start(tid, nextId), safeguards)));
+  }
+
   /** What is added after this replaces what was added before. */
   synchronized void later(long tid, long nextId) {
     laters++;
@@ -168,6 +175,10 @@ final class ExportFile {
       objects.removeAll(ids);
       highestId = Math.max(highestId, ids.last());
     }
+  }
+
+  void addBodiesHoldIds() {
+    append(List.of(new Part.BodiesHoldIds()));
   }
 
   synchronized boolean hasAny(IdSet ids) {

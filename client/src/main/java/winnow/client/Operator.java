@@ -5,6 +5,9 @@ import io.grpc.MethodDescriptor;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Consumer;
 import winnow.v1.AddHoldRequest;
 import winnow.v1.ApproveSweepRequest;
 import winnow.v1.AuditReply;
@@ -35,6 +38,7 @@ import winnow.v1.UndoRequest;
 public final class Operator {
   private static final Duration SCAN_PATIENCE = Duration.ofHours(24);
   private static final Duration AT_ONCE = Duration.ofSeconds(1);
+  private static final Duration POLL_PATIENCE = Duration.ofMinutes(1);
 
   private final Gateways gateways;
 
@@ -44,9 +48,24 @@ public final class Operator {
 
   /** Checks the collector against a full mark from the root. */
   public AuditReply audit() {
-    return Gateways.await(
-        gateways.callSlow(
-            OperatorGrpc.getAuditMethod(), AuditRequest.getDefaultInstance(), SCAN_PATIENCE));
+    return audit(UUID.randomUUID().toString(), progress -> {});
+  }
+
+  /**
+   * The same, but it joins the audit with this request id if there is one. {@code onProgress} is
+   * told every few seconds how far it has come.
+   */
+  public AuditReply audit(String requestId, Consumer<AuditReply.Progress> onProgress) {
+    AuditRequest poll =
+        AuditRequest.newBuilder().setRequestId(requestId).setWaitMs(WinnowClient.POLL_MS).build();
+    while (true) {
+      AuditReply reply =
+          Gateways.await(gateways.callSlow(OperatorGrpc.getAuditMethod(), poll, POLL_PATIENCE));
+      if (!reply.hasProgress()) {
+        return reply;
+      }
+      onProgress.accept(reply.getProgress());
+    }
   }
 
   /** A dry run: the detached subtrees that wait to be reclaimed. */
@@ -145,12 +164,33 @@ public final class Operator {
 
   /** Appends a reference, and leaves the body. Returns a version of the parent that has it. */
   public long relink(long id, long parent) {
-    return relink(RelinkRequest.newBuilder().setId(id).setUnder(parent));
+    return relink(List.of(id), parent);
+  }
+
+  /** The same for several objects, in one commit. */
+  public long relink(List<Long> ids, long parent) {
+    RelinkRequest.Builder request = RelinkRequest.newBuilder().setId(ids.get(0)).setUnder(parent);
+    ids.stream().skip(1).forEach(id -> request.addMoreBuilder().setId(id));
+    return relink(request);
   }
 
   /** The same, but {@code INVALID} if the parent has another restored copy of the original. */
   public long linkOnlyCopy(long id, long parent, long original) {
-    return relink(RelinkRequest.newBuilder().setId(id).setUnder(parent).setOnlyCopyOf(original));
+    return linkOnlyCopies(Map.of(original, id), parent);
+  }
+
+  /** The same for several, in one commit. The map gives each original's copy. */
+  public long linkOnlyCopies(Map<Long, Long> copies, long parent) {
+    RelinkRequest.Builder request = RelinkRequest.newBuilder().setUnder(parent);
+    copies.forEach(
+        (original, id) -> {
+          if (request.hasOnlyCopyOf()) {
+            request.addMoreBuilder().setId(id).setOnlyCopyOf(original);
+          } else {
+            request.setId(id).setOnlyCopyOf(original);
+          }
+        });
+    return relink(request);
   }
 
   /**

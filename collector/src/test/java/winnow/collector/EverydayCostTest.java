@@ -3,12 +3,13 @@ package winnow.collector;
 import static org.assertj.core.api.Assertions.assertThat;
 import static winnow.model.Ids.ROOT;
 
-import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import winnow.model.IdSet;
 import winnow.model.log.CollectorRecord;
 import winnow.model.log.Notice;
+import winnow.world.RequestNames;
 
 /**
  * Counting for the sweep limit reads the everyday orphans of many commits in shared round trips.
@@ -173,7 +174,7 @@ class EverydayCostTest {
         .watch(
             message -> {
               if (message.reply() == null
-                  && List.of(names).contains(message.request().getClass().getSimpleName())) {
+                  && Stream.of(names).anyMatch(name -> RequestNames.is(name, message.request()))) {
                 requests++;
               }
             });

@@ -97,6 +97,7 @@ final class StatusReport {
     note(
         "some partitions lack a third copy or a third rack, until these stores have the room and the time to take them",
         Planner.storesStillNeeded(topology));
+    findSettingsThatDiffer();
     long lostBodies = findLostBodies();
 
     long now = state.clockMs();
@@ -140,6 +141,17 @@ final class StatusReport {
         inUse.size(),
         backup,
         prepared);
+  }
+
+  private void findSettingsThatDiffer() {
+    note(
+        "these nodes' setting 'grace' is not the database's window; change it, or use 'winnow grace'",
+        ConfiguredSettings.differing(
+            roster, Heartbeat.CONFIGURED_GRACE_MS, state.clock().graceMs()));
+    note(
+        "these nodes' setting 'partitions' is not the database's number, which cannot change",
+        ConfiguredSettings.differing(
+            roster, Heartbeat.CONFIGURED_PARTITIONS, topology.partitions()));
   }
 
   private void findUnhealthy() {
@@ -237,6 +249,9 @@ final class StatusReport {
     note(
         "collectors whose disk had no room to build the index",
         nodesWith(Heartbeat.BUILDS_WITHOUT_ROOM, 1));
+    note(
+        "stores whose disk has no room for a copy that they should hold",
+        nodesWith(Heartbeat.COPIES_WITHOUT_ROOM, 1));
     for (Status.Sweep sweep : sweeps) {
       if (sweep.awaitsApproval()) {
         blockers.add(

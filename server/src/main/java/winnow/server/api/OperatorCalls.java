@@ -11,17 +11,17 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import winnow.gateway.Database;
 import winnow.gateway.Refusal;
 import winnow.gateway.Rescues;
 import winnow.model.SweepLimit;
 import winnow.model.message.Api;
-import winnow.model.message.AuditCalls;
 import winnow.model.message.Order;
 import winnow.model.message.StoreCalls;
 import winnow.runtime.Heap;
 import winnow.transfer.CopyMark;
-import winnow.v1.AuditReply;
 import winnow.v1.CommitReply;
 import winnow.v1.Done;
 import winnow.v1.ListHoldsReply;
@@ -54,8 +54,7 @@ final class OperatorCalls {
 
   List<Call> calls() {
     return List.of(
-        Call.of(OperatorGrpc.getAuditMethod(), _ -> lanes.run(OperatorCalls::audit))
-            .withoutTimeout(),
+        Call.of(OperatorGrpc.getAuditMethod(), new Audits(lanes)::answer).withoutTimeout(),
         Call.of(OperatorGrpc.getPreviewMethod(), this::preview).withoutTimeout(),
         Call.of(OperatorGrpc.getRelinkMethod(), this::relink),
         Call.of(OperatorGrpc.getUndoMethod(), this::undo),
@@ -129,21 +128,6 @@ final class OperatorCalls {
         .build();
   }
 
-  private static AuditReply audit(Database database) {
-    AuditCalls.Findings findings = database.audit();
-    return AuditReply.newBuilder()
-        .setTid(findings.tid())
-        .setReachable(findings.reachable())
-        .setObjects(findings.objects())
-        .setMissedOrphans(findings.missedOrphans())
-        .setDanglingReferences(findings.danglingReferences())
-        .setIndexMismatches(findings.indexMismatches())
-        .setReplicaMismatches(findings.replicaMismatches())
-        .setLostBodies(database.status().lostBodies())
-        .addAllExamples(findings.examples())
-        .build();
-  }
-
   private CompletableFuture<PreviewReply> preview(PreviewRequest request) {
     long since = Math.min(inRange(request.getSince(), "since"), Long.MAX_VALUE - 1);
     if (Integer.toUnsignedLong(request.getCandidates()) > MAX_CANDIDATES) {
@@ -160,15 +144,28 @@ final class OperatorCalls {
   }
 
   private CompletableFuture<CommitReply> relink(RelinkRequest request) {
-    long id = inRange(request.getId(), "id");
-    long parent = inRange(request.getUnder(), "under");
-    if (id == parent) {
-      throw Rejection.invalid("a reference to itself cannot keep object " + id);
+    if (request.getMoreCount() >= Api.MAX_RELINKED) {
+      throw Rejection.tooLarge("a relink takes at most " + Api.MAX_RELINKED + " objects");
     }
-    Optional<CopyMark> onlyCopy =
-        request.hasOnlyCopyOf()
-            ? Optional.of(new CopyMark(inRange(request.getOnlyCopyOf(), "onlyCopyOf")))
-            : Optional.empty();
+    long parent = inRange(request.getUnder(), "under");
+    long[] ids =
+        LongStream.concat(
+                LongStream.of(request.getId()),
+                request.getMoreList().stream().mapToLong(RelinkRequest.More::getId))
+            .map(id -> inRange(id, "id"))
+            .distinct()
+            .toArray();
+    if (Longs.contains(ids, parent)) {
+      throw Rejection.invalid("a reference to itself cannot keep object " + parent);
+    }
+    List<CopyMark> onlyCopies =
+        Stream.concat(
+                request.hasOnlyCopyOf() ? Stream.of(request.getOnlyCopyOf()) : Stream.empty(),
+                request.getMoreList().stream()
+                    .filter(RelinkRequest.More::hasOnlyCopyOf)
+                    .map(RelinkRequest.More::getOnlyCopyOf))
+            .map(original -> new CopyMark(inRange(original, "onlyCopyOf")))
+            .toList();
     Optional<Order.Ticket> ticket = ticketOf(request);
     return rescue(
         database ->
@@ -178,10 +175,10 @@ final class OperatorCalls {
                     new Rescues(database)
                         .relink(
                             ticket,
-                            id,
+                            ids,
                             parent,
                             read ->
-                                onlyCopy.ifPresent(mark -> requireNoCopy(database, read, mark)))));
+                                onlyCopies.forEach(mark -> requireNoCopy(database, read, mark)))));
   }
 
   private CompletableFuture<UndoReply> undo(UndoRequest request) {

@@ -26,6 +26,7 @@ import winnow.runtime.Unavailable;
 import winnow.simulator.Trace;
 import winnow.simulator.oracle.Answers;
 import winnow.simulator.oracle.Previewed;
+import winnow.simulator.oracle.Violation;
 
 /**
  * The public interface, through a random gateway for each call, with every answer put before the
@@ -34,6 +35,8 @@ import winnow.simulator.oracle.Previewed;
  */
 public final class Client {
   private static final long TIMEOUT_MS = 4_000;
+  private static final long PREPARE_TIMEOUT_MS = 6_000;
+  private static final long AUDIT_WAIT_MS = 1_000;
   private static final long AUDIT_TIMEOUT_MS = 120_000;
   private static final String ADDRESS = "clients";
 
@@ -86,6 +89,50 @@ public final class Client {
       answers.refused(transaction, refusal);
       throw refusal;
     }
+  }
+
+  public Api.Vote prepare(Api.Transaction transaction, Api.Lease lease) {
+    Answers.Asked asked = answers.ask();
+    answers.sentToPrepare(transaction);
+    fleet.trace().note(() -> "a client prepares " + Trace.describe(transaction) + " " + lease);
+    try {
+      Api.Vote vote = call(PREPARE_TIMEOUT_MS, database -> database.prepare(transaction, lease));
+      fleet
+          .trace()
+          .note(() -> transaction.requestId() + " is told " + vote.getClass().getSimpleName());
+      answers.voted(asked, transaction, lease, vote);
+      return vote;
+    } catch (Refusal refusal) {
+      fleet.trace().note(() -> transaction.requestId() + " is refused: " + refusal.getMessage());
+      answers.refused(transaction, refusal);
+      throw refusal;
+    }
+  }
+
+  /** Returns the TID, or 0 if it has expired. */
+  public long finish(String requestId) {
+    return end(requestId, false, database -> database.finish(requestId));
+  }
+
+  /** Returns 0, or the TID if it has committed. */
+  public long abort(String requestId) {
+    return end(requestId, true, database -> database.abort(requestId).orElse(0));
+  }
+
+  private long end(String requestId, boolean aborts, Function<Database, Long> question) {
+    answers.sentToEnd(requestId, aborts);
+    fleet.trace().note(() -> "a client " + (aborts ? "aborts " : "finishes ") + requestId);
+    long tid = 0;
+    try {
+      tid = call(TIMEOUT_MS, question);
+    } catch (Refusal refusal) {
+      if (refusal.code() != Refusal.Code.EXPIRED) {
+        throw new Violation(
+            Violation.Kind.WRONG_ANSWER, "the end of " + requestId + " is told " + refusal.code());
+      }
+    }
+    answers.ended(requestId, tid);
+    return tid;
   }
 
   public Api.Snapshot read(long[] ids, long at) {
@@ -191,7 +238,9 @@ public final class Client {
     return () ->
         call(
             TIMEOUT_MS,
-            database -> new Rescues(database).relink(Optional.of(ticket), id, parent, _ -> {}));
+            database ->
+                new Rescues(database)
+                    .relink(Optional.of(ticket), new long[] {id}, parent, _ -> {}));
   }
 
   public long declare(boolean bodiesHoldIds) {
@@ -206,7 +255,23 @@ public final class Client {
   }
 
   public AuditCalls.Findings unjudgedAudit() {
-    return call(AUDIT_TIMEOUT_MS, Database::audit);
+    long id = loop.random().nextLong();
+    long deadline = loop.millis() + AUDIT_TIMEOUT_MS;
+    while (loop.millis() < deadline) {
+      switch (audit(id, AUDIT_WAIT_MS)) {
+        case AuditCalls.Findings findings -> {
+          return findings;
+        }
+        case AuditCalls.Failed failed -> throw new Unavailable(failed.reason());
+        case AuditCalls.Running _ -> {}
+      }
+    }
+    throw new Unavailable("the audit has not ended");
+  }
+
+  /** Starts or joins an audit, through any gateway. */
+  public AuditCalls.Progress audit(long id, long waitMs) {
+    return call(AUDIT_TIMEOUT_MS, database -> database.audit(id, waitMs));
   }
 
   /** Reads objects of one partition from one copy, past the gateways. */

@@ -36,11 +36,14 @@ class MutantTest {
   @TempDir Path scratch;
 
   static Stream<Mutant> mutants() {
-    return Mutants.ALL.stream().filter(MutantTest::isWanted);
+    return Stream.concat(Mutants.ALL.stream(), PrepareMutants.SEEDED.stream())
+        .filter(MutantTest::isWanted);
   }
 
   static Stream<ToldMutants.Told> told() {
-    return ToldMutants.ALL.stream().filter(told -> isWanted(told.mutant()));
+    return Stream.of(ToldMutants.ALL, PrepareMutants.TOLD, UndoMutants.TOLD)
+        .flatMap(List::stream)
+        .filter(told -> isWanted(told.mutant()));
   }
 
   @ParameterizedTest(allowZeroInvocations = true)

@@ -19,6 +19,7 @@ import winnow.model.log.LedgerRecord;
 import winnow.model.log.Notice;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.Order;
+import winnow.world.RequestNames;
 import winnow.world.Wires;
 
 /** Live candidates are kept by ranks, in a whole cluster. */
@@ -78,7 +79,7 @@ class RankStoriesTest {
 
   @Test
   void norDoesOneWhoseFloodOfSupportsFailed() {
-    story.world.wires().drop(message -> isNamed(message.request(), "Enlist"));
+    story.world.wires().drop(message -> RequestNames.is("Enlist", message.request()));
 
     reclaimAfterABuild();
   }
@@ -87,10 +88,10 @@ class RankStoriesTest {
   void slowAndLostAnswersCostABuildNoSupport() {
     Set<String> lost = new HashSet<>();
     Wires wires = story.world.wires();
-    wires.delay(message -> isNamed(message.request(), "SetHints") ? 4_000 : 0);
+    wires.delay(message -> RequestNames.is("SetHints", message.request()) ? 4_000 : 0);
     wires.drop(
         message ->
-            isNamed(message.request(), "Step")
+            RequestNames.is("Step", message.request())
                 && message.reply() != null
                 && lost.add(message.from()));
 
@@ -147,7 +148,7 @@ class RankStoriesTest {
     long[] ring = story.newIds(2);
     story.commit(draft -> draft.create(ring).link(ring[0], ring[1]).link(ring[1], ring[0]));
     // Without the flood, a sole referrer is all that the new index knows of supports.
-    story.world.wires().drop(message -> isNamed(message.request(), "Enlist"));
+    story.world.wires().drop(message -> RequestNames.is("Enlist", message.request()));
     rebuild(() -> story.link(folder, ring[0]));
 
     story.unlink(folder, ring[0]);
@@ -233,9 +234,5 @@ class RankStoriesTest {
 
   private void rerank(long position, Lowered... lines) {
     story.forge(new LedgerCalls.Submit(new CollectorRecord.Rerank(position, List.of(lines))));
-  }
-
-  private static boolean isNamed(Object request, String name) {
-    return request.getClass().getSimpleName().equals(name);
   }
 }

@@ -234,6 +234,20 @@ class TransferStoriesTest {
   }
 
   @Test
+  void andThenNoSenderCanFinishEvenAfterTheStoresHaveRestarted() {
+    Item last = items.getLast();
+    Loading loading = begin();
+    send(loading, items);
+    assertThatThrownBy(() -> send(loading, List.of(new Item(last.id(), last.refs(), new byte[1]))))
+        .hasMessageContaining("added twice");
+    story.restart(story.fleet.nodes(Role.STORE));
+    Loading again = call(() -> Loading.begin(transferClient, 1, FAR_TID));
+
+    assertThatThrownBy(() -> run(() -> again.finish(transferClient, 40, NEXT_ID, new IdSet(), "")))
+        .hasMessageContainingAll("added twice", "[" + last.id() + "]");
+  }
+
+  @Test
   void noIdThatWasImportedAsReclaimedIsHandedOut() {
     Loading loading = begin();
     send(loading, items);
@@ -441,6 +455,16 @@ class TransferStoriesTest {
         () ->
             transferClient.askLedger(
                 new BackupCalls.Report(new LedgerRecord.BackedUp(backup, tid, tid))));
+  }
+
+  @Test
+  void aDatabaseWithAPreparedTransactionRefusesAnImport() {
+    Api.Transaction transaction = story.transaction(16, draft -> draft.write(Story.ROOT));
+    story.ask(() -> story.client.prepare(transaction, new Api.Lease(60_000, false)));
+
+    assertThatThrownBy(this::begin)
+        .as("an import beside a prepared transaction")
+        .hasMessageContaining("import into a new cluster");
   }
 
   @Test
