@@ -82,7 +82,7 @@ public final class Auditor {
 
   /** See {@link BuildAudit.Starter}. */
   public BuildAudit accompany(BuildCalls.Build build, BooleanSupplier wanted) {
-    return audit.ofBuild(build, wanted);
+    return new Audit(loop, network, cluster, tuning).ofBuild(build, wanted);
   }
 
   private AuditCalls.Progress poll(AuditCalls.Poll poll) {
