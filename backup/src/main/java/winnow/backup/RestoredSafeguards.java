@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import winnow.model.SweepLimit;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.Order;
 import winnow.model.message.Safeguards;
@@ -55,7 +56,8 @@ public final class RestoredSafeguards {
     if (!text.matches("[1-9][0-9]*")) {
       throw new IllegalArgumentException("it is not a number of objects");
     }
-    return new Order.SetSweepLimit(Long.parseLong(text));
+    return new Order.SetSweepLimit(
+        SweepLimit.parse(text).orElseThrow(() -> new IllegalArgumentException(SweepLimit.FORMS)));
   }
 
   private static String window(Safeguards settings) {

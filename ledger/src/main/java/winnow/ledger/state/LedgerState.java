@@ -503,10 +503,7 @@ public final class LedgerState {
   }
 
   public Safeguards safeguards() {
-    long limit = sweepLimit.terms().limit();
-    return new Safeguards(
-        clock.graceMs(),
-        limit == DEFAULT_SWEEP_LIMIT ? Safeguards.DEFAULT_LIMIT : Long.toString(limit));
+    return new Safeguards(clock.graceMs(), questions.terms().limit().toString());
   }
 
   public LimitCalls.Terms sweepTerms() {
