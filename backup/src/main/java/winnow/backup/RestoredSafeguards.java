@@ -53,9 +53,7 @@ public final class RestoredSafeguards {
 
   /** Throws IllegalArgumentException for text that no database gives. */
   static Order limitOrder(String text) {
-    if (!text.matches("[1-9][0-9]*")) {
-      throw new IllegalArgumentException("it is not a number of objects");
-    }
+
     return new Order.SetSweepLimit(
         SweepLimit.parse(text).orElseThrow(() -> new IllegalArgumentException(SweepLimit.FORMS)));
   }

@@ -205,7 +205,7 @@ public final class Oracle {
   private void judgeCommit(Commit commit) {
     if (lastCommit() != 0 && !undos.explains(commit)) {
       requests.committed(position, commit);
-    } else {
+    } else if (lastCommit() == 0) {
       firstCommit = position;
     }
     commits.put(position, commit.writes());
