@@ -299,6 +299,10 @@ public final class SweepGate {
       return refuse(Reason.HORIZON_ABOVE_FLOOR);
     }
 
+    IdSet prepared = log.preparedAmong(sweep.set);
+    if (!prepared.isEmpty()) {
+      spare(sweep, prepared);
+    }
     sweep.sealUntilMs = loop.millis() + SweepStep.SEAL_MS;
     sealed.add(sweep);
     return append(sweep, new SweepRecord.Seal(sweep.set.sweep()));
