@@ -102,7 +102,9 @@ public final class CandidateQueue {
     cursor = savedNumber(CURSOR, 0);
     behindSinceMs = savedNumber(BEHIND_SINCE, NOT_BEHIND);
     noteStored(cursor, Keys.after(DUE));
-try (KeyValueReader.Scan scan = stored.scan(lowestWaiting, Keys.after(WAITING))) { nextDue = scan.next() ? Keys.number(scan.key(), 0) : Long.MAX_VALUE; }
+    try (KeyValueReader.Scan scan = stored.scan(lowestWaiting, Keys.after(WAITING))) {
+      nextDue = scan.next() ? Keys.number(scan.key(), 0) : Long.MAX_VALUE;
+    }
   }
 
   /** Whether a cursor at this position would settle anything. */

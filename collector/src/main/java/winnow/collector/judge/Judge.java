@@ -132,8 +132,11 @@ public final class Judge {
     }
     long used = Search.lastUse(present(), commit.tops());
     if (used > Math.max(commit.tid(), triedAsPaste)) {
-      replica.awaitPosition(used); Verdicts verdicts = new Verdicts(replica, index.marks());
-if (verdicts.last().through() >= commit.tid()) { return; }
+      replica.awaitPosition(used);
+      Verdicts verdicts = new Verdicts(replica, index.marks());
+      if (verdicts.last().through() >= commit.tid()) {
+        return;
+      }
       JudgeRecord.Verdict verdict;
       try {
         verdict =

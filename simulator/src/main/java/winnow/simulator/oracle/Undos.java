@@ -132,6 +132,7 @@ public final class Undos {
         && life.versions().stream()
             .filter(version -> version.tid() > since)
             .flatMap(version -> droppedAt(life, version.tid()).stream())
+            .filter(id -> id != life.id()) // Dropping a reference to itself detaches nothing.
             .noneMatch(id -> refs.contains(id) && !present.contains(id));
   }
 
