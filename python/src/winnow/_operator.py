@@ -29,10 +29,22 @@ class Operator:
         return self._calls.call("audit", api.AuditRequest(), api.AuditReply, may_take=_SCAN_SECONDS)
 
     def preview(
-        self, *, since: int = 0, last: timedelta = timedelta(), candidates: int = 0
+        self,
+        *,
+        since: int = 0,
+        last: timedelta = timedelta(),
+        candidates: int = 0,
+        page: str = "",
+        commits: int = 0,
     ) -> api.PreviewReply:
-        """A dry run: the detached subtrees that wait to be reclaimed."""
-        request = api.PreviewRequest(since=since, last_ms=milliseconds(last), candidates=candidates)
+        """The detached subtrees that wait to be reclaimed. `page` is a reply's `next_page`."""
+        request = api.PreviewRequest(
+            since=since,
+            last_ms=milliseconds(last),
+            candidates=candidates,
+            page=page,
+            commits=commits,
+        )
         return self._calls.call("preview", request, api.PreviewReply, may_take=_SCAN_SECONDS)
 
     def ticket(self) -> str:

@@ -3,6 +3,7 @@ package winnow.collector;
 import winnow.collector.analyser.Share;
 import winnow.collector.explain.ExplainService;
 import winnow.collector.explain.ReclaimHistory;
+import winnow.collector.explain.TrashService;
 import winnow.collector.index.CollectorTuning;
 import winnow.collector.index.Index;
 import winnow.collector.index.Row;
@@ -28,6 +29,7 @@ final class IndexPartition implements PartitionState<Share> {
   private final Replica replica;
   private final Witness witness;
   private final Index index;
+  private final TrashService trash;
 
   private final Sweeper sweeper;
   private final Purger purger;
@@ -36,18 +38,19 @@ final class IndexPartition implements PartitionState<Share> {
     this.replica = replica;
     witness = new Witness(replica);
     ReclaimHistory history = new ReclaimHistory(replica, limits.paging().historyBytes());
-    index = new Index(replica, limits, witness::beforeUse, history);
+    index = new Index(replica, limits, this::beforeUse, history);
+    trash = new TrashService(replica, index);
 
     ReclaimedLookup.serve(replica);
     HintSetter.serve(replica, index);
     JudgeService.serve(replica, index);
     SearchService.serve(replica, index);
-    ExplainService.serve(replica, index, history);
     replica.network().serve(IndexCalls.GetReferrers.class, replica.partition(), this::referrers);
     IndexClient copies = new IndexClient(replica, limits);
     witness.serve(index, copies);
     sweeper = new Sweeper(replica, index, copies, limits);
-    Judge.start(replica, index, copies, sweeper.forOvertaking());
+    Judge judge = Judge.start(replica, index, copies, sweeper.forOvertaking());
+    ExplainService.serve(replica, index, history, judge);
     purger = new Purger(replica, index, copies, limits, sweeper::isBehind);
   }
 
@@ -108,6 +111,11 @@ final class IndexPartition implements PartitionState<Share> {
   @Override
   public void close() {
     index.close();
+  }
+
+  private void beforeUse(Row old) {
+    witness.beforeUse(old);
+    trash.beforeUse(old);
   }
 
   private IndexCalls.Referrers referrers(IndexCalls.GetReferrers request) {

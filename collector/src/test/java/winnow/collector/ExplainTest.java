@@ -5,26 +5,31 @@ import static org.assertj.core.api.Assertions.tuple;
 import static winnow.model.Ids.ROOT;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import winnow.model.IdSet;
 import winnow.model.Ids;
+import winnow.model.log.Commit;
 import winnow.model.log.Notice;
 import winnow.model.log.SweepRecord;
 import winnow.model.message.ExplainCalls;
 import winnow.model.message.ExplainCalls.Cause;
+import winnow.model.message.ExplainCalls.Cursor;
 import winnow.model.message.ExplainCalls.Detachment;
 import winnow.model.message.ExplainCalls.Explanation;
 import winnow.model.message.ExplainCalls.Fate;
 import winnow.model.message.ExplainCalls.Pending;
+import winnow.model.message.ExplainCalls.Selection;
 import winnow.model.message.ExplainCalls.Subtree;
 import winnow.model.message.Request;
 import winnow.runtime.Host;
@@ -188,27 +193,41 @@ class ExplainTest {
   }
 
   @Test
-  void anOldMoveIsNotBlamedOnceTheDetachIsForgotten() {
+  void anOldMoveIsNotBlamedThoughTheTopHasLostAnotherReferrerSince() {
     long[] site = scene.plant(ROOT, 20, 2, true);
     long moved = scene.plant(ROOT, 1, 1, false)[0];
     scene.edit().unlink(ROOT, moved).link(site[9], moved).commit();
     scene.edit().link(site[7], site[0]).commit();
-    detach(site[0]);
+    var cut = new Detachment(Cause.CUT_OFF, site[0], ROOT, detach(site[0]));
     scene.edit().unlink(site[7], site[0]).commit();
 
-    assertThat(explain(moved).detachment().cause()).isEqualTo(Cause.UNKNOWN);
+    assertThat(explain(moved).detachment()).isEqualTo(cut);
   }
 
   @Test
   void aParentThatIsDetachedItselfIsNoAdvice() {
     long[] tree = scene.plant(ROOT, 7, 2, false);
-    detach(tree[0]);
     scene.edit().unlink(tree[0], tree[1]).commit();
+    detach(tree[0]);
 
     assertThat(explain(tree[3]).detachment().cause()).isEqualTo(Cause.DROPPED);
     assertThat(preview(0, 100).subtrees())
         .extracting(Subtree::top, subtree -> subtree.detachment().cause())
         .containsExactlyInAnyOrder(tuple(tree[0], Cause.CUT_OFF), tuple(tree[1], Cause.DROPPED));
+  }
+
+  @Test
+  void whatIsDeletedInsideADetachedFolderGetsNoAdviceAndOutlastsItsRelink() {
+    long[] tree = scene.plant(ROOT, 7, 2, false);
+    long detach = detach(tree[0]);
+    scene.edit().unlink(tree[0], tree[1]).commit();
+
+    assertThat(explain(tree[3]).detachment()).isEqualTo(Detachment.unknown(tree[1], detach));
+
+    scene.edit().link(ROOT, tree[0]).commit();
+    assertThat(preview(0, 100).subtrees())
+        .extracting(Subtree::objects, Subtree::detachedBy, subtree -> subtree.detachment().cause())
+        .containsExactly(tuple(3L, detach, Cause.UNKNOWN));
   }
 
   @ParameterizedTest
@@ -287,13 +306,54 @@ class ExplainTest {
   }
 
   @Test
-  void aPreviewThatLeavesCandidatesOutSaysSo() {
-    for (int i = 0; i < 40; i++) {
-      scene.edit().link(scene.farId()).commit();
+  void totalsThatLeaveCandidatesOutSaySo() {
+    scene.ledger.append(new Notice.Pause("a test"));
+    long since = scene.ledger.position();
+    for (int i = 0; i < 1_200; i++) {
+      scene.edit().link(scene.nearId()).commit();
     }
 
-    assertThat(preview(0, 4).complete()).isFalse();
-    assertThat(preview(0, 400).subtrees()).hasSize(40);
+    assertThat(preview(since, 4).complete()).isFalse();
+    for (Pending whole : List.of(preview(since, 100_000), preview(0, 4))) {
+      assertThat(whole.complete()).isTrue();
+      assertThat(whole.totals().subtrees()).isEqualTo(1_200);
+      assertThat(whole.totals().objects()).isEqualTo(1_200);
+    }
+  }
+
+  @Test
+  void aFolderThatIsEmptiedAndThenDroppedIsListedWithAllItsDocuments() {
+    scene.ledger.append(new Notice.Pause("a test"));
+    long[] folder = scene.plant(ROOT, 1_101, 1_100, false);
+    Arrays.stream(folder).skip(1).forEach(id -> scene.edit().unlink(folder[0], id).commit());
+    var cut = new Detachment(Cause.CUT_OFF, folder[0], ROOT, detach(folder[0]));
+
+    Pending first = preview(0, 1);
+    Pending second = preview(new Selection(0, 1, ExplainCalls.MOST_COMMITS, first.next()));
+
+    assertThat(first.subtrees().getFirst().detachment()).isEqualTo(cut);
+    assertThat(second.next()).isEqualTo(Cursor.END);
+    assertThat(second.subtrees()).allMatch(row -> row.detachment().parent() == folder[0]);
+    assertThat(Stream.of(first, second).flatMap(page -> page.subtrees().stream()).map(Subtree::top))
+        .containsExactlyInAnyOrderElementsOf(LongArrayList.wrap(folder));
+  }
+
+  @Test
+  void pagesGoFromTheLargestCommitToTheSmallestAndLeaveOutOlderOnes() {
+    scene.ledger.append(new Notice.Pause("a test"));
+    List<long[]> trees =
+        Stream.of(9, 5, 5, 3, 6_000, 5, 700).map(n -> scene.plant(ROOT, n, 10, false)).toList();
+    List<Long> commits = trees.stream().map(tree -> detach(tree[0])).toList();
+
+    List<Long> listed = new ArrayList<>();
+    for (Cursor after = Cursor.START; !after.equals(Cursor.END); ) {
+      Pending page = preview(new Selection(commits.get(1), 100_000, 2, after));
+      assertThat(page.totals().objects()).isEqualTo(6_713);
+      page.subtrees().forEach(row -> listed.add(row.detachedBy()));
+      after = page.next();
+    }
+
+    assertThat(listed).isEqualTo(Stream.of(4, 6, 5, 2, 3).map(commits::get).toList());
   }
 
   static LongStream seeds() {
@@ -343,11 +403,23 @@ class ExplainTest {
 
   private Explanation explain(long id) {
     int partition = Ids.partition(id, Scene.PARTITIONS);
-    return ask(new ExplainCalls.Explain(partition, scene.ledger.position(), id));
+    return ask(new ExplainCalls.Explain(partition, scene.ledger.position(), lastCommit(), id));
   }
 
   private Pending preview(long since, int candidates) {
-    return ask(new ExplainCalls.Preview(0, scene.ledger.position(), since, candidates, List.of()));
+    return preview(Selection.firstPage(since, candidates));
+  }
+
+  private Pending preview(Selection selection) {
+    return ask(new ExplainCalls.Preview(0, scene.ledger.position(), lastCommit(), selection));
+  }
+
+  private long lastCommit() {
+    return scene.ledger.log.reversed().stream()
+        .filter(entry -> entry.record() instanceof Commit)
+        .findFirst()
+        .orElseThrow()
+        .tid();
   }
 
   private <R> R ask(Request<R> question) {

@@ -29,6 +29,7 @@ import winnow.model.log.Notice;
 import winnow.model.log.RequestKey;
 import winnow.model.log.SweepRecord;
 import winnow.model.log.Write;
+import winnow.model.message.DetachCalls;
 import winnow.model.message.Heartbeat;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.LimitCalls;
@@ -95,6 +96,7 @@ final class SmallLedger implements GateLog {
               LedgerCalls.GetNewest.class,
               _ -> new LedgerCalls.Newest(position(), lastCommit, 0, 0, 0, 0, false, 0, 0, 0));
 
+          network.serve(DetachCalls.Report.class, _ -> new Request.Done());
           network.serve(LimitCalls.GetTerms.class, _ -> terms());
           network.serve(
               LedgerCalls.GetWindows.class,

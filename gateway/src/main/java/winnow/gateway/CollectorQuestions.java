@@ -9,7 +9,6 @@ import winnow.model.message.AuditCalls;
 import winnow.model.message.ExplainCalls;
 import winnow.model.message.IndexCalls;
 import winnow.model.message.LedgerCalls.Newest;
-import winnow.model.message.Status;
 import winnow.model.message.StoreCalls;
 import winnow.replica.Cluster;
 import winnow.runtime.Loop;
@@ -19,6 +18,7 @@ import winnow.runtime.Unavailable;
 /** What a gateway asks the collectors. No read or commit depends on any of it. In a fiber. */
 final class CollectorQuestions {
   private static final long AUDIT_POLL_MS = 50;
+  private static final long PREVIEW_TIMEOUT_MS = 30_000;
 
   private final Loop loop;
   private final Network network;
@@ -46,10 +46,12 @@ final class CollectorQuestions {
 
   ExplainCalls.Explanation explain(long id) {
     int partition = cluster.topology().partitionOf(id);
-    long need = newestPosition.ask().position();
+    Newest newest = newestPosition.ask();
+    long need = newest.position();
     copiesUp(partition);
     ExplainCalls.Explanation found =
-        cluster.askCopy(Role.COLLECTOR, new ExplainCalls.Explain(partition, need, id));
+        cluster.askCopy(
+            Role.COLLECTOR, new ExplainCalls.Explain(partition, need, newest.lastCommit(), id));
     boolean inDoubt = found.blank() && found.fate() != ExplainCalls.Fate.RECLAIMED;
     return inDoubt && isAbsent(partition, need, id) ? ExplainCalls.Explanation.absent(id) : found;
   }
@@ -62,30 +64,23 @@ final class CollectorQuestions {
   }
 
   /** Asks one copy only: a slow answer is usual here, and no reason to start another. */
-  ExplainCalls.Pending preview(long since, int candidates) {
-    List<ExplainCalls.CountedSet> sets = countedSets(since);
+  ExplainCalls.Pending preview(ExplainCalls.Selection selection) {
+    long since = selection.since();
     Newest before = newestPosition.ask();
     int partition = loop.random().nextInt(cluster.topology().partitions());
     List<String> copies = copiesUp(partition);
-    var preview = new ExplainCalls.Preview(partition, before.position(), since, candidates, sets);
+    var preview =
+        new ExplainCalls.Preview(partition, before.position(), before.lastCommit(), selection);
     // The first copy is busy with the partition's sweeps.
     ExplainCalls.Pending pending =
-        network.call(copies.getLast(), preview, 2 * ExplainCalls.PREVIEW_MS).await();
+        network.call(copies.getLast(), preview, PREVIEW_TIMEOUT_MS).await();
     // A TID that a lost history gave may be above what was detached after it.
     boolean mayBeLost =
         since > before.position() || (since > 0 && since < cluster.topology().ambiguousBelow());
-    // A new index has queued no old orphan until its build has ended.
+    // A new index has no marks until its build has ended.
     return mayBeLost || before.rebuilding() || newestPosition.ask().rebuilding()
-        ? new ExplainCalls.Pending(pending.subtrees(), false)
+        ? pending.incomplete()
         : pending;
-  }
-
-  private List<ExplainCalls.CountedSet> countedSets(long since) {
-    return cluster.askLedger(new Status.Get()).sweeps().stream()
-        .filter(set -> set.horizon() > since && set.dueInMs() > 0 && set.bytes() > 0)
-        .map(
-            set -> new ExplainCalls.CountedSet(set.id(), set.horizon(), set.objects(), set.bytes()))
-        .toList();
   }
 
   AuditCalls.Progress audit(long id, long waitMs) {

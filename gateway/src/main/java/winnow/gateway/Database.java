@@ -90,8 +90,8 @@ public interface Database {
   /** Why an object is kept, or when it went. */
   ExplainCalls.Explanation explain(long id);
 
-  /** What waits to be reclaimed, from so many candidates queued after the TID {@code since}. */
-  ExplainCalls.Pending preview(long since, int candidates);
+  /** One page of what waits to be reclaimed. */
+  ExplainCalls.Pending preview(ExplainCalls.Selection selection);
 
   /** How much is left of the window that began at each TID. Holds are not counted. */
   long[] windowsLeftMs(long... tids);

@@ -141,8 +141,8 @@ public final class Gateway implements Database {
   }
 
   @Override
-  public ExplainCalls.Pending preview(long since, int candidates) {
-    return refusing(() -> collectors.preview(since, candidates));
+  public ExplainCalls.Pending preview(ExplainCalls.Selection selection) {
+    return refusing(() -> collectors.preview(selection));
   }
 
   @Override

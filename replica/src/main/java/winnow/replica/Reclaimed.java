@@ -10,6 +10,9 @@ import winnow.model.IdSet;
 public interface Reclaimed {
   boolean contains(long id);
 
+  /** Whether it is reclaimed, and the partition's state has been told so. */
+  boolean isFolded(long id);
+
   /** A new set of those of {@code ids} that are reclaimed. */
   IdSet among(IdSet ids);
 

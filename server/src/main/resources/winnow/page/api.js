@@ -5,11 +5,14 @@
  *   serving: number, freeBytes: string, counters: Record<string, string>}} ClusterNode
  * @typedef {{id: string, objects: string, ageMs: string, sealed: boolean,
  *   awaitsApproval: boolean, dueInMs: string, top: string}} Sweep
+ * @typedef {{commit: string, top: string, objects: string, counted: boolean, dueInMs: string,
+ *   awaitsApproval: boolean}} Detach
  * @typedef {{name: string, floor: string, remainingMs: string}} Hold
  * @typedef {{summary: string, promiseKept: boolean, healthy: boolean, blockers: string[],
  *   graceMs: string, analysisLagMs: string, reclaimLagMs: string, purgeLagMs: string,
  *   erasureLagMs: string, commits: string, objectsReclaimed: string, bytesReclaimed: string, partitions: number,
- *   leader: string, nodes: ClusterNode[], sweeps: Sweep[], holds: Hold[]}} Status
+ *   leader: string, nodes: ClusterNode[], sweeps: Sweep[], holds: Hold[], detaches: Detach[],
+ *   pauseReason: string}} Status
  * @typedef {{fate: string, summary: string, path: string[], omittedSteps?: string, cutOff?: string,
  *   formerParent?: string}} Explanation
  */

@@ -55,7 +55,7 @@ function forget() {
   usedBytes.clear();
   newestQuestion++;
   showExplanation({ fate: "", summary: "", path: [] });
-  ["facts", "charts", "nodes", "sweeps", "holds"].forEach((id) => update(id));
+  ["facts", "charts", "nodes", "detaches", "sweeps", "holds"].forEach((id) => update(id));
   showVerdict("at-risk", "No status yet.", []);
 }
 
@@ -85,19 +85,38 @@ function show({ nodes, ...status }) {
     usedBytes.has(node.name) ? bytes(usedBytes.get(node.name) ?? 0) : "not known",
     node.up ? bytes(node.freeBytes) : "not known",
   ]);
+  fill("detaches", ["commit", "top", "objects", "state"], status.detaches, (detach) => [
+    detach.commit,
+    detach.top,
+    count(detach.objects) + (detach.counted ? "" : " so far"),
+    detachState(detach, status.pauseReason !== "" || status.holds.length > 0),
+  ]);
   fill("sweeps", ["sweep", "objects", "due for", "state"], status.sweeps, (sweep) => [
     sweep.id,
     count(sweep.objects),
-    time(sweep.ageMs),
-    Number(sweep.dueInMs) > 0
-      ? `detached at object ${sweep.top}; goes in ${time(sweep.dueInMs)}`
-      : sweep.awaitsApproval ? "awaits approval" : sweep.sealed ? "sealed" : "condemning",
+    sweep.awaitsApproval || Number(sweep.dueInMs) > 0 ? "" : time(sweep.ageMs),
+    sweepState(sweep),
   ]);
   fill("holds", ["name", "keeps from TID", "expires in"], status.holds, (hold) => [
     hold.name,
     hold.floor,
     time(hold.remainingMs),
   ]);
+}
+
+/** @param {api.Detach} detach @param {boolean} suspended whether there is a pause or a hold */
+function detachState(detach, suspended) {
+  if (!detach.counted) return "being counted";
+  if (detach.awaitsApproval) return "awaits approval";
+  if (Number(detach.dueInMs) > 0) return `its window ends in ${time(detach.dueInMs)}`;
+  return suspended ? "its window is over; a pause or hold stands" : "its window is over";
+}
+
+/** @param {api.Sweep} sweep */
+function sweepState(sweep) {
+  if (sweep.awaitsApproval) return "awaits approval";
+  if (Number(sweep.dueInMs) > 0) return `prepared; its window ends in ${time(sweep.dueInMs)}`;
+  return sweep.sealed ? "sealed" : "condemning";
 }
 
 /** @param {string} mood @param {string} summary @param {string[]} details */

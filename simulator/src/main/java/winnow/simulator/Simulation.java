@@ -6,6 +6,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import winnow.model.message.ExplainCalls;
 import winnow.runtime.Loop;
 import winnow.runtime.Promise;
 import winnow.runtime.Unavailable;
@@ -126,7 +127,10 @@ public final class Simulation {
   private static boolean previewNowAndThen(Client client) {
     for (int left = PREVIEWS; left > 0; left--) {
       try {
-        client.preview(0, PREVIEW_CANDIDATES);
+        int commits =
+            left % 2 == 0 ? ExplainCalls.MOST_COMMITS : 1; // Makes it use its running totals.
+        client.preview(
+            new ExplainCalls.Selection(0, PREVIEW_CANDIDATES, commits, ExplainCalls.Cursor.START));
       } catch (Unavailable _) {
         // The cluster may still be recovering.
       }

@@ -270,6 +270,11 @@ final class ScriptedReplica implements Replica, Rows, Reclaimed, Cluster {
   }
 
   @Override
+  public boolean isFolded(long id) {
+    return contains(id);
+  }
+
+  @Override
   public IdSet among(IdSet ids) {
     return reclaimed.and(ids);
   }

@@ -1,5 +1,7 @@
 package winnow.cli.operator;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,7 +15,8 @@ import winnow.v1.PreviewRequest;
 
 @Command(name = "preview", description = "Lists the detached subtrees that wait to be reclaimed.")
 public final class PreviewCommand extends ClusterCommand {
-  private static final int MAX_ROWS = 30;
+  private static final int COMMITS_A_SCREEN = 30;
+  private static final int ROWS_A_COMMIT = 30;
 
   @Option(names = "--last", paramLabel = "TIME", description = "Only what was detached so lately.")
   @Nullable Duration last;
@@ -21,12 +24,26 @@ public final class PreviewCommand extends ClusterCommand {
   @Option(
       names = "--candidates",
       paramLabel = "N",
-      description = "About how many queued objects to examine (500000, the most).")
+      description =
+          "With --last: about how many objects to examine for the totals (500000, the most).")
   int candidates;
+
+  @Option(names = "--page", paramLabel = "PAGE", description = "Goes on where another page ended.")
+  String page = "";
+
+  @Option(
+      names = "--commits",
+      paramLabel = "N",
+      description = "The most commits on a page (30, or with --json 1000, the most).")
+  int commits;
 
   @Override
   int run(WinnowClient client, Screen screen) {
-    PreviewRequest.Builder request = PreviewRequest.newBuilder().setCandidates(candidates);
+    PreviewRequest.Builder request =
+        PreviewRequest.newBuilder()
+            .setCandidates(candidates)
+            .setPage(page)
+            .setCommits(commits == 0 && !json ? COMMITS_A_SCREEN : commits);
     if (last != null) {
       request.setLastMs(last.toMillis());
     }
@@ -45,28 +62,54 @@ public final class PreviewCommand extends ClusterCommand {
                 Figures.bytes(reply.getTotalBytes())));
     if (!reply.getComplete()) {
       screen.line(
-          "This list is INCOMPLETE: subtrees of any size may be missing. Narrow --last or, if the index is being built, wait for that.");
-    }
-    if (reply.getSubtreesCount() == 0) {
-      return;
+          "This list is INCOMPLETE: subtrees of any size may be missing. Commits after %d are not yet counted; ask again, and narrow --last if you gave it."
+              .formatted(reply.getJudgedTid()));
     }
     List<List<String>> rows = new ArrayList<>();
     rows.add(List.of("TOP", "OBJECTS", "BYTES", "DUE IN", "DETACHED BY", "FORMER PARENT"));
-    reply.getSubtreesList().stream().limit(MAX_ROWS).forEach(subtree -> rows.add(row(subtree)));
-    screen.table(rows);
-    if (reply.getTotalSubtrees() > MAX_ROWS) {
-      screen.line("These are the largest that were found; --json lists more.");
+    Multiset<Long> shown = HashMultiset.create();
+    reply.getSubtreesList().stream()
+        .filter(subtree -> shown.add(subtree.getDetachedBy(), 1) < ROWS_A_COMMIT)
+        .forEach(subtree -> rows.add(row(subtree)));
+    if (rows.size() > 1) {
+      screen.table(rows);
+    }
+    if (rows.size() <= reply.getSubtreesCount()) {
+      screen.line("These are the largest " + ROWS_A_COMMIT + " of each commit; --json lists all.");
+    }
+    if (!reply.getNextPage().isEmpty()) {
+      screen.line("For smaller detaches, repeat with --page " + reply.getNextPage());
     }
   }
 
   private static List<String> row(Subtree subtree) {
-    String atLeast = subtree.getCounted() ? "" : "over ";
     return List.of(
         Long.toString(subtree.getTop()),
-        atLeast + Figures.count(subtree.getObjects()),
-        atLeast + Figures.bytes(subtree.getBytes()),
-        subtree.getDueInMs() == 0 ? "now" : Figures.time(subtree.getDueInMs()),
+        soFar(Figures.count(subtree.getObjects()), subtree.getCounted()),
+        soFar(Figures.bytes(subtree.getBytes()), subtree.getBytesCounted()),
+        due(subtree.getAwaitsApproval(), subtree.getDueInMs()),
         subtree.getDetachedBy() == 0 ? "not known" : Long.toString(subtree.getDetachedBy()),
-        subtree.hasFormerParent() ? Long.toString(subtree.getFormerParent()) : "not known");
+        parent(subtree));
+  }
+
+  static String soFar(String figure, boolean isFinal) {
+    return isFinal ? figure : figure + " so far";
+  }
+
+  static String due(boolean awaitsApproval, long inMs) {
+    if (awaitsApproval) {
+      return "awaits approval";
+    }
+    return inMs == 0 ? "now" : Figures.time(inMs);
+  }
+
+  private static String parent(Subtree subtree) {
+    if (subtree.hasFormerParent()) {
+      return Long.toString(subtree.getFormerParent());
+    }
+    if (subtree.getTops() > 1) {
+      return "several: use undo";
+    }
+    return subtree.hasDroppedBy() ? subtree.getDroppedBy() + " (may be detached)" : "not known";
   }
 }

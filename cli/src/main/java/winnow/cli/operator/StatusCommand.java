@@ -49,6 +49,9 @@ public final class StatusCommand extends ClusterCommand {
     if (status.getHoldsCount() > 0) {
       HoldCommand.print(status.getHoldsList(), screen);
     }
+    if (status.getDetachesCount() > 0) {
+      printDetaches(status.getDetachesList(), screen);
+    }
     if (status.getSweepsCount() > 0) {
       printSweeps(status.getSweepsList(), screen);
     }
@@ -86,6 +89,20 @@ public final class StatusCommand extends ClusterCommand {
         : lag + ", taking its first base";
   }
 
+  private static void printDetaches(List<StatusReply.Detach> detaches, Screen screen) {
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(List.of("DETACHED BY", "TOP", "OBJECTS", "DUE IN"));
+    for (StatusReply.Detach detach : detaches) {
+      rows.add(
+          List.of(
+              Long.toString(detach.getCommit()),
+              Long.toString(detach.getTop()),
+              PreviewCommand.soFar(Figures.count(detach.getObjects()), detach.getCounted()),
+              PreviewCommand.due(detach.getAwaitsApproval(), detach.getDueInMs())));
+    }
+    screen.table(rows);
+  }
+
   private static void printSweeps(List<Sweep> sweeps, Screen screen) {
     List<List<String>> rows = new ArrayList<>();
     rows.add(List.of("SWEEP", "OBJECTS", "DUE FOR", "STATE"));
@@ -94,7 +111,9 @@ public final class StatusCommand extends ClusterCommand {
           List.of(
               Long.toString(sweep.getId()),
               Figures.count(sweep.getObjects()),
-              Figures.time(sweep.getAgeMs()),
+              sweep.getAwaitsApproval() || sweep.getDueInMs() > 0
+                  ? "-"
+                  : Figures.time(sweep.getAgeMs()),
               sweep.getAwaitsApproval()
                   ? "awaits 'winnow sweep approve " + sweep.getId() + "'"
                   : stage(sweep)));
@@ -104,7 +123,9 @@ public final class StatusCommand extends ClusterCommand {
 
   private static String stage(Sweep sweep) {
     if (sweep.getDueInMs() > 0) {
-      return "detached; goes in " + Figures.time(sweep.getDueInMs()) + ", see 'winnow preview'";
+      return "prepared; its window ends in "
+          + Figures.time(sweep.getDueInMs())
+          + ", see 'winnow preview'";
     }
     return sweep.getSealed() ? "sealed" : "condemning";
   }

@@ -1,16 +1,22 @@
 package winnow.collector.explain;
 
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import winnow.collector.index.CollectorTuning;
 import winnow.collector.index.Hints;
 import winnow.collector.index.Index;
-import winnow.collector.index.LinkChunks;
-import winnow.collector.index.Links;
 import winnow.collector.index.Row;
+import winnow.collector.index.trash.Detach;
 import winnow.collector.index.trash.Mark;
+import winnow.collector.judge.Judge;
+import winnow.collector.reading.IndexClient;
 import winnow.model.Ids;
 import winnow.model.message.ExplainCalls;
+import winnow.model.message.ExplainCalls.Cause;
 import winnow.model.message.StoreCalls;
 import winnow.replica.Replica;
 import winnow.runtime.Network;
@@ -18,6 +24,7 @@ import winnow.runtime.Network;
 /** Serves explanations and previews from one copy of an index partition. It changes nothing. */
 public final class ExplainService {
   private static final int ROWS_A_TURN = 512;
+  private static final int MOST_PARENTS = 8;
 
   private final Replica replica;
   private final Index index;
@@ -31,21 +38,34 @@ public final class ExplainService {
     this.history = history;
   }
 
-  public static void serve(Replica replica, Index index, ReclaimHistory history) {
+  public static void serve(Replica replica, Index index, ReclaimHistory history, Judge judge) {
     ExplainService service = new ExplainService(replica, index, history);
     Network network = replica.network();
     int partition = replica.partition();
     network.serve(ExplainCalls.Explain.class, partition, service::explain);
-
+    IndexClient copies = new IndexClient(replica, index.limits());
+    network.serve(
+        ExplainCalls.Preview.class,
+        partition,
+        question -> new Previewer(replica, index, copies, question).page());
     network.serve(Questions.Describe.class, partition, service::describe);
     network.serve(Questions.More.class, partition, service::more);
-
-    network.serve(Questions.Recall.class, partition, service::recall);
+    if (partition == Judge.partition(replica.partitions())) {
+      network.serve(
+          Questions.GetProgress.class,
+          partition,
+          _ -> new Questions.Walking(judge.progress().stream().toList()));
+      replica
+          .loop()
+          .repeat(
+              DetachReporter.EVERY_MS, new DetachReporter(replica, index, copies, judge)::report);
+    }
   }
 
   private ExplainCalls.Explanation explain(ExplainCalls.Explain question) {
     ExplainCalls.Explanation found =
-        Explainer.explain(replica, paging, history, question)
+        new Explainer(replica, index, history, question)
+            .explain()
             .ofAnIndexBuiltAt(index.marks().base());
     Row row = question.id() == Ids.ROOT ? null : index.row(question.id());
     return row != null && row.size() == 0 && row.referents().count() == 0
@@ -56,35 +76,49 @@ public final class ExplainService {
   private Questions.Described describe(Questions.Describe question) {
     replica.awaitPosition(question.need());
     List<Questions.Facts> rows = new ArrayList<>();
+    Map<Long, Optional<Detach>> detaches = new HashMap<>();
     question
         .ids()
         .forEach(
             id -> {
-              rows.add(facts(id));
+              rows.add(facts(id, detaches));
               if (rows.size() % ROWS_A_TURN == 0) {
                 replica.loop().giveWay();
               }
             });
-    return new Questions.Described(rows, replica.position());
+    return new Questions.Described(rows);
   }
 
-  private Questions.Facts facts(long id) {
+  private Questions.Facts facts(long id, Map<Long, Optional<Detach>> detaches) {
     boolean reclaimed = replica.reclaimed().contains(id);
     Row row = reclaimed ? null : index.row(id);
     if (row == null) {
       StoreCalls.State state = reclaimed ? StoreCalls.State.RECLAIMED : StoreCalls.State.ABSENT;
       return new Questions.Facts(
-          id, state, 0, 0, Mark.NONE, Hints.ABSENT, new long[0], new long[0]);
+          id, state, 0, 0, Mark.NONE, Hints.ABSENT, new long[0], Cause.UNKNOWN, new long[0]);
     }
+    Mark mark = index.marks().of(row);
+    Optional<Detach> detach =
+        mark.commit() > index.marks().base() && (mark.top() == id || row.lost() >= mark.commit())
+            ? detaches.computeIfAbsent(mark.commit(), index.marks().trash()::find)
+            : Optional.empty();
+    long[] parents = detach.map(it -> it.formerParents(id)).orElse(new long[0]);
+    Cause otherwise =
+        detach
+                .filter(it -> it.wasNeverLinked(id) && row.rank().major() == mark.commit())
+                .isPresent()
+            ? Cause.NEVER_LINKED
+            : Cause.UNKNOWN;
     return new Questions.Facts(
         id,
         StoreCalls.State.PRESENT,
         row.size(),
         row.used(),
-        index.marks().of(row),
+        mark,
         row.lead(),
         index.referrers().list(id, row.referrers(), 0, paging.firstExplainIds()),
-        index.referents().list(id, row.referents(), 0, paging.firstExplainIds()));
+        parents.length > 0 ? Cause.DROPPED : otherwise,
+        Arrays.copyOf(parents, Math.min(parents.length, MOST_PARENTS)));
   }
 
   private Questions.Ids more(Questions.More question) {
@@ -93,26 +127,9 @@ public final class ExplainService {
     if (row == null) {
       return new Questions.Ids(new long[0]);
     }
-    LinkChunks chunks = question.up() ? index.referrers() : index.referents();
-    Links links = question.up() ? row.referrers() : row.referents();
     return new Questions.Ids(
-        chunks.list(row.id(), links, question.from(), paging.laterExplainIds()));
-  }
-
-  private Questions.Recalled recall(Questions.Recall question) {
-    replica.awaitPosition(question.need());
-    // Rows first: one that is purged while the history is searched is then not missed.
-    List<Questions.Link> links = new ArrayList<>();
-    question
-        .ids()
-        .forEach(
-            id -> {
-              Row row = index.row(id);
-              if (row != null) {
-                links.add(new Questions.Link(id, index.marks().of(row).commit(), Hints.ABSENT));
-              }
-            });
-    links.addAll(history.links(question.ids()));
-    return new Questions.Recalled(links);
+        index
+            .referrers()
+            .list(row.id(), row.referrers(), question.from(), paging.laterExplainIds()));
   }
 }

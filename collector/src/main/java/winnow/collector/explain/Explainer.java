@@ -1,86 +1,149 @@
 package winnow.collector.explain;
 
-import winnow.collector.index.CollectorTuning;
+import java.util.Optional;
+import java.util.function.LongPredicate;
+import winnow.collector.explain.Questions.Facts;
+import winnow.collector.index.Index;
+import winnow.collector.index.Row;
 import winnow.model.IdSet;
 import winnow.model.message.ExplainCalls;
-import winnow.model.message.ExplainCalls.Cause;
 import winnow.model.message.ExplainCalls.Detachment;
 import winnow.model.message.ExplainCalls.Explanation;
 import winnow.model.message.ExplainCalls.Fate;
 import winnow.replica.Replica;
 
-/** Finds out why one object is kept, or when and why it went. */
+/**
+ * Finds out why one object is kept, or when and why it went. In a fiber.
+ *
+ * <p>The mark says what detached the object, and a walk upward gives the path and the last use. If
+ * the judge is behind, only that walk decides the fate.
+ */
 final class Explainer {
   /** Leaves the rest of a second for the last round trip and the reply. */
-  static final long PATIENCE_MS = 700;
+  private static final long PATIENCE_MS = 700;
 
-  private Explainer() {}
+  /** Most objects are reachable, and a short walk shows that without waiting for the judge. */
+  private static final long FIRST_WALK_MS = 100;
 
-  static Explanation explain(
-      Replica replica,
-      CollectorTuning.Paging paging,
-      ReclaimHistory history,
-      ExplainCalls.Explain question) {
-    long id = question.id();
+  private static final long JUDGE_PATIENCE_MS = 500;
+  private static final long POLL_MS = 10;
+
+  private final Replica replica;
+  private final Index index;
+  private final ReclaimHistory history;
+  private final long id;
+  private final long lastCommit;
+  private final long beganMs;
+
+  Explainer(Replica replica, Index index, ReclaimHistory history, ExplainCalls.Explain question) {
+    this.replica = replica;
+    this.index = index;
+    this.history = history;
+    id = question.id();
+    lastCommit = question.lastCommit();
     replica.awaitPosition(question.need());
-    long deadlineMs = replica.loop().millis() + PATIENCE_MS;
+    beganMs = replica.loop().millis();
+  }
+
+  /** Waits until the commit is judged, or the deadline has passed. */
+  static void awaitVerdict(Replica replica, Index index, long commit, long deadlineMs) {
+    while (index.marks().judged().through() < commit && replica.loop().millis() < deadlineMs) {
+      replica.loop().sleep(POLL_MS);
+    }
+  }
+
+  Explanation explain() {
+    if (judged() < lastCommit) {
+      Explanation first = walk(FIRST_WALK_MS);
+      if (first.fate() == Fate.REACHABLE
+          || first.fate() == Fate.ABSENT
+          || first.detachedBy() != 0) {
+        return first;
+      }
+      awaitVerdict(replica, index, lastCommit, beganMs + JUDGE_PATIENCE_MS);
+    }
+    return walk(PATIENCE_MS);
+  }
+
+  private Explanation walk(long patienceMs) {
     while (true) {
       long position = replica.position();
-      ExplainReader reader = new ExplainReader(replica, paging, position, deadlineMs);
-      PathToRoot ascent = PathToRoot.from(id, reader, new IdSet(), new IdSet());
+      long judged = judged();
+      ExplainReader reader =
+          new ExplainReader(replica, index.limits().paging(), position, beganMs + patienceMs);
+      PathToRoot ascent = PathToRoot.from(id, reader, new IdSet());
       if (replica.reclaimed().contains(id)) {
-        long at = history.reclaimedAt(id);
-        return new Explanation(
-            Fate.RECLAIMED,
-            new long[0],
-            new Detachment(Cause.UNKNOWN, id, 0, detachedBy(reader, id)),
-            0,
-            at);
+        return reclaimed();
       }
       if (ascent.fate() == Fate.REACHABLE) {
-        return new Explanation(Fate.REACHABLE, ascent.path(), ascent.detachment(), 0, 0);
+        return reachable(ascent.pathFrom(ascent.highest()));
       }
-      if (ascent.fate() == Fate.DETACHED && ascent.objects() == 0) {
+      Optional<Facts> own = ascent.start();
+      if (ascent.fate() == Fate.DETACHED && own.isEmpty()) {
         return Explanation.absent(id);
       }
       // Rows are read at different moments, so a move during the walk can hide a path.
-      boolean steady = ascent.lastUse() <= position;
-      if (steady || reader.isOutOfTime()) {
-        Fate fate = steady ? ascent.fate() : Fate.UNDECIDED;
-        Detachment detachment = ascent.detachment();
-        if (fate == Fate.DETACHED) {
-          detachment =
-              detachment.judgingParent(
-                  parent -> PathToRoot.from(parent, reader, new IdSet(), ascent.found()).fate());
-        }
-        return new Explanation(fate, ascent.path(), detachment, ascent.lastUse(), 0);
+      boolean isWhole = ascent.fate() == Fate.DETACHED && ascent.lastUse() <= position;
+      boolean isCurrent = judged >= lastCommit;
+      if (own.isPresent()
+          && !own.get().mark().isNone()
+          && (isCurrent || (isWhole && ascent.lastUse() <= judged))) {
+        return marked(own.get(), ascent, reader, isCurrent);
+      }
+      if (isWhole) {
+        return unjudged(Fate.DETACHED, ascent);
+      }
+      if (reader.isOutOfTime() || ascent.fate() == Fate.UNDECIDED) {
+        boolean lives = isCurrent && own.isPresent() && index.marks().judged().pins().isEmpty();
+        return lives ? reachable(ascent.supports()) : unjudged(Fate.UNDECIDED, ascent);
       }
       replica.awaitPosition(ascent.lastUse());
     }
   }
 
-  /** The newest loss on the way up through reclaimed referrers; 0 if part of that is forgotten. */
-  private static long detachedBy(ExplainReader reader, long id) {
-    long newest = 0;
-    IdSet seen = IdSet.of(id);
-    for (IdSet level = IdSet.of(id); !level.isEmpty(); ) {
-      if (reader.isOutOfTime()) {
-        return 0;
-      }
-      IdSet forgotten = level.copy();
-      IdSet above = new IdSet();
-      for (Questions.Link link : reader.recall(level)) {
-        forgotten.remove(link.id());
-        newest = Math.max(newest, link.lost());
-        if (link.parent() >= 0 && seen.add(link.parent())) {
-          above.add(link.parent());
-        }
-      }
-      if (!forgotten.isEmpty()) {
-        return 0;
-      }
-      level = above;
+  private Explanation marked(
+      Facts own, PathToRoot ascent, ExplainReader reader, boolean isCurrent) {
+    long commit = index.marks().knownCommit(own.mark().commit());
+    LongPredicate isReachable =
+        parent ->
+            isCurrent
+                ? !reader.unmarkedAmong(IdSet.of(parent)).isEmpty()
+                : PathToRoot.from(parent, reader, ascent.found()).fate() == Fate.REACHABLE;
+    Detachment how =
+        ascent
+            .top()
+            .map(top -> top.detachment(commit, isReachable))
+            .orElse(Detachment.unknown(ascent.highest(), commit));
+    long lastUse = Math.max(ascent.lastUse(), own.mark().commit());
+    return new Explanation(Fate.DETACHED, ascent.pathFrom(how.top()), how, lastUse, 0)
+        .markedBy(own.mark().commit());
+  }
+
+  private Explanation reachable(long[] path) {
+    return new Explanation(Fate.REACHABLE, path, Detachment.unknown(path[0]), 0, 0);
+  }
+
+  private static Explanation unjudged(Fate fate, PathToRoot ascent) {
+    long top = ascent.highest();
+    return new Explanation(
+        fate, ascent.pathFrom(top), Detachment.unknown(top), ascent.lastUse(), 0);
+  }
+
+  /** An object that overtook the judge may still have the mark of an earlier detach. */
+  private Explanation reclaimed() {
+    long at = history.reclaimedAt(id);
+    Row row = index.row(id);
+    long commit;
+    if (row == null) {
+      commit = history.detachedBy(id);
+    } else {
+      boolean isFinal = judged() >= lastCommit || (at != 0 && judged() >= at);
+      commit = isFinal ? index.marks().knownCommit(index.marks().of(row).commit()) : 0;
     }
-    return newest;
+    return new Explanation(Fate.RECLAIMED, new long[0], Detachment.unknown(id, commit), 0, at);
+  }
+
+  private long judged() {
+    return index.marks().judged().through();
   }
 }

@@ -1,16 +1,18 @@
 package winnow.collector.explain;
 
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import winnow.collector.explain.Questions.Facts;
 import winnow.model.IdSet;
 import winnow.model.Ids;
-import winnow.model.message.ExplainCalls.Detachment;
+import winnow.model.message.ExplainCalls.Cause;
 import winnow.model.message.ExplainCalls.Fate;
-import winnow.model.message.StoreCalls;
 
 /**
  * A walk from one object toward the root that, unlike a sweep's, remembers its path and does not
@@ -26,38 +28,34 @@ final class PathToRoot {
   private record Untried(long id, long[] page) {}
 
   private final ExplainReader reader;
-  private final IdSet reachable;
   private final IdSet detached;
 
   /** For each object found, the one that it was found from. */
   private final Long2LongOpenHashMap below = new Long2LongOpenHashMap();
 
   private final ArrayDeque<Untried> untried = new ArrayDeque<>();
-  private final IdSet notEntered = new IdSet();
-  private final IdSet usedMeanwhile = new IdSet();
+
+  /** For each unmarked object that was read, the referrer that it tries first. */
+  private final Long2LongOpenHashMap leads = new Long2LongOpenHashMap();
+
   private IdSet unread = new IdSet();
   private Fate fate = Fate.UNDECIDED;
   private long highest;
-  private Detachment detachment;
-
   private long lastUse;
-  private long objects;
-  private long bytes;
+  private @Nullable Facts start;
+  private @Nullable Facts top;
 
-  private PathToRoot(ExplainReader reader, IdSet reachable, IdSet detached, long start) {
+  private PathToRoot(ExplainReader reader, IdSet detached, long id) {
     this.reader = reader;
-    this.reachable = reachable;
     this.detached = detached;
-    highest = start;
-    detachment = Detachment.unknown(start);
+    highest = id;
   }
 
-  /** Stops at the root or at one of {@code reachable}, and does not enter {@code detached}. */
-  static PathToRoot from(long id, ExplainReader reader, IdSet reachable, IdSet detached) {
-    PathToRoot ascent = new PathToRoot(reader, reachable, detached, id);
+  /** It does not enter {@code detached}. */
+  static PathToRoot from(long id, ExplainReader reader, IdSet detached) {
+    PathToRoot ascent = new PathToRoot(reader, detached, id);
     ascent.find(id, NONE);
     ascent.run();
-    ascent.detachment = ascent.conclude();
     return ascent;
   }
 
@@ -65,54 +63,40 @@ final class PathToRoot {
     return fate;
   }
 
-  /** For a walk that moves may have misled. */
-  void doubt() {
-    fate = Fate.UNDECIDED;
+  /** The root, or else the last object that was read. */
+  long highest() {
+    return highest;
   }
 
-  /** Where the walk succeeded, or else the top of the {@link #detachment}. */
-  long top() {
-    return detachment.top();
+  /** The row that it began with, if there is one. */
+  Optional<Facts> start() {
+    return Optional.ofNullable(start);
   }
 
-  Detachment detachment() {
-    return detachment;
+  /** The top in the start's mark or, if the walk has not met that, another top of that commit. */
+  Optional<Facts> top() {
+    return Optional.ofNullable(top);
   }
 
   long lastUse() {
     return lastUse;
   }
 
-  /**
-   * Rows are read at different moments, so a move during the walk can hide a path. None was hidden
-   * if all rows were read at or after this TID.
-   */
-  long steadySince() {
-    return 0;
+  /** From an object that was found down to the start. */
+  long[] pathFrom(long id) {
+    return LongStream.iterate(id, each -> each != NONE, below::get).toArray();
   }
 
-  /** The referrers that it met and took for detached, without looking. */
-  long[] notEntered() {
-    return notEntered.toArray();
-  }
-
-  /** Those that were found and may be new: the rows above them may be older than they are. */
-  IdSet usedMeanwhile() {
-    return usedMeanwhile;
-  }
-
-  /** How many objects were read. */
-  long objects() {
-    return objects;
-  }
-
-  long bytes() {
-    return bytes;
-  }
-
-  /** From {@link #top} down to the start. */
-  long[] path() {
-    return LongStream.iterate(top(), id -> id != NONE, below::get).toArray();
+  /** The chain of supports down to the start, from as far up as it was read. */
+  long[] supports() {
+    LongArrayList chain = new LongArrayList();
+    IdSet seen = new IdSet();
+    for (long id = start().orElseThrow().id();
+        leads.containsKey(id) && seen.add(id);
+        id = leads.get(id)) {
+      chain.add(id);
+    }
+    return LongArrays.reverse(chain.toLongArray());
   }
 
   /** The start and all that was found above it. */
@@ -138,25 +122,19 @@ final class PathToRoot {
     }
   }
 
-  private Detachment conclude() {
-    Optional<Detachment> culprit = fate == Fate.REACHABLE ? Optional.empty() : Optional.empty();
-    return culprit.orElse(Detachment.unknown(highest));
-  }
-
   private void visit(Facts row) {
-    if (row.state() == StoreCalls.State.RECLAIMED) {
-      Detachment.unknown(0);
-    }
     if (fate != Fate.UNDECIDED || !row.isPresent()) {
       return;
     }
-    objects++;
-    bytes += row.size();
+    start = start == null ? row : start;
     lastUse = Math.max(lastUse, row.used());
-    if (row.used() > reader.position()) {
-      usedMeanwhile.add(row.id());
-    }
     highest = row.id();
+    if (row.mark().isNone()) {
+      leads.put(row.id(), row.lead());
+    } else if (row.mark().commit() == start.mark().commit()
+        && (row.id() == start.mark().top() || (top == null && row.cause() != Cause.UNKNOWN))) {
+      top = row;
+    }
     if (row.lead() >= 0) {
       find(row.lead(), row.id());
     }
@@ -170,7 +148,7 @@ final class PathToRoot {
       Untried next = untried.remove();
       Arrays.stream(next.page()).forEach(referrer -> find(referrer, next.id()));
       tried += next.page().length;
-      long[] more = reader.pageAfter(next.id(), true, next.page());
+      long[] more = reader.pageAfter(next.id(), next.page());
       if (more.length > 0) {
         untried.add(new Untried(next.id(), more));
       }
@@ -178,16 +156,11 @@ final class PathToRoot {
   }
 
   private void find(long id, long from) {
-    if (fate != Fate.UNDECIDED || below.containsKey(id)) {
-      return;
-    }
-    if (detached.contains(id)) {
-      notEntered.add(id);
-      Detachment.unknown(0); // What cut that off is not looked for.
+    if (fate != Fate.UNDECIDED || below.containsKey(id) || detached.contains(id)) {
       return;
     }
     below.put(id, from);
-    if (id == Ids.ROOT || reachable.contains(id)) {
+    if (id == Ids.ROOT) {
       fate = Fate.REACHABLE;
       highest = id;
     } else {

@@ -1,8 +1,16 @@
 package winnow.collector.explain;
 
 import java.util.List;
+import java.util.function.LongPredicate;
 import winnow.collector.index.trash.Mark;
+import winnow.collector.judge.Judge;
 import winnow.model.IdSet;
+import winnow.model.log.JudgeRecord;
+import winnow.model.message.DetachCalls;
+import winnow.model.message.ExplainCalls.Cause;
+import winnow.model.message.ExplainCalls.Cursor;
+import winnow.model.message.ExplainCalls.Detachment;
+import winnow.model.message.ExplainCalls.Totals;
 import winnow.model.message.Request;
 import winnow.model.message.RequestId;
 import winnow.model.message.StoreCalls;
@@ -15,9 +23,13 @@ final class Questions {
   @RequestId(0x1e287d1ec77b7faaL)
   record Describe(int partition, long need, IdSet ids) implements Request<Described> {}
 
-  record Described(List<Facts> rows, long position) {}
+  record Described(List<Facts> rows) {}
 
-  /** An index row, with the first page of its references each way. */
+  /**
+   * An index row, with the first page of its referrers.
+   *
+   * @param cause how its mark's commit detached it: unknown, unless it is one of that commit's tops
+   */
   record Facts(
       long id,
       StoreCalls.State state,
@@ -26,25 +38,86 @@ final class Questions {
       Mark mark,
       long lead,
       long[] referrers,
-      long[] referents) {
+      Cause cause,
+      long[] formerParents) {
 
     boolean isPresent() {
       return state == StoreCalls.State.PRESENT;
     }
+
+    /** For a top. Linking it under a former parent that passes the test would undo the detach. */
+    Detachment detachment(long commit, LongPredicate isReachable) {
+      for (long parent : formerParents) {
+        if (isReachable.test(parent)) {
+          return new Detachment(Cause.CUT_OFF, id, parent, commit);
+        }
+      }
+      return new Detachment(cause, id, formerParents.length == 0 ? 0 : formerParents[0], commit);
+    }
   }
 
-  /** A later page of an object's referrers ({@code up}) or referents. */
+  /** A later page of an object's referrers. */
   @RequestId(0xf269c59724158e1dL)
-  record More(int partition, long need, long id, boolean up, long from) implements Request<Ids> {}
+  record More(int partition, long need, long id, long from) implements Request<Ids> {}
 
   record Ids(long[] ids) {}
 
-  /** Asks for the way up from objects that may be reclaimed, and even purged. */
-  @RequestId(0xb295b1fc37505b30L)
-  record Recall(int partition, long need, IdSet ids) implements Request<Recalled> {}
+  /** Asks for the next commits that still have orphans in the partition, in a preview's order. */
+  @RequestId(0x3c5be07a91d2f846L)
+  record ListDetaches(int partition, long need, long since, Cursor after, int most)
+      implements Request<Listed> {}
 
-  record Recalled(List<Link> links) {}
+  record Listed(List<JudgeRecord.Size> sizes) {}
 
-  /** {@code parent} is negative if the object had no referrer. */
-  record Link(long id, long lost, long parent) {}
+  /** Asks what is left of these commits' orphans. Bytes are added up only if {@code weigh}. */
+  @RequestId(0xa7e24d6815c3b09fL)
+  record GetShares(int partition, long need, long[] commits, boolean weigh)
+      implements Request<Shares> {}
+
+  record Shares(List<Share> shares) {}
+
+  /**
+   * Objects that have the same mark, and are not reclaimed.
+   *
+   * @param first the one to show: {@code top}, or else another top of the commit, or else any
+   * @param tops how many of the commit's tops are among them
+   */
+  record Share(
+      long commit, long top, long first, long tops, long objects, long bytes, boolean weighed) {
+    boolean hasTop() {
+      return first == top;
+    }
+
+    Share plus(Share other) {
+      long shown = other.hasTop() || (tops == 0 && other.tops > 0) ? other.first : first;
+      return new Share(
+          commit,
+          top,
+          shown,
+          tops + other.tops,
+          objects + other.objects,
+          bytes + other.bytes,
+          weighed && other.weighed);
+    }
+  }
+
+  /** Asks for the totals of the commits after one. Unless that is 0, it reads their rows. */
+  @RequestId(0x58f9a3c1e6047bd2L)
+  record GetSum(int partition, long need, long since, long mostObjects) implements Request<Sum> {}
+
+  record Sum(Totals totals, boolean isWhole) {}
+
+  /** Asks for the partition's part in the status. */
+  @RequestId(0xd04b7e92a8f1653cL)
+  record GetNews(int partition, long need) implements Request<News> {}
+
+  record News(
+      List<JudgeRecord.Size> largest, Totals ofLargeCommits, List<DetachCalls.InUse> uses) {}
+
+  /** Asks the judge's copy which commit it is searching. */
+  @RequestId(0x81c6f25d3b9e04a7L)
+  record GetProgress(int partition) implements Request<Walking> {}
+
+  /** One at most. */
+  record Walking(List<Judge.Progress> commits) {}
 }

@@ -4,8 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import winnow.collector.index.Index;
-import winnow.collector.index.Row;
-import winnow.collector.index.trash.Mark;
 import winnow.model.IdSet;
 import winnow.replica.Replica;
 import winnow.runtime.KeyValueReader;
@@ -15,15 +13,18 @@ import winnow.runtime.RowPage;
 /**
  * A bounded memory of one partition's reclaimed objects. Nothing but {@code explain} reads it.
  *
- * <p>Only the top of a detached subtree knows the commit that detached it. So as rows are purged,
- * each run of consecutive ids keeps the referrer that it hung from, and the way up can be walked
- * later. Tops have a ring of their own, so that a huge subtree does not push out its own top.
+ * <p>As rows are purged, each run of consecutive ids keeps the commit of its mark. Tops have a ring
+ * of their own, so that a huge subtree does not push out its own top.
  */
 public final class ReclaimHistory implements Index.Departures {
+  private static final long NO_PARENT = -1;
 
   private record Reclaim(long tid, IdSet ids) {}
 
-  /** Ids from {@code first} on, that all lead to {@code parent}, with {@code lost} on the way. */
+  /**
+   * Ids from {@code first} on, that the commit {@code lost} detached. Earlier releases also stored
+   * runs with a {@code parent}, whose {@code lost} may be any drop on the way there.
+   */
   private record Run(long first, int length, long lost, long parent) {}
 
   private record Runs(List<Run> runs) {}
@@ -31,7 +32,8 @@ public final class ReclaimHistory implements Index.Departures {
   private final Ring<Reclaim> reclaims;
   private final Ring<Runs> tops;
   private final Ring<Runs> branches;
-  private final List<Run> noted = new ArrayList<>();
+  private final List<Run> notedTops = new ArrayList<>();
+  private final List<Run> notedBranches = new ArrayList<>();
 
   public ReclaimHistory(Replica replica, long ringBytes) {
     reclaims = new Ring<>(replica, 'h', Reclaim.class, ringBytes);
@@ -50,21 +52,20 @@ public final class ReclaimHistory implements Index.Departures {
   }
 
   @Override
-  public void purged(Row row, Mark mark) {
+  public void purged(long id, long commit, boolean isTop) {
+    List<Run> noted = isTop ? notedTops : notedBranches;
     Run last = noted.isEmpty() ? null : noted.getLast();
-    if (last != null && last.lost() == mark.commit() && row.id() == last.first() + last.length()) {
-      noted.set(
-          noted.size() - 1, new Run(last.first(), last.length() + 1, last.lost(), last.parent()));
-    } else {
-      noted.add(new Run(row.id(), 1, mark.commit(), -1));
+    if (last != null && last.lost() == commit && id == last.first() + last.length()) {
+      noted.set(noted.size() - 1, new Run(last.first(), last.length() + 1, commit, NO_PARENT));
+    } else if (commit != 0) {
+      noted.add(new Run(id, 1, commit, NO_PARENT));
     }
   }
 
   @Override
   public void batchEnded() {
-    save(tops, noted.stream().filter(run -> run.lost() > 0).toList());
-    save(branches, noted.stream().filter(run -> run.lost() == 0).toList());
-    noted.clear();
+    save(tops, notedTops);
+    save(branches, notedBranches);
   }
 
   /** In a fiber: the TID of the Execute that took the object, or 0 if that is forgotten. */
@@ -74,27 +75,28 @@ public final class ReclaimHistory implements Index.Departures {
     return found[0];
   }
 
-  /** In a fiber: what is remembered of the ids. One id may have several links, or none. */
-  List<Questions.Link> links(IdSet ids) {
-    List<Questions.Link> links = new ArrayList<>();
+  /** In a fiber: the commit that detached a purged object, or 0 if that is forgotten. */
+  long detachedBy(long id) {
+    long[] found = {0};
     Consumer<Runs> search =
         saved -> {
           for (Run run : saved.runs()) {
-            for (long id = ids.next(run.first());
-                id >= run.first() && id < run.first() + run.length();
-                id = ids.next(id + 1)) {
-              links.add(new Questions.Link(id, run.lost(), run.parent()));
+            if (run.parent() < 0 && id >= run.first() && id < run.first() + run.length()) {
+              found[0] = run.lost();
             }
           }
         };
+    search.accept(new Runs(notedTops));
+    search.accept(new Runs(notedBranches));
     tops.forEach(search);
     branches.forEach(search);
-    return links;
+    return found[0];
   }
 
   private static void save(Ring<Runs> ring, List<Run> runs) {
     if (!runs.isEmpty()) {
       ring.add(new Runs(runs));
+      runs.clear();
     }
   }
 }

@@ -37,7 +37,8 @@ public final class Index {
   public interface Departures {
     void reclaimed(long tid, IdSet ids);
 
-    void purged(Row row, Mark mark);
+    /** {@code commit} detached the object, or is 0 if that is not known. */
+    void purged(long id, long commit, boolean isTop);
 
     /** Follows the purges of one batch of dead rows. */
     void batchEnded();
@@ -187,6 +188,7 @@ public final class Index {
             .findAny()
             .orElseThrow();
     dead.add(tid, clockMs, set, ids);
+    marks.reclaimed(ids);
     departures.reclaimed(tid, ids);
   }
 
@@ -264,6 +266,7 @@ public final class Index {
               + tid
               + " dropped, or had one that it added");
     }
+    marks.recount(old, row);
     rows.put(isQueued ? row.withLost(tid) : row);
   }
 
@@ -403,7 +406,8 @@ public final class Index {
   private void purge(long id) {
     Row row = rows.get(id);
     if (row != null) {
-      departures.purged(row, marks.of(row));
+      Mark mark = marks.of(row);
+      departures.purged(id, marks.knownCommit(mark.commit()), mark.top() == id);
       marks.purged(row);
       referents.clear(id, row.referents());
       referrers.clear(id, row.referrers());

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import winnow.collector.index.trash.Detach;
 import winnow.collector.index.trash.Drafts;
 import winnow.collector.index.trash.Mark;
+import winnow.collector.index.trash.RowTotals;
 import winnow.collector.index.trash.Trash;
 import winnow.model.IdSet;
 import winnow.model.codec.Codec;
@@ -45,6 +46,8 @@ public final class Marks {
   private final Dates dates;
   private final Trash trash;
   private final Drafts drafts;
+  private final RowTotals totals;
+  private final Replica replica;
   private final int mostInRows;
   private final long builtAt;
   private final long base;
@@ -67,6 +70,8 @@ public final class Marks {
     this.dates = dates;
     trash = new Trash(stored);
     drafts = new Drafts(stored);
+    totals = new RowTotals(stored, largeObjects);
+    this.replica = replica;
     mostInRows = limits.sweepCandidates();
     Saved saved = savedIn(stored);
     builtAt = saved.builtAt();
@@ -115,6 +120,15 @@ public final class Marks {
     return drafts;
   }
 
+  public RowTotals totals() {
+    return totals;
+  }
+
+  /** A mark's commit, or 0 if that only stands for whatever came before the index's build. */
+  public long knownCommit(long commit) {
+    return commit == base ? 0 : commit;
+  }
+
   public Mark of(Row row) {
     return row.mark().isNone() ? trash.largeMarkOf(row.id()) : row.mark();
   }
@@ -135,6 +149,24 @@ public final class Marks {
     }
   }
 
+  /** Keeps the totals in step with a row whose mark or size may have changed. */
+  void recount(Row old, Row now) {
+    if ((!old.mark().isNone() || !now.mark().isNone()) && !replica.reclaimed().isFolded(old.id())) {
+      count(old, -1);
+      count(now, 1);
+    }
+  }
+
+  void reclaimed(IdSet ids) {
+    trash.withoutLarge(ids).forEach(id -> count(rows.get(id), -1));
+  }
+
+  private void count(@Nullable Row row, int sign) {
+    if (row != null && !row.mark().isNone()) {
+      totals.count(row.id(), row.mark(), row.size(), sign);
+    }
+  }
+
   void purged(Row row) {
     Mark mark = of(row);
     if (!mark.isNone()) {
@@ -144,6 +176,7 @@ public final class Marks {
 
   void flush() {
     trash.flush(stored);
+    totals.flush();
   }
 
   private void follow(long tid, JudgeRecord.Verdict verdict) {
@@ -202,7 +235,7 @@ public final class Marks {
               Row row = rows.get(id);
               if (row != null && !row.mark().isNone()) {
                 trash.remove(id, row.mark(), true, stored);
-                put(row.withMark(Mark.NONE));
+                putMark(row, Mark.NONE);
               }
             });
   }
@@ -234,7 +267,7 @@ public final class Marks {
               id -> {
                 Row row = rows.get(id);
                 if (row != null) {
-                  put(row.withMark(mark));
+                  putMark(row, mark);
                 }
               });
     }
@@ -279,6 +312,12 @@ public final class Marks {
         && (!of(row).isNone() || (orphans != null && orphans.ids().contains(row.id())))) {
       put(row.with(row.hints().withoutSupport(), row.rank()));
     }
+  }
+
+  private void putMark(Row old, Mark mark) {
+    Row row = old.withMark(mark);
+    recount(old, row);
+    put(row);
   }
 
   private void put(Row row) {

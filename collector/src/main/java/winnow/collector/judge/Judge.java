@@ -34,8 +34,11 @@ public final class Judge {
   /** Later commits wait for a large one, so its walk is due by then even if its window is long. */
   private static final long LONGEST_PATIENCE_MS = 30_000;
 
-  /** A large commit that is being searched, with about how many orphans have been found. */
-  public record Progress(long commit, long objects) {}
+  /**
+   * A large commit that is being searched, with one object that it may have cut off, and about how
+   * many orphans have been found.
+   */
+  public record Progress(long commit, long top, long objects) {}
 
   /** Reclaims the orphans of commits that overtake the judge. Each call waits. */
   public interface Reclaimer {
@@ -85,7 +88,10 @@ public final class Judge {
   }
 
   public Optional<Progress> progress() {
-    return Optional.ofNullable(large).map(commit -> new Progress(commit.tid(), commit.progress()));
+    return Optional.ofNullable(large)
+        .map(
+            commit ->
+                new Progress(commit.tid(), Math.max(0, commit.tops().next(0)), commit.progress()));
   }
 
   private void catchUp() {

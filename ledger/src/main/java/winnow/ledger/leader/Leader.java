@@ -24,8 +24,8 @@ import winnow.model.log.Notice;
 import winnow.model.log.RequestKey;
 import winnow.model.log.Write;
 import winnow.model.message.BuildCalls;
+import winnow.model.message.DetachCalls;
 import winnow.model.message.Heartbeat;
-import winnow.model.message.InUseCalls;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.LimitCalls;
 import winnow.model.message.Order;
@@ -67,7 +67,7 @@ public final class Leader {
   private final Timekeeper timekeeper;
   private final WrongIndexWatch wrongIndex;
   private final AwaitedApprovals approvals;
-  private final SetsInUse setsInUse;
+  private final DetachWatch detaches;
   private final Orders orders;
   private final Imports imports;
   private final Backups backups;
@@ -101,7 +101,7 @@ public final class Leader {
     router.serve(LimitCalls.GetTerms.class, (it, request) -> it.approvals.terms(request));
     router.serve(LimitCalls.Ask.class, (it, request) -> it.approvals.ask(request));
 
-    router.serve(InUseCalls.Report.class, (it, report) -> it.setsInUse.hear(report));
+    router.serve(DetachCalls.Report.class, (it, report) -> it.detaches.hear(report));
     router.serve(SweepStep.class, (it, step) -> it.sweeps.gate().step(step));
     router.serve(Order.Give.class, (it, order) -> it.orders.carryOut(order));
     router.serve(Status.Get.class, (it, _) -> it.status());
@@ -212,7 +212,7 @@ public final class Leader {
     histories = new LostHistoryDetector(sequencer, state, controller, sweeps, term);
 
     approvals = new AwaitedApprovals(state, sweeps, leadership);
-    setsInUse = new SetsInUse(sequencer, state, recent::wasReclaimed);
+    detaches = new DetachWatch(sequencer, state);
     orders = new Orders(sequencer, state, timekeeper, sweeps, approvals, controller);
 
     ConfiguredSettings settings = new ConfiguredSettings(sequencer, state, roster);
@@ -237,7 +237,6 @@ public final class Leader {
     every(Heartbeat.INTERVAL_MS, controller::place);
     every(CUT_EVERY_MS, controller::cut);
 
-    every(CUT_EVERY_MS, setsInUse::forgetEnded);
     every(CUT_EVERY_MS, new LostIndexWatch(sequencer, state, roster)::check);
     every(CUT_EVERY_MS, wrongIndex::check);
   }
@@ -414,6 +413,6 @@ public final class Leader {
     List<Status.Sweep> listed =
         Stream.concat(approvals.describe().stream(), sweeps.describe().stream()).toList();
     return new StatusReport(state, roster, peers, listed, holders.describe(state.clockMs()))
-        .build(unconfirmed, lags, relinks.obstacle(), setsInUse.lasting(), backups.describe());
+        .build(unconfirmed, lags, relinks.obstacle(), backups.describe());
   }
 }

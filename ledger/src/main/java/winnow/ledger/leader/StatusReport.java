@@ -21,7 +21,6 @@ import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.model.log.LedgerRecord;
 import winnow.model.message.Heartbeat;
-import winnow.model.message.InUseCalls;
 import winnow.model.message.LimitCalls;
 import winnow.model.message.Request;
 import winnow.model.message.Status;
@@ -76,18 +75,15 @@ final class StatusReport {
 
   /** {@code unconfirmed} is what a {@link IncarnationCheck} found. */
   Status build(
-      List<String> unconfirmed,
-      Lags lags,
-      Optional<String> windowStopped,
-      List<InUseCalls.Sighting> inUse,
-      Status.Backup backup) {
+      List<String> unconfirmed, Lags lags, Optional<String> windowStopped, Status.Backup backup) {
     findUnhealthy();
     note("nodes that have just stopped or restarted", unconfirmed.stream());
     boolean healthy = blockers.isEmpty() && windowStopped.isEmpty();
     findWhatHoldsBackReclaiming();
     note(
         "detached objects that commits have kept using for over two windows",
-        inUse.stream().map(set -> set.used() + " (which keeps at least " + set.objects() + ")"));
+        state.detached().inUse().stream()
+            .map(set -> set.id() + " (in a set of " + set.objects() + ")"));
     findWhatDelaysWindows(windowStopped);
     note("erasure is over a minute late", lags.storesErasingLaterThan(LATE_ERASURE_MS));
     if (lags.logErasureMs() > LATE_ERASURE_MS) {
@@ -138,7 +134,7 @@ final class StatusReport {
         state.lastAudit().findings(),
         WrongIndexWatch.describe(state),
         state.bodiesHoldIdsAt() != 0,
-        inUse.size(),
+        DetachWatch.describe(state),
         backup,
         prepared);
   }

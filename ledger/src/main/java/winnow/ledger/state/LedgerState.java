@@ -27,6 +27,7 @@ import winnow.model.log.LedgerRecord.Hold;
 import winnow.model.log.Notice;
 import winnow.model.log.RequestKey;
 import winnow.model.log.SweepRecord;
+import winnow.model.message.DetachCalls;
 import winnow.model.message.InUseCalls;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.LimitCalls;
@@ -79,7 +80,8 @@ public final class LedgerState {
       @Since(3) List<InUseCalls.Seen> setsInUse,
       @Since(4) long bodiesHoldIdsAt,
       @Since(3) boolean gaveIds,
-      @Since(4) Judged judged) {
+      @Since(4) Judged judged,
+      @Since(4) List<DetachCalls.Summary> detached) {
     static final Saved START =
         new Saved(
             Rebuild.NONE,
@@ -108,7 +110,8 @@ public final class LedgerState {
             List.of(),
             0,
             false,
-            Judged.NOTHING);
+            Judged.NOTHING,
+            List.of());
   }
 
   private final RecentRequests requests;
@@ -144,7 +147,7 @@ public final class LedgerState {
   private LastAudit lastAudit;
   private IndexStanding index;
   private Judged judged;
-  private List<InUseCalls.Seen> setsInUse;
+  private DetachCalls.Summary detached;
 
   LedgerState(Saved saved, RecentRequests requests, OpenSets openSets, PreparedRecords prepared) {
     this.prepared = prepared;
@@ -162,7 +165,7 @@ public final class LedgerState {
     epochAbove = saved.epochAbove();
     history = new ClockHistory(saved.history());
     orders = new RecentOrders(saved.orders());
-    setsInUse = saved.setsInUse();
+    detached = saved.detached().stream().findAny().orElse(DetachCalls.Summary.NOTHING);
     backups = new BackupReports(saved.backups());
     pauses = new ArrayList<>(saved.pauses());
     if (!saved.reasonOfOldPause().isEmpty()) {
@@ -207,10 +210,11 @@ public final class LedgerState {
         lostTerms.toLongArray(),
         lastSkip,
         backups.save(),
-        setsInUse,
+        List.of(),
         bodiesHoldIdsAt,
         gaveIds,
-        judged);
+        judged,
+        List.of(detached));
   }
 
   void apply(Batch batch) {
@@ -321,7 +325,8 @@ public final class LedgerState {
         topology = placement.topology();
         noteWhoIsDown();
       }
-      case LedgerRecord.InUse inUse -> setsInUse = inUse.sets();
+      case LedgerRecord.InUse _ -> {}
+      case LedgerRecord.Detached report -> detached = report.summary();
       case LedgerRecord.BodiesHoldIds _ -> bodiesHoldIdsAt = position;
       case LedgerRecord.BackedUp report -> backups.apply(report);
       case LedgerRecord.ForgetBackups _ -> backups.forget();
@@ -510,8 +515,8 @@ public final class LedgerState {
     return questions.terms();
   }
 
-  public List<InUseCalls.Seen> setsInUse() {
-    return setsInUse;
+  public DetachCalls.Summary detached() {
+    return detached;
   }
 
   public Handovers handovers() {

@@ -6,6 +6,7 @@ import winnow.model.SweepLimit;
 import winnow.model.Topology;
 import winnow.model.codec.Since;
 import winnow.model.codec.Tag;
+import winnow.model.message.DetachCalls;
 import winnow.model.message.InUseCalls;
 
 /** A record that changes only the ledger's own state. No partition receives it. */
@@ -148,7 +149,11 @@ public sealed interface LedgerRecord extends LogRecord {
   @Tag(78)
   record WithdrawQuestion(long commit, IdSet tops) implements LedgerRecord {}
 
-  /** The oldest detached sets that commits keep using, so that a new leader knows their ages. */
+  /** What the status says of detached objects. No decision depends on it. */
+  @Tag(57)
+  record Detached(DetachCalls.Summary summary) implements LedgerRecord {}
+
+  /** Only release 0.2.0 wrote it. */
   @Tag(83)
   record InUse(List<InUseCalls.Seen> sets) implements LedgerRecord {}
 

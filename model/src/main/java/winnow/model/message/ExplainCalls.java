@@ -1,21 +1,24 @@
 package winnow.model.message;
 
 import java.util.List;
-import java.util.function.LongFunction;
+import winnow.model.log.JudgeRecord;
 
 /** An operator's questions to the index. They only read. */
 public final class ExplainCalls {
-  /** A preview lists this many subtrees, and looks for the former parents of no more. */
-  public static final int MOST_SUBTREES = 1_000;
-
-  /** A preview stops looking after this long, and says that it is incomplete. */
-  public static final long PREVIEW_MS = 60_000;
+  /** The most commits on one page of a preview. */
+  public static final int MOST_COMMITS = 1_000;
 
   private ExplainCalls() {}
 
   /** Asks about one object, from index copies that have applied the log through {@code need}. */
   @RequestId(0x9a459ef8c3dc8df9L)
-  public record Explain(int partition, long need, long id) implements Request<Explanation> {}
+  public record Explain(int partition, long need, long lastCommit, long id)
+      implements Request<Explanation> {
+    /** For when the log ends with this commit. */
+    public Explain(int partition, long lastCommit, long id) {
+      this(partition, lastCommit, lastCommit, id);
+    }
+  }
 
   /** What became of an object. */
   public enum Fate {
@@ -47,18 +50,11 @@ public final class ExplainCalls {
    */
   public record Detachment(Cause cause, long top, long parent, long commit) {
     public static Detachment unknown(long top) {
-      return new Detachment(Cause.UNKNOWN, top, 0, 0);
+      return unknown(top, 0);
     }
 
-    public Detachment byAnUnknownCommit() {
-      return new Detachment(cause, top, parent, 0);
-    }
-
-    /** A drop is the cut if the root still reaches the parent. Only then is its fate asked for. */
-    public Detachment judgingParent(LongFunction<Fate> fateOf) {
-      return cause == Cause.DROPPED && fateOf.apply(parent) == Fate.REACHABLE
-          ? new Detachment(Cause.CUT_OFF, top, parent, commit)
-          : this;
+    public static Detachment unknown(long top, long commit) {
+      return new Detachment(Cause.UNKNOWN, top, 0, commit);
     }
   }
 
@@ -71,6 +67,8 @@ public final class ExplainCalls {
    * @param blank whether its row has no bytes and no references. The index cannot tell such an
    *     object from an id that an old import left dangling
    * @param sinceBuild whether {@code lastUse} is no commit, but the marker of the index's build
+   * @param mark the commit under which the sweep limit counts a detached object. It is 0 until that
+   *     is judged
    */
   public record Explanation(
       Fate fate,
@@ -79,10 +77,11 @@ public final class ExplainCalls {
       long lastUse,
       long reclaimedAt,
       boolean blank,
-      boolean sinceBuild) {
+      boolean sinceBuild,
+      long mark) {
     public Explanation(
         Fate fate, long[] path, Detachment detachment, long lastUse, long reclaimedAt) {
-      this(fate, path, detachment, lastUse, reclaimedAt, false, false);
+      this(fate, path, detachment, lastUse, reclaimedAt, false, false, 0);
     }
 
     public static Explanation absent(long id) {
@@ -90,12 +89,17 @@ public final class ExplainCalls {
     }
 
     public Explanation ofABlankRow() {
-      return new Explanation(fate, path, detachment, lastUse, reclaimedAt, true, sinceBuild);
+      return new Explanation(fate, path, detachment, lastUse, reclaimedAt, true, sinceBuild, mark);
     }
 
     public Explanation ofAnIndexBuiltAt(long marker) {
       boolean isMarker = marker != 0 && lastUse == marker;
-      return new Explanation(fate, path, detachment, lastUse, reclaimedAt, blank, isMarker);
+      return new Explanation(fate, path, detachment, lastUse, reclaimedAt, blank, isMarker, mark);
+    }
+
+    public Explanation markedBy(long commit) {
+      return new Explanation(
+          fate, path, detachment, lastUse, reclaimedAt, blank, sinceBuild, commit);
     }
 
     public long detachedBy() {
@@ -103,25 +107,92 @@ public final class ExplainCalls {
     }
   }
 
-  /** Looks at up to {@code limit} candidates that were queued after the TID {@code since}. */
+  /** Asks for one page of what waits to be reclaimed. */
   @RequestId(0xe989cb7b33a09ebaL)
-  public record Preview(int partition, long need, long since, int limit, List<CountedSet> sets)
+  public record Preview(int partition, long need, long lastCommit, Selection selection)
       implements Request<Pending> {}
 
-  /** A closed set that waits for its window to end, as the ledger has counted it. */
-  public record CountedSet(long sweep, long horizon, long objects, long bytes) {}
+  /**
+   * Which page of which list.
+   *
+   * @param since only commits after this TID
+   * @param candidates unless that is 0, about how many objects to examine for the totals
+   * @param commits the most on the page
+   */
+  public record Selection(long since, int candidates, int commits, Cursor after) {
+    public static Selection firstPage(long since, int candidates) {
+      return new Selection(since, candidates, MOST_COMMITS, Cursor.START);
+    }
+  }
 
-  /** Largest first. {@code complete} is false unless every orphan is known to be in a subtree. */
-  public record Pending(List<Subtree> subtrees, boolean complete) {}
+  /** A commit's place in a preview: by how many objects it orphaned, and then newest first. */
+  public record Cursor(long objects, long commit) implements Comparable<Cursor> {
+    public static final Cursor START = new Cursor(Long.MAX_VALUE, Long.MAX_VALUE);
+    public static final Cursor END = new Cursor(0, 0);
+
+    public static Cursor at(JudgeRecord.Size size) {
+      return new Cursor(size.objects(), size.commit());
+    }
+
+    @Override
+    public int compareTo(Cursor other) {
+      return objects == other.objects
+          ? Long.compare(other.commit, commit)
+          : Long.compare(other.objects, objects);
+    }
+  }
+
+  /** So many objects, with their bodies' bytes, that hang from so many tops. */
+  public record Totals(long subtrees, long objects, long bytes) {
+    public static final Totals NONE = new Totals(0, 0, 0);
+
+    public Totals times(int factor) {
+      return new Totals(factor * subtrees, factor * objects, factor * bytes);
+    }
+
+    public Totals plus(Totals other) {
+      return new Totals(subtrees + other.subtrees, objects + other.objects, bytes + other.bytes);
+    }
+  }
 
   /**
-   * Objects that will go together, unless they are linked again.
+   * One page of a preview.
    *
-   * @param counted false if it was too large to walk: it has at least so many objects and bytes,
-   *     unless a path from the root lies in the part that was not seen
+   * @param subtrees largest first
+   * @param complete false unless every orphan is known to be in the totals, and on some page
+   * @param totals of all pages
+   * @param judged what the commits after this TID detached is not yet counted
+   */
+  public record Pending(
+      List<Subtree> subtrees, boolean complete, Totals totals, long judged, Cursor next) {
+    public Pending incomplete() {
+      return new Pending(subtrees, false, totals, judged, next);
+    }
+  }
+
+  /**
+   * The orphans of one commit that hung from one top, and are neither reclaimed nor linked again.
+   *
+   * @param counted false while the judge searches the commit. It then has a running count of all
+   *     its tops, which a path from the root may yet undo
+   * @param mark the commit or, for garbage that an index was built with, the TID that stands for it
+   * @param tops how many of the commit's tops are among the objects
+   * @param weighed false while the bytes are being added up
    */
   public record Subtree(
-      Detachment detachment, long objects, long bytes, long lastUse, boolean counted) {
+      Detachment detachment,
+      long objects,
+      long bytes,
+      long lastUse,
+      boolean counted,
+      long mark,
+      long tops,
+      boolean weighed) {
+    public static Subtree uncounted(long commit, long top, long objects) {
+      return new Subtree(
+          Detachment.unknown(top, commit), objects, 0, commit, false, commit, 0, false);
+    }
+
     public long top() {
       return detachment.top();
     }

@@ -25,7 +25,6 @@ import winnow.model.SweepLimit;
  * @param commits over the database's life
  * @param auditFindings empty unless the last audit found a fault
  * @param indexFault empty unless the index is wrong, or reclaiming is still paused because it was
- * @param setsKeptByUse detached sets that commits have kept using for over two windows
  */
 public record Status(
     long tid,
@@ -55,13 +54,33 @@ public record Status(
     String auditFindings,
     String indexFault,
     boolean bodiesHoldIds,
-    int setsKeptByUse,
+    Detached detached,
     Backup backup,
     Transactions prepared) {
 
   /** The reasons of all pauses. Empty unless reclaiming is paused. */
   public String pauseReason() {
     return pauses.stream().map(Pause::reason).collect(Collectors.joining("; "));
+  }
+
+  /** Whether the commit's orphans are past the sweep limit, and wait for an operator. */
+  public boolean awaitsApproval(long commit) {
+    return sweeps.stream().anyMatch(sweep -> sweep.awaitsApproval() && sweep.id() == commit);
+  }
+
+  /** How many detached sets commits have kept using for over two windows. */
+  public int setsKeptByUse() {
+    return detached.summary().inUse().size();
+  }
+
+  /**
+   * What waits to be reclaimed.
+   *
+   * @param leftMs for each of the summary's largest commits, how much is left of its window
+   * @param judged every commit through this TID is judged
+   */
+  public record Detached(DetachCalls.Summary summary, long[] leftMs, long judged) {
+    public static final Detached NONE = new Detached(DetachCalls.Summary.NOTHING, new long[0], 0);
   }
 
   /** Asks the ledger's leader. */

@@ -57,6 +57,11 @@ final class ReclaimedIds implements Reclaimed {
         return true;
       }
     }
+    return isFolded(id);
+  }
+
+  @Override
+  public boolean isFolded(long id) {
     return bits(Ids.block(id)).get(offset(id));
   }
 

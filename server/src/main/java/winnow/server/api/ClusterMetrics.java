@@ -63,15 +63,26 @@ final class ClusterMetrics {
         status.getBackupLagMs() / 1e3);
     gauge("holds", "Operators' holds.", status.getHoldsCount());
     gauge("sweeps", "Open sweeps.", status.getSweepsCount());
-    List<Sweep> early = status.getSweepsList().stream().filter(it -> it.getDueInMs() > 0).toList();
+    gauge(
+        "reachable_objects",
+        "Objects that the root reaches.",
+        (double) status.getReachableObjects());
     gauge(
         "detached_objects",
-        "Objects in large detached sets that are inside their window.",
-        (double) early.stream().mapToLong(Sweep::getObjects).sum());
+        "Objects that large commits have detached, and that are not yet reclaimed.",
+        (double) status.getDetachedObjects());
     gauge(
         "detached_bytes",
         "The bodies of those objects, one copy.",
-        (double) early.stream().mapToLong(Sweep::getBytes).sum());
+        (double) status.getDetachedBytes());
+    gauge(
+        "largest_detach_ratio",
+        "The largest share of the reachable objects that one commit has detached.",
+        status.getDetachesList().stream()
+            .mapToDouble(
+                it -> (double) it.getObjects() / Math.max(it.getObjects(), it.getReachableBefore()))
+            .max()
+            .orElse(0));
     gauge(
         "sweeps_awaiting_approval",
         "Sweeps past the sweep limit.",

@@ -8,6 +8,7 @@ import winnow.model.Ids;
 import winnow.model.message.ExplainCalls.Cause;
 import winnow.model.message.ExplainCalls.Detachment;
 import winnow.model.message.ExplainCalls.Explanation;
+import winnow.model.message.ExplainCalls.Fate;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.Status;
 import winnow.v1.ExplainReply;
@@ -33,11 +34,13 @@ final class Explanations {
             .setId(id)
             .setFate(ExplainReply.Fate.valueOf(found.fate().name()))
             .setDetachedBy(found.detachedBy())
+            .setAwaitsApproval(awaitsApproval(found.mark()))
             .setLastUse(found.lastUse())
             .setReclaimedAt(found.reclaimedAt());
     long[] path = found.path();
     int omitted = Math.max(0, path.length - MAX_PATH);
-    reply.setOmittedSteps(omitted);
+    boolean isCutShort = found.fate() == Fate.REACHABLE && path[0] != Ids.ROOT;
+    reply.setOmittedSteps(omitted + (isCutShort ? 1 : 0));
     Arrays.stream(path, omitted, path.length).forEach(reply::addPath);
     if (found.detachment().cause() == Cause.CUT_OFF) {
       reply.setCutOff(found.detachment().top()).setFormerParent(found.detachment().parent());
@@ -51,18 +54,17 @@ final class Explanations {
   private String story(Explanation found, long windowMs) {
     return switch (found.fate()) {
       case ABSENT -> "was never created.";
-      case REACHABLE -> found.path().length == 1 ? "is the root." : "is reachable from the root.";
+      case REACHABLE ->
+          found.path()[found.path().length - 1] == Ids.ROOT
+              ? "is the root."
+              : "is reachable from the root.";
       case RECLAIMED ->
           found.reclaimedAt() == 0
               ? "was reclaimed, longer ago than the history goes back."
               : "was reclaimed at " + moment(found.reclaimedAt()) + ". " + detachment(found);
       case DETACHED -> "is detached. " + detachment(found) + " " + keeper(found, windowMs);
       case UNDECIDED ->
-          "exists. Whether the root reaches it is not known: there was no time to look everywhere."
-              + (found.detachedBy() == 0
-                  ? ""
-                  : " On the way up, %s If that detached it: %s"
-                      .formatted(drop(found.detachment()), keeper(found, windowMs)));
+          "exists. Whether the root reaches it is not known: the newest commits are not yet counted, and there was no time to look everywhere.";
     };
   }
 
@@ -71,20 +73,19 @@ final class Explanations {
     return switch (how.cause()) {
       case UNKNOWN ->
           how.commit() == 0
-              ? "What cut it off is not known."
+              ? "What cut it off is not "
+                  + (found.fate() == Fate.DETACHED && found.mark() == 0 ? "yet counted." : "known.")
               : "Commit "
                   + moment(how.commit())
                   + " was the last to detach it or something above it.";
       case NEVER_LINKED -> "No commit is known to have cut it off: " + drop(how);
       case DROPPED ->
-          "What cut it off is not known: %s But no path from the root to %d was found either."
+          "It was detached when %s The root is not known to reach %d either."
               .formatted(drop(how), how.parent());
       case CUT_OFF ->
           "%s cut object %d off from its parent, %s."
               .formatted(
-                  how.commit() == 0
-                      ? "A commit that is no longer known"
-                      : "Commit " + moment(how.commit()),
+                  "Commit " + moment(how.commit()),
                   how.top(),
                   how.parent() == Ids.ROOT ? "the root" : "object " + how.parent());
     };
@@ -95,15 +96,16 @@ final class Explanations {
         ? "commit %s created object %d without a link to it."
             .formatted(moment(how.commit()), how.top())
         : "%s dropped the reference from %d to %d."
-            .formatted(
-                how.commit() == 0 ? "a commit" : "commit " + moment(how.commit()),
-                how.parent(),
-                how.top());
+            .formatted("commit " + moment(how.commit()), how.parent(), how.top());
   }
 
   private String keeper(Explanation found, long windowMs) {
     Optional<Status.Hold> hold = longestHold(found.lastUse());
     String pause = status.pauseReason().isEmpty() ? "" : " Reclaiming is paused, too.";
+    if (awaitsApproval(found.mark())) {
+      return "It is past the sweep limit, and stays until sweep %d is approved.%s"
+          .formatted(found.mark(), pause);
+    }
     if (hold.isPresent() && hold.get().remainingMs() > windowMs) {
       return "The hold '%s' keeps it for another %s.%s"
           .formatted(hold.get().name(), span(hold.get().remainingMs()), pause);
@@ -119,7 +121,7 @@ final class Explanations {
       return "Its window is over; only the pause keeps it.";
     }
     return status.sweeps().stream().anyMatch(Status.Sweep::awaitsApproval)
-        ? "Its window is over. It goes with the next sweep, unless it is in one that awaits approval."
+        ? "Its window is over. It goes with the next sweep, unless orphans that await approval refer to it."
         : "Its window is over, and the next sweep takes it.";
   }
 
@@ -130,6 +132,10 @@ final class Explanations {
     return found.lastUse() > found.detachedBy()
         ? ", counted from its last use in commit " + moment(found.lastUse())
         : "";
+  }
+
+  boolean awaitsApproval(long commit) {
+    return status.awaitsApproval(commit);
   }
 
   /** When the window that has so long left, and any hold, ends. */

@@ -18,6 +18,7 @@ import winnow.gateway.Refusal;
 import winnow.gateway.Rescues;
 import winnow.model.SweepLimit;
 import winnow.model.message.Api;
+import winnow.model.message.ExplainCalls;
 import winnow.model.message.Order;
 import winnow.model.message.StoreCalls;
 import winnow.runtime.Heap;
@@ -135,12 +136,17 @@ final class OperatorCalls {
     }
     int candidates = request.getCandidates() == 0 ? MAX_CANDIDATES : request.getCandidates();
     long lastMs = inRange(request.getLastMs(), "lastMs");
+    if (Integer.toUnsignedLong(request.getCommits()) > ExplainCalls.MOST_COMMITS) {
+      throw Rejection.tooLarge("a page has at most " + ExplainCalls.MOST_COMMITS + " commits");
+    }
+    int commits = request.getCommits() == 0 ? ExplainCalls.MOST_COMMITS : request.getCommits();
+    ExplainCalls.Cursor after = Previews.cursorOf(request.getPage());
     return lanes.run(
-        database ->
-            Previews.preview(
-                database,
-                lastMs == 0 ? since : Math.max(since, database.positionAgo(lastMs)),
-                candidates));
+        database -> {
+          long from = lastMs == 0 ? since : Math.max(since, database.positionAgo(lastMs));
+          return Previews.preview(
+              database, new ExplainCalls.Selection(from, candidates, commits, after));
+        });
   }
 
   private CompletableFuture<CommitReply> relink(RelinkRequest request) {

@@ -3,6 +3,7 @@ package winnow.server.api;
 import com.google.common.primitives.Longs;
 import java.util.Arrays;
 import java.util.Comparator;
+import winnow.model.message.DetachCalls;
 import winnow.model.message.Status;
 import winnow.model.message.Upkeep;
 import winnow.v1.StatusReply;
@@ -55,6 +56,7 @@ final class StatusReplies {
         reply.getNodesList().stream()
             .mapToLong(node -> node.getCountersOrDefault(Upkeep.WAITING_BYTES, 0))
             .sum());
+    addDetached(status, reply);
     for (Status.Hold hold : status.holds()) {
       reply
           .addHoldsBuilder()
@@ -158,5 +160,25 @@ final class StatusReplies {
     Arrays.stream(node.swept()).forEach(reply::addSweptPartitions);
     node.counters().forEach(counter -> reply.putCounters(counter.name(), counter.value()));
     return reply.build();
+  }
+
+  private static void addDetached(Status status, StatusReply.Builder reply) {
+    Status.Detached detached = status.detached();
+    reply
+        .setJudgedTid(Math.min(detached.judged(), status.tid()))
+        .setDetachedObjects(detached.summary().objects())
+        .setDetachedBytes(detached.summary().bytes());
+    for (int i = 0; i < detached.leftMs().length; i++) {
+      DetachCalls.Large large = detached.summary().largest().get(i);
+      reply
+          .addDetachesBuilder()
+          .setCommit(large.commit())
+          .setTop(large.top())
+          .setObjects(large.objects())
+          .setReachableBefore(large.reachable())
+          .setCounted(large.counted())
+          .setDueInMs(detached.leftMs()[i])
+          .setAwaitsApproval(status.awaitsApproval(large.commit()));
+    }
   }
 }

@@ -61,6 +61,7 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
   volatile Refusal refusal;
   volatile boolean storesAreDown;
   volatile boolean commitsAreRefused;
+  volatile ExplainCalls.Cursor nextPage = ExplainCalls.Cursor.END;
   volatile List<ExplainCalls.Subtree> subtrees = List.of();
   volatile Map<Long, ExplainCalls.Explanation> explanations = Map.of();
   volatile long windowLeftMs;
@@ -141,7 +142,7 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
         auditFindings,
         "",
         false,
-        0,
+        Status.Detached.NONE,
         Status.Backup.NONE,
         Status.Transactions.NONE);
   }
@@ -311,8 +312,12 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
   }
 
   @Override
-  public ExplainCalls.Pending preview(long since, int candidates) {
-    return new ExplainCalls.Pending(subtrees, true);
+  public ExplainCalls.Pending preview(ExplainCalls.Selection selection) {
+    var totals =
+        subtrees.stream()
+            .map(it -> new ExplainCalls.Totals(1, it.objects(), it.bytes()))
+            .reduce(ExplainCalls.Totals.NONE, ExplainCalls.Totals::plus);
+    return new ExplainCalls.Pending(subtrees, true, totals, 7, nextPage);
   }
 
   @Override

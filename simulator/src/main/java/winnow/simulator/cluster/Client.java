@@ -185,9 +185,13 @@ public final class Client {
   }
 
   public ExplainCalls.Pending preview(long since, int candidates) {
+    return preview(ExplainCalls.Selection.firstPage(since, candidates));
+  }
+
+  public ExplainCalls.Pending preview(ExplainCalls.Selection selection) {
     Previewed judge = new Previewed(fleet.oracle());
-    var pending = call(AUDIT_TIMEOUT_MS, database -> database.preview(since, candidates));
-    judge.check(since, pending);
+    var pending = call(AUDIT_TIMEOUT_MS, database -> database.preview(selection));
+    judge.check(selection, pending);
     return pending;
   }
 

@@ -197,8 +197,21 @@ public final class Answers {
     }
     ExplainCalls.Detachment cut = explanation.detachment();
     if (cut.cause() == ExplainCalls.Cause.CUT_OFF
-        && !(wasDropped(cut, still) && (!still || undoes(cut, id)))) {
+        && !(dropped(graph.get(cut.parent()), cut.top(), cut.commit())
+            && (!still || undoes(cut, id)))) {
       throw new Violation(WRONG_ANSWER, id + " is wrongly explained by " + cut);
+    }
+    if (still
+        && life != null
+        && cut.commit() != 0
+        && cut.commit() != life.orphanedAt
+        && cut.commit() != oracle.verdicts().markOf(id)) {
+      throw new Violation(
+          WRONG_ANSWER, id + " was detached by " + life.orphanedAt + ", not by " + cut);
+    }
+    if (cut.cause() == ExplainCalls.Cause.NEVER_LINKED
+        && graph.get(cut.top()).versions().getFirst().tid() != cut.commit()) {
+      throw new Violation(WRONG_ANSWER, id + " is wrongly said to hang from an upload: " + cut);
     }
   }
 
@@ -222,29 +235,7 @@ public final class Answers {
     }
   }
 
-  private boolean wasDropped(ExplainCalls.Detachment cut, boolean still) {
-    Life parent = graph.get(cut.parent());
-    return cut.commit() == 0
-        ? parent.versions().stream()
-            .anyMatch(
-                each ->
-                    dropped(parent, cut.top(), each.tid())
-                        && (!still || onlyChildrenLeftAfter(each.tid(), graph.get(cut.top()))))
-        : dropped(parent, cut.top(), cut.commit());
-  }
-
-  private boolean onlyChildrenLeftAfter(long commit, Life top) {
-    return graph.all().stream()
-        .filter(holder -> holder.id() != top.id())
-        .allMatch(
-            holder ->
-                holder.versions().stream()
-                    .map(Life.Version::tid)
-                    .filter(tid -> tid > commit && dropped(holder, top.id(), tid))
-                    .allMatch(tid -> dropped(top, holder.id(), tid)));
-  }
-
-  private static boolean dropped(Life parent, long child, long commit) {
+  static boolean dropped(Life parent, long child, long commit) {
     return parent.at(commit - 1).filter(before -> before.refs().contains(child)).isPresent()
         && !parent.at(commit).orElseThrow().refs().contains(child);
   }

@@ -3,25 +3,34 @@ package winnow.simulator.oracle;
 import static winnow.simulator.oracle.Violation.Kind.WRONG_ANSWER;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import winnow.model.message.ExplainCalls.Cause;
+import winnow.model.message.ExplainCalls.Cursor;
+import winnow.model.message.ExplainCalls.Detachment;
 import winnow.model.message.ExplainCalls.Pending;
+import winnow.model.message.ExplainCalls.Selection;
 import winnow.model.message.ExplainCalls.Subtree;
+import winnow.model.message.ExplainCalls.Totals;
 
 /** Judges one preview. It is made when the preview is asked for. */
 public final class Previewed {
   private final Oracle oracle;
   private final long lastCommit;
   private final Set<Life> orphansBefore;
+  private final long reclaimed;
 
   public Previewed(Oracle oracle) {
     this.oracle = oracle;
     lastCommit = oracle.lastCommit();
     orphansBefore = Set.copyOf(oracle.graph().orphans());
+    reclaimed = oracle.reclaimed().objects();
   }
 
   /** A preview takes no snapshot, so it may or may not count what was an orphan only for a time. */
-  public void check(long since, Pending pending) {
-    if (since != 0 || !pending.complete()) {
+  public void check(Selection selection, Pending pending) {
+    if (selection.since() != 0 || !pending.complete()) {
       return;
     }
     List<Long> throughout =
@@ -34,12 +43,55 @@ public final class Previewed {
             .filter(life -> life.orphanedAt > lastCommit || orphansBefore.contains(life))
             .map(Life::id)
             .toList();
-    long counted = pending.subtrees().stream().mapToLong(Subtree::objects).sum();
+    long counted = pending.totals().objects();
     if (counted < throughout.size() || counted > atSomeTime.size()) {
       throw new Violation(
           WRONG_ANSWER,
           "%s were orphans throughout and %s at some time, and a preview gave %s"
               .formatted(throughout, atSomeTime, pending));
+    }
+    if (oracle.lastCommit() == lastCommit
+        && oracle.reclaimed().objects() == reclaimed
+        && oracle.verdicts().judged().through() >= lastCommit) {
+      checkExactly(
+          pending, selection.after().equals(Cursor.START) && pending.next().equals(Cursor.END));
+    }
+  }
+
+  /** Nothing has changed during the call. */
+  private void checkExactly(Pending pending, boolean isOnePage) {
+    Graph graph = oracle.graph();
+    Map<Long, Totals> truth = new TreeMap<>();
+    for (Life life : graph.orphans()) {
+      truth.merge(
+          oracle.verdicts().markOf(life.id()),
+          new Totals(0, 1, life.newest().body().length),
+          Totals::plus);
+    }
+    Map<Long, Totals> shown = new TreeMap<>();
+    for (Subtree row : pending.subtrees()) {
+      shown.merge(row.mark(), new Totals(0, row.objects(), row.bytes()), Totals::plus);
+      Detachment how = row.detachment();
+      boolean isSound =
+          how.cause() != Cause.CUT_OFF
+              || (graph.isReachable(how.parent())
+                  && Answers.dropped(graph.get(how.parent()), how.top(), how.commit()));
+      require(isSound && oracle.verdicts().markOf(how.top()) == row.mark(), row, truth);
+    }
+    if (pending.subtrees().stream().allMatch(Subtree::weighed)) {
+      long bytes = truth.values().stream().mapToLong(Totals::bytes).sum();
+      require(
+          isOnePage ? shown.equals(truth) : truth.entrySet().containsAll(shown.entrySet()),
+          pending,
+          truth);
+      require(pending.totals().bytes() == bytes, pending, truth);
+    }
+  }
+
+  private static void require(boolean holds, Object shown, Map<Long, Totals> truth) {
+    if (!holds) {
+      throw new Violation(
+          WRONG_ANSWER, "the orphans are %s, and a preview gave %s".formatted(truth, shown));
     }
   }
 }

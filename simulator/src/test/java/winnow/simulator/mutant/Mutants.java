@@ -218,7 +218,7 @@ final class Mutants {
                   "Long.MAX_VALUE")),
           new Mutant(
               "parent_reachable",
-              swap("model/message/ExplainCalls", "fateOf.apply(parent) == Fate.REACHABLE", "true")),
+              swap("collector/explain/Questions", "isReachable.test(parent)", "true")),
           new Mutant(
               "spread_unchanged",
               swap(SPREAD_FLOOD, "idle && changes.equals(before)", "idle"),

@@ -6,7 +6,6 @@ import static winnow.simulator.story.Story.ROOT;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.model.message.ExplainCalls.Cause;
 import winnow.model.message.ExplainCalls.Detachment;
 import winnow.model.message.ExplainCalls.Subtree;
@@ -49,13 +48,13 @@ class EditedDetachStoriesTest {
   }
 
   @Test
-  void afterSeveralMovesOnlyTheCommitIsNotKnown() {
+  void severalMovesLeaveTheRowOfTheTop() {
     List<Long> documents = List.of(pointingChild(folder), pointingChild(folder));
-    story.unlink(home, folder);
+    long cut = story.unlink(home, folder);
 
     documents.forEach(document -> move(document, folder, inner));
 
-    assertThat(rows()).containsExactly(cutOff(folder, 0));
+    assertThat(rows()).containsExactly(cutOff(folder, cut));
   }
 
   @Test
@@ -87,23 +86,23 @@ class EditedDetachStoriesTest {
   @Test
   void aDocumentThatIsMovedOutToALiveFolderIsNoFormerParent() {
     long document = pointingChild(folder);
-    story.unlink(home, folder);
+    long cut = story.unlink(home, folder);
 
     move(document, folder, home);
 
-    assertThat(rows()).containsExactly(cutOff(folder, 0));
+    assertThat(rows()).containsExactly(cutOff(folder, cut));
   }
 
   @Test
   void aDeletionThatClearsItsPointerLeavesTheRowOfTheTop() {
     long document = pointingChild(folder);
-    story.unlink(home, folder);
+    long cut = story.unlink(home, folder);
 
     story.commit(draft -> draft.unlink(folder, document).unlink(document, folder));
 
     assertThat(rows())
         .filteredOn(row -> row.cause() == Cause.CUT_OFF)
-        .containsExactly(cutOff(folder, 0));
+        .containsExactly(cutOff(folder, cut));
   }
 
   @Test
@@ -121,9 +120,6 @@ class EditedDetachStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/preview-lost-a-top-after-an-edit.md",
-      withExceptions = AssertionError.class)
   void aCutAndALaterPasteInsideLeaveTheRowOfTheTop() {
     long document = pointingChild(folder);
     story.unlink(home, folder);
@@ -138,9 +134,6 @@ class EditedDetachStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/preview-lost-a-top-after-an-edit.md",
-      withExceptions = AssertionError.class)
   void aDocumentThatMovesIntoTheTopAndOutAgainLeavesItsRow() {
     long document = pointingChild(inner);
     story.unlink(home, folder);
@@ -173,11 +166,11 @@ class EditedDetachStoriesTest {
     long document = story.child(published);
     story.link(drafts, document);
     story.unlink(published, document);
-    story.unlink(home, folder);
+    long cut = story.unlink(home, folder);
 
     story.unlink(inner, drafts);
 
-    assertThat(rows()).extracting(Detachment::top).containsExactlyInAnyOrder(folder, drafts);
+    assertThat(rows()).containsExactly(cutOff(folder, cut));
   }
 
   private Detachment cutOff(long top, long commit) {

@@ -28,6 +28,7 @@ import winnow.model.HistoryId;
 import winnow.model.Role;
 import winnow.model.log.CollectorRecord;
 import winnow.model.message.Api;
+import winnow.model.message.ExplainCalls.Selection;
 import winnow.model.message.Heartbeat;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.Order;
@@ -82,12 +83,18 @@ class HistoryStoriesTest {
     long own = rewind.ask(this::increment);
     story.world.runFor(60_000);
 
-    assertThat(rewind.ask(gateway -> gateway.preview(lost, 100)).complete()).isFalse();
-    assertThat(rewind.ask(gateway -> gateway.preview(own + 86_400_000_000L, 100)).complete())
+    assertThat(rewind.ask(gateway -> gateway.preview(Selection.firstPage(lost, 100))).complete())
+        .isFalse();
+    assertThat(
+            rewind
+                .ask(gateway -> gateway.preview(Selection.firstPage(own + 86_400_000_000L, 100)))
+                .complete())
         .isFalse();
     long later = rewind.ask(this::increment);
-    assertThat(rewind.ask(gateway -> gateway.preview(later, 100)).complete()).isTrue();
-    assertThat(rewind.ask(gateway -> gateway.preview(0, 100)).complete()).isTrue();
+    assertThat(rewind.ask(gateway -> gateway.preview(Selection.firstPage(later, 100))).complete())
+        .isTrue();
+    assertThat(rewind.ask(gateway -> gateway.preview(Selection.firstPage(0, 100))).complete())
+        .isTrue();
   }
 
   /** The seed picks the way back, whether TIDs repeat, and whether there is a relay. */

@@ -26,7 +26,6 @@ class InUseStoriesTest {
       new Story(
           1, new Layout(3, 0, 3, 3, 2, Story.PARTITIONS, WINDOW_MS, CollectorTuning.STANDARD));
 
-  /** A chain of 200 is too deep for a short search. */
   @ParameterizedTest
   @CsvSource({"20, 3, false", "20, 3, true", "200, 1, false", "200, 1, true"})
   void aDetachedSetInUseIsNamedUntilItGoes(int size, int fanOut, boolean usesWander) {
@@ -43,7 +42,9 @@ class InUseStoriesTest {
         .singleElement()
         .asString()
         .contains(
-            "over two windows", usesWander ? "" : ": " + tree[size - 1] + " ", "at least " + size);
+            "over two windows",
+            usesWander ? "" : ": " + tree[size - 1] + " ",
+            "a set of " + size + ")");
 
     story.world.runFor(WINDOW_MS + 3_000);
     assertThat(story.present(tree)).isEmpty();

@@ -103,7 +103,7 @@ class MovingPreviewStoriesTest {
 
     Pending pending =
         previewAround(
-            "Queued",
+            "GetShares",
             READ_MS,
             0,
             () -> {
@@ -136,7 +136,7 @@ class MovingPreviewStoriesTest {
     story.commit(draft -> draft.write(document));
     story.world.runFor(beginsAfterMs);
 
-    Pending pending = previewAround("Queued", 800, 0, () -> {});
+    Pending pending = previewAround("GetShares", 800, 0, () -> {});
 
     assertThat(pending.complete()).isTrue();
     assertThat(objects(pending)).isPositive();

@@ -7,7 +7,6 @@ import static winnow.simulator.story.Story.ROOT;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import winnow.model.log.LedgerRecord;
@@ -21,19 +20,13 @@ import winnow.model.message.Status;
 import winnow.runtime.Unavailable;
 
 /** Every orphan that waits is in the preview, or the preview says that it is incomplete. */
-@ParameterizedClass(name = "{0} objects are walked")
-@ValueSource(ints = {1_000, 10_000})
 class PreviewStoriesTest {
   private static final long WINDOW_MS = 60_000;
   private static final int DOCUMENTS = 4_500;
 
   private final Story story = new Story();
 
-  /** A set that is larger is listed from its sweep's count. */
-  private final int walked;
-
-  PreviewStoriesTest(int walked) {
-    this.walked = walked;
+  PreviewStoriesTest() {
     story.order(new Order.SetGrace(WINDOW_MS));
   }
 
@@ -96,7 +89,7 @@ class PreviewStoriesTest {
 
     Pending pending = story.ask(() -> story.client.preview(0, 4));
 
-    assertThat(pending.complete()).isFalse();
+    assertThat(pending.complete()).isTrue();
     assertThat(pending.subtrees())
         .filteredOn(subtree -> subtree.top() == folder[0])
         .containsExactly(
@@ -105,6 +98,9 @@ class PreviewStoriesTest {
                 DOCUMENTS + 1,
                 2 * (DOCUMENTS + 1),
                 commit,
+                true,
+                commit,
+                1,
                 true));
   }
 
@@ -162,7 +158,7 @@ class PreviewStoriesTest {
   }
 
   private List<Subtree> wholePreview() {
-    Pending pending = story.ask(() -> story.client.preview(0, walked));
+    Pending pending = story.ask(() -> story.client.preview(0, 1_000));
     assertThat(pending.complete()).as("complete").isTrue();
     return pending.subtrees();
   }

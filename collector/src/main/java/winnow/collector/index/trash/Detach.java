@@ -56,6 +56,19 @@ public record Detach(
     return ids;
   }
 
+  /** Whether the commit created this top, and took no referrer from it. */
+  public boolean wasNeverLinked(long top) {
+    return tops.contains(top) && parents.size() < MOST_PARENTS && formerParents(top).length == 0;
+  }
+
+  public long[] formerParents(long top) {
+    return parents.stream()
+        .filter(it -> it.top() == top)
+        .map(FormerParents::ids)
+        .findAny()
+        .orElse(new long[0]);
+  }
+
   byte[] encode() {
     boolean inverted =
         2 * tops.size() > groups.stream().mapToLong(group -> group.ids().size()).sum();

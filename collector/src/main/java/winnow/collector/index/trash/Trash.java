@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import winnow.model.IdSet;
 import winnow.model.log.JudgeRecord;
+import winnow.model.message.ExplainCalls.Cursor;
 import winnow.replica.Rows;
 import winnow.runtime.KeyValueReader;
 import winnow.runtime.Keys;
@@ -25,7 +26,9 @@ import winnow.runtime.Keys;
  * linking it again rewrites no row.
  */
 public final class Trash {
-  private static final char SMALL = 'q';
+  /** Under commit 0, which does not exist, this kind also holds the order by size. */
+  static final char SMALL = 'q';
+
   private static final char LARGE = 's';
   private static final int PART_BYTES = 1 << 20;
   private static final int MOST_EDITED = 1_024;
@@ -106,6 +109,57 @@ public final class Trash {
     return found;
   }
 
+  public boolean isLarge(long commit) {
+    return large.containsKey(commit);
+  }
+
+  /** Those of the ids that are in no large detach. */
+  public IdSet withoutLarge(IdSet ids) {
+    return ids.without(inLarge);
+  }
+
+  /**
+   * The next detaches in the order of a preview, of commits after {@code since}. Some may be empty.
+   * Only an empty list is the end.
+   */
+  public List<Detach> largest(Cursor after, long since, int most) {
+    List<Detach> found = new ArrayList<>();
+    for (Cursor from = after; found.size() < most; ) {
+      List<Cursor> places = placesAfter(from, since, most - found.size());
+      if (places.isEmpty()) {
+        break;
+      }
+      for (Cursor place : places) {
+        Detach detach = place.commit() > since ? load(place.commit()) : null;
+        if (detach != null) {
+          found.add(detach);
+        }
+        from = place.commit() > since ? place : new Cursor(place.objects(), 1);
+      }
+    }
+    return found;
+  }
+
+  /** It ends with the first that is too old, since all others of that size are older still. */
+  private List<Cursor> placesAfter(Cursor after, long since, int most) {
+    List<Cursor> places = new ArrayList<>();
+    byte[] from = keyOf(new Cursor(after.objects(), after.commit() - 1));
+    try (KeyValueReader.Scan scan = stored.scan(from, Keys.of(SMALL, 1))) {
+      while (places.size() < most
+          && (places.isEmpty() || places.getLast().commit() > since)
+          && scan.next()) {
+        byte[] key = scan.key();
+        places.add(
+            new Cursor(Long.MAX_VALUE - Keys.number(key, 1), Long.MAX_VALUE - Keys.number(key, 2)));
+      }
+    }
+    return places;
+  }
+
+  private static byte[] keyOf(Cursor place) {
+    return Keys.of(SMALL, 0, Long.MAX_VALUE - place.objects(), Long.MAX_VALUE - place.commit());
+  }
+
   /** Builds one commit's entry. */
   public static final class Entry {
     private final Detach detach;
@@ -122,6 +176,7 @@ public final class Trash {
 
   /** The caller puts the marks in the rows, unless the entry is large. */
   public void add(Entry entry, boolean isLarge, Rows rows) {
+    rows.put(keyOf(Cursor.at(entry.detach.size())), new byte[0]);
     if (isLarge) {
       hold(entry.detach);
       storeLarge(entry.detach, rows);
@@ -172,6 +227,9 @@ public final class Trash {
   public void flush(Rows rows) {
     for (Detach detach : edited.values()) {
       detach.groups().removeIf(group -> group.ids().isEmpty());
+      if (detach.isEmpty()) {
+        rows.delete(keyOf(Cursor.at(detach.size())));
+      }
       if (large.containsKey(detach.commit())) {
         storeLarge(detach, rows);
       } else if (detach.isEmpty()) {

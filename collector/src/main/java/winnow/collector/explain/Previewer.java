@@ -1,0 +1,158 @@
+package winnow.collector.explain;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import winnow.collector.explain.Questions.Facts;
+import winnow.collector.explain.Questions.Share;
+import winnow.collector.index.Index;
+import winnow.collector.judge.Judge;
+import winnow.collector.reading.IndexClient;
+import winnow.model.IdSet;
+import winnow.model.log.JudgeRecord.Size;
+import winnow.model.message.ExplainCalls;
+import winnow.model.message.ExplainCalls.Cursor;
+import winnow.model.message.ExplainCalls.Detachment;
+import winnow.model.message.ExplainCalls.Pending;
+import winnow.model.message.ExplainCalls.Selection;
+import winnow.model.message.ExplainCalls.Subtree;
+import winnow.model.message.ExplainCalls.Totals;
+import winnow.replica.Replica;
+
+/**
+ * Makes one page of a preview from the marks, in a fiber. Every partition orders its commits by how
+ * much each orphaned in all, so a page needs only the first few of each.
+ */
+final class Previewer {
+  private static final long JUDGE_PATIENCE_MS = 1_000;
+
+  /** A page takes no further commit once it has so many subtrees, or rows to read. */
+  private static final int ENOUGH_SUBTREES = 10_000;
+
+  private static final int ENOUGH_ROWS = 200_000;
+
+  private final Index index;
+  private final Selection selection;
+  private final ExplainReader reader;
+  private final TrashReader trash;
+  private final long judged;
+  private final boolean isCurrent;
+  private final Optional<Judge.Progress> walking;
+
+  Previewer(Replica replica, Index index, IndexClient copies, ExplainCalls.Preview question) {
+    this.index = index;
+    selection = question.selection();
+    replica.awaitPosition(question.need());
+    long lastCommit = question.lastCommit();
+    Explainer.awaitVerdict(replica, index, lastCommit, replica.loop().millis() + JUDGE_PATIENCE_MS);
+    Optional<Judge.Progress> progress =
+        index.marks().judged().through() < lastCommit
+            ? new TrashReader(replica, copies).progress()
+            : Optional.empty();
+    judged = index.marks().judged().through();
+    isCurrent = judged >= lastCommit;
+    walking = progress.filter(it -> it.commit() > Math.max(judged, selection.since()));
+    trash = new TrashReader(replica, copies);
+    reader = new ExplainReader(replica, index.limits().paging(), replica.position(), 0);
+  }
+
+  Pending page() {
+    int most = selection.commits();
+    List<Size> listed =
+        TrashReader.largest(
+            trash.askAll(
+                (to, need) ->
+                    new Questions.ListDetaches(
+                        to, need, selection.since(), selection.after(), most + 1)),
+            Questions.Listed::sizes,
+            most + 1);
+    List<Size> read = fewEnoughToRead(listed);
+    Map<Long, List<Share>> byCommit =
+        trash.shares(read.stream().mapToLong(Size::commit), true).stream()
+            .collect(Collectors.groupingBy(Share::commit));
+    List<Share> shares = new ArrayList<>();
+    int taken = 0;
+    while (taken < read.size() && shares.size() < ENOUGH_SUBTREES) {
+      shares.addAll(byCommit.getOrDefault(read.get(taken++).commit(), List.of()));
+    }
+    Cursor next = taken < listed.size() ? Cursor.at(listed.get(taken - 1)) : Cursor.END;
+
+    boolean isFirst = selection.after().equals(Cursor.START);
+    Questions.Sum sum = isFirst && next.equals(Cursor.END) ? sumOf(shares) : sumOfAll();
+    List<Subtree> subtrees = describe(shares);
+    Totals totals = sum.totals();
+    if (walking.isPresent() && walking.get().objects() > 0) {
+      Judge.Progress walk = walking.get();
+      totals = totals.plus(new Totals(1, walk.objects(), 0));
+      if (isFirst) {
+        subtrees.add(Subtree.uncounted(walk.commit(), walk.top(), walk.objects()));
+      }
+    }
+    subtrees.sort(Comparator.comparingLong(Subtree::objects).reversed());
+    return new Pending(subtrees, isCurrent && sum.isWhole(), totals, judged, next);
+  }
+
+  private List<Size> fewEnoughToRead(List<Size> sizes) {
+    int count = 0;
+    for (long rows = 0;
+        count < Math.min(sizes.size(), selection.commits()) && rows < ENOUGH_ROWS; ) {
+      rows += Math.min(sizes.get(count++).objects(), index.limits().early().objects());
+    }
+    return sizes.subList(0, count);
+  }
+
+  private static Questions.Sum sumOf(List<Share> shares) {
+    return new Questions.Sum(
+        shares.stream()
+            .map(share -> new Totals(1, share.objects(), share.bytes()))
+            .reduce(Totals.NONE, Totals::plus),
+        true);
+  }
+
+  private Questions.Sum sumOfAll() {
+    long each = Math.ceilDiv(selection.candidates(), trash.partitions());
+    List<Questions.Sum> sums =
+        trash.askAll((to, need) -> new Questions.GetSum(to, need, selection.since(), each));
+    return new Questions.Sum(
+        sums.stream().map(Questions.Sum::totals).reduce(Totals.NONE, Totals::plus),
+        sums.stream().allMatch(Questions.Sum::isWhole));
+  }
+
+  private List<Subtree> describe(List<Share> shares) {
+    Map<Long, Facts> tops =
+        reader.byId(IdSet.of(shares.stream().mapToLong(Share::first).toArray()));
+    IdSet parents = new IdSet();
+    if (isCurrent) {
+      tops.values().forEach(top -> Arrays.stream(top.formerParents()).forEach(parents::add));
+    }
+    IdSet reachable = reader.unmarkedAmong(parents);
+    List<Subtree> subtrees = new ArrayList<>();
+    for (Share share : shares) {
+      Optional<Facts> top =
+          Optional.ofNullable(tops.get(share.first()))
+              .filter(row -> row.mark().commit() == share.commit());
+      long commit = index.marks().knownCommit(share.commit());
+      // Linking one top of several, or a lesser one that is left, would not bring back the row.
+      boolean isOnlyTop = share.hasTop() && share.tops() == 1;
+      Detachment how =
+          top.map(row -> row.detachment(commit, id -> isOnlyTop && reachable.contains(id)))
+              .orElse(Detachment.unknown(share.first(), commit));
+      long lastUse = Math.max(share.commit(), top.map(Facts::used).orElse(0L));
+      subtrees.add(
+          new Subtree(
+              how,
+              share.objects(),
+              share.bytes(),
+              lastUse,
+              true,
+              share.commit(),
+              share.tops(),
+              share.weighed()));
+    }
+    return subtrees;
+  }
+}

@@ -1,0 +1,217 @@
+package winnow.collector.explain;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.TreeMap;
+import winnow.collector.explain.Questions.Share;
+import winnow.collector.index.Index;
+import winnow.collector.index.Row;
+import winnow.collector.index.trash.Detach;
+import winnow.collector.index.trash.Mark;
+import winnow.collector.index.trash.RowTotals;
+import winnow.collector.index.trash.Trash;
+import winnow.model.IdSet;
+import winnow.model.log.JudgeRecord;
+import winnow.model.message.DetachCalls;
+import winnow.model.message.ExplainCalls.Cursor;
+import winnow.model.message.ExplainCalls.Totals;
+import winnow.replica.Replica;
+import winnow.runtime.Network;
+
+/** Lists and counts one partition's marked objects that are not reclaimed. It changes nothing. */
+public final class TrashService {
+  private static final int DETACHES_A_TURN = 128;
+  private static final int MOST_UNFOLDED = 32_768;
+
+  private final Replica replica;
+  private final Index index;
+  private final Trash trash;
+  private final Weights weights;
+
+  /** For the oldest marks that are older than the window, the object that a commit used last. */
+  private final TreeMap<Mark, Long> used =
+      new TreeMap<>(Comparator.comparingLong(Mark::commit).thenComparingLong(Mark::top));
+
+  public TrashService(Replica replica, Index index) {
+    this.replica = replica;
+    this.index = index;
+    trash = index.marks().trash();
+    weights = new Weights(replica, index);
+    Network network = replica.network();
+    network.serve(Questions.ListDetaches.class, replica.partition(), this::list);
+    network.serve(Questions.GetShares.class, replica.partition(), this::shares);
+    network.serve(Questions.GetSum.class, replica.partition(), this::sum);
+    network.serve(Questions.GetNews.class, replica.partition(), this::news);
+  }
+
+  /** Is shown the old row of each object that a commit uses. */
+  public void beforeUse(Row old) {
+    Mark mark = index.marks().of(old);
+    if (mark.isNone()) {
+      return;
+    }
+    weights.beforeUse(old, mark);
+    if (mark.isSetBy(replica.time().floor())) {
+      used.put(mark, old.id());
+      if (used.size() > DetachCalls.MOST_IN_USE) {
+        forgetEndedUses();
+      }
+      if (used.size() > DetachCalls.MOST_IN_USE) {
+        used.pollLastEntry();
+      }
+    }
+  }
+
+  private Questions.Listed list(Questions.ListDetaches question) {
+    replica.awaitPosition(question.need());
+    return new Questions.Listed(largest(question.after(), question.since(), question.most(), 1));
+  }
+
+  private List<JudgeRecord.Size> largest(Cursor from, long since, int most, long leastObjects) {
+    List<JudgeRecord.Size> sizes = new ArrayList<>();
+    for (Cursor after = from; ; replica.loop().giveWay()) {
+      List<Detach> some = trash.largest(after, since, Math.min(most, DETACHES_A_TURN));
+      for (Detach detach : some) {
+        if (sizes.size() == most || detach.size().objects() < leastObjects) {
+          return sizes;
+        }
+        if (detach.groups().stream().anyMatch(group -> !waiting(group).isEmpty())) {
+          sizes.add(detach.size());
+        }
+        after = Cursor.at(detach.size());
+      }
+      if (some.isEmpty()) {
+        return sizes;
+      }
+    }
+  }
+
+  private Questions.Shares shares(Questions.GetShares question) {
+    replica.awaitPosition(question.need());
+    List<Share> shares = new ArrayList<>();
+    for (long commit : question.commits()) {
+      trash.find(commit).ifPresent(detach -> shares.addAll(shares(detach, question.weigh())));
+    }
+    return new Questions.Shares(shares);
+  }
+
+  private List<Share> shares(Detach detach, boolean weigh) {
+    List<Share> shares = new ArrayList<>();
+    for (Detach.Group group : List.copyOf(detach.groups())) {
+      IdSet ids = waiting(group);
+      if (ids.isEmpty()) {
+        continue;
+      }
+      IdSet tops = detach.tops().and(ids);
+      long objects = ids.size();
+      long first = ids.contains(group.top()) ? group.top() : (tops.isEmpty() ? ids : tops).next(0);
+      long bytes = 0;
+      boolean weighed = weigh;
+      if (weigh && trash.isLarge(detach.commit())) {
+        Weights.Weight weight = weights.of(new Mark(detach.size(), group.top()), ids);
+        bytes = weight.bytes();
+        weighed = weight.isWhole();
+      } else if (weigh) {
+        bytes = weights.bytesOf(ids);
+      }
+      shares.add(
+          new Share(detach.commit(), group.top(), first, tops.size(), objects, bytes, weighed));
+      replica.loop().giveWay();
+    }
+    return shares;
+  }
+
+  private Questions.Sum sum(Questions.GetSum question) {
+    replica.awaitPosition(question.need());
+    Totals totals = inBitmaps(question.since(), 1);
+    if (question.since() == 0) {
+      Questions.Sum inRows = withoutUnfolded(index.marks().totals().all(), 1);
+      return new Questions.Sum(totals.plus(inRows.totals()), inRows.isWhole());
+    }
+    long examined = 0;
+    for (long after = question.since(); examined < question.mostObjects(); ) {
+      List<Detach> some = trash.after(after, DETACHES_A_TURN);
+      if (some.isEmpty()) {
+        return new Questions.Sum(totals, true);
+      }
+      for (Detach detach : some) {
+        Totals more = trash.isLarge(detach.commit()) ? Totals.NONE : totalsOf(detach);
+        totals = totals.plus(more);
+        examined += more.objects();
+      }
+      after = some.getLast().commit();
+      replica.loop().giveWay();
+    }
+    return new Questions.Sum(totals, false);
+  }
+
+  private Questions.News news(Questions.GetNews question) {
+    replica.awaitPosition(question.need());
+    weights.forgetEnded();
+    forgetEndedUses();
+    List<DetachCalls.InUse> uses = new ArrayList<>();
+    used.forEach(
+        (mark, id) -> {
+          Row row = index.row(id);
+          if (row != null) {
+            uses.add(new DetachCalls.InUse(mark.commit(), mark.top(), id, row.used(), 0));
+          }
+        });
+    long large = index.limits().early().objects();
+    return new Questions.News(
+        largest(Cursor.START, 0, DetachCalls.MOST_LISTED, DetachCalls.LEAST_LISTED),
+        inBitmaps(0, large)
+            .plus(withoutUnfolded(index.marks().totals().ofLargeCommits(), large).totals()),
+        uses);
+  }
+
+  /**
+   * The running sums hear of a large Execute in steps. This takes out the rest of it, unless that
+   * would mean reading too many rows without giving way.
+   */
+  private Questions.Sum withoutUnfolded(Totals sums, long leastObjects) {
+    IdSet ids = new IdSet();
+    replica.reclaimed().unfolded().forEach(set -> ids.addAll(trash.withoutLarge(set.condemned())));
+    if (ids.size() > MOST_UNFOLDED) {
+      return new Questions.Sum(sums, false);
+    }
+    Totals left = sums;
+    for (long id : ids.toArray()) {
+      Row row = replica.reclaimed().isFolded(id) ? null : index.row(id);
+      if (row != null && row.mark().size().objects() >= leastObjects) {
+        left = left.plus(RowTotals.of(id, row.mark(), row.size()).times(-1));
+      }
+    }
+    return new Questions.Sum(left, true);
+  }
+
+  /** A use keeps nothing once its window is over, or the object has been linked again. */
+  private void forgetEndedUses() {
+    used.entrySet()
+        .removeIf(
+            use -> {
+              Row row = index.row(use.getValue());
+              return row == null
+                  || row.used() <= replica.time().floor()
+                  || !index.marks().of(row).equals(use.getKey());
+            });
+  }
+
+  private Totals inBitmaps(long since, long leastObjects) {
+    return trash.large().stream()
+        .filter(detach -> detach.commit() > since && detach.size().objects() >= leastObjects)
+        .map(this::totalsOf)
+        .reduce(Totals.NONE, Totals::plus);
+  }
+
+  private Totals totalsOf(Detach detach) {
+    return shares(detach, true).stream()
+        .map(share -> new Totals(share.hasTop() ? 1 : 0, share.objects(), share.bytes()))
+        .reduce(Totals.NONE, Totals::plus);
+  }
+
+  private IdSet waiting(Detach.Group group) {
+    return group.ids().without(replica.reclaimed().among(group.ids()));
+  }
+}
