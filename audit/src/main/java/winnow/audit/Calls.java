@@ -37,7 +37,8 @@ final class Calls {
    * @param edges covers every referrer, reclaimed ones included
    * @param marks a sum over the marks that are in rows
    * @param detached the objects that have those marks
-   * @param unjudged the objects that were used after the last judged commit
+   * @param unjudged the objects that were used after the last judged commit, and the referents of
+   *     those that may have been reclaimed ahead of the judge
    */
   record IndexSums(
       long next,

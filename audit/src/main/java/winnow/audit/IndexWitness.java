@@ -87,6 +87,9 @@ public final class IndexWitness {
                         partition -> new Calls.Unreleased(partition, new IdSet(), new IdSet()));
                 share.referrers().add(row.id());
                 share.targets().add(target);
+                if (row.mark() == 0) {
+                  unjudged.add(target);
+                }
               }
             });
     return new Calls.IndexSums(

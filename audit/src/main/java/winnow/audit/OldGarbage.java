@@ -41,21 +41,26 @@ final class OldGarbage {
     this.mark = mark;
     reachable = mark.from(IdSet.of(Ids.ROOT));
     left = mark.unmarked();
-    long mayHaveBeen = build.unjudged() ? reachable - 1 + left.size() : 0;
+    long all = reachable + left.size();
+    Size mayHaveBeen = new Size(0, build.unjudged() ? all - 1 : 0, all);
     for (LimitCalls.Question question : terms.standing()) {
       if (question.commit() <= build.base()) {
-        note(
-            question.commit(),
-            takeBelow(question.commit(), question.tops()),
-            question.mostObjects());
-        mayHaveBeen = Math.max(mayHaveBeen, question.mostObjects());
+        // Earlier releases did not note how many were reachable.
+        long before = question.reachable() == 0 ? all : question.reachable();
+        Size asked = new Size(question.commit(), question.mostObjects(), before);
+        note(asked, takeBelow(question.commit(), question.tops()));
+        mayHaveBeen =
+            new Size(
+                0,
+                Math.max(mayHaveBeen.objects(), asked.objects()),
+                Math.min(mayHaveBeen.reachable(), before));
       }
     }
     long commit = build.base();
-    while (terms.approves(commit) || terms.standing(commit).isPresent()) {
+    while (terms.approves(commit) || terms.question(commit).isPresent()) {
       commit--;
     }
-    note(commit, takeTheRest(commit), mayHaveBeen);
+    note(new Size(commit, mayHaveBeen.objects(), mayHaveBeen.reachable()), takeTheRest(commit));
   }
 
   /** How many objects the root reached at the base, itself included. */
@@ -125,10 +130,10 @@ final class OldGarbage {
     return ids.size();
   }
 
-  private void note(long commit, long objects, long mayHaveBeen) {
-    if (objects > 0) {
-      long size = Math.max(objects, mayHaveBeen);
-      sizes.put(commit, new Size(commit, size, Math.max(reachable + objects, size + 1)));
+  private void note(Size least, long found) {
+    if (found > 0) {
+      long objects = Math.max(found, least.objects());
+      sizes.put(least.commit(), new Size(least.commit(), objects, least.reachable()));
     }
   }
 }

@@ -31,7 +31,7 @@ final class RankCheck {
   private final Unsupported unsupported = new Unsupported(new IdSet(), new IdSet());
   private List<Calls.Sampled> waiting = new ArrayList<>();
 
-  /** By the first {@link #add}, the verdicts must have the pins and the large detaches. */
+  /** By the first {@link #add}, the verdicts must have the large detaches. */
   RankCheck(Panel panel, Verdicts verdicts) {
     this.panel = panel;
     this.verdicts = verdicts;
@@ -48,6 +48,7 @@ final class RankCheck {
   /** In a fiber, after the last {@link #add}. */
   Unsupported finish() {
     checkWaiting();
+    unsupported.living().removeAll(verdicts.unjudged());
     return unsupported;
   }
 
@@ -70,9 +71,8 @@ final class RankCheck {
         if (!object.rank().equals(Rank.OLD) && lower.findAny().isEmpty()) {
           unsupported.detached().add(object.id());
         }
-      } else if (!verdicts.unjudged().contains(object.id())
-          && lower.noneMatch(
-              id -> !gone.contains(id) && (object.support() < 0 || id == object.support()))) {
+      } else if (lower.noneMatch(
+          id -> !gone.contains(id) && (object.support() < 0 || id == object.support()))) {
         unsupported.living().add(object.id());
       }
     }

@@ -9,7 +9,8 @@ import winnow.model.IdSet;
  * may differ only below an object that a later commit used, or that is pinned.
  *
  * @param detached the objects that have a mark, and are not reclaimed
- * @param unjudged those that were used after the last judged commit, or are pinned
+ * @param unjudged those that were used after the last judged commit, or are pinned, or have lost a
+ *     referrer to a commit that overtook the judge
  */
 record Verdicts(IdSet detached, IdSet unjudged) {
   Verdicts() {

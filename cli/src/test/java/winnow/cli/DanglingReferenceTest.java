@@ -120,7 +120,7 @@ class DanglingReferenceTest {
         });
   }
 
-  /** The promise is suspended for a window after each build of the index. */
+  /** The promise is suspended for a window after a build that could not replay the window. */
   private static String summaryAfterTheBuild(WinnowClient client) {
     await("that window is over", () -> !client.status().getSummary().contains("a new index"));
     return client.status().getSummary();

@@ -43,9 +43,12 @@ public final class VersionKeeper {
         Arrays.stream(asked).map(HashCommon::murmurHash3).sum() & Long.MAX_VALUE);
   }
 
-  /** Any commit through this TID that needs approval has been asked about. */
+  /**
+   * Any commit through this TID that needs approval has been asked about, before a build or since.
+   */
   private long decidedThrough(long oldestSnapshot) {
-    return Math.min(oldestSnapshot, state.judged().through());
+    long judged = Math.max(state.judged().through(), state.rebuild().judgedThrough());
+    return Math.min(oldestSnapshot, judged);
   }
 
   /** Whether a commit that dropped a reference is kept, once it has left the window. */

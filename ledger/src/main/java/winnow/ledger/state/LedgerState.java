@@ -398,7 +398,8 @@ public final class LedgerState {
 
   /** Whether orphans wait for a build, or for the windows that a build started again. */
   public boolean windowsRestarted() {
-    return rebuild.wanted() || clock.time().floor() < rebuild.base();
+    return rebuild.wanted()
+        || Math.max(clock.time().floor(), clock.foundingCommit()) < rebuild.base();
   }
 
   /** For each node that is down, the least time that it has been so. */

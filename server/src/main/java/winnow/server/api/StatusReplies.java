@@ -112,7 +112,7 @@ final class StatusReplies {
     } else if (!status.windowStopped().isEmpty()) {
       verdict = "is suspended: the window's clock stands still, because " + status.windowStopped();
     } else if (status.windowsRestarted()) {
-      verdict = "is suspended: the index is being built, or its build started the windows again";
+      verdict = "is suspended: a new index is being built, or has started the windows again";
     } else if (status.sweeps().stream().anyMatch(Status.Sweep::awaitsApproval)) {
       verdict = "is suspended for a sweep that awaits approval";
     } else if (status.setsKeptByUse() > 0) {

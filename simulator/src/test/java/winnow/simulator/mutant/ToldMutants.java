@@ -25,6 +25,7 @@ final class ToldMutants {
   private static final String PLANNER = "store/freeing/FreeingPlanner";
   private static final String REFILL = "replica/partition/RebuildSession";
   private static final String REBUILD = "RebuildStoriesTest";
+  private static final String REPLAY = "WindowReplayStoriesTest";
   private static final String WRONG_INDEX = "WrongIndexStoriesTest";
   private static final String CAUSES = "collector/limit/Causes";
   private static final String RANK_STORIES = "RankStoriesTest";
@@ -337,7 +338,49 @@ final class ToldMutants {
                       "hints.run(cluster.topology(), caughtUp);")),
               REBUILD,
               "hintsLeadToTheRootThoughChildrenHaveLowerIdsThanTheirParents",
-              "rows from a leaf to the top"),
+              "given a support"),
+          new Told(
+              new Mutant(
+                  "replay_saves",
+                  swap(
+                      "collector/rebuild/WindowSender",
+                      "edit.tid() >= from",
+                      "edit.tid() >= from && weight(edit) > LINKS_AN_EDIT")),
+              REPLAY,
+              "aPlainSaveStillKeepsAnOrphanForAWindow",
+              "RECLAIMED_IN_WINDOW"),
+          new Told(
+              new Mutant(
+                  "replay_resumes",
+                  drop(
+                      "collector/index/Index",
+                      ".filter(_ -> !WindowReplay.isUnfinished(replica.rows()))")),
+              REPLAY,
+              "aCopyThatLosesPowerInTheMiddleOfALargeCommitGoesOnWithIt",
+              "alarms"),
+          new Told(
+              new Mutant(
+                  "flood_as_of_base",
+                  swap("collector/rebuild/HintSetter", "index.marks().base()", "marker")),
+              REPLAY,
+              "aMoveInsideTheWindowIsJudgedFromTheSupportsBeforeIt",
+              "WRONG_VERDICT"),
+          new Told(
+              new Mutant("old_unjudged", swap("audit/OldGarbage", "build.unjudged()", "false")),
+              REPLAY,
+              "theRestOfADetachThatWasNeverJudgedWaitsThoughItIsWithinTheLimit",
+              "PAST_THE_LIMIT"),
+          new Told(
+              new Mutant("old_questions", swap("audit/OldGarbage", "asked.objects()", "0")),
+              REPLAY,
+              "whatHasLeftTheTopsOfAStandingQuestionGoesOnWaiting",
+              "PAST_THE_LIMIT"),
+          new Told(
+              new Mutant(
+                  "audit_excuses", swap("audit/Verdicts", "wrong.and(unjudged)", "wrong.copy()")),
+              "AuditStoriesTest",
+              "soIsAMarkOnAReachableObject",
+              "findings"),
           new Told(
               new Mutant("slice_overlap", swap(REFILL, "part.takenThrough()", "-1")),
               WRONG_INDEX,
@@ -370,7 +413,7 @@ final class ToldMutants {
               new Mutant(
                   "build_again",
                   swap("audit/Audit", "findings.indexMismatches() > 0;", "false;"),
-                  swap("audit/Auditor", "findings.indexMismatches() == 0 ||", "true ||")),
+                  swap("audit/NewIndexAudit", "findings.indexMismatches() == 0 ||", "true ||")),
               WRONG_INDEX,
               "aBuildThatFailsItsAuditIsMadeAgainAndNeverCountsAsBuilt",
               "no build began"),

@@ -9,10 +9,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import winnow.collector.index.CollectorTuning;
 import winnow.model.Role;
-import winnow.model.log.LedgerRecord;
 import winnow.model.log.Notice;
 import winnow.model.message.LedgerCalls;
-import winnow.model.message.Order;
 import winnow.model.message.Status;
 import winnow.replica.RescueCalls;
 import winnow.replica.partition.CopyCalls;
@@ -80,30 +78,6 @@ class HealthStoriesTest {
     story.world.runFor(60_000);
     assertThat(story.status().nodes()).noneMatch(node -> node.member().name().equals(dead.name()));
     assertThat(story.status().healthy()).isTrue();
-  }
-
-  @Test
-  void theStatusSaysThatOrphansWaitUntilAWindowAfterARebuild() {
-    story.order(new Order.SetGrace(600_000));
-    long orphan = story.child(Story.ROOT);
-    story.unlink(Story.ROOT, orphan);
-    story.world.runFor(500_000);
-    assertThat(story.status().windowsRestarted()).isFalse();
-    story.order(new Order.Rebuild());
-    story.runUntil(record -> record instanceof LedgerRecord.Rebuilt);
-    story.world.runFor(300_000);
-    story.restart(story.fleet.nodes(Role.LEDGER));
-    story.world.runFor(250_000);
-
-    assertThat(story.present(orphan)).containsExactly(orphan);
-    assertThat(story.status().healthy()).isTrue();
-    assertThat(story.status().windowsRestarted()).isTrue();
-    assertThat(story.status().blockers()).anyMatch(blocker -> blocker.contains("window again"));
-
-    story.world.runFor(70_000);
-    assertThat(story.present(orphan)).isEmpty();
-    assertThat(story.status().windowsRestarted()).isFalse();
-    assertThat(story.status().blockers()).isEmpty();
   }
 
   @Test

@@ -224,7 +224,9 @@ class RankStoriesTest {
     story.settle();
   }
 
+  /** What is older than the floor is not replayed, and so gets its supports from the build. */
   private void rebuild(Runnable afterTheMarker) {
+    story.runUntilFloorPasses(story.oracle.lastCommit());
     story.order(new Order.Rebuild());
     story.runUntil(record -> record instanceof Notice.Rebuild);
     afterTheMarker.run();
