@@ -36,7 +36,8 @@ class MutantTest {
   @TempDir Path scratch;
 
   static Stream<Mutant> mutants() {
-    return Stream.concat(Mutants.ALL.stream(), PrepareMutants.SEEDED.stream())
+    return Stream.of(Mutants.ALL, PrepareMutants.SEEDED, UndoMutants.SEEDED)
+        .flatMap(List::stream)
         .filter(MutantTest::isWanted);
   }
 

@@ -72,6 +72,11 @@ final class UndoMutants {
               "aRelinkThatFoundNothingToDoDoesNotLinkLater",
               "no client sent"));
 
+  static final List<Mutant> SEEDED =
+      List.of(
+          new Mutant(
+              "late_undo", drop("gateway/Rescues", "requireNotDroppedSince(ticket, linked);")));
+
   private UndoMutants() {}
 
   private static Told told(String rule, Mutant.Edit edit, String story, String symptom) {

@@ -12,7 +12,9 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.gateway.Refusal;
+import winnow.ledger.CommitCalls;
 import winnow.model.Role;
 import winnow.model.message.Api;
 import winnow.model.message.Order;
@@ -280,6 +282,33 @@ class UndoStoriesTest {
 
     story.ask(story.client.relink(ticket(), folder[5], parent));
     assertThat(newest(parent).refs()).endsWith(folder[5]);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/late-relink-undid-a-later-detach.md",
+      withExceptions = AssertionError.class)
+  void norDoesOneThatIsHeldUpAfterItsCheck() {
+    story.order(new Order.Pause("accident"));
+    story.unlink(parent, folder[5]);
+    story
+        .world
+        .wires()
+        .delay(
+            it ->
+                it.reply() == null
+                        && it.request() instanceof CommitCalls.Propose proposal
+                        && proposal.rescues()
+                    ? 300
+                    : 0);
+    story.client.loop().fork(story.client.relink(ticket(), folder[5], parent));
+    story.world.runFor(100);
+
+    story.link(ROOT, folder[5]);
+    story.unlink(ROOT, folder[5]);
+    story.world.runFor(5_000);
+
+    assertThat(newest(parent).refs()).doesNotContain(folder[5]);
   }
 
   @Test
