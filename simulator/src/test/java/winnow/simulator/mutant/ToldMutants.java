@@ -329,7 +329,7 @@ final class ToldMutants {
                   never("collector/rebuild/HintSetter", "mayHaveBetter(row, parent)")),
               RANK_STORIES,
               "aBuiltIndexQueuesNoSurvivorThatKeepsItsParent",
-              "survivors queued"),
+              "given a support"),
           new Told(
               new Mutant(
                   "build_hints",

@@ -74,7 +74,7 @@ class RankStoriesTest {
 
   @Test
   void aBuiltIndexQueuesNoSurvivorThatKeepsItsParent() {
-    reclaimAfterABuild();
+    assertThat(reclaimAfterABuild()).as("given a support").isEmpty();
   }
 
   @Test
@@ -95,22 +95,26 @@ class RankStoriesTest {
                 && message.reply() != null
                 && lost.add(message.from()));
 
-    reclaimAfterABuild();
+    assertThat(reclaimAfterABuild()).as("given a support").isEmpty();
 
     assertThat(lost).isNotEmpty();
   }
 
-  private void reclaimAfterABuild() {
+  /** Returns the supports that the judge had to find. */
+  private List<Lowered> reclaimAfterABuild() {
     long[] living = story.treeWithParentPointers(200, 3);
     long[] doomed = story.treeWithParentPointers(5, 3);
     story.commit(draft -> Arrays.stream(living).skip(100).forEach(id -> draft.link(doomed[1], id)));
     rebuild(() -> {});
+
+    List<Lowered> lines = story.watchVerdictLines();
 
     story.unlink(ROOT, doomed[0]);
     story.settle();
 
     assertThat(story.counted("survivors_released")).isGreaterThanOrEqualTo(100);
     assertThat(story.counted("survivors_queued")).as("survivors queued").isZero();
+    return lines;
   }
 
   @Test
@@ -136,9 +140,12 @@ class RankStoriesTest {
     rebuild(() -> {});
     story.commit(draft -> Arrays.stream(leaves).forEach(leaf -> draft.link(pin, leaf)));
 
+    List<Lowered> lines = story.watchVerdictLines();
+
     story.unlink(ROOT, pin);
     story.settle();
 
+    assertThat(lines).as("given a support").isEmpty();
     assertThat(story.counted("survivors_queued") + story.counted("ranks_lowered")).isZero();
   }
 

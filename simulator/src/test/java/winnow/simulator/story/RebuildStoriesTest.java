@@ -20,7 +20,6 @@ import winnow.model.Ids;
 import winnow.model.Member;
 import winnow.model.Role;
 import winnow.model.log.CollectorRecord;
-import winnow.model.log.JudgeRecord;
 import winnow.model.log.LedgerRecord;
 import winnow.model.log.Notice;
 import winnow.model.message.AuditCalls;
@@ -332,13 +331,7 @@ class RebuildStoriesTest {
     story.order(new Order.Rebuild());
     story.runUntil(record -> record instanceof LedgerRecord.Rebuilt);
     story.settle();
-    List<CollectorRecord.Lowered> lines = new ArrayList<>();
-    story.oracle.watch(
-        entry -> {
-          if (entry.record() instanceof JudgeRecord.Verdict verdict) {
-            lines.addAll(verdict.lines());
-          }
-        });
+    List<CollectorRecord.Lowered> lines = story.watchVerdictLines();
 
     story.commit(draft -> draft.unlink(tree[5], leaf).unlink(tree[21], tree[5]));
     story.settle();

@@ -10,6 +10,8 @@ import java.util.stream.LongStream;
 import winnow.collector.index.CollectorTuning;
 import winnow.model.Ids;
 import winnow.model.Role;
+import winnow.model.log.CollectorRecord;
+import winnow.model.log.JudgeRecord;
 import winnow.model.log.LogRecord;
 import winnow.model.log.Notice;
 import winnow.model.message.Api;
@@ -215,6 +217,18 @@ final class Story {
           }
         });
     return attempts;
+  }
+
+  /** The ranks and supports that verdicts give from now on. */
+  List<CollectorRecord.Lowered> watchVerdictLines() {
+    List<CollectorRecord.Lowered> lines = new ArrayList<>();
+    oracle.watch(
+        entry -> {
+          if (entry.record() instanceof JudgeRecord.Verdict verdict) {
+            lines.addAll(verdict.lines());
+          }
+        });
+    return lines;
   }
 
   void runUntilFloorPasses(long tid) {

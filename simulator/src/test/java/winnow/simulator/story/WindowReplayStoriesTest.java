@@ -205,9 +205,10 @@ class WindowReplayStoriesTest {
   void aCopyThatLosesPowerInTheMiddleOfALargeCommitGoesOnWithIt() {
     Node victim = collectors.getLast();
     MemoryDisk disk = victim.machine().disk();
+    long[] documents = story.folder(10_000, 1);
     story.runUntilFloorPasses(story.oracle.lastCommit());
-    story.child(ROOT);
-    story.treeWithParentPointers(10_000, 10);
+    long other = story.child(ROOT);
+    story.commit(draft -> Arrays.stream(documents).forEach(id -> draft.link(other, id)));
     story.world.runFor(10_000);
     victim.machine().setHeapBytes(4 << 20);
     story.fleet.dismissOracle();
