@@ -52,11 +52,15 @@ final class Overtaker {
   /** In a fiber. It may stop at an earlier commit than the lens's. */
   Found find() {
     Agenda agenda = rows.listEvents(true);
-    List<Long> commits = List.copyOf(agenda.commitsThrough(agenda.through()).keySet());
+    List<Long> commits = new ArrayList<>();
     List<Promise<LongSet>> searches = new ArrayList<>();
-    for (long tid : commits) {
-      searches.add(context.replica().loop().fork(() -> orphansOf(tid, agenda)));
-    }
+    agenda
+        .commitsThrough(agenda.through())
+        .forEach(
+            (tid, touched) -> {
+              commits.add(tid);
+              searches.add(context.replica().loop().fork(() -> orphansOf(tid, touched, agenda)));
+            });
     IdSet ids = new IdSet();
     LongSummaryStatistics tids = new LongSummaryStatistics();
     List<LongSet> found = Promise.awaitAll(searches);
@@ -71,10 +75,9 @@ final class Overtaker {
   }
 
   /** Those of the commit's orphans that nothing has used since, and whose referrers are known. */
-  private LongSet orphansOf(long tid, Agenda agenda) {
+  private LongSet orphansOf(long tid, LongList touched, Agenda agenda) {
     try {
       GraphAt graph = graphAt(tid);
-      LongList touched = agenda.commitsThrough(tid).get(tid);
       LongSet unreachable = unreachableFrom(touched, graph);
       long most = unreachable.size() + agenda.createdBy(tid);
       // The commit that is being walked may have left nothing reachable.

@@ -1,5 +1,7 @@
 package winnow.collector.rebuild;
 
+import static java.util.Objects.requireNonNull;
+
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -192,12 +194,13 @@ public final class GraphSender {
     slices.slice(
         request.marker(),
         frozen -> {
-          StoreView.Edits some = frozen.edits(request.base(), next.get(), slices.stepRows());
+          StoreView.Edits some =
+              frozen.edits(request.base(), requireNonNull(next.get()), slices.stepRows());
           edits.addAll(some.edits());
           some.edits().forEach(edit -> links.add(WindowSender.weight(edit)));
           next.set(some.next());
           return !some.next().equals(StoreView.Place.END) && links.sum() < View.SCAN_REFS;
         });
-    return new StoreView.Edits(edits, next.get());
+    return new StoreView.Edits(edits, requireNonNull(next.get()));
   }
 }
