@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import winnow.ledger.feed.ChangePage;
@@ -13,6 +14,7 @@ import winnow.ledger.leader.Leader;
 import winnow.ledger.leader.VersionKeeper;
 import winnow.ledger.state.LedgerTable;
 import winnow.model.IdSet;
+import winnow.model.log.Keeping;
 import winnow.model.message.Request;
 import winnow.model.message.UndoCalls;
 import winnow.runtime.Addressing;
@@ -89,8 +91,10 @@ final class UndoAnswers {
   }
 
   private List<DropHistory.Drop> keptAmong(LedgerTable table, long[] tids) {
-    return table
-        .drops()
-        .among(Arrays.stream(tids).filter(VersionKeeper.kept(table.state())).toArray(), loop);
+    LongPredicate asked = VersionKeeper.asked(table.state());
+    Keeping keeping = table.state().clock().time().keeping();
+    IdSet harmless = table.verdicts().harmlessAmong(tids, loop);
+    LongPredicate kept = asked.or(tid -> keeping.keepsDetachesAt(tid) && !harmless.contains(tid));
+    return table.drops().among(Arrays.stream(tids).filter(kept).toArray(), loop);
   }
 }

@@ -48,18 +48,16 @@ public final class VersionKeeper {
     return Math.min(oldestSnapshot, state.judged().through());
   }
 
-  /** Whether a commit that dropped a reference is kept, once it has left the window. */
-  public static LongPredicate kept(LedgerState state) {
-    Keeping keeping = state.clock().time().keeping();
-    IdSet asked = IdSet.of(awaited(state).toArray());
-    return commit -> keeping.keepsDetachesAt(commit) || asked.contains(commit);
+  /** Whether a commit is kept for its question. */
+  public static LongPredicate asked(LedgerState state) {
+    return IdSet.of(awaited(state).toArray())::contains;
   }
 
   /** For the status. */
   static List<String> describe(LedgerState state) {
     Notice.Tick time = state.clock().time();
     List<String> which = new ArrayList<>();
-    if (!state.pauses().isEmpty() && time.keeping().after() != 0) {
+    if (time.keeping().after() != 0) {
       which.add("every detach after TID " + time.keeping().after());
     }
     long[] asked = awaited(state).filter(commit -> commit <= time.oldestSnapshot()).toArray();

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import winnow.gate.OpenSet;
 import winnow.gate.OpenSets;
@@ -212,7 +213,8 @@ public final class LedgerState {
         judged);
   }
 
-  void apply(Batch batch) {
+  /** {@code verdicts} gets each verdict that counts, and the TID after which it judges. */
+  void apply(Batch batch, BiConsumer<Long, JudgeRecord.Verdict> verdicts) {
     if (batch.previous() != position) {
       throw new IllegalStateException(
           "the log has a gap: this member is at "
@@ -240,6 +242,7 @@ public final class LedgerState {
         case Notice notice -> apply(notice);
         case LedgerRecord record -> apply(record);
         case JudgeRecord.Verdict verdict when judged.isFollowedBy(verdict) -> {
+          verdicts.accept(Math.max(judged.through(), rebuild.base()), verdict);
           judged = verdict.result();
           questions.judged(position, verdict, clockMs());
         }

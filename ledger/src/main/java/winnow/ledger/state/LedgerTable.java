@@ -9,6 +9,7 @@ import winnow.gate.OpenSets;
 import winnow.ledger.feed.ChangeHistory;
 import winnow.ledger.feed.DropHistory;
 import winnow.ledger.feed.FeedTuning;
+import winnow.ledger.feed.VerdictHistory;
 import winnow.model.codec.Codec;
 import winnow.model.codec.Since;
 import winnow.model.log.Batch;
@@ -62,6 +63,7 @@ public final class LedgerTable {
   private final RetainedLog log;
   private final ChangeHistory changes;
   private final DropHistory drops;
+  private final VerdictHistory verdicts;
 
   /** Where the log has been cut, and its files are not yet seen to be gone. Oldest first. */
   private final ArrayDeque<RetainedLog.Mark> released = new ArrayDeque<>();
@@ -83,6 +85,7 @@ public final class LedgerTable {
     changes =
         new ChangeHistory(table, head.state().position(), head.state().lastCommit(), feedTuning);
     drops = new DropHistory(table);
+    verdicts = new VerdictHistory(table);
     log = new RetainedLog(consensus, table, head.log());
   }
 
@@ -95,7 +98,7 @@ public final class LedgerTable {
   }
 
   public void apply(Place at, Batch batch, int bytes) {
-    state.apply(batch);
+    state.apply(batch, verdicts::add);
     changes.apply(batch);
     drops.apply(batch);
     place = at;
@@ -116,6 +119,10 @@ public final class LedgerTable {
 
   public DropHistory drops() {
     return drops;
+  }
+
+  public VerdictHistory verdicts() {
+    return verdicts;
   }
 
   public ReadDamage damage() {
@@ -144,6 +151,7 @@ public final class LedgerTable {
     state.prepared().save(state.clockMs(), rows::add);
     changes.save(rows::add);
     drops.save(rows::add);
+    verdicts.save(rows::add);
     long kept = state.history().at(state.clockMs() - changes.leastKeptMs()).position();
     long expired = Math.min(kept, state.clock().time().floor());
     long dropsExpired =
@@ -158,6 +166,7 @@ public final class LedgerTable {
         () -> {
           changes.dropThrough(expired, rows::add);
           drops.dropThrough(dropsExpired, asked, rows::add);
+          verdicts.dropThrough(dropsExpired, rows::add);
           rows.add(head.toRow());
           table.write(rows);
         });

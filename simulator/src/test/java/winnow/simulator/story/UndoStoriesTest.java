@@ -110,6 +110,18 @@ class UndoStoriesTest {
   }
 
   @Test
+  void aPauseDoesNotKeepWhatAMoveReplaced() {
+    story.order(new Order.Pause("accident"));
+    long move = story.commit(draft -> draft.unlink(parent, folder[5]).link(ROOT, folder[5]));
+    long detach = story.unlink(ROOT, folder[5]);
+    story.world.runFor(LONG_MS);
+
+    assertThat(isOnDisk(original)).as("what a move replaced").isFalse();
+    refusal(() -> undo(move, false), Refusal.Code.SNAPSHOT_TOO_OLD);
+    assertThat(undo(detach, false).written()).containsExactly(ROOT);
+  }
+
+  @Test
   void theLinksComeBackAfterTheParentsLaterVersionsHaveGone() {
     story.order(new Order.Pause("accident"));
     long tid = story.commit(draft -> draft.unlink(parent, folder[5]).unlink(parent, folder[30]));

@@ -1,0 +1,96 @@
+package winnow.ledger.feed;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import winnow.model.IdSet;
+import winnow.model.codec.Codec;
+import winnow.model.log.JudgeRecord;
+import winnow.runtime.KeyValueReader;
+import winnow.runtime.KeyValues;
+import winnow.runtime.Keys;
+import winnow.runtime.Loop;
+
+/**
+ * The commits that the judge has found to orphan nothing, such as moves. A pause need not keep what
+ * those replaced. Its rows are saved and dropped with those of the {@link DropHistory}.
+ */
+public final class VerdictHistory {
+  private static final char STRETCHES = 'v';
+  private static final Codec<Stretch> STRETCH = Codec.of(Stretch.class);
+
+  /** Of the commits after one TID and through another, only these detached anything. */
+  record Stretch(long after, long through, IdSet detaching) {
+    boolean clears(long tid) {
+      return after < tid && tid <= through && !detaching.contains(tid);
+    }
+  }
+
+  private final KeyValueReader table;
+  private final ExpiringRows expiring;
+
+  /** Those of the last save, which may not be durable yet, and then those that are unsaved. */
+  private final List<Stretch> recent = new ArrayList<>();
+
+  private int saving;
+
+  public VerdictHistory(KeyValueReader table) {
+    this.table = table;
+    expiring = new ExpiringRows(table, STRETCHES);
+  }
+
+  /** For a verdict that counts, and that judges the commits after this TID. */
+  public void add(long after, JudgeRecord.Verdict verdict) {
+    long through = verdict.result().through();
+    if (through > after) {
+      boolean joins = recent.size() > saving && recent.getLast().through() == after;
+      Stretch earlier = joins ? recent.removeLast() : new Stretch(after, after, new IdSet());
+      verdict.sizes().forEach(size -> earlier.detaching().add(size.commit()));
+      // What is cut and then pasted has no orphans, but the cut did detach it.
+      verdict.result().pins().forEach(pin -> earlier.detaching().add(pin.cut()));
+      recent.add(new Stretch(earlier.after(), through, earlier.detaching()));
+    }
+  }
+
+  /** In a fiber: those of these ascending TIDs that are known to have orphaned nothing. */
+  public IdSet harmlessAmong(long[] tids, Loop loop) {
+    IdSet harmless = new IdSet();
+    recent.forEach(stretch -> Arrays.stream(tids).filter(stretch::clears).forEach(harmless::add));
+    loop.awaitOffloaded(
+        () -> {
+          Stretch stretch = new Stretch(0, 0, new IdSet());
+          for (long tid : tids) {
+            stretch = tid > stretch.through() ? savedFrom(tid) : stretch;
+            if (stretch.clears(tid)) {
+              harmless.add(tid);
+            }
+          }
+        });
+    return harmless;
+  }
+
+  /** Hands over the rows of the next save. The one before it must be durable. */
+  public void save(Consumer<KeyValues.Change> rows) {
+    recent.subList(0, saving).clear();
+    saving = recent.size();
+    for (Stretch stretch : recent) {
+      rows.accept(
+          new KeyValues.Change(
+              Keys.of(STRETCHES, stretch.through()), STRETCH.encodeVersioned(stretch)));
+    }
+  }
+
+  /** Blocks. Hands over the removal of the rows through a TID. */
+  public void dropThrough(long tid, Consumer<KeyValues.Change> rows) {
+    expiring.dropThrough(tid, rows);
+  }
+
+  private Stretch savedFrom(long tid) {
+    try (KeyValueReader.Scan scan = table.scan(Keys.of(STRETCHES, tid), Keys.after(STRETCHES))) {
+      return scan.next()
+          ? STRETCH.decodeVersioned(scan.value(), "the history of verdicts")
+          : new Stretch(Long.MAX_VALUE, Long.MAX_VALUE, new IdSet());
+    }
+  }
+}
