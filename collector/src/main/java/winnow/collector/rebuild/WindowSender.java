@@ -79,7 +79,7 @@ final class WindowSender implements AutoCloseable {
   }
 
   static long weight(Edit edit) {
-    return LINKS_AN_EDIT + edit.diff().added().length + edit.diff().dropped().length;
+    return (long) LINKS_AN_EDIT + edit.diff().added().length + edit.diff().dropped().length;
   }
 
   /**

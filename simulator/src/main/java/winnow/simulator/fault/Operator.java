@@ -71,7 +71,7 @@ final class Operator {
   }
 
   Runnable limitSweeps() {
-    long most = 1 + dice.below(4);
+    long most = 1L + dice.below(4);
     give(
         new Order.SetSweepLimit(
             dice.chance(0.8)

@@ -212,7 +212,7 @@ public final class Oracle {
     changes.committed(position, commit);
     verdicts.committed(position, commit.writes());
     window.commit(position);
-    long reachableBefore = graph.present().size() - graph.orphans().size();
+    long reachableBefore = (long) graph.present().size() - graph.orphans().size();
     Set<Long> candidates = graph.commit(position, commit.writes());
     undos.committed(position, commit);
     candidates.forEach(id -> coverage.queue(id, position, position));
@@ -262,7 +262,8 @@ public final class Oracle {
         .tailMap(base, false)
         .forEach(
             (tid, writes) -> {
-              List<Write> sorted = writes.stream().sorted(Comparator.comparing(Write::id)).toList();
+              List<Write> sorted =
+                  writes.stream().sorted(Comparator.comparingLong(Write::id)).toList();
               graph.candidates(tid, sorted).forEach(id -> coverage.queue(id, tid, tid));
               ranks.commit(tid, sorted.stream().map(Write::id).toList());
             });
