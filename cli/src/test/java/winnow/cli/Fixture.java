@@ -34,6 +34,13 @@ final class Fixture {
   static final long EDITED = 10;
 
   static final String REQUEST = "the last edit";
+
+  /** From 0.3.0: a transaction that is prepared and renewed, and would empty {@link #EDITED}. */
+  static final String PREPARED = "a prepared edit";
+
+  /** From 0.3.0: a request id that was aborted. */
+  static final String ABORTED = "an aborted edit";
+
   static final String HOLD = "for the fixture";
   static final String PAUSE = "a fixture is written";
 

@@ -20,9 +20,11 @@ import winnow.backup.Import;
 import winnow.client.WinnowClient;
 import winnow.client.WinnowException;
 import winnow.model.IdSet;
+import winnow.model.message.Api;
 import winnow.server.local.LocalCluster;
 import winnow.testkit.TestCluster;
 import winnow.v1.CommitRequest;
+import winnow.v1.PrepareRequest;
 import winnow.v1.StatusReply;
 import winnow.v1.StoredObject;
 import winnow.v1.Write;
@@ -127,6 +129,14 @@ final class FixtureWriter {
     client.operator().pause(Fixture.PAUSE);
     client.commit(lastEdit(client.read(EDITED).getVersion()));
     assertThatThrownBy(() -> client.commit(REFUSED)).isInstanceOf(WinnowException.class);
+    client.abort(Fixture.ABORTED);
+    PrepareRequest.Builder prepared =
+        PrepareRequest.newBuilder()
+            .setRequestId(Fixture.PREPARED)
+            .addWrites(
+                Write.newBuilder().setId(EDITED).setVersion(client.read(EDITED).getVersion()));
+    client.prepare(prepared.build());
+    client.prepare(prepared.setLeaseMs(Api.MAX_LEASE_MS).build());
   }
 
   static List<Long> questions(WinnowClient client) {

@@ -33,6 +33,7 @@ import winnow.client.WinnowClient;
 import winnow.server.local.LocalCluster;
 import winnow.testkit.TestCluster;
 import winnow.v1.AuditReply;
+import winnow.v1.CommitRequest;
 import winnow.v1.ReadRequest;
 import winnow.v1.ReferrersRequest;
 import winnow.v1.StoredObject;
@@ -52,6 +53,7 @@ class FormatsTest {
   private final Path dir;
   private final boolean knowsAges;
   private final boolean keepsQuestions;
+  private final boolean hasPrepared;
 
   /** By id, without versions. It is read from the JSON export, and by none of Winnow's code. */
   private final Map<Long, StoredObject> expected = new TreeMap<>();
@@ -61,6 +63,7 @@ class FormatsTest {
     Fixture.unpack(zip, dir);
     knowsAges = !zip.getFileName().toString().startsWith("0.1.0");
     keepsQuestions = knowsAges && !zip.endsWith("fd991a4.zip");
+    hasPrepared = keepsQuestions && !zip.endsWith("0.2.0.zip");
     ObjectMapper json = new ObjectMapper();
     for (String line : Files.readAllLines(dir.resolve(Fixture.JSON_LINES))) {
       expect(json.readTree(line));
@@ -96,6 +99,14 @@ class FormatsTest {
       AuditReply audit = client.operator().audit();
       assertThat(audit.getExamplesList()).isEmpty();
       assertThat(audit.getReachable()).isEqualTo(audit.getObjects() - 2);
+
+      if (hasPrepared) {
+        assertThat(client.finish(Fixture.PREPARED)).isEqualTo(client.read(EDITED).getVersion());
+        assertThatThrownBy(
+                () ->
+                    client.commit(CommitRequest.newBuilder().setRequestId(Fixture.ABORTED).build()))
+            .hasMessageContaining("EXPIRED");
+      }
 
       client.operator().releaseHold(Fixture.HOLD);
       client.operator().resume();

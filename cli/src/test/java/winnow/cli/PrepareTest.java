@@ -48,13 +48,11 @@ class PrepareTest {
             })) {
       cluster.nodes.local().kill(client.status().getLeader());
       assertThat(client.read(prepared.value()).getState()).isEqualTo(StoredObject.State.ABSENT);
-      assertFails(
-          Failure.Error.CONFLICT,
-          () ->
-              client.commit(
-                  CommitRequest.newBuilder()
-                      .addWrites(rewriting(client.read(folder), "other"))
-                      .build()));
+      CommitRequest other =
+          CommitRequest.newBuilder().addWrites(rewriting(client.read(folder), "other")).build();
+      assertThatExceptionOfType(WinnowException.class)
+          .isThrownBy(() -> client.commit(other))
+          .withMessageContaining("CONFLICT: object " + folder + " stayed locked");
       assertThat(prepared.renew()).isGreaterThan(LEASE.minusSeconds(4));
 
       long tid = prepared.finish();

@@ -65,10 +65,13 @@ final class Commits {
   /** The TID at which the request id has committed, or nothing if it is aborted. */
   private OptionalLong end(Request<CommitCalls.Verdict> request) {
     CommitCalls.Verdict verdict = cluster.askLedger(request);
-    if (verdict instanceof CommitCalls.Overloaded overloaded) {
-      throw new Unavailable(overloaded.reason());
-    }
     OptionalLong tid = tidIn(verdict);
+    if (tid.isEmpty() && !(verdict instanceof CommitCalls.Aborted)) {
+      throw new Unavailable(
+          verdict instanceof CommitCalls.Overloaded overloaded
+              ? overloaded.reason()
+              : "the ledger has not decided the transaction");
+    }
     tid.ifPresent(newestPosition::heardOf);
     return tid;
   }

@@ -69,7 +69,9 @@ public final class Refusal extends RuntimeException {
           case FUTURE_VERSION, LOCKED -> Code.CONFLICT;
           case TOO_LARGE -> Code.TOO_LARGE;
         },
-        "this request was refused before, and a refusal is final; if its fault has been mended, send it with a new requestId");
+        ground == CommitCalls.Ground.LOCKED
+            ? "this request was refused before, since an object stayed locked by another transaction; the status lists those. Send it with a new requestId or ticket"
+            : "this request was refused before, and a refusal is final; if its fault has been mended, send it with a new requestId");
   }
 
   public Code code() {

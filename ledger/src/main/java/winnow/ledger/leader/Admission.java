@@ -148,7 +148,10 @@ final class Admission {
     if (!isNew(key, earlier)) {
       return recall(key, earlier);
     }
-    if (!stillValid(proposal) && !(locks.areKept() && locks.areDenied())) {
+    if (locks.areDenied() && (locks.areKept() || stillValid(proposal))) {
+      return refusing(key, Ground.LOCKED, new CommitCalls.Locked(locks.claim().awaitedIds()));
+    }
+    if (!stillValid(proposal)) {
       if (mayPass.getAsBoolean()) {
         locks.keepIfAsked(clockMs.getAsLong());
       }
@@ -166,9 +169,7 @@ final class Admission {
     if (inFlight.contains(idOf(key.ofRefusal()))) {
       return recall(key, earlier);
     }
-    if (locks.areDenied()) {
-      return refusing(key, Ground.LOCKED, new CommitCalls.Locked(locks.claim().awaitedIds()));
-    }
+
     String objection = backpressure.objectionTo(proposal);
     if (!objection.isEmpty()) {
       return new CommitCalls.Overloaded(objection);

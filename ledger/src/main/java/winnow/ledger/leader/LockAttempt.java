@@ -50,8 +50,9 @@ final class LockAttempt {
     return prepare != null && prepare.lease().keepLocks();
   }
 
+  /** Whether the request has waited for as long as it may, in this attempt or an earlier one. */
   boolean areDenied() {
-    return claim != null && !claim.isGranted();
+    return claim != null && claim.isOverdue();
   }
 
   /** For a request that may yet pass, and whose locks are not denied. */

@@ -115,6 +115,10 @@ final class Locks {
       return ids.length;
     }
 
+    boolean isOverdue() {
+      return loop.millis() >= deadlineMs && !isGranted();
+    }
+
     boolean isGranted() {
       return nextInTheWay() == null;
     }
