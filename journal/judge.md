@@ -57,6 +57,20 @@ In the first run one of the four did not finish, and the others read 11.5, 13.5 
 - **The second walk.** At first sweeps searched a large set again: 3.1 reads a member against a bound of 2.2. A group is now proposed as it was marked, and the witnesses find out whether older orphans refer to it.
   If they do, it is still searched again. Searching only from those would be cheaper.
 
+## Can one thread keep up?
+
+`bench editorial --objects 200000 --rate 1500 --window 10s`, on a crowded machine, so CPU was counted and nothing was timed. The flight recorder sampled each collector's CPU time every 5 ms for 40 s.
+
+| work | CPU for each commit |
+| --- | --- |
+| the judge's own fibers, which are serial | 21 µs |
+| answering its reads, on all three collectors | 16 µs |
+| applying verdicts, on all three | 54 µs |
+| all else that the collectors' Java threads do | 480 µs |
+
+So 40,000 commits/s would take 0.85 of a core, if ten batches a second had no fixed cost. That is too near for comfort, since the judge shares its loop with other copies, and it is an estimate from a rate 27 times lower.
+Two fifths of it are rehearsals. The same run read 9.1 index rows a commit.
+
 ## Bugs that the oracle found
 
 | found by | cause |
