@@ -6,4 +6,7 @@
 - **Fix.** The ledger lists dropped references for ten minutes. A relink, or an undo of links, is a `CONFLICT` if any object dropped a reference to its target after the ticket. A commit that replaces over 10,000 references counts as dropping everything. The Java client takes a new ticket only after a refusal that came within a second, so a much shared object can still be linked.
 - **Test.** `UndoStoriesTest.aLateCallDoesNotUndoALaterDetach`. The simulator's workload also sends late undos, and the oracle checks their commits.
 
-What is left: the gateway asks and then commits. A drop from the same parent in between is a conflict, but one from another parent is not seen, so a gateway that freezes just there can still link. That keeps an object, and loses none. `UndoStoriesTest.norDoesOneThatIsHeldUpAfterItsCheck` shows it. Closing it takes a proposal that carries the ticket, and the same check at admission.
+**The first fix had a gap.** The gateway asked and then committed. A drop from another parent in between was not seen, so a gateway that froze just there could still link.
+Now the proposal carries the ticket's position, and the leader decides. It reads the history, and meanwhile notes each commit that it admits, so nothing waits between the last check and the append.
+Remembering every drop beside the recent writes would have been simpler, but would cost every commit for the sake of a rare call.
+`norDoesOneThatIsHeldUpOnItsWayToTheLedger` failed before. `norDoesOneThatArrivesWithTheDetach` fails without the notes.

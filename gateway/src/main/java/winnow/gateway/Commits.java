@@ -45,8 +45,8 @@ final class Commits {
     this.tuning = tuning;
   }
 
-  long commit(Api.Transaction transaction) {
-    return ((Api.Finished) submit(transaction, new Purpose.Commit())).tid();
+  long commit(Api.Transaction transaction, Purpose purpose) {
+    return ((Api.Finished) submit(transaction, purpose)).tid();
   }
 
   Api.Vote prepare(Api.Transaction transaction, Api.Lease lease) {
@@ -129,6 +129,11 @@ final class Commits {
             throw new Unavailable("the transaction is being prepared");
         case CommitCalls.Aborted _ -> throw Refusal.expired();
         case CommitCalls.Locked locked -> throw Refusal.locked(locked.ids());
+        case CommitCalls.DroppedSince dropped ->
+            throw Refusal.naming(
+                Refusal.Code.CONFLICT,
+                dropped.ids().toArray(),
+                "nothing was linked, since these objects may have been detached after the call's ticket was made, and need a new one");
         case CommitCalls.NotCommitted answer -> {
           // In another term, what the stores said may be of a history that the ledger has lost.
           if (refusal != null && answer.newest().term() == requireNonNull(fresh).term()) {

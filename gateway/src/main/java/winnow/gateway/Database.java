@@ -125,10 +125,10 @@ public interface Database {
   long[] writtenBy(long tid);
 
   /**
-   * Those of the objects to which a commit may have dropped a reference, after a position of the
-   * last ten minutes.
+   * Commits, unless another commit may have dropped a reference to one of the ids after {@code
+   * since}, which is a position of the last ten minutes. That is a CONFLICT.
    */
-  IdSet droppedSince(long position, IdSet ids);
+  long commitUnlessDropped(Api.Transaction transaction, IdSet ids, long since);
 
   /**
    * Declares for good that bodies hold ids or, with false, only asks. Returns the TID of that

@@ -106,7 +106,7 @@ public final class Gateway implements Database {
 
   @Override
   public long commit(Api.Transaction transaction) {
-    return refusing(() -> commits.commit(transaction));
+    return refusing(() -> commits.commit(transaction, new Purpose.Commit()));
   }
 
   @Override
@@ -195,8 +195,8 @@ public final class Gateway implements Database {
   }
 
   @Override
-  public IdSet droppedSince(long position, IdSet ids) {
-    return refusing(() -> past.droppedSince(position, ids));
+  public long commitUnlessDropped(Api.Transaction transaction, IdSet ids, long since) {
+    return refusing(() -> commits.commit(transaction, new Purpose.Relink(ids, since)));
   }
 
   @Override

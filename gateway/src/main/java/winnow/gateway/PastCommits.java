@@ -1,9 +1,6 @@
 package winnow.gateway;
 
-import com.google.common.primitives.Longs;
-import java.util.Arrays;
 import java.util.List;
-import winnow.model.IdSet;
 import winnow.model.Role;
 import winnow.model.message.Api;
 import winnow.model.message.UndoCalls;
@@ -18,7 +15,6 @@ import winnow.runtime.Loop;
  */
 final class PastCommits {
   private static final int IDS_A_CALL = 1_000;
-  private static final int IDS_A_QUESTION = 100_000;
 
   private final Loop loop;
   private final Cluster cluster;
@@ -28,19 +24,6 @@ final class PastCommits {
     this.loop = loop;
     this.cluster = cluster;
     this.newestPosition = newestPosition;
-  }
-
-  /** In a fiber. See {@link Database#droppedSince}. */
-  IdSet droppedSince(long position, IdSet ids) {
-    long need = newestPosition.ask().position();
-    IdSet dropped = new IdSet();
-    for (IdSet rest = ids.copy(); !rest.isEmpty(); ) {
-      dropped.addAll(
-          cluster
-              .askLedger(new UndoCalls.GetDropped(need, position, rest.take(IDS_A_QUESTION)))
-              .ids());
-    }
-    return dropped;
   }
 
   /** In a fiber. See {@link Database#replacedBy}. */
@@ -75,24 +58,16 @@ final class PastCommits {
               Refusal.Code.UNAVAILABLE, "the commit's window ended during the call; try again")
           : expired(tid);
     }
-    refuseIfAny(
-        Refusal.Code.CONFLICT,
-        idsWith(Finding.WRITTEN_SINCE, versions),
-        "nothing was undone, since commit "
-            + tid
-            + " rewrote objects that have been written again");
-    return versions.stream().filter(version -> version.finding() == Finding.FOUND).toList();
-  }
-
-  /** Throws unless there are no ids. The message gets the first few. */
-  static void refuseIfAny(Refusal.Code code, long[] ids, String message) {
-    if (ids.length > 0) {
-      String some = Longs.join(", ", Arrays.copyOf(ids, Math.min(ids.length, 8)));
-      throw new Refusal(
-          code,
-          message + ": " + some + (ids.length > 8 ? " and " + (ids.length - 8) + " more" : ""),
-          Arrays.copyOf(ids, Math.min(ids.length, Validation.MAX_IDS_NAMED)));
+    long[] written = idsWith(Finding.WRITTEN_SINCE, versions);
+    if (written.length > 0) {
+      throw Refusal.naming(
+          Refusal.Code.CONFLICT,
+          written,
+          "nothing was undone, since commit "
+              + tid
+              + " rewrote objects that have been written again");
     }
+    return versions.stream().filter(version -> version.finding() == Finding.FOUND).toList();
   }
 
   private long[] written(long tid, long need) {

@@ -5,6 +5,7 @@ import winnow.ledger.CommitCalls;
 import winnow.ledger.CommitCalls.Propose;
 import winnow.ledger.CommitCalls.Verdict;
 import winnow.ledger.PrepareCalls;
+import winnow.model.IdSet;
 import winnow.model.SortedIds;
 import winnow.model.log.RequestKey;
 import winnow.model.log.Write;
@@ -22,7 +23,9 @@ sealed interface Purpose {
   }
 
   /** The same if an earlier attempt turns out to be prepared. */
-  Request<Verdict> ifPrepared(RequestKey key);
+  default Request<Verdict> ifPrepared(RequestKey key) {
+    return new PrepareCalls.Finish(key);
+  }
 
   /** The answer to a transaction that has failed validation for good, unless it is that refusal. */
   default Api.Vote ifRefused(Refusal refusal) {
@@ -35,10 +38,12 @@ sealed interface Purpose {
     public Request<Verdict> ifValid(Propose proposal) {
       return proposal;
     }
+  }
 
+  record Relink(IdSet ids, long since) implements Purpose {
     @Override
-    public Request<Verdict> ifPrepared(RequestKey key) {
-      return new PrepareCalls.Finish(key);
+    public Request<Verdict> ifValid(Propose proposal) {
+      return new CommitCalls.Relink(proposal, since, ids);
     }
   }
 

@@ -1,5 +1,7 @@
 package winnow.gateway;
 
+import com.google.common.primitives.Longs;
+import java.util.Arrays;
 import java.util.Objects;
 import winnow.ledger.CommitCalls;
 import winnow.model.message.Api;
@@ -86,5 +88,14 @@ public final class Refusal extends RuntimeException {
   @Override
   public String getMessage() {
     return Objects.requireNonNull(super.getMessage());
+  }
+
+  /** The message gets the first few ids. */
+  static Refusal naming(Code code, long[] ids, String message) {
+    String some = Longs.join(", ", Arrays.copyOf(ids, Math.min(ids.length, 8)));
+    return new Refusal(
+        code,
+        message + ": " + some + (ids.length > 8 ? " and " + (ids.length - 8) + " more" : ""),
+        Arrays.copyOf(ids, Math.min(ids.length, Validation.MAX_IDS_NAMED)));
   }
 }

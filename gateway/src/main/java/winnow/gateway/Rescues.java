@@ -64,8 +64,8 @@ public final class Rescues {
             return database.committedAt(requestId).orElse(parent.version());
           }
           check.accept(parent);
-          requireNotDroppedSince(ticket, IdSet.of(lacking));
-          return commit(requestId, List.of(withRefs(parent, Longs.concat(parent.refs(), lacking))));
+          Api.Put put = withRefs(parent, Longs.concat(parent.refs(), lacking));
+          return link(requestId, List.of(put), IdSet.of(lacking), ticket);
         });
   }
 
@@ -109,7 +109,7 @@ public final class Rescues {
       throw new Refusal(
           Refusal.Code.INVALID, "commit " + tid + " rewrote no object that still exists");
     }
-    return commit(requestId, puts);
+    return database.commit(new Api.Transaction(requestId, puts, List.of()));
   }
 
   private long putLinksBack(String requestId, Order.Ticket ticket, long tid) {
@@ -144,8 +144,7 @@ public final class Rescues {
     if (puts.isEmpty()) {
       return database.committedAt(requestId).orElse(parents.tid());
     }
-    requireNotDroppedSince(ticket, linked);
-    return commit(requestId, puts);
+    return link(requestId, puts, linked, ticket);
   }
 
   /** The TID of the commit with this request id, which an attempt makes unless there is one. */
@@ -185,12 +184,9 @@ public final class Rescues {
     }
   }
 
-  /** It is asked after the parents were read, so a later drop from one of them is a conflict. */
-  private void requireNotDroppedSince(Order.Ticket ticket, IdSet ids) {
-    PastCommits.refuseIfAny(
-        Refusal.Code.CONFLICT,
-        database.droppedSince(ticket.position(), ids).toArray(),
-        "nothing was linked, since these objects may have been detached after the call's ticket was made, and need a new one");
+  private long link(String requestId, List<Api.Put> puts, IdSet linked, Order.Ticket ticket) {
+    return database.commitUnlessDropped(
+        new Api.Transaction(requestId, puts, List.of()), linked, ticket.position());
   }
 
   /** They must exist, and fit in one commit. */
@@ -226,9 +222,5 @@ public final class Rescues {
 
   private static Api.Put withRefs(Stored object, long[] refs) {
     return new Api.Put(object.id(), object.version(), refs, object.body());
-  }
-
-  private long commit(String requestId, List<Api.Put> puts) {
-    return database.commit(new Api.Transaction(requestId, puts, List.of()));
   }
 }

@@ -1,6 +1,7 @@
 package winnow.ledger;
 
 import winnow.ledger.state.LedgerState;
+import winnow.model.IdSet;
 import winnow.model.codec.Tag;
 import winnow.model.log.Commit;
 import winnow.model.log.RequestKey;
@@ -45,6 +46,10 @@ public final class CommitCalls {
       this(commit, validatedAt, term, expected, versions, linked, grows, false);
     }
   }
+
+  /** A commit that is taken only if none after {@code since} has dropped a reference to the ids. */
+  @RequestId(0x0c081159e31104b2L)
+  public record Relink(Propose proposal, long since, IdSet ids) implements Request<Verdict> {}
 
   /**
    * The request is slow to validate, so the leader should not forget what changes meanwhile. It is
@@ -118,6 +123,10 @@ public final class CommitCalls {
   /** It is refused for good, having waited too long for the locks on these objects. */
   @Tag(13)
   public record Locked(long[] ids) implements Verdict {}
+
+  /** A {@link Relink} is not taken, since a reference to these objects may have been dropped. */
+  @Tag(14)
+  public record DroppedSince(IdSet ids) implements Verdict {}
 
   /** Asks where the log ends, as {@link LedgerCalls.GetNewest} does, and about these objects. */
   @RequestId(0x9bf9175567dcf6d0L)

@@ -23,7 +23,7 @@ import winnow.runtime.Loop;
 import winnow.runtime.Network;
 import winnow.runtime.Unavailable;
 
-/** Answers the {@link UndoCalls} that need a member's table. */
+/** Answers the {@link UndoCalls} and relinks, which need a member's table. */
 final class UndoAnswers {
   private final Loop loop;
 
@@ -37,7 +37,10 @@ final class UndoAnswers {
     Router router = new Router(host.network(loop), host.addressing(), leader, current);
     router.serve(UndoCalls.GetWritten.class, UndoCalls.GetWritten::need, answers::written);
     router.serve(UndoCalls.GetKept.class, UndoCalls.GetKept::need, answers::kept);
-    router.serve(UndoCalls.GetDropped.class, UndoCalls.GetDropped::need, answers::dropped);
+    router.serve(
+        CommitCalls.Relink.class,
+        _ -> 0,
+        (table, request) -> answers.relink(leader.get(), table, request));
   }
 
   private record Router(
@@ -86,8 +89,9 @@ final class UndoAnswers {
             keptAmong(table, request.tids()).stream().mapToLong(DropHistory.Drop::tid).toArray()));
   }
 
-  private UndoCalls.Subset dropped(LedgerTable table, UndoCalls.GetDropped request) {
-    return new UndoCalls.Subset(table.drops().droppedAfter(request.since(), request.ids(), loop));
+  private CommitCalls.Verdict relink(Leader leader, LedgerTable table, CommitCalls.Relink request) {
+    return leader.relink(
+        request, () -> table.drops().droppedAfter(request.since(), request.ids(), loop));
   }
 
   private List<DropHistory.Drop> keptAmong(LedgerTable table, long[] tids) {

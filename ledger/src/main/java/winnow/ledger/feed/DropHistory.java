@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -45,7 +46,36 @@ public final class DropHistory {
    *
    * @param unexamined whether it counts as dropping a reference to every object
    */
-  public record Drop(long tid, long[] rewritten, long[] dropped, boolean unexamined) {}
+  public record Drop(long tid, long[] rewritten, long[] dropped, boolean unexamined) {
+    /** Empty if the commit drops nothing. */
+    public static Optional<Drop> of(long tid, List<Write> writes) {
+      long replaced = 0;
+      for (Write write : writes) {
+        replaced += write.undo().middle().length;
+      }
+      boolean unexamined = replaced > MOST_EXAMINED;
+      long[] dropped =
+          unexamined || replaced == 0
+              ? new long[0]
+              : writes.stream()
+                  .flatMapToLong(write -> DroppedLinks.of(write).ids(write.undo()))
+                  .toArray();
+      if (!unexamined && dropped.length == 0) {
+        return Optional.empty();
+      }
+      long[] rewritten =
+          writes.stream().filter(write -> !write.creates()).mapToLong(Write::id).toArray();
+      return Optional.of(new Drop(tid, rewritten, dropped, unexamined));
+    }
+
+    /** Adds to {@code found} those of the ids to which it may have dropped a reference. */
+    public void note(IdSet ids, IdSet found) {
+      if (unexamined) {
+        found.addAll(ids);
+      }
+      Arrays.stream(dropped).filter(ids::contains).forEach(found::add);
+    }
+  }
 
   /** Ascending. Its key is its last TID. */
   record Page(List<Drop> drops) {}
@@ -69,30 +99,8 @@ public final class DropHistory {
   public void apply(Batch batch) {
     for (Entry entry : batch.entries()) {
       if (entry.record() instanceof Commit commit) {
-        apply(entry.tid(), commit.writes());
+        Drop.of(entry.tid(), commit.writes()).ifPresent(recent::add);
       }
-    }
-  }
-
-  private void apply(long tid, List<Write> writes) {
-    long replaced = 0;
-    for (Write write : writes) {
-      replaced += write.undo().middle().length;
-    }
-    if (replaced == 0) {
-      return;
-    }
-    boolean unexamined = replaced > MOST_EXAMINED;
-    long[] dropped =
-        unexamined
-            ? new long[0]
-            : writes.stream()
-                .flatMapToLong(write -> DroppedLinks.of(write).ids(write.undo()))
-                .toArray();
-    if (unexamined || dropped.length > 0) {
-      long[] rewritten =
-          writes.stream().filter(write -> !write.creates()).mapToLong(Write::id).toArray();
-      recent.add(new Drop(tid, rewritten, dropped, unexamined));
     }
   }
 
@@ -125,10 +133,7 @@ public final class DropHistory {
     Consumer<Drop> note =
         drop -> {
           if (drop.tid() > tid) {
-            if (drop.unexamined()) {
-              found.addAll(ids);
-            }
-            Arrays.stream(drop.dropped()).filter(ids::contains).forEach(found::add);
+            drop.note(ids, found);
           }
         };
     recent.forEach(note);

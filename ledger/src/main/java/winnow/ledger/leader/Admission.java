@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import winnow.ledger.CommitCalls;
 import winnow.ledger.CommitCalls.Ground;
@@ -15,6 +16,7 @@ import winnow.ledger.PrepareCalls.Prepare;
 import winnow.ledger.state.LedgerState;
 import winnow.ledger.state.PreparedRecords;
 import winnow.ledger.state.RecentRequests;
+import winnow.model.IdSet;
 import winnow.model.log.Commit;
 import winnow.model.log.LedgerRecord;
 import winnow.model.log.LogRecord;
@@ -45,6 +47,7 @@ final class Admission {
   private final Backpressure backpressure;
   private final LockHolders holders;
   private final LongSupplier clockMs;
+  private final DropWatches drops;
   private final Set<RequestId> inFlight = new HashSet<>();
   private final Set<RequestKey> justRefused = new HashSet<>();
   private long justRefusedSinceMs;
@@ -71,6 +74,7 @@ final class Admission {
     this.recent = recent;
     this.sweeps = sweeps;
     this.backpressure = backpressure;
+    drops = new DropWatches(sequencer);
     importing = state.lastImport().open();
     justRefusedSinceMs = loop.millis();
   }
@@ -114,17 +118,31 @@ final class Admission {
   }
 
   Verdict propose(Propose proposal) {
-    return backpressure.withinMemory(proposal, () -> decide(proposal, null));
+    return backpressure.withinMemory(proposal, () -> decide(proposal, null, new IdSet()));
+  }
+
+  Verdict relink(CommitCalls.Relink request, Supplier<IdSet> droppedInTheLog) {
+    Propose proposal = request.proposal();
+    return backpressure.withinMemory(
+        proposal,
+        () ->
+            drops.watch(
+                request.ids(), droppedInTheLog, dropped -> decide(proposal, null, dropped)));
   }
 
   Verdict prepare(Prepare request) {
     long weight =
         CommitMemory.weigh(request.proposal()) + (long) Long.BYTES * request.kept().length;
-    return backpressure.withinMemory(weight, () -> decide(request.proposal(), request));
+    return backpressure.withinMemory(
+        weight, () -> decide(request.proposal(), request, new IdSet()));
   }
 
-  /** Commits the proposal, or with {@code prepare} prepares it. */
-  private Verdict decide(Propose proposal, @Nullable Prepare prepare) {
+  /**
+   * Commits the proposal, or with {@code prepare} prepares it.
+   *
+   * @param dropped must be empty at the end, and may grow meanwhile
+   */
+  private Verdict decide(Propose proposal, @Nullable Prepare prepare, IdSet dropped) {
     String delay = backpressure.awaitTurn();
     if (!delay.isEmpty()) {
       return new CommitCalls.Overloaded(delay);
@@ -147,6 +165,9 @@ final class Admission {
     refuseWhileImporting();
     if (!isNew(key, earlier)) {
       return recall(key, earlier);
+    }
+    if (!dropped.isEmpty()) {
+      return new CommitCalls.DroppedSince(dropped.copy());
     }
     if (locks.areDenied() && (locks.areKept() || stillValid(proposal))) {
       return refusing(key, Ground.LOCKED, new CommitCalls.Locked(locks.claim().awaitedIds()));
@@ -298,6 +319,7 @@ final class Admission {
   Verdict admit(Commit commit) {
     Sequencer.Appended appended = appendInFlight(commit.request(), commit);
     backpressure.admitted(commit);
+    drops.admitted(appended.tid(), commit);
     for (Write write : commit.writes()) {
       recent.written(write.id(), appended.tid());
     }

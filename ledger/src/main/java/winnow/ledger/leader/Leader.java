@@ -12,6 +12,7 @@ import winnow.ledger.ImportCalls;
 import winnow.ledger.PrepareCalls;
 import winnow.ledger.placement.NodeReports;
 import winnow.ledger.state.LedgerState;
+import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.Lineage;
 import winnow.model.Role;
@@ -243,6 +244,11 @@ public final class Leader {
 
   public Sequencer sequencer() {
     return sequencer;
+  }
+
+  /** In a fiber. The supplier reads the history of dropped references. */
+  public CommitCalls.Verdict relink(CommitCalls.Relink request, Supplier<IdSet> droppedInTheLog) {
+    return admission.relink(request, droppedInTheLog);
   }
 
   /** Throws Unavailable unless the caller knows this leader's history. */

@@ -31,14 +31,7 @@ public final class UndoCalls {
   @RequestId(0xec3425819cb7286fL)
   public record GetKept(long need, long[] tids) implements Request<Subset> {}
 
-  /**
-   * Asks the leader to which of the objects a commit after {@code since} may have dropped a
-   * reference.
-   */
-  @RequestId(0xc69292c753d6f68cL)
-  public record GetDropped(long need, long since, IdSet ids) implements Request<Subset> {}
-
-  /** Those of the ids or TIDs that were asked about. */
+  /** Those of the TIDs that were asked about. */
   public record Subset(IdSet ids) {}
 
   /**

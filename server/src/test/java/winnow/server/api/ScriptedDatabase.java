@@ -283,8 +283,8 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
   }
 
   @Override
-  public IdSet droppedSince(long position, IdSet ids) {
-    return new IdSet();
+  public long commitUnlessDropped(Api.Transaction transaction, IdSet ids, long since) {
+    return commit(transaction);
   }
 
   @Override

@@ -68,14 +68,20 @@ final class UndoMutants {
               "repaired bodies"),
           told(
               "late_relink",
-              drop("gateway/Rescues", "requireNotDroppedSince(ticket, IdSet.of(lacking));"),
+              swap("gateway/Rescues", "IdSet.of(lacking), ticket", "new IdSet(), ticket"),
               "aRelinkThatFoundNothingToDoDoesNotLinkLater",
-              "no client sent"));
+              "no client sent"),
+          told(
+              "drop_in_flight",
+              drop("ledger/leader/Admission", "drops.admitted(appended.tid(), commit);"),
+              "norDoesOneThatArrivesWithTheDetach",
+              "the relink came first"));
 
   static final List<Mutant> SEEDED =
       List.of(
           new Mutant(
-              "late_undo", drop("gateway/Rescues", "requireNotDroppedSince(ticket, linked);")));
+              "late_undo",
+              swap("gateway/Rescues", "puts, linked, ticket", "puts, new IdSet(), ticket")));
 
   private UndoMutants() {}
 

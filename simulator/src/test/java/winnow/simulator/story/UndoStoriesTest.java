@@ -2,7 +2,7 @@ package winnow.simulator.story;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static winnow.simulator.story.Story.ROOT;
 
 import com.google.common.primitives.Bytes;
@@ -12,7 +12,6 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.gateway.Refusal;
 import winnow.ledger.CommitCalls;
 import winnow.model.Role;
@@ -297,23 +296,14 @@ class UndoStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/late-relink-undid-a-later-detach.md",
-      withExceptions = AssertionError.class)
-  void norDoesOneThatIsHeldUpAfterItsCheck() {
+  void norDoesOneThatIsHeldUpOnItsWayToTheLedger() {
     story.order(new Order.Pause("accident"));
     story.unlink(parent, folder[5]);
     story
         .world
         .wires()
-        .delay(
-            it ->
-                it.reply() == null
-                        && it.request() instanceof CommitCalls.Propose proposal
-                        && proposal.rescues()
-                    ? 300
-                    : 0);
-    story.client.loop().fork(story.client.relink(ticket(), folder[5], parent));
+        .delay(it -> it.reply() == null && it.request() instanceof CommitCalls.Relink ? 300 : 0);
+    relinkMeanwhile(ticket(), folder[5]);
     story.world.runFor(100);
 
     story.link(ROOT, folder[5]);
@@ -321,6 +311,32 @@ class UndoStoriesTest {
     story.world.runFor(5_000);
 
     assertThat(newest(parent).refs()).doesNotContain(folder[5]);
+  }
+
+  @Test
+  void norDoesOneThatArrivesWithTheDetach() {
+    story.order(new Order.Pause("accident"));
+    for (int lateMs = 0; lateMs < 24; lateMs++) {
+      long id = folder[5];
+      story.unlink(parent, id);
+      Order.Ticket ticket = ticket();
+      story.link(ROOT, id);
+      long heldMs = lateMs;
+      story
+          .world
+          .wires()
+          .delay(
+              it -> it.reply() == null && it.request() instanceof CommitCalls.Propose ? heldMs : 0);
+      relinkMeanwhile(ticket, id);
+      long detached = story.unlink(ROOT, id);
+      story.world.runFor(1_000);
+
+      if (newest(parent).refs().contains(id)) {
+        assertThat(newest(parent).tid()).as("the relink came first").isLessThan(detached);
+      } else {
+        story.link(parent, id);
+      }
+    }
   }
 
   @Test
@@ -361,10 +377,15 @@ class UndoStoriesTest {
   }
 
   private static Refusal refusal(Runnable call, Refusal.Code code) {
-    Refusal refusal = catchThrowableOfType(Refusal.class, call::run);
+    Refusal refusal = catchThrowable(call::run);
     assertThat(refusal).as("a refusal").isNotNull();
     assertThat(refusal.code()).as(refusal.getMessage()).isEqualTo(code);
     return refusal;
+  }
+
+  private void relinkMeanwhile(Order.Ticket ticket, long id) {
+    var relink = story.client.relink(ticket, id, parent);
+    story.client.loop().fork(() -> catchThrowable(relink::get) == null);
   }
 
   private Life.Version newest(long id) {
