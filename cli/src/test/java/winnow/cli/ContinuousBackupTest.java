@@ -140,6 +140,16 @@ class ContinuousBackupTest {
     // With its copy, a damaged catalog does no harm.
     Files.delete(folder.resolve("catalog-copy"));
     Files.delete(other.resolve("catalog-copy"));
+    for (String name : List.of("settings", "settings-copy")) {
+      Path file = folder.resolve(name);
+      Files.write(file, flipped(Files.readAllBytes(file), (int) Files.size(file) - 1));
+      assertThat(new Restore(folder, OptionalLong.empty(), (_, _, _) -> {}).notes())
+          .anyMatch(note -> note.startsWith(file + " "));
+    }
+    for (Path each : List.of(folder, other)) {
+      Files.delete(each.resolve("settings"));
+      Files.delete(each.resolve("settings-copy"));
+    }
     List<Path> files = filesIn(folder);
     List<Path> foreign = filesIn(other);
     assertThat(files).anyMatch(file -> file.toString().endsWith("log-000000"));

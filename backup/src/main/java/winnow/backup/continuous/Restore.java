@@ -44,6 +44,7 @@ public final class Restore {
     Checked checked =
         BackedUpState.of(folder, Catalog.read(folder, notes::add), at)
             .fromASoundBase(this::check, notes::add);
+    SavedSettings.check(folder, notes::add);
     state = checked.state();
     ids = checked.ids();
     dangling.removeAll(ids.objects());

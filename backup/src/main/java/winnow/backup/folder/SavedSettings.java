@@ -1,9 +1,11 @@
 package winnow.backup.folder;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /** A backup's small file of settings. It is kept twice, as the catalog is. */
 public final class SavedSettings {
@@ -14,6 +16,18 @@ public final class SavedSettings {
   /** Nothing if an earlier release wrote the backup, or if both files are damaged. */
   public static Optional<Piece.Settings> read(Path folder) {
     return FILES.stream().flatMap(name -> read(folder, name).stream()).findFirst();
+  }
+
+  /** Names each file that is damaged or missing. A backup of an earlier release has neither. */
+  public static void check(Path folder, Consumer<String> notes) {
+    if (FILES.stream().anyMatch(name -> Files.exists(folder.resolve(name)))) {
+      FILES.stream()
+          .filter(name -> read(folder, name).isEmpty())
+          .forEach(
+              name ->
+                  notes.accept(
+                      folder.resolve(name) + " is damaged or missing; it holds only settings"));
+    }
   }
 
   /** Writes only a file that differs or is damaged. The caller holds the folder. */
