@@ -159,7 +159,9 @@ def test_orders_take_effect(client: winnow.Client) -> None:
 
     operator.release_hold("h")
     operator.set_grace(timedelta(milliseconds=before.grace_ms))
-    operator.set_sweep_limit(before.sweep_limit)
+    operator.set_sweep_limit("25%")
+    assert client.status().sweep_limit_text == "25%"
+    operator.set_sweep_limit(before.sweep_limit_text)
     assert not operator.list_holds()
     assert operator.forget_backups() < operator.rebuild()
     until(lambda: client.status().healthy and client.status().analysed_tid >= before.tid)

@@ -154,4 +154,4 @@ def test_closing_ends_a_call_that_is_under_way() -> None:
 def test_a_long_poll_is_not_taken_for_silence(cluster: Cluster) -> None:
     start = cluster.client().read([])
     with serving(forward(cluster.ports[0]), answer(response(404))) as url:
-        assert not cluster.client(url, attempt_timeout=1).changes(start, wait=3).commits
+        assert not cluster.client(url, attempt_timeout=1).changes(start, wait=6).commits

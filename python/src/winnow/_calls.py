@@ -25,6 +25,9 @@ from winnow._gateway import CONTENT_TYPE, Doubt, Endpoint, Gateway, NotSentError
 from winnow._per_process import PerProcess
 from winnow.v1.winnow_pb2 import Failure
 
+POLL_MS = 5000
+"""A proxy ends a call that is silent for long, so a long wait is made of such short ones."""
+
 R = TypeVar("R", bound=Message)
 T = TypeVar("T")
 

@@ -11,7 +11,7 @@ from functools import partial
 from typing import Generic, TypeVar
 
 from winnow._attachments import Attachments
-from winnow._calls import Calls
+from winnow._calls import POLL_MS, Calls
 from winnow._gateway import Endpoint
 from winnow._ids import IdSupply
 from winnow._operator import Operator, milliseconds
@@ -192,10 +192,17 @@ class Client:
 
     def changes(self, after: HasSnapshot, *, limit: int = 0, wait: float = 0) -> api.ChangesReply:
         """One page of the change feed. If there is no commit, it waits up to `wait` seconds."""
-        request = api.ChangesRequest(
-            after=after.tid, history=after.history, limit=limit, wait_ms=round(wait * 1000)
-        )
-        return self._calls.call("changes", request, api.ChangesReply, may_take=wait)
+        left_ms = round(wait * 1000)
+        while True:
+            wait_ms = min(left_ms, POLL_MS)
+            request = api.ChangesRequest(
+                after=after.tid, history=after.history, limit=limit, wait_ms=wait_ms
+            )
+            reply = self._calls.call("changes", request, api.ChangesReply, may_take=wait_ms / 1000)
+            left_ms -= wait_ms
+            if left_ms == 0 or reply.commits:
+                return reply
+            after = reply
 
     def subscribe(self, after: HasSnapshot) -> Subscription:
         """Follows the change feed from the commit after this snapshot."""

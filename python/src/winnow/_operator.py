@@ -1,15 +1,17 @@
 """The calls that need the operator's token."""
 
 import time
+import uuid
 from datetime import timedelta
 
 from google.protobuf.message import Message
 
-from winnow._calls import Calls, R
+from winnow._calls import POLL_MS, Calls, R
 from winnow._snapshots import NEWEST, HasSnapshot
 from winnow.v1 import winnow_pb2 as api
 
 _SCAN_SECONDS = 24 * 3600
+_POLL_SECONDS = 60
 _AT_ONCE_SECONDS = 1
 
 
@@ -26,7 +28,11 @@ class Operator:
 
     def audit(self) -> api.AuditReply:
         """Checks the collector against a full mark from the root."""
-        return self._calls.call("audit", api.AuditRequest(), api.AuditReply, may_take=_SCAN_SECONDS)
+        request = api.AuditRequest(request_id=str(uuid.uuid4()), wait_ms=POLL_MS)
+        while True:
+            reply = self._calls.call("audit", request, api.AuditReply, may_take=_POLL_SECONDS)
+            if not reply.HasField("progress"):
+                return reply
 
     def preview(
         self,
@@ -85,9 +91,10 @@ class Operator:
         request = api.SetGraceRequest(grace_ms=milliseconds(grace), ticket=ticket or self.ticket())
         return self._order("set-grace", request)
 
-    def set_sweep_limit(self, objects: int) -> int:
-        """If one commit orphans more objects, they wait for `approve_sweep`."""
-        request = api.SetSweepLimitRequest(objects=objects, ticket=self.ticket())
+    def set_sweep_limit(self, limit: int | str) -> int:
+        """If one commit orphans more, they wait for `approve_sweep`. The limit is a number of
+        objects, a share such as "25%", or "default"."""
+        request = api.SetSweepLimitRequest(text=str(limit), ticket=self.ticket())
         return self._order("set-sweep-limit", request)
 
     def approve_sweep(self, sweep: int) -> int:
