@@ -36,6 +36,9 @@ final class Bench {
   /** More than the editors' own orphans leave in all copies of the index at any moment. */
   private static final int USUAL_DEAD_ROWS = 100_000;
 
+  /** More than one commit orphans, unless the scenario says so. */
+  private static final int USUAL_SWEEP_LIMIT = 5_000;
+
   private static final int COPIES = 3;
   private static final Duration LAST_WINDOW = Duration.ofSeconds(1);
 
@@ -45,6 +48,7 @@ final class Bench {
   private final Session session;
   private @Nullable Site site;
   private final RandomGenerator random;
+  private long sweepLimit;
 
   Bench(TestCluster cluster, WinnowClient client, Settings settings, Report report) {
     this.cluster = cluster;
@@ -82,9 +86,34 @@ final class Bench {
     return random;
   }
 
+  /**
+   * Does the work under a sweep limit that is just above its largest detach. Production's limit is
+   * far below the database's size, and so must a benchmark's be, or it skips what that costs.
+   */
+  void withSweepLimit(Runnable work) {
+    String before = cluster.client().status().getSweepLimitText();
+    mayOrphan(0);
+    try {
+      work.run();
+      report.figure("sweep_limit", sweepLimit);
+    } finally {
+      cluster.client().operator().setSweepLimit(before);
+    }
+  }
+
+  /** Raises the sweep limit, if need be, for a commit that orphans about so many objects. */
+  void mayOrphan(long objects) {
+    long needed = objects + objects / 8 + USUAL_SWEEP_LIMIT;
+    if (needed > sweepLimit) {
+      sweepLimit = needed;
+      cluster.client().operator().setSweepLimit(needed);
+    }
+  }
+
   Library loadLibrary() {
     long start = System.nanoTime();
     Library library = Library.load(session, site(), settings.objects());
+    mayOrphan(library.proofObjects());
     loaded("library", library.census().live(), start);
     return library;
   }
@@ -105,6 +134,7 @@ final class Bench {
         new Region.Plan(
             shape, size, graph.layout(), live, new Bodies(settings.seed(), graph.bodies()));
     describe(size);
+    mayOrphan(size);
     Archive archive =
         site == null && graph.imports()
             ? importArchive(plan)

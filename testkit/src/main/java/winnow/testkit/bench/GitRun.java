@@ -15,6 +15,7 @@ final class GitRun {
     GitObjects objects = GitObjects.read(bench.settings().graph().repository());
     GitHistory history = bench.importHistory(objects);
     bench.report().figure("size", history.census().live());
+    bench.mayOrphan(history.census().live());
     drop(bench, history, "newer", objects.middle());
     drop(bench, history, "older");
   }

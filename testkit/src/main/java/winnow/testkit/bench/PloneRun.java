@@ -65,6 +65,7 @@ final class PloneRun {
         everyday.bytes() / 1e3 / commits);
     report.figure("commits_per_s", commits * 1e9 / Time.since(start).toNanos());
     report.figure("p99_ms", Report.p99(everyday.call()));
+    bench.mayOrphan(portal.census().live() / 4);
     long deadBefore = portal.census().dead();
     Edit.Receipt last = portal.deleteSection();
     report.add(

@@ -21,6 +21,8 @@ public final class Scenario {
           new Scenario("throughput", Everyday::throughput, 0, 60, 30),
           new Scenario("growth", Everyday::growth, 50_000_000, 60, 30),
           new Scenario("burst", Bursts::burst, 1_000_000, 20, 600),
+          new Scenario("linked-burst", LinkedBurst::run, 1_000_000, 0, 60),
+          new Scenario("tangle", TangleRun::run, 20_000, 2_400, 30),
           new Scenario("cut-and-paste", CutAndPaste::run, 10_000_000, 20, 600),
           new Scenario("plone", PloneRun::run, 9_000, 30, 5),
           new Scenario("hold", Bursts::hold, 10_000_000, 60, 30),
@@ -118,8 +120,11 @@ public final class Scenario {
       report.figure("scenario", name);
       report.figure("seed", settings.seed());
       report.figure("window_s", bench.session().window().toSeconds());
-      steps.accept(bench);
-      bench.finish();
+      bench.withSweepLimit(
+          () -> {
+            steps.accept(bench);
+            bench.finish();
+          });
     }
   }
 

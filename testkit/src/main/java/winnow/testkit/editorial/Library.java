@@ -77,6 +77,13 @@ public final class Library implements Part {
     return mark;
   }
 
+  public long proofObjects() {
+    return sections.stream()
+        .flatMap(section -> section.proofs().stream())
+        .mapToLong(proof -> proof.objects().size())
+        .sum();
+  }
+
   /** Detaches every proof, in one commit. */
   public Edit.Receipt detachProofs() {
     Edit edit = session.edit();

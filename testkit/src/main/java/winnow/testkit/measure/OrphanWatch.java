@@ -5,7 +5,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.HdrHistogram.Histogram;
+import winnow.testkit.Parallel;
 import winnow.testkit.Time;
 import winnow.testkit.graph.Session;
 import winnow.v1.StoredObject;
@@ -51,6 +53,26 @@ public final class OrphanWatch {
       }
     }
     Time.sleep(POLL);
+  }
+
+  /** Polls for as long as the work runs. */
+  public void pollDuring(Runnable work) {
+    CompletableFuture<Void> running = Parallel.start(work);
+    while (!running.isDone()) {
+      poll();
+    }
+    Parallel.join(running);
+  }
+
+  /** Polls until it {@link #isSettled}. */
+  public void awaitSettled(long instant) {
+    Time.await(
+        session.window().plus(Time.PROMISE),
+        () -> "orphans are still not reclaimed",
+        () -> {
+          poll();
+          return isSettled(instant);
+        });
   }
 
   /** Whether every followed orphan whose window ended by this instant is gone. */

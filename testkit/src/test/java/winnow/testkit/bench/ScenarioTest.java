@@ -56,7 +56,18 @@ class ScenarioTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"editorial", "fleet", "hold", "hub", "rescue", "dead-hub", "whole-graph"})
+  @ValueSource(
+      strings = {
+        "editorial",
+        "fleet",
+        "hold",
+        "hub",
+        "rescue",
+        "dead-hub",
+        "whole-graph",
+        "tangle",
+        "linked-burst"
+      })
   void aScenarioEndsWithItsCheck(String name) {
     var report = new Report(new PrintWriter(new StringWriter()));
     Scenario.named(name).run(cluster, TOY, report);
