@@ -30,7 +30,7 @@ final class WholeGraph {
 
   /**
    * The audit comes first, since the rebuild would erase a fault in the index. Returns once the
-   * windows that the rebuild started again are over, and the orphans that waited are reclaimed.
+   * orphans that waited for it are reclaimed.
    */
   static void underLoad(Bench bench, Editors editors) {
     compare(bench, editors, "audit", () -> audit(bench));

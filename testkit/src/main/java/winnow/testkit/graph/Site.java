@@ -77,6 +77,13 @@ public final class Site {
     agree("objectsReclaimed", reclaimed(), census.dead());
     long bytes = session.client().status().getBytesReclaimed() - before.getBytesReclaimed();
     agree("bytesReclaimed", bytes, census.deadBytes());
+    if (alone) {
+      Time.await(
+          Time.PROMISE,
+          () ->
+              "reachableObjects is %d, but the model has %d".formatted(judged(), census.live() + 1),
+          () -> judged() == census.live() + 1);
+    }
     return census;
   }
 
@@ -96,6 +103,10 @@ public final class Site {
   /** The objects that the cluster has reclaimed since this site was made. */
   public long reclaimed() {
     return session.client().status().getObjectsReclaimed() - before.getObjectsReclaimed();
+  }
+
+  private long judged() {
+    return session.client().status().getReachableObjects();
   }
 
   private void agree(String what, long reported, long expected) {

@@ -15,7 +15,7 @@ final class Lateness {
   /** A status with less lag than this, and no blocker, claims that the collector keeps up. */
   private static final long NO_LAG_MS = 5000;
 
-  /** Allowed on top of one more window, which a rebuilt index starts for every object. */
+  /** So long may the status show no lag while an orphan is overdue. */
   private static final int SILENT_SECONDS = 30;
 
   private final BitSet working = new BitSet();
@@ -58,8 +58,7 @@ final class Lateness {
     int untold = silent.get(second(due), second(time)).cardinality();
     verdict.test(
         Promise.TIMELY,
-        !(overdue && promised.get(second(time)))
-            && untold <= SILENT_SECONDS + second(history.window),
+        !(overdue && promised.get(second(time))) && untold <= SILENT_SECONDS,
         () ->
             "object %d was due at %s and still there at %s; for %d s of that the status showed no lag"
                 .formatted(orphan.id, Verdict.time(due), Verdict.time(time), untold));

@@ -18,6 +18,7 @@ public enum Promise {
   STAYS_RECLAIMED("4  a reclaimed object never comes back"),
   NOTHING_SKIPPED("4  in the end every orphan is gone, and all else is there"),
   COUNTED_ONCE("4  the status counts each reclaimed object and byte once"),
+  JUDGED_EXACTLY("4  in the end the judge counts exactly the reachable objects"),
   NEVER_BACK("4  the analysed TID and the counts never go back"),
   AUDITS_CLEAN("4  audits find nothing, and no safety alarm is raised"),
   TIMELY("5  an orphan goes within 10 minutes, or the status says that it lags"),

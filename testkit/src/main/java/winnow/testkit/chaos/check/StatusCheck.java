@@ -67,6 +67,13 @@ final class StatusCheck {
     if (lastLook) {
       lookedAtLast = true;
       space = Space.of(status);
+      int reachable = history.lives().size() - windowEnds.length;
+      verdict.test(
+          Promise.JUDGED_EXACTLY,
+          status.getReachableObjects() == reachable,
+          () ->
+              "in the end the status has %d reachable objects, not %d"
+                  .formatted(status.getReachableObjects(), reachable));
       verdict.test(
           Promise.COUNTED_ONCE,
           status.getObjectsReclaimed() == windowEnds.length

@@ -63,7 +63,14 @@ final class LastLook {
   }
 
   private boolean noOrphanIsLeft() {
-    return wire.audit().filter(audit -> audit.getObjects() == audit.getReachable()).isPresent();
+    return wire.audit()
+        .filter(audit -> audit.getObjects() == audit.getReachable())
+        .filter(audit -> hasJudged(audit.getReachable()))
+        .isPresent();
+  }
+
+  private boolean hasJudged(long reachable) {
+    return wire.status().filter(status -> status.getReachableObjects() == reachable).isPresent();
   }
 
   private boolean spaceIsBack() {

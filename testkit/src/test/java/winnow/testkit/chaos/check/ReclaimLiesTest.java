@@ -40,6 +40,13 @@ class ReclaimLiesTest {
   }
 
   @Test
+  void theJudgeMiscountsTheLiving() {
+    var status = last(6, 6, 6).setReachableObjects(3);
+    assertThat(new Story().end(2, reclaimed(3)).status(status).check().broken())
+        .containsExactly(Promise.JUDGED_EXACTLY);
+  }
+
+  @Test
   void aStoreKeepsADeadObjectAnOldVersionOrTheirSpace() {
     for (var status : List.of(last(7, 6, 6), last(6, 7, 7), last(6, 6, 1 << 30))) {
       assertThat(new Story().end(2, reclaimed(3)).status(status).check().broken())

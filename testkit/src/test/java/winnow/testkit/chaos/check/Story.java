@@ -198,6 +198,7 @@ final class Story {
     return healthy(20)
         .setObjectsReclaimed(2)
         .setBytesReclaimed(2)
+        .setReachableObjects(2)
         .addNodes(
             StatusReply.Node.newBuilder()
                 .setRole("store")
