@@ -136,6 +136,19 @@ tests:
           - { labels: '{alertname="WinnowLargeDetach"}', value: 1 }
           - { labels: '{alertname="WinnowWindowStopped"}', value: 1 }
 
+  - name: a detach of much of a small database pages too
+    interval: 1m
+    input_series:
+      - { series: 'winnow_detached_objects{instance="a"}', values: 5000x2 }
+      - { series: 'winnow_largest_detach_ratio{instance="a"}', values: 0.1 0.9 0.9 }
+      - { series: 'winnow_ledger_reachable{instance="a"}', values: 1x2 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 0m, exp_samples: [] }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - { labels: '{alertname="WinnowLargeDetach"}', value: 1 }
+
   - name: one past stop of the window's clock does not go on firing, but a slow clock does
     interval: 1m
     input_series:

@@ -132,7 +132,10 @@ groups:
           summary: A sweep is past the limit. See 'winnow preview', then approve it or relink.
 
       - alert: WinnowLargeDetach
-        expr: max by (job, cluster) (winnow_detached_objects) > 1e6 or max by (job, cluster) (winnow_detached_bytes) > 10 * 2^30
+        expr: >-
+          max by (job, cluster) (winnow_detached_objects) > 1e6
+          or max by (job, cluster) (winnow_detached_bytes) > 10 * 2^30
+          or max by (job, cluster) (winnow_largest_detach_ratio) > 0.25
         labels: { severity: page }
         annotations:
           summary: Much has been detached, and goes when its window ends. See 'winnow preview'.

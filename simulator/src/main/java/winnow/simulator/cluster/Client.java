@@ -179,9 +179,11 @@ public final class Client {
     return tid % 2 == 0 ? histories.getOrDefault(tid, HistoryId.NONE) : HistoryId.NONE;
   }
 
-  public void explain(long id) {
+  public ExplainCalls.Explanation explain(long id) {
     Answers.Asked asked = answers.ask();
-    answers.explained(asked, id, call(TIMEOUT_MS, database -> database.explain(id)));
+    ExplainCalls.Explanation found = call(TIMEOUT_MS, database -> database.explain(id));
+    answers.explained(asked, id, found);
+    return found;
   }
 
   public ExplainCalls.Pending preview(long since, int candidates) {
