@@ -22,5 +22,10 @@ would have used something that is above it now. A preview then advises no former
 **What failed.** The sums were first taken to fall at each Execute. The index hears of a large Execute in steps, so they were too high just after one.
 The simulator found that in 8 of 260 seeds, once half of its previews asked for one commit a page. A sum now leaves out what has not been folded yet.
 
+At first `explain` gave no advice for a commit that was not judged yet. The test of the commands showed that a chain of 1,200 links takes the judge over half a second.
+It now reads the last dated change of each row on its way, which names the cut exactly if nothing has been linked or used there since.
+
+A commit of 60,000 unlinked objects was searched in 256 groups, one after another, and had found 4,465 after a second. In four groups it had found all after 1.5 s, though its verdict was not yet logged.
+
 **What changed for users.** A deletion inside a detached folder no longer has a row of its own: its objects stay under the folder's commit, which is how the sweep limit counts them.
 Tests that expected "not known" for the commit now demand the exact one.

@@ -127,7 +127,13 @@ class OperatorCommandsTest {
                 .forEach(_ -> transaction.create(List.of(), ByteString.EMPTY)));
     cluster.detach(folder);
 
-    assertThat(succeeds("preview")).containsPattern(folder + " +2 +5 B");
+    await(
+        "the judge has counted both commits",
+        () -> {
+          String listed = succeeds("preview");
+          assertThat(listed).containsPattern("INCOMPLETE|" + folder + " +2 +5 B");
+          return !listed.contains("INCOMPLETE");
+        });
 
     succeeds("grace", "1s", "--yes");
     awaitReclaimed(folder);

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import winnow.collector.index.CollectorTuning;
+import winnow.collector.index.Dates;
 import winnow.collector.index.Hints;
 import winnow.collector.index.Index;
 import winnow.collector.index.Row;
@@ -95,7 +96,16 @@ public final class ExplainService {
     if (row == null) {
       StoreCalls.State state = reclaimed ? StoreCalls.State.RECLAIMED : StoreCalls.State.ABSENT;
       return new Questions.Facts(
-          id, state, 0, 0, Mark.NONE, Hints.ABSENT, new long[0], Cause.UNKNOWN, new long[0]);
+          id,
+          state,
+          0,
+          0,
+          Mark.NONE,
+          Hints.ABSENT,
+          new long[0],
+          Cause.UNKNOWN,
+          new long[0],
+          Questions.Unjudged.since(0));
     }
     Mark mark = index.marks().of(row);
     Optional<Detach> detach =
@@ -118,7 +128,25 @@ public final class ExplainService {
         row.lead(),
         index.referrers().list(id, row.referrers(), 0, paging.firstExplainIds()),
         parents.length > 0 ? Cause.DROPPED : otherwise,
-        Arrays.copyOf(parents, Math.min(parents.length, MOST_PARENTS)));
+        firstFew(parents),
+        unjudged(row));
+  }
+
+  private Questions.Unjudged unjudged(Row row) {
+    long judged = index.marks().judged().through();
+    List<Dates.Change> last = new ArrayList<>();
+    index.dates().forEachOf(row, Math.max(judged, row.used() - 1), last::add);
+    if (last.isEmpty() || last.getFirst().referrers().added().length > 0) {
+      return Questions.Unjudged.since(row.used());
+    }
+    Dates.Change change = last.getFirst();
+    return new Questions.Unjudged(
+        change.adrift() ? row.used() : Math.max(judged, change.previous()),
+        firstFew(change.referrers().dropped()));
+  }
+
+  private static long[] firstFew(long[] parents) {
+    return Arrays.copyOf(parents, Math.min(parents.length, MOST_PARENTS));
   }
 
   private Questions.Ids more(Questions.More question) {

@@ -7,6 +7,7 @@ import winnow.collector.index.Index;
 import winnow.collector.index.Row;
 import winnow.model.IdSet;
 import winnow.model.message.ExplainCalls;
+import winnow.model.message.ExplainCalls.Cause;
 import winnow.model.message.ExplainCalls.Detachment;
 import winnow.model.message.ExplainCalls.Explanation;
 import winnow.model.message.ExplainCalls.Fate;
@@ -55,9 +56,7 @@ final class Explainer {
   Explanation explain() {
     if (judged() < lastCommit) {
       Explanation first = walk(FIRST_WALK_MS);
-      if (first.fate() == Fate.REACHABLE
-          || first.fate() == Fate.ABSENT
-          || first.detachedBy() != 0) {
+      if (first.fate() == Fate.REACHABLE || first.fate() == Fate.ABSENT) {
         return first;
       }
       awaitVerdict(replica, index, lastCommit, beganMs + JUDGE_PATIENCE_MS);
@@ -91,11 +90,12 @@ final class Explainer {
         return marked(own.get(), ascent, reader, isCurrent);
       }
       if (isWhole) {
-        return unjudged(Fate.DETACHED, ascent);
+        Detachment how = unjudgedCut(ascent, reader).orElse(Detachment.unknown(ascent.highest()));
+        return new Explanation(Fate.DETACHED, ascent.pathFrom(how.top()), how, ascent.lastUse(), 0);
       }
       if (reader.isOutOfTime() || ascent.fate() == Fate.UNDECIDED) {
         boolean lives = isCurrent && own.isPresent() && index.marks().judged().pins().isEmpty();
-        return lives ? reachable(ascent.supports()) : unjudged(Fate.UNDECIDED, ascent);
+        return lives ? reachable(ascent.supports()) : undecided(ascent);
       }
       replica.awaitPosition(ascent.lastUse());
     }
@@ -123,10 +123,26 @@ final class Explainer {
     return new Explanation(Fate.REACHABLE, path, Detachment.unknown(path[0]), 0, 0);
   }
 
-  private static Explanation unjudged(Fate fate, PathToRoot ascent) {
+  /**
+   * The last use of anything above the object detached it, if that took a reference from a parent
+   * that the root reaches, and no reference on the way from the root is as new as that use.
+   */
+  private static Optional<Detachment> unjudgedCut(PathToRoot ascent, ExplainReader reader) {
+    long commit = ascent.lastUse();
+    Optional<Facts> top = ascent.lastDropped().filter(_ -> ascent.gainedBy() < commit);
+    for (long parent : top.map(row -> row.unjudged().dropped()).orElse(new long[0])) {
+      PathToRoot above = PathToRoot.from(parent, reader, ascent.found());
+      if (above.fate() == Fate.REACHABLE && above.gainedBy() < commit) {
+        return Optional.of(new Detachment(Cause.CUT_OFF, top.orElseThrow().id(), parent, commit));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static Explanation undecided(PathToRoot ascent) {
     long top = ascent.highest();
     return new Explanation(
-        fate, ascent.pathFrom(top), Detachment.unknown(top), ascent.lastUse(), 0);
+        Fate.UNDECIDED, ascent.pathFrom(top), Detachment.unknown(top), ascent.lastUse(), 0);
   }
 
   /** An object that overtook the judge may still have the mark of an earlier detach. */

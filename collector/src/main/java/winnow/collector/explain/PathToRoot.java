@@ -42,6 +42,8 @@ final class PathToRoot {
   private Fate fate = Fate.UNDECIDED;
   private long highest;
   private long lastUse;
+  private long gainedBy;
+  private @Nullable Facts lastDropped;
   private @Nullable Facts start;
   private @Nullable Facts top;
 
@@ -80,6 +82,16 @@ final class PathToRoot {
 
   long lastUse() {
     return lastUse;
+  }
+
+  /** None of the objects that it read has gained a referrer after this TID. */
+  long gainedBy() {
+    return gainedBy;
+  }
+
+  /** An object that lost a referrer in {@link #lastUse}, if that is not yet judged. */
+  Optional<Facts> lastDropped() {
+    return Optional.ofNullable(lastDropped).filter(row -> row.used() == lastUse);
   }
 
   /** From an object that was found down to the start. */
@@ -128,6 +140,10 @@ final class PathToRoot {
     }
     start = start == null ? row : start;
     lastUse = Math.max(lastUse, row.used());
+    gainedBy = Math.max(gainedBy, row.unjudged().gainedBy());
+    if (row.used() == lastUse && row.unjudged().dropped().length > 0) {
+      lastDropped = row;
+    }
     highest = row.id();
     if (row.mark().isNone()) {
       leads.put(row.id(), row.lead());

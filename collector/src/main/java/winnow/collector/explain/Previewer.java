@@ -28,7 +28,7 @@ import winnow.replica.Replica;
  * much each orphaned in all, so a page needs only the first few of each.
  */
 final class Previewer {
-  private static final long JUDGE_PATIENCE_MS = 1_000;
+  private static final long JUDGE_PATIENCE_MS = 1_500;
 
   /** A page takes no further commit once it has so many subtrees, or rows to read. */
   private static final int ENOUGH_SUBTREES = 10_000;

@@ -39,7 +39,8 @@ final class Questions {
       long lead,
       long[] referrers,
       Cause cause,
-      long[] formerParents) {
+      long[] formerParents,
+      Unjudged unjudged) {
 
     boolean isPresent() {
       return state == StoreCalls.State.PRESENT;
@@ -53,6 +54,18 @@ final class Questions {
         }
       }
       return new Detachment(cause, id, formerParents.length == 0 ? 0 : formerParents[0], commit);
+    }
+  }
+
+  /**
+   * What is known of an object's referrers without the judge.
+   *
+   * @param gainedBy it has gained none after this TID
+   * @param dropped some that it lost in its last use, if that is not yet judged
+   */
+  record Unjudged(long gainedBy, long[] dropped) {
+    static Unjudged since(long tid) {
+      return new Unjudged(tid, new long[0]);
     }
   }
 

@@ -34,6 +34,7 @@ final class LargeCommit {
   /** With more objects in doubt, several are searched from together, and one stands for them. */
   private static final int MOST_TOPS = 256;
 
+  private static final int FEW_GROUPS = 4;
   private static final int PIECES_AT_ONCE = 8;
 
   private final SearchContext base;
@@ -105,7 +106,13 @@ final class LargeCommit {
       return Search.byRank(living(), ids).stream().map(IdSet::of).toList();
     }
     List<IdSet> groups = new ArrayList<>();
-    for (int each = (int) Math.ceilDiv(ids.size(), MOST_TOPS); !ids.isEmpty(); ) {
+    // Each group costs several round trips and a record, one after another.
+    int each =
+        (int)
+            Math.max(
+                Math.ceilDiv(ids.size(), MOST_TOPS),
+                Math.min(Math.ceilDiv(ids.size(), FEW_GROUPS), base.limits().confirmRows()));
+    while (!ids.isEmpty()) {
       groups.add(ids.take(each));
     }
     return groups;

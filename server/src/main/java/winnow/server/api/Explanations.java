@@ -103,7 +103,7 @@ final class Explanations {
     Optional<Status.Hold> hold = longestHold(found.lastUse());
     String pause = status.pauseReason().isEmpty() ? "" : " Reclaiming is paused, too.";
     if (awaitsApproval(found.mark())) {
-      return "It is past the sweep limit, and stays until sweep %d is approved.%s"
+      return "It is past the sweep limit, so sweep %d awaits approval.%s"
           .formatted(found.mark(), pause);
     }
     if (hold.isPresent() && hold.get().remainingMs() > windowMs) {

@@ -71,15 +71,15 @@ class DetachStatusStoriesTest {
   @Test
   void anEmptiedFolderIsShownAfterSmallerDetachesUntilItIsReclaimed() {
     List<Long> smaller = Stream.generate(() -> story.folder(1_000, 1)[0]).limit(12).toList();
-    long[] folder = story.folder(DOCUMENTS, 1);
+    long[] folder = story.folder(4 * DOCUMENTS, 1);
     smaller.forEach(top -> story.unlink(ROOT, top));
     long commit = story.commit(draft -> draft.write(folder[0]).clear());
 
     story.world.runFor(SOON_MS);
-    assertThat(summary().objects()).isEqualTo(DOCUMENTS);
+    assertThat(summary().objects()).isEqualTo(4 * DOCUMENTS);
     assertThat(summary().largest().getFirst())
         .extracting(Large::commit, Large::objects)
-        .containsExactly(commit, (long) DOCUMENTS);
+        .containsExactly(commit, 4L * DOCUMENTS);
     assertThat(preview().subtrees())
         .filteredOn(row -> row.tops() > 1)
         .isNotEmpty()
@@ -147,14 +147,17 @@ class DetachStatusStoriesTest {
     long relinked = ids[1];
     long cutAgain = ids[2];
     story.commit(draft -> draft.link(ROOT, relinked).link(ROOT, cutAgain));
-    story.commit(draft -> draft.unlink(ROOT, cutAgain).unlink(ROOT, home));
+    long unjudged = story.commit(draft -> draft.unlink(ROOT, cutAgain).unlink(ROOT, home));
+    story.commit(draft -> draft.write(home));
 
     assertThat(explain(relinked).fate()).isEqualTo(Fate.REACHABLE);
     assertThat(explain(untouched).detachment())
         .isEqualTo(new Detachment(Cause.DROPPED, untouched, home, cuts[0]));
-    assertThat(List.of(explain(cutAgain), explain(home)))
+    assertThat(explain(cutAgain).detachment())
+        .isEqualTo(new Detachment(Cause.CUT_OFF, cutAgain, ROOT, unjudged));
+    assertThat(explain(home))
         .extracting(Explanation::fate, Explanation::detachedBy)
-        .containsOnly(tuple(Fate.DETACHED, 0L));
+        .containsExactly(Fate.DETACHED, 0L);
     Pending pending = preview();
     assertThat(pending.complete()).isFalse();
     assertThat(pending.subtrees())

@@ -66,9 +66,11 @@ final class ExplainCheck {
 
   /**
    * A preview may miscount what moves meanwhile, so only paths that stood still count against it.
+   * Its rows are as of the last judged commit.
    */
   void preview(Entry.Call call, PreviewReply reply) {
-    long from = history.timeline.newestCertainAt(call.sent());
+    long sent = history.timeline.newestCertainAt(call.sent());
+    long from = reply.getJudgedTid() == 0 ? sent : Math.min(sent, reply.getJudgedTid());
     long through = history.timeline.newestPossibleAt(call.received());
     var reach = new Reach(from, through);
     for (PreviewReply.Subtree subtree : reply.getSubtreesList()) {
@@ -77,8 +79,7 @@ final class ExplainCheck {
           Promise.PREVIEWS_TRULY,
           top != null
               && top.firstSeenReclaimed >= call.sent()
-              && (!subtree.getCounted()
-                  || subtree.getObjects() <= orphansBelow(top, reach, from, through)),
+              && (!subtree.getCounted() || isCountedTruly(subtree, top, reach, through)),
           () -> "%s, a preview listed {%s}".formatted(when(call, from, through), subtree));
     }
   }
@@ -98,6 +99,14 @@ final class ExplainCheck {
                       && source.during(from, through).stream()
                           .anyMatch(version -> version.refersTo(path.get(i)));
                 });
+  }
+
+  /** What has since been deleted inside a subtree stays in its row. A row may have several tops. */
+  private boolean isCountedTruly(
+      PreviewReply.Subtree subtree, Life top, Reach reach, long through) {
+    return subtree.getTops() == 1
+        ? subtree.getObjects() <= orphansBelow(top, reach, subtree.getDetachedBy(), through)
+        : reach.path(top).isEmpty();
   }
 
   /** The top included. */

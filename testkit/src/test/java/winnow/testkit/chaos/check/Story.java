@@ -126,7 +126,11 @@ final class Story {
 
   Story preview(long top, long objects) {
     var subtree =
-        PreviewReply.Subtree.newBuilder().setTop(top).setObjects(objects).setCounted(true);
+        PreviewReply.Subtree.newBuilder()
+            .setTop(top)
+            .setObjects(objects)
+            .setTops(1)
+            .setCounted(true);
     return call(
         PreviewRequest.getDefaultInstance(),
         PreviewReply.newBuilder().addSubtrees(subtree).build());
