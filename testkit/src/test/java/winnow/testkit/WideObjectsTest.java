@@ -30,6 +30,7 @@ import winnow.v1.AuditReply;
 import winnow.v1.ChangesReply;
 import winnow.v1.CommitRequest;
 import winnow.v1.Failure;
+import winnow.v1.PreviewReply;
 import winnow.v1.PreviewRequest;
 import winnow.v1.ReadRequest;
 import winnow.v1.StatusReply;
@@ -83,8 +84,9 @@ class WideObjectsTest {
       assertThat(client.operator().audit())
           .returns(0L, AuditReply::getIndexMismatches)
           .returns(0L, AuditReply::getReplicaMismatches);
-      assertThat(client.operator().preview(PreviewRequest.getDefaultInstance()).getSubtreesList())
-          .anyMatch(subtree -> subtree.getTop() == folder && subtree.getObjects() == 1 + FILES);
+      assertThat(client.operator().preview(PreviewRequest.getDefaultInstance()))
+          .returns(1L + FILES + LARGE_BODIES, PreviewReply::getTotalObjects)
+          .matches(reply -> reply.getSubtreesList().stream().anyMatch(it -> it.getTop() == folder));
       client.operator().rebuild();
       assertThat(client.operator().audit().getIndexMismatches()).isZero();
       client.commit(commit(write(folder + 1 + FILES, 0).addAllRefs(list)));
