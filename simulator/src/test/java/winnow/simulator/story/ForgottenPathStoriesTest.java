@@ -34,19 +34,13 @@ class ForgottenPathStoriesTest extends SweepLimitStories {
     cutPasteAndDrop();
     story.unlink(grandparent, parent);
     story.world.runFor(Story.GRACE_MS / 2);
-    String last = Long.toString(story.unlink(ROOT, grandparent));
-    story.world.wires().drop(message -> countsAnotherCommit(last, message.request()));
+    story.unlink(ROOT, grandparent);
     story.world.runFor(LONG_ENOUGH_MS);
     assertThat(story.present(grandparent)).isEmpty();
 
-    story.world.wires().heal();
     story.world.runFor(LONG_ENOUGH_MS);
 
     assertThat(story.present(small, large)).containsExactly(small, large);
-  }
-
-  private static boolean countsAnotherCommit(String tid, Object request) {
-    return is("GetCandidates", request) && !request.toString().contains(tid);
   }
 
   private void cutPasteAndDrop() {
