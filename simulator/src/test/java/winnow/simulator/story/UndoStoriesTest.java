@@ -3,6 +3,7 @@ package winnow.simulator.story;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static winnow.simulator.story.Story.ROOT;
 
 import com.google.common.primitives.Bytes;
@@ -377,7 +378,7 @@ class UndoStoriesTest {
   }
 
   private static Refusal refusal(Runnable call, Refusal.Code code) {
-    Refusal refusal = catchThrowable(call::run);
+    Refusal refusal = catchThrowableOfType(Refusal.class, call::run);
     assertThat(refusal).as("a refusal").isNotNull();
     assertThat(refusal.code()).as(refusal.getMessage()).isEqualTo(code);
     return refusal;
