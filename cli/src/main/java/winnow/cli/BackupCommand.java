@@ -10,8 +10,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import winnow.backup.DirectClient;
 import winnow.backup.continuous.Backup;
-import winnow.backup.folder.Piece;
-import winnow.backup.folder.SavedSettings;
+import winnow.backup.folder.Catalog;
 import winnow.transfer.TransferClient;
 import winnow.transfer.TransferFailure;
 
@@ -97,7 +96,7 @@ final class BackupCommand extends TransferCommand {
 
   /** A run without the option must not delete what the last one kept. */
   private Duration usualKeep() {
-    long lastMs = SavedSettings.read(folder).map(Piece.Settings::keepMs).orElse(0L);
+    long lastMs = Catalog.lastKeepMs(folder);
     return Duration.ofMillis(Math.max(lastMs, Backup.Retention.STANDARD.keep().toMillis()));
   }
 

@@ -2,16 +2,14 @@ package winnow.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import winnow.backup.folder.SavedSettings;
+import winnow.backup.folder.Catalog;
 import winnow.testkit.TestCluster;
 import winnow.v1.StatusReply;
 
@@ -22,7 +20,7 @@ class KeptSettingsTest {
   @TempDir Path scratch;
 
   @Test
-  void everyKindOfRestoreBringsThemBack() throws IOException {
+  void everyKindOfRestoreBringsThemBack() {
     Path backup = scratch.resolve("backup");
     Path text = scratch.resolve("export.jsonl");
     Path binary = scratch.resolve("export.bin");
@@ -35,9 +33,7 @@ class KeptSettingsTest {
       run(old, "export", "--jsonl", text);
       run(old, "export", binary);
     }
-    Files.writeString(backup.resolve("settings"), "damaged");
-    assertThat(SavedSettings.read(backup).orElseThrow().keepMs())
-        .isEqualTo(Duration.ofDays(30).toMillis());
+    assertThat(Catalog.lastKeepMs(backup)).isEqualTo(Duration.ofDays(30).toMillis());
 
     try (TestCluster fresh = cluster(Duration.ofSeconds(5))) {
       assertThat(run(fresh, "restore", "--from", backup)).contains("is 7d", "is 1234");

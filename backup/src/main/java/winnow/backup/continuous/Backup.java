@@ -19,8 +19,6 @@ import winnow.backup.DirectClient;
 import winnow.backup.folder.BackupFolder;
 import winnow.backup.folder.BadFile;
 import winnow.backup.folder.Catalog;
-import winnow.backup.folder.Piece;
-import winnow.backup.folder.SavedSettings;
 import winnow.backup.folder.Stretch;
 import winnow.ledger.BackupCalls;
 import winnow.model.IdSet;
@@ -188,9 +186,9 @@ public final class Backup implements AutoCloseable {
     if (!catalog().bodiesHoldIds() && cluster.declare(false)) {
       folder.noteBodiesHoldIds();
     }
-    boolean reachedEnd = stepUnlessDamaged(end);
     Safeguards safeguards = cluster.askLedger(new Safeguards.Get());
-    SavedSettings.save(folder, new Piece.Settings(safeguards, retention.keep().toMillis()));
+    folder.note(new Catalog.Settings(safeguards, retention.keep().toMillis()));
+    boolean reachedEnd = stepUnlessDamaged(end);
     Catalog catalog = folder.catalog();
     Optional<Catalog.Covered> newest = catalog.newest();
     boolean current =

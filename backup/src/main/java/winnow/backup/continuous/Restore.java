@@ -16,8 +16,6 @@ import winnow.backup.Progress;
 import winnow.backup.RestoredSafeguards;
 import winnow.backup.folder.BadFile;
 import winnow.backup.folder.Catalog;
-import winnow.backup.folder.Piece;
-import winnow.backup.folder.SavedSettings;
 import winnow.backup.folder.Stretch;
 import winnow.ledger.BackupCalls;
 import winnow.model.IdSet;
@@ -126,9 +124,7 @@ public final class Restore {
     Stretch.Head newest = state.catalog().stretches().getLast().head();
     Import load = Import.beginUnchecked(cluster, loadName(), newest.place().position());
     try {
-      List<String> settings =
-          RestoredSafeguards.apply(
-              cluster, SavedSettings.read(state.folder()).map(Piece.Settings::safeguards));
+      List<String> settings = RestoredSafeguards.apply(cluster, state.catalog().safeguards());
       send(load);
       load.addMissing(dangling);
       cluster.declare(state.catalog().bodiesHoldIds());

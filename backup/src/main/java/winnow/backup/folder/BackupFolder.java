@@ -62,7 +62,7 @@ public final class BackupFolder implements AutoCloseable {
         Catalog catalog =
             CatalogFiles.exist(path)
                 ? Catalog.read(path, notes)
-                : new Catalog(founded, partitions, List.of(), false);
+                : new Catalog(founded, partitions, List.of(), false, List.of());
         if (catalog.founded() != founded) {
           throw new BadFile(path, "holds the backup of another database; choose an empty folder");
         }
@@ -90,7 +90,25 @@ public final class BackupFolder implements AutoCloseable {
   }
 
   public synchronized void noteBodiesHoldIds() {
-    save(new Catalog(catalog.founded(), catalog.partitions(), catalog.stretches(), true));
+    save(
+        new Catalog(
+            catalog.founded(),
+            catalog.partitions(),
+            catalog.stretches(),
+            true,
+            catalog.settings()));
+  }
+
+  public synchronized void note(Catalog.Settings settings) {
+    if (!catalog.settings().contains(settings)) {
+      save(
+          new Catalog(
+              catalog.founded(),
+              catalog.partitions(),
+              catalog.stretches(),
+              catalog.bodiesHoldIds(),
+              List.of(settings)));
+    }
   }
 
   /** Begins a base where the log ends. */

@@ -10,6 +10,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import winnow.model.Topology;
 import winnow.model.codec.Since;
+import winnow.model.message.Safeguards;
 
 /**
  * What a backup durably holds, and which TIDs that covers.
@@ -17,14 +18,33 @@ import winnow.model.codec.Since;
  * @param founded tells the database from any other
  * @param stretches oldest first; the first is a base
  * @param bodiesHoldIds whether the application has declared so. It then holds for every state
+ * @param settings the newest, or none if an earlier release wrote it last
  */
 public record Catalog(
-    long founded, int partitions, List<Stretch> stretches, @Since(4) boolean bodiesHoldIds) {
+    long founded,
+    int partitions,
+    List<Stretch> stretches,
+    @Since(4) boolean bodiesHoldIds,
+    @Since(4) List<Settings> settings) {
+  /** The database's, and the backup's own {@code --keep}. */
+  public record Settings(Safeguards safeguards, long keepMs) {}
+
   /** The TIDs that can be restored from the stretch at an index, both ends included. */
   public record Covered(int index, long from, long through) {
     public boolean has(long tid) {
       return from <= tid && tid <= through;
     }
+  }
+
+  /** The {@code --keep} of the last run in this folder, or 0. */
+  public static long lastKeepMs(Path folder) {
+    return CatalogFiles.exist(folder)
+        ? read(folder).settings().stream().mapToLong(Settings::keepMs).max().orElse(0)
+        : 0;
+  }
+
+  public Optional<Safeguards> safeguards() {
+    return settings.stream().map(Settings::safeguards).findFirst();
   }
 
   public static Catalog read(Path folder) {
@@ -208,7 +228,7 @@ public record Catalog(
   }
 
   Catalog with(List<Stretch> others) {
-    return new Catalog(founded, partitions, List.copyOf(others), bodiesHoldIds);
+    return new Catalog(founded, partitions, List.copyOf(others), bodiesHoldIds, settings);
   }
 
   private List<Stretch> sinceLast(Predicate<Stretch> kind) {

@@ -3,7 +3,6 @@ package winnow.backup.folder;
 import java.util.List;
 import winnow.model.IdSet;
 import winnow.model.codec.Tag;
-import winnow.model.message.Safeguards;
 import winnow.store.BulkCalls;
 
 /** What one frame of a backup's file holds. A change here changes the folder's format. */
@@ -37,8 +36,4 @@ public sealed interface Piece {
   /** In a scan's file: an fsync has confirmed all that comes before. */
   @Tag(5)
   record Synced() implements Piece {}
-
-  /** The database's newest settings, and the backup's own {@code --keep}. */
-  @Tag(70)
-  record Settings(Safeguards safeguards, long keepMs) implements Piece {}
 }
