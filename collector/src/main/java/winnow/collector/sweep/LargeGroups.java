@@ -92,7 +92,8 @@ final class LargeGroups {
    * there.
    */
   private boolean isPrepared(long top) {
-    return replica.reclaimed().openSets().stream().anyMatch(set -> set.hasMember(top));
+    return replica.reclaimed().openSets().stream()
+        .anyMatch(set -> set.close().isPresent() && set.hasMember(top));
   }
 
   private boolean isLarge(long objects) {

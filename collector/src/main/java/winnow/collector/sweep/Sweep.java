@@ -19,6 +19,9 @@ final class Sweep {
   /** So many attempts at a job that keeps having to wait take two to three minutes. */
   private static final int TRY_ALL_EVERY = 64;
 
+  /** Enough to outlast the unfinished set of a coordinator that has died. */
+  private static final int TRIES_AS_MARKED = 6;
+
   private final SearchContext context;
   private final Job job;
   private final IdSet candidates;
@@ -114,6 +117,9 @@ final class Sweep {
     }
     search.takeGroup(job.whole(), candidates.next(0));
     boolean searches = !settle(new IdSet()) || !(closed || job.isEarly());
+    if (blocked && job.failures() < TRIES_AS_MARKED) {
+      return List.of(job.later(candidates).whole(job.whole()));
+    }
     return searches ? List.of(job.later(candidates)) : List.of();
   }
 
