@@ -45,7 +45,7 @@ commit was being asked about, and went with that approval. A row now notes that 
 
 The first review of the questions never ran, because it compared the loop's clock, which may be negative, with 0.
 
-**What is left.** [Commits that a rebuild overtakes](bugs/rebuild-merged-commits.md).
+**What was left.** [Commits that a rebuild overtakes](bugs/rebuild-merged-commits.md), until builds [replayed the window](window-replay.md).
 
 ## Mutants that were refitted
 

@@ -1,10 +1,10 @@
-# Partly open: after a rebuild, pending orphans count as one commit
+# After a rebuild, pending orphans counted as one commit
 
 - **Found by** an independent tester (a model).
 - **How it showed.** An accident of 5,001 objects waited, and ten detaches of 301 were inside their window. After `rebuild` there was one question, about all 8,011.
 - **Cause.** A new index queues all old garbage under the build's TID, and the question was not in the log.
-- **Fixed.** The accident's question outlives the rebuild, and its objects are not counted with the rest. Approving the rest takes none of them.
-- **Open.** The small detaches still count together, and ask if their sum is past the limit. A new index cannot tell them from one commit that emptied a folder.
+- **Fixed first.** The accident's question outlives the rebuild, and its objects are not counted with the rest. Approving the rest takes none of them.
+- **Open in 0.2.0.** The small detaches still counted together, and asked if their sum was past the limit. A new index cannot tell them from one commit that emptied a folder.
   Counting each top by itself would let such a folder go unasked, so they wait. A fix must read the window's commits back from the stores' old versions.
 - **Considered since, and not built.** Carrying the old index's queue over the build: it does nothing when that index is lost or wrong, which is when most builds happen. Asking only if one top alone is past the limit:
   that lets an emptied folder go. The present error only ever asks too much.
@@ -16,4 +16,5 @@
 
   The next attempt should send drops and creations with the graph, from the build's own checkpoint. Even that cannot help orphans that were already due, as after a pause or with the index lost:
   the stores and the log then keep nothing that tells ten small commits from one large one, so asking is the only safe answer.
-- **Tests.** In `SweepQuestionStoriesTest`: `aQuestionOutlivesARebuildAndHoldsUpNothingElse`, `aRebuildDoesNotPartWhatOneCommitDroppedFromWhatItLeftUnlinked`, and `smallDetachesThatARebuildOvertakesNeedNoApproval`, which is expected to fail.
+- **Fixed** in just that way, by [replaying the window](../window-replay.md). Orphans that were already due still count as one commit.
+- **Tests.** In `SweepQuestionStoriesTest`: `aQuestionOutlivesARebuildAndHoldsUpNothingElse`, `aRebuildDoesNotPartWhatOneCommitDroppedFromWhatItLeftUnlinked`, and `smallDetachesThatARebuildOvertakesNeedNoApproval`, which was expected to fail.

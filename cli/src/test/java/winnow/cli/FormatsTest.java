@@ -90,6 +90,8 @@ class FormatsTest {
       List<Long> questions = FixtureWriter.questions(client);
       assertThat(questions).hasSize(keepsQuestions ? 1 : 0);
       cluster.awaitHealthy();
+      assertThat(FixtureWriter.questions(client)).as("once it is built").isEqualTo(questions);
+      assertThat(client.status().getIndexFault()).isEmpty();
 
       assertHolds(client, expected);
       assertIndexed(client);
@@ -169,7 +171,7 @@ class FormatsTest {
                         .getReferrersList())
                 .as("referrers of %d", id)
                 .containsExactlyElementsOf(from));
-    // An index that had been built afresh would not know this.
+    // The new index has taken this over from the old one.
     assertThat(client.explain(RECLAIMED).getDetachedBy()).isPositive();
   }
 

@@ -11,6 +11,7 @@ public final class RebuildCommand extends ClusterCommand {
   int run(WinnowClient client, Screen screen) {
     long tid = client.operator().rebuild();
     return screen.done(
-        tid, "The index is being built; status says when it is done. Every window starts again.");
+        tid,
+        "The index is being built; status says when it is done. Nothing is reclaimed until then.");
   }
 }

@@ -274,8 +274,7 @@ final class Mutants {
                   "collector/index/CandidateQueue",
                   "dueAtOnce(tid, survivors, sinceMs);",
                   "add(tid, 0, survivors);")),
-          new Mutant(
-              "start_after_seed", never("collector/rebuild/RankStarter", "newest.rebuilding()")));
+          new Mutant("queue_old_garbage", swap("audit/OldGarbage", "tops.addAll(seeds);", "")));
 
   /** Rules about time, disks and answers. */
   private static final List<Mutant> OTHERS =

@@ -154,6 +154,7 @@ class WindowReplayStoriesTest {
 
     rebuild();
 
+    story.world.runFor(30_000);
     assertThat(questions()).containsExactly(first, second);
     story.order(new Order.Approve(second));
     story.world.runFor(10_000);
