@@ -1,6 +1,6 @@
 package winnow.simulator.mutant;
 
-/** The kinds of edit, and the files that both lists of mutants edit. */
+/** The kinds of edit, and the files that several lists of mutants edit. */
 final class Edits {
   static final String VISIT = "store/freeing/RegionRewrite";
   static final String RECENT = "ledger/leader/RecentChanges";
@@ -8,6 +8,8 @@ final class Edits {
   static final String GATE = "gate/SweepGate";
   static final String SPREAD_FLOOD = "collector/search/spread/DistributedWalk";
   static final String INDEX = "collector/index/Index";
+  static final String JUDGE = "collector/judge/Judge";
+  static final String SLOTS = "collector/search/Slots";
   static final String LOWERING = "collector/search/Lowering";
 
   private Edits() {}

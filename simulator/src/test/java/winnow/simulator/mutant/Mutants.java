@@ -4,6 +4,7 @@ import static winnow.simulator.mutant.Edits.GATE;
 import static winnow.simulator.mutant.Edits.INDEX;
 import static winnow.simulator.mutant.Edits.LOWERING;
 import static winnow.simulator.mutant.Edits.RECENT;
+import static winnow.simulator.mutant.Edits.SLOTS;
 import static winnow.simulator.mutant.Edits.SPREAD_FLOOD;
 import static winnow.simulator.mutant.Edits.SWEEPS;
 import static winnow.simulator.mutant.Edits.VISIT;
@@ -130,7 +131,8 @@ final class Mutants {
                   "writes.forEach(this::makeTopIfUnvisited);")),
           new Mutant(
               "queue_on_release", drop(INDEX, "queue.addReleased(tid, queued, dueMs(dues));")),
-          new Mutant("due_at_used", swap(INDEX, "long due = row.used();", "long due = tid;")),
+          new Mutant(
+              "due_at_used", swap(INDEX, "Math.max(row.used(), marks.of(row).commit())", "tid")),
           new Mutant(
               "durable_release", drop("collector/index/DeadRows", "found.forEach(this::hold);")),
           new Mutant(
@@ -241,10 +243,10 @@ final class Mutants {
               "strictly_lower",
               swap(
                   CONFIRM,
-                  "Lowering.Slots.fit(path.size(), at.rank, start.rank)",
+                  "Slots.fit(path.size(), at.rank, start.rank)",
                   "!start.rank.isBelow(at.rank)"),
               swap(CONFIRM, "? node.rank.isBelow(start.rank)", "? !start.rank.isBelow(node.rank)"),
-              swap(LOWERING, "room - 1", "Math.max(0, room - 1)")),
+              swap(SLOTS, "room - 1", "Math.max(0, room - 1)")),
           new Mutant("lower_the_path", drop(CONFIRM, "lowering.lower(node.id, rank, support);")),
           new Mutant("lower_after_climb", drop(CLIMB, "lowerPath();")),
           new Mutant(
@@ -256,18 +258,17 @@ final class Mutants {
           new Mutant(
               "lower_the_forgotten",
               drop("collector/search/PathReranker", "lower(placed.values());")),
-          new Mutant("only_lower", never(INDEX, "!line.rank().isBelow(row.rank())")),
+          new Mutant("only_lower", never(INDEX, "row.rank().isBelow(line.rank())")),
           new Mutant("queue_unsupported", drop(INDEX, "suspect(tid, unsupported);")),
           new Mutant(
               "support_checked",
               swap(INDEX, "isReferrer(line.support(), row)", "line.support() >= 0")),
-          new Mutant("support_dropped", swap(HINTS, "supports && keepsFirst", "supports")),
+          new Mutant("support_dropped", never(HINTS, "has(referrers.dropped(), support)")),
           new Mutant(
               "top_down",
               swap(LOWERING, "Lists.partition(lines,", "Lists.partition(lines.reversed(),")),
           new Mutant(
-              "suspect_afresh",
-              swap(INDEX, "row.hints().unproven(), row.rank()", "row.hints(), row.rank()")),
+              "suspect_afresh", swap(INDEX, ": row.hints().withoutSupport();", ": row.hints();")),
           new Mutant(
               "empty_due_list",
               swap(
@@ -357,9 +358,6 @@ final class Mutants {
     return new Mutant(
         rule,
         swap(INDEX, "beforeUse.accept(old);", "if (" + condition + ") { beforeUse.accept(old); }"),
-        swap(
-            INDEX,
-            "size, tid, row.lost()",
-            "size, (" + condition + ") ? tid : row.used(), row.lost()"));
+        swap(INDEX, "old.usedAt(tid,", "old.usedAt((" + condition + ") ? tid : old.used(),"));
   }
 }

@@ -1,9 +1,8 @@
 package winnow.simulator.mutant;
 
 import static winnow.simulator.mutant.Edits.GATE;
-import static winnow.simulator.mutant.Edits.INDEX;
-import static winnow.simulator.mutant.Edits.LOWERING;
 import static winnow.simulator.mutant.Edits.RECENT;
+import static winnow.simulator.mutant.Edits.SLOTS;
 import static winnow.simulator.mutant.Edits.SPREAD_FLOOD;
 import static winnow.simulator.mutant.Edits.SWEEPS;
 import static winnow.simulator.mutant.Edits.VISIT;
@@ -27,153 +26,12 @@ final class ToldMutants {
   private static final String REBUILD = "RebuildStoriesTest";
   private static final String REPLAY = "WindowReplayStoriesTest";
   private static final String WRONG_INDEX = "WrongIndexStoriesTest";
-  private static final String CAUSES = "collector/limit/Causes";
   private static final String RANK_STORIES = "RankStoriesTest";
+  private static final String SPREAD_SWEEP = "SpreadSweepStoriesTest";
   private static final String SPREAD_SEARCH = "SpreadSearchStoriesTest";
-  private static final String SWEEP_LIMIT = "SweepLimitStoriesTest";
-  private static final String SWEEP_QUESTION = "SweepQuestionStoriesTest";
-  private static final String ORPHAN_COUNT = "collector/limit/OrphanCount";
-  private static final String EVERYDAY_COUNT = "collector/limit/EverydayCount";
-  private static final String ERA = "collector/index/RankEra";
 
   static final List<Told> ALL =
       List.of(
-          new Told(
-              new Mutant(
-                  "count_hubs",
-                  drop("collector/search/Extend", "findings.leftOut.addAll(undecided);"),
-                  drop(ORPHAN_COUNT, "searched.addAll(search.survivors());")),
-              SWEEP_LIMIT,
-              "whatHangsFromAHubThatDiesWithTheRestIsCountedToo",
-              "reclaimed unasked"),
-          new Told(
-              new Mutant(
-                  "count_past_uses", drop(ORPHAN_COUNT, "searched.addAll(search.survivors());")),
-              SWEEP_QUESTION,
-              "aSaveInsideTheWindowDoesNotSplitTheCount",
-              "reclaimed unasked"),
-          new Told(
-              new Mutant(
-                  "count_old_paths",
-                  swap(
-                      "collector/limit/ClimbedPaths",
-                      "provenAt.getOrDefault(id, -1)",
-                      "provenAt.containsKey(id) ? Long.MAX_VALUE : -1")),
-              SWEEP_QUESTION,
-              "aPathThatWasClimbedBeforeTheDetachProvesNothing",
-              "reclaimed unasked"),
-          new Told(
-              new Mutant(
-                  "bound_past_uses", swap(EVERYDAY_COUNT, "search.survivors()", "new IdSet()")),
-              SWEEP_QUESTION,
-              "aSaveInsideTheWindowDoesNotSplitTheCount",
-              "reclaimed unasked"),
-          new Told(
-              new Mutant(
-                  "bound_relinks",
-                  swap("collector/limit/OrphanBound", "link.commit() > oldestCommit", "false")),
-              SWEEP_QUESTION,
-              "aRelinkBeforeTheFirstCountLetsNothingGo",
-              "reclaimed unasked"),
-          new Told(
-              new Mutant(
-                  "bound_met_commits",
-                  swap(EVERYDAY_COUNT, "search.queuedMembers()", "new IdSet()")),
-              SWEEP_QUESTION,
-              "nothingGoesWhileTheQuestionCannotBeLogged",
-              "reclaimed unasked"),
-          new Told(
-              new Mutant("bound_all_candidates", drop(EVERYDAY_COUNT, "all.addAll(candidates);")),
-              SWEEP_LIMIT,
-              "anotherCommitsCandidateTakesNoPartOfWhatWaits",
-              "reclaimed unasked"),
-          new Told(
-              new Mutant(
-                  "count_far",
-                  swap(
-                      "collector/limit/Reachability",
-                      "isReachable(end) || findsLongPath(end)",
-                      "true")),
-              SWEEP_QUESTION,
-              "whatHangsFromALongChainOfAnotherCommitsOrphansIsCounted",
-              "reclaimed unasked"),
-          new Told(
-              new Mutant(
-                  "count_remembers_paths",
-                  drop(
-                      "collector/limit/LongPaths",
-                      "provenAt.mergeLong(path.getLong(i), position, Math::max);")),
-              SWEEP_QUESTION,
-              "soDoDeletionsFarFromItsEnd",
-              "less than"),
-          new Told(
-              new Mutant(
-                  "count_while_paused",
-                  drop("collector/IndexPartition", "PausedCount.start(replica, index, copies);")),
-              SWEEP_QUESTION,
-              "aDetachThatFallsDueDuringAPauseIsAskedAboutMeanwhile",
-              "to contain exactly"),
-          new Told(
-              new Mutant(
-                  "count_left_out",
-                  drop("collector/search/Extend", "findings.leftOut.addAll(undecided);")),
-              SWEEP_LIMIT,
-              "aHubThatIsCountedGoesInOneSetWithTheRest",
-              "sets"),
-          new Told(
-              new Mutant(
-                  "count_own_commits",
-                  swap(
-                      ORPHAN_COUNT,
-                      "causes.commits().without(commitsMet)",
-                      "Causes.of(commitsMet.isEmpty() ? searched : new IdSet(), context).commits().without(commitsMet)")),
-              SWEEP_QUESTION,
-              "nothingGoesWhileTheQuestionCannotBeLogged",
-              "reclaimed unasked"),
-          new Told(
-              new Mutant(
-                  "count_under_the_limit",
-                  never("gate/SweepGate", "close.limit() > log.terms().limit()")),
-              SWEEP_QUESTION,
-              "aLimitThatIsLoweredInsideTheWindowStopsSetsThatWereFoundBefore",
-              "reclaimed unasked"),
-          new Told(
-              new Mutant("count_together", never(CAUSES, "!unplaced.isEmpty()")),
-              SWEEP_LIMIT,
-              "whatWaitsStillCountsTogetherInANewIndex",
-              "reclaimed unasked"),
-          new Told(
-              new Mutant(
-                  "count_met_commits",
-                  swap(
-                      ORPHAN_COUNT,
-                      "IdSet queued = search.queuedMembers();",
-                      "IdSet queued = new IdSet();")),
-              SWEEP_QUESTION,
-              "nothingGoesWhileTheQuestionCannotBeLogged",
-              "reclaimed unasked"),
-          new Told(
-              new Mutant(
-                  "count_touched",
-                  swap(
-                      CAUSES,
-                      "Arrays.stream(touched)",
-                      "IntStream.of(context.replica().partition())")),
-              SWEEP_LIMIT,
-              "aFolderThatIsEmptiedInOneCommitLosesNothingUntilThatIsApproved",
-              "reclaimed unasked"),
-          new Told(
-              new Mutant(
-                  "count_queued_only",
-                  swap(EVERYDAY_COUNT, "search.queuedMembers()", "search.members()")),
-              SWEEP_LIMIT,
-              "countingReadsNoMemberAgain",
-              "less than"),
-          new Told(
-              new Mutant("count_few_partitions", never(CAUSES, "cause.partitions().length > 0")),
-              SWEEP_LIMIT,
-              "anOrdinarySweepAsksOnlyThePartitionsThatItsCommitTouched",
-              "unexpected"),
           new Told(
               new Mutant(
                   "spread_resend",
@@ -182,13 +40,13 @@ final class ToldMutants {
                       "replaced.forEach(route -> add(new IdSet(), route.ids.all, route.aside.all));")),
               SPREAD_SEARCH,
               "aLostCollectorCostsOnlyItsShare",
-              "alarm"),
+              "WRONG_VERDICT"),
           new Told(
               new Mutant(
                   "chain_gaps", never("collector/search/PartitionedWalk", "flood.mayHaveJumped()")),
               "ChainStoriesTest",
               "aListThatIsHeldAtItsFarEndIsSettledAtTheFirstTry",
-              "sweeps tried again"),
+              "searches tried again"),
           new Told(
               new Mutant(
                   "chain_sole_referrer",
@@ -198,7 +56,7 @@ final class ToldMutants {
                       "true ? new long[] {row.lead()}")),
               "ChainStoriesTest",
               "onlyThePartAboveASecondHolderGoes",
-              "sweeps tried again"),
+              "searches tried again"),
           new Told(
               new Mutant(
                   "silent_set",
@@ -255,8 +113,8 @@ final class ToldMutants {
               new Mutant(
                   "spread_horizon",
                   drop("collector/search/Search", "horizon = Math.min(horizon, flood.since());")),
-              SPREAD_SEARCH,
-              "aLinkThatTheMarksDoNotKnowOfRaisesNoAlarm",
+              SPREAD_SWEEP,
+              "aLinkFromAnOrphanThatTheMarksDoNotKnowOfRaisesNoAlarm",
               "alarm"),
           new Told(
               new Mutant(
@@ -265,7 +123,7 @@ final class ToldMutants {
                       SPREAD_FLOOD,
                       "context.copies().noteAsked(partition, worker.address())",
                       "{}")),
-              SPREAD_SEARCH,
+              SPREAD_SWEEP,
               "theSetNamesEveryCopyThatAWorkerRead",
               "copies named"),
           new Told(
@@ -301,27 +159,9 @@ final class ToldMutants {
           new Told(
               new Mutant(
                   "room_for_the_path",
-                  swap(
-                      LOWERING,
-                      "ceiling.above(anchor) > count * count",
-                      "anchor.isBelow(ceiling)")),
+                  swap(SLOTS, "ceiling.above(anchor) > count * count", "anchor.isBelow(ceiling)")),
               RANK_STORIES,
               "aPathThatDoesNotFitAboveItsAnchorTakesThatAlong",
-              "no referrer of lower rank"),
-          new Told(
-              new Mutant("support_noted_late", never(INDEX, "row.rank().isBelow(rank)")),
-              RANK_STORIES,
-              "aSupportThatIsNotedAfterItsObjectFellIsIgnored",
-              "no referrer of lower rank"),
-          new Told(
-              new Mutant("link_into_old_ring", swap(INDEX, "? hints.unproven()", "? hints")),
-              RANK_STORIES,
-              "aRingOfGarbageThatIsLinkedDuringABuildCanStillGo",
-              "no candidate leads"),
-          new Told(
-              new Mutant("rerank_era", swap(ERA, "hasStarted() && position >= startedAt", "true")),
-              RANK_STORIES,
-              "ranksFromBeforeABuildAreIgnored",
               "no referrer of lower rank"),
           new Told(
               new Mutant(

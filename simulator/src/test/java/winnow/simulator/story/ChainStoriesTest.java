@@ -12,7 +12,9 @@ import winnow.world.Wires;
 
 /** A search that jumps along a chain does not jump over what is alive. */
 class ChainStoriesTest {
-  private static final int LINKS = 600;
+  /** Half of them take more round trips than a batch of the judge allows. */
+  private static final int LINKS = 1_200;
+
   private static final long LONG_ENOUGH_MS = 30_000;
   private static final long HOP_MS = 2;
   private static final CollectorTuning LIMITS =
@@ -68,6 +70,8 @@ class ChainStoriesTest {
     story.unlink(ROOT, chain[0]);
     story.world.runFor(LONG_ENOUGH_MS);
     assertThat(story.counted("searches_surveyed")).isPositive();
-    assertThat(story.counted("sweeps_retried")).as("sweeps tried again").isZero();
+    assertThat(story.counted("verdicts_retried") + story.counted("sweeps_retried"))
+        .as("searches tried again")
+        .isZero();
   }
 }

@@ -9,8 +9,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import winnow.model.Rank;
 import winnow.model.log.CollectorRecord;
 import winnow.model.log.CollectorRecord.Lowered;
@@ -164,10 +162,18 @@ class RankStoriesTest {
     assertThat(story.present(ring)).isEmpty();
   }
 
+  @Test
+  void aPathThatDoesNotFitAboveItsAnchorTakesThatAlong() {
+    assertMovesTakeTheAnchorAlong(3);
+  }
+
+  @Test
+  void soDoesOneThatIsTooLongForABatchToClimb() {
+    assertMovesTakeTheAnchorAlong(100);
+  }
+
   /** Each move puts a new path above the child, so the room below the parent soon runs out. */
-  @ParameterizedTest
-  @ValueSource(ints = {3, 100})
-  void aPathThatDoesNotFitAboveItsAnchorTakesThatAlong(int length) {
+  private void assertMovesTakeTheAnchorAlong(int length) {
     long parent = story.child(ROOT);
     long[] child = {story.folder(3_000, 1)[0]};
     story.commit(draft -> draft.unlink(ROOT, child[0]).link(parent, child[0]));
