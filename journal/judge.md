@@ -80,6 +80,9 @@ Two fifths of it are rehearsals. The same run read 9.1 index rows a commit.
 | seed 25 | A sweep's lines reached a part of a set whose unmarking was only half logged. The judge now compares ranks when it checks supports |
 | seed 4 | An early sweep hung an orphan from an older one. That one's release queued it before its own mark was due, and it was settled for good. It is now queued again for its mark |
 | seed 327 | A deposed judge lost its pieces, and raised the alarm. It now proves with an empty verdict that it still leads |
+| seed 20097 | A sweep's new rank was ignored for an object that the judge was unmarking, but its candidate was settled. It is now queued again |
+| seed 22954 | A second order to rebuild made the ledger read the build's first verdict as "no earlier commit detached anything", so a pause stopped keeping replaced versions |
+| a story | The successor of a dead coordinator took its unfinished set for a prepared one, and walked the group again: 9.5 s more, against a bound of 5 |
 | a story | A due proposal took its members from a set that a later use had prepared again |
 | a story | A set that overtook had the floor as its horizon. With no later commit the judge never reached that, so its rows were never purged |
 

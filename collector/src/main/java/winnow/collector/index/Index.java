@@ -338,11 +338,15 @@ public final class Index {
       Row row = mayBeQueued(line.id()) ? rows.get(line.id()) : null;
       if (row == null
           || row.rank().isBelow(line.rank())
-          || !marks.of(row).isSetBy(reranks.horizon())
-          || marks.drafts().revive(line.id())) {
+          || !marks.of(row).isSetBy(reranks.horizon())) {
         continue;
       }
-      if (row.used() <= reranks.horizon() && isReferrer(line.support(), row)) {
+      if (marks.drafts().revive(line.id())) {
+        // The judge may have checked its rank already. Until the verdict it stays a candidate.
+        if (!row.isSupported()) {
+          unsupported.add(line.id());
+        }
+      } else if (row.used() <= reranks.horizon() && isReferrer(line.support(), row)) {
         rows.put(row.with(row.hints().supportedBy(line.support(), true), line.rank()));
       } else if (line.rank().isBelow(row.rank())) {
         rows.put(row.with(row.hints().withoutSupport(), line.rank()));

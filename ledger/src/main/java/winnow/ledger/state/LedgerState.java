@@ -247,7 +247,10 @@ public final class LedgerState {
         case Notice notice -> apply(notice);
         case LedgerRecord record -> apply(record);
         case JudgeRecord.Verdict verdict when judged.isFollowedBy(verdict) -> {
-          verdicts.accept(Math.max(judged.through(), rebuild.base()), verdict);
+          // The first verdict of a built index says nothing of the commits before the build.
+          if (judged.through() != 0) {
+            verdicts.accept(judged.through(), verdict);
+          }
           judged = verdict.result();
           questions.judged(position, verdict, clockMs());
         }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static winnow.simulator.story.Story.ROOT;
 
 import com.google.common.primitives.Bytes;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
@@ -16,6 +17,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import winnow.gateway.Refusal;
 import winnow.ledger.CommitCalls;
 import winnow.model.Role;
+import winnow.model.log.JudgeRecord;
 import winnow.model.message.Api;
 import winnow.model.message.Order;
 import winnow.simulator.cluster.Node;
@@ -124,6 +126,31 @@ class UndoStoriesTest {
     assertThat(isOnDisk(original)).as("what a move replaced").isFalse();
     refusal(() -> undo(move, false), Refusal.Code.SNAPSHOT_TOO_OLD);
     assertThat(undo(detach, false).written()).containsExactly(ROOT);
+  }
+
+  @Test
+  void aPauseKeepsItThroughARebuildThatIsAskedForTwice() {
+    story.order(new Order.Pause("accident"));
+    long tid = story.unlink(parent, folder[5]);
+    story.world.runFor(LONG_MS);
+    List<Long> pieces = new ArrayList<>();
+    story.oracle.watch(
+        entry -> {
+          if (entry.record() instanceof JudgeRecord.Piece) {
+            pieces.add(entry.tid());
+          }
+        });
+    story
+        .world
+        .wires()
+        .delay(it -> it.reply() == null && it.request().toString().contains("Verdict[") ? 500 : 0);
+    story.order(new Order.Rebuild());
+    story.world.runUntil(() -> !pieces.isEmpty());
+    story.order(new Order.Rebuild());
+    story.world.runFor(1_000);
+
+    undo(tid, false);
+    assertIsAgain(parent, original);
   }
 
   @Test
