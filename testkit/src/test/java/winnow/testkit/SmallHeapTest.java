@@ -42,6 +42,8 @@ class SmallHeapTest {
           Imported.load(
               nodes, session, new Region.Plan(Shape.PARENTS, ORPHANS, Layout.YOUNG, 0, bodies));
       cluster.awaitHealthy();
+      // By default, a commit that orphans nearly everything waits for approval.
+      cluster.client().operator().setSweepLimit(2L * ORPHANS);
 
       graph.archive().detach(session.edit());
       Census census = graph.site().check();
