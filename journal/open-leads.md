@@ -31,18 +31,17 @@ Each was read in the code or seen once, by a model. None has a test. Remove a li
 
 ## Collector
 
-- Moves that touch a waiting set's top seem each to get a question: one set needed nine approvals. A set was twice named as in use too soon. `CountCostTest` and the shapes under a limit do not check that a count is right.
-- `DueGroups.commitsOf` reads the whole backlog. Eight quick sweeps at once were not tried on small heaps. A tangle that only a sift can decide may wait three minutes for a list's new ranks.
-- Only stories check `Reattached`, and none that `OrphanBound` covers it. No test fails if the exact count reads members again, and `aWalkThatOutlastsTheWindowIsSharedToo` may no longer walk.
-- Twice, on starved cores and with 5 s windows, a large detach was not listed inside its window.
-- Under a limit, a mix of tangles that are dropped and linked again lagged 326 s, and 104 s and rising after the first fix.
-- A shared part of an approved detach that was used afterwards may need a second approval. A small detach that refers to a large later one may get a needless question. A relink that touches no top waits for the review's rest.
+- A verdict is applied in one step. One link that brings back the orphans of very many small commits rewrites all their rows in one save.
+- The judge's own fibers take [21 µs a commit](judge.md#can-one-thread-keep-up), on a loop that other copies share. Nobody has run it at 40,000 commits/s, or with hundreds of partitions.
+- A large group that older orphans refer to is searched again whole, though a search from those orphans would do.
+- Eight quick sweeps at once were not tried on small heaps.
+- A pause keeps replaced versions after their commit's orphans have been linked again.
 - A set that is reachable only between two looks keeps its age as a set in use. With a floor that moves in steps of 1 s, as from 500 partitions × gateways on, one went unnamed for three windows.
 - A set that mixes tops of different ages passes on the oldest due time, so the lag may be too high under rolling shared versions.
-- Candidates that are counted together for the sweep limit wait for each other. The survey of a long live list gains less as the index grows.
+- The survey of a long live list gains less as the index grows.
 - An audit's `GetRanks`, `FindUnreleased` and `GetRefs` are cut by ids, not bytes, and `Witness` retries a refusal with no pause. 4,096 partitions have not been run.
 - `CandidateQueue.groupOldLists`, and the room checks in `RowRemoval` and `Evacuation`, have no test of their own.
-- A dead chain of 201,000 links that commits had loaded took 146 s on a crowded machine. The cost of `OrphanCount` for a folder of a million; long holds over heavy churn.
+- A dead chain of 201,000 links that commits had loaded took 146 s on a crowded machine. Long holds over heavy churn.
 
 ## Clients and tools
 
