@@ -112,10 +112,10 @@ class OperatorCommandsTest {
           }
           transaction.link(folder, chain[0]);
         });
-    cluster.client.update(transaction -> transaction.unlink(folder, chain[0]));
+    long tid = cluster.client.update(transaction -> transaction.unlink(folder, chain[0]));
 
     assertThat(succeeds("explain", chain[1_199]))
-        .contains("relink " + chain[0] + " --under " + folder, "(200 more)");
+        .contains("relink " + chain[0] + " --under " + folder, "(200 more)", "undo " + tid);
   }
 
   @Test

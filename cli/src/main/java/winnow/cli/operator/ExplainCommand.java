@@ -35,6 +35,8 @@ public final class ExplainCommand extends ClusterCommand {
     if (reply.hasCutOff()) {
       screen.line(
           "To keep it: winnow relink " + reply.getCutOff() + " --under " + reply.getFormerParent());
+      screen.line(
+          "To take back that whole commit, with its bodies: winnow undo " + reply.getDetachedBy());
     }
   }
 }
