@@ -18,10 +18,12 @@ import winnow.model.message.ExplainCalls.Totals;
 public final class Previewed {
   private final Oracle oracle;
   private final long lastCommit;
+  private final long known;
   private final Set<Life> orphansBefore;
   private final long reclaimed;
 
-  public Previewed(Oracle oracle) {
+  public Previewed(Oracle oracle, Answers.Asked asked) {
+    known = oracle.window().commitAt(asked.known());
     this.oracle = oracle;
     lastCommit = oracle.lastCommit();
     orphansBefore = Set.copyOf(oracle.graph().orphans());
@@ -32,6 +34,13 @@ public final class Previewed {
   public void check(Selection selection, Pending pending) {
     if (selection.since() != 0 || !pending.complete()) {
       return;
+    }
+    if (pending.judged() < known) {
+      throw new Violation(
+          WRONG_ANSWER, "a preview is complete without commit " + known + ": " + pending);
+    }
+    if (pending.judged() < lastCommit) {
+      return; // It rightly lacks a commit that is in the log, and that no client has heard of.
     }
     List<Long> throughout =
         oracle.graph().orphans().stream()
