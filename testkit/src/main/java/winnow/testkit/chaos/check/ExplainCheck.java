@@ -47,7 +47,11 @@ final class ExplainCheck {
           switch (reply.getFate()) {
             case ABSENT -> life.created() > from;
             case RECLAIMED -> true;
-            case REACHABLE -> there && (path.getFirst() == 0 || path.size() == LONGEST_PATH);
+            case REACHABLE ->
+                there
+                    && (path.getFirst() == 0
+                        || path.size() == LONGEST_PATH
+                        || reply.getOmittedSteps() > 0);
             case DETACHED -> there && !Reach.always(life, from, through);
             case UNDECIDED -> there;
             case FATE_UNSPECIFIED, UNRECOGNIZED -> false;
