@@ -95,7 +95,6 @@ final class Bench {
     mayOrphan(0);
     try {
       work.run();
-      report.figure("sweep_limit", sweepLimit);
     } finally {
       cluster.client().operator().setSweepLimit(before);
     }
@@ -308,6 +307,7 @@ final class Bench {
         census.liveBytes() / 1e6,
         census.dead(),
         census.deadBytes() / 1e6);
+    report.figure("sweep_limit", sweepLimit);
     report.figure("check", "passed");
   }
 
