@@ -79,7 +79,7 @@ final class OldGarbage {
       for (IdSet rest = group.ids().copy(); !rest.isEmpty(); ) {
         var some =
             new Orphans(group.commit(), group.top(), Mark.takePiece(rest, Integer.MAX_VALUE));
-        cluster.submit(new JudgeRecord.Piece(attempt, some, new IdSet()));
+        cluster.submit(new JudgeRecord.Piece(attempt, some, new IdSet(), List.of()));
       }
     }
     var judged = new JudgeRecord.Judged(attempt, build.base(), reachable, List.of());

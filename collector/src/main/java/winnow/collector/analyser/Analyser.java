@@ -119,7 +119,12 @@ public final class Analyser {
           partition,
           new Share.Judgement(
               new JudgeRecord.Piece(
-                  piece.attempt(), own, revived.getOrDefault(partition, new IdSet()))));
+                  piece.attempt(),
+                  own,
+                  revived.getOrDefault(partition, new IdSet()),
+                  piece.searched().stream()
+                      .filter(copy -> copy.partition() == partition)
+                      .toList())));
     }
   }
 }

@@ -203,7 +203,7 @@ public final class Marks {
       List<Detach.Group> listed = groups.get(size.commit());
       List<Detach.Group> own = listed == null ? draft.groups(size.commit()) : listed;
       if (!own.isEmpty()) {
-        found.put(size.commit(), mark(size, own, listed == null));
+        found.put(size.commit(), mark(size, own, listed == null, draft.searched()));
       }
     }
     dates.forEachPage(
@@ -252,7 +252,8 @@ public final class Marks {
     }
   }
 
-  private Found mark(JudgeRecord.Size size, List<Detach.Group> groups, boolean mayBeLarge) {
+  private Found mark(
+      JudgeRecord.Size size, List<Detach.Group> groups, boolean mayBeLarge, List<String> searched) {
     IdSet ids = new IdSet();
     groups.forEach(group -> ids.addAll(group.ids()));
     boolean leadsALargeSet =
@@ -271,7 +272,7 @@ public final class Marks {
                 }
               });
     }
-    return new Found(new Trash.Entry(size, groups), ids, groups, isLarge);
+    return new Found(new Trash.Entry(size, groups, searched), ids, groups, isLarge);
   }
 
   private void noteIfTop(Dates.Change change, Found orphans) {

@@ -242,7 +242,8 @@ final class LargeCommit {
   }
 
   private JudgeRecord.Piece piece(long top, IdSet orphans, IdSet revived) {
-    return new JudgeRecord.Piece(attempt, new JudgeRecord.Orphans(tid, top, orphans), revived);
+    return new JudgeRecord.Piece(
+        attempt, new JudgeRecord.Orphans(tid, top, orphans), revived, base.copies().asked());
   }
 
   /** Empties the set, and returns once this copy has applied its pieces. */

@@ -118,6 +118,7 @@ public final class Search {
       var request = new SearchCalls.GetGroup(partition, context.view(), commit, top, from);
       SearchCalls.Group page = context.copies().ask(request, context.view()).await();
       findings.members.addAll(page.ids());
+      page.searched().forEach(copy -> context.copies().noteAsked(partition, copy));
       from = page.next();
     }
     return true;

@@ -205,8 +205,13 @@ public final class SearchCalls {
   record GetGroup(int partition, Viewpoint view, long commit, long top, long from)
       implements Request<Group> {}
 
-  /** {@code next} is where the next page begins, or negative after the last. */
-  record Group(IdSet ids, long next) {}
+  /**
+   * One page of a group.
+   *
+   * @param next where the next page begins, or negative after the last
+   * @param searched the partition's copies from whose rows the judge found the group
+   */
+  record Group(IdSet ids, long next, List<String> searched) {}
 
   /** Drops the trails, and with them the claims, of a sweep that is over. */
   @RequestId(0xbfdf6ded894c976aL)

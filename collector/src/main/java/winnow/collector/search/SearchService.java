@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongConsumer;
 import winnow.collector.index.Hints;
 import winnow.collector.index.Index;
@@ -146,8 +147,9 @@ public final class SearchService {
 
   private SearchCalls.Group group(SearchCalls.GetGroup request) {
     replica.awaitPosition(request.view().position());
+    Optional<Detach> found = index.marks().trash().find(request.commit());
     IdSet all =
-        index.marks().trash().find(request.commit()).stream()
+        found.stream()
             .flatMap(detach -> detach.groups().stream())
             .filter(group -> group.top() == request.top())
             .map(Detach.Group::ids)
@@ -155,7 +157,10 @@ public final class SearchService {
             .orElseGet(IdSet::new);
     IdSet page = all.slice(request.from(), index.limits().condemnIds(), Integer.MAX_VALUE);
     long next = page.isEmpty() || page.last() == all.last() ? -1 : page.last() + 1;
-    return new SearchCalls.Group(page.without(replica.reclaimed().among(page)), next);
+    return new SearchCalls.Group(
+        page.without(replica.reclaimed().among(page)),
+        next,
+        found.map(Detach::searched).orElse(List.of()));
   }
 
   private Request.Done forget(SearchCalls.Forget request) {

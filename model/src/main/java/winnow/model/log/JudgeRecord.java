@@ -51,9 +51,13 @@ public sealed interface JudgeRecord extends CollectorRecord {
   /**
    * A part of the verdict on one large commit. It has no effect until that verdict adopts it, and
    * is ignored once the commit has been judged. An object in both sets ends without a mark.
+   *
+   * @param searched the copies that the judge has read so far. None of them may be the only witness
+   *     of these orphans
    */
   @Tag(36)
-  record Piece(long attempt, Orphans orphans, IdSet revived) implements JudgeRecord {
+  record Piece(long attempt, Orphans orphans, IdSet revived, List<SweepRecord.Searched> searched)
+      implements JudgeRecord {
     public long setBytes() {
       return orphans.ids().bytes() + revived.bytes();
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.simulator.story.Story.ROOT;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -29,6 +30,7 @@ import winnow.runtime.KeyValues;
 import winnow.runtime.Keys;
 import winnow.simulator.cluster.Layout;
 import winnow.simulator.cluster.Node;
+import winnow.world.RequestNames;
 
 /** A build is exact, and an index that is wrong all the same deletes nothing and is replaced. */
 class WrongIndexStoriesTest {
@@ -137,25 +139,8 @@ class WrongIndexStoriesTest {
 
   @Test
   void aSearchedCopyThatLacksAReferrerCannotDeleteALivingObject() {
-    long other = story.child(ROOT);
-    story.link(other, child);
-    Node copy =
-        story.fleet.node(
-            story
-                .oracle
-                .topology()
-                .orElseThrow()
-                .copies(Role.COLLECTOR, 0)
-                .getFirst()
-                .member()
-                .name());
-    List<KeyValues.Change> withoutTheLink = new ArrayList<>();
-    story.unlink(parent, child);
-    editRows(copy, table -> withoutTheLink.addAll(blocks(table)));
-    story.link(parent, child);
-    editRows(copy, table -> table.write(withoutTheLink));
+    long other = holderOfTheChildWhoseParentIsLostOn(indexCopy(0));
 
-    story.oracle.verdicts().excuseUntilRebuilt();
     story.unlink(other, child);
     story.world.runFor(20_000);
 
@@ -165,6 +150,48 @@ class WrongIndexStoriesTest {
     assertThat(story.status().pauseReason()).contains("outsiders refer to members");
     assertThat(story.status().indexFault()).isNotEmpty();
     story.settle();
+  }
+
+  /** A large set is proposed as it was marked, so the judge's reads are its only search. */
+  @Test
+  void norCanOneThatOnlyTheJudgeRead() {
+    long[] files = story.newIds(CollectorTuning.STANDARD.early().objects());
+    story.commit(1, draft -> Arrays.stream(files).forEach(id -> draft.create(id).link(child, id)));
+    long other = holderOfTheChildWhoseParentIsLostOn(indexCopy(1));
+    String first = indexCopy(0).name();
+    story.order(new Order.Hold("until the first copy is asked again", 60_000));
+    story
+        .world
+        .wires()
+        .drop(
+            it ->
+                it.reply() == null
+                    && it.to().equals(first)
+                    && RequestNames.is("GetEvents", it.request()));
+
+    long dropped = story.unlink(other, child);
+    story.world.runUntil(() -> story.oracle.verdicts().judged().through() >= dropped);
+    story.world.wires().heal();
+    story.world.runFor(80_000);
+
+    assertThat(story.present(child)).containsExactly(child);
+  }
+
+  private Node indexCopy(int place) {
+    var copies = story.oracle.topology().orElseThrow().copies(Role.COLLECTOR, 0);
+    return story.fleet.node(copies.get(place).member().name());
+  }
+
+  private long holderOfTheChildWhoseParentIsLostOn(Node copy) {
+    long other = story.child(ROOT);
+    story.link(other, child);
+    List<KeyValues.Change> withoutTheLink = new ArrayList<>();
+    story.unlink(parent, child);
+    editRows(copy, table -> withoutTheLink.addAll(blocks(table)));
+    story.link(parent, child);
+    editRows(copy, table -> table.write(withoutTheLink));
+    story.oracle.verdicts().excuseUntilRebuilt();
+    return other;
   }
 
   @Test

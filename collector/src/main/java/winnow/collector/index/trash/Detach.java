@@ -14,9 +14,14 @@ import winnow.model.log.JudgeRecord;
  * @param groups the orphans, by the top that they hang from. That top may be in another partition
  * @param tops the commit's tops in this partition that have not been reachable again
  * @param parents for the first of those tops, the referrers that the commit took from them
+ * @param searched if its commit was judged by itself, this partition's copies that the judge read
  */
 public record Detach(
-    JudgeRecord.Size size, List<Group> groups, IdSet tops, List<FormerParents> parents) {
+    JudgeRecord.Size size,
+    List<Group> groups,
+    IdSet tops,
+    List<FormerParents> parents,
+    List<String> searched) {
   private static final int MOST_PARENTS = 1_024;
   private static final Codec<Stored> CODEC = Codec.of(Stored.class);
 
@@ -32,8 +37,8 @@ public record Detach(
   /** If one of {@code ids} was the top's support, it comes first. */
   public record FormerParents(long top, long[] ids) {}
 
-  static Detach empty(JudgeRecord.Size size) {
-    return new Detach(size, new ArrayList<>(), new IdSet(), new ArrayList<>());
+  static Detach empty(JudgeRecord.Size size, List<String> searched) {
+    return new Detach(size, new ArrayList<>(), new IdSet(), new ArrayList<>(), searched);
   }
 
   public long commit() {
@@ -79,14 +84,18 @@ public record Detach(
     Stored stored = CODEC.decode(bytes);
     Detach read = stored.inverted() ? stored.detach().withTopsInverted() : stored.detach();
     return new Detach(
-        read.size, new ArrayList<>(read.groups), read.tops, new ArrayList<>(read.parents));
+        read.size,
+        new ArrayList<>(read.groups),
+        read.tops,
+        new ArrayList<>(read.parents),
+        read.searched);
   }
 
   private Detach withTopsInverted() {
     IdSet ids = ids();
     IdSet inverted = ids.without(tops);
     inverted.addAll(tops.without(ids));
-    return new Detach(size, groups, inverted, parents);
+    return new Detach(size, groups, inverted, parents, searched);
   }
 
   void addTop(long id, long[] formerParents) {

@@ -5,6 +5,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import winnow.model.IdSet;
 import winnow.model.codec.Codec;
 import winnow.model.log.JudgeRecord;
@@ -24,6 +26,7 @@ public final class Drafts {
     private final Map<Origin, IdSet> byTop = new LinkedHashMap<>();
     private final IdSet orphans = new IdSet();
     private final IdSet revived = new IdSet();
+    private final Set<String> searched = new TreeSet<>();
     private final List<byte[]> keys = new ArrayList<>();
 
     /** Whether the object is detached after this draft's commit. */
@@ -33,6 +36,11 @@ public final class Drafts {
 
     public IdSet revived() {
       return revived;
+    }
+
+    /** This partition's copies that the judge read. */
+    public List<String> searched() {
+      return List.copyOf(searched);
     }
 
     /** Its orphans that are not revived. Only a build's draft has those of several commits. */
@@ -91,6 +99,7 @@ public final class Drafts {
     draft.byTop.computeIfAbsent(origin, _ -> new IdSet()).addAll(fresh);
     draft.orphans.addAll(fresh);
     draft.revived.addAll(piece.revived());
+    piece.searched().forEach(copy -> draft.searched.add(copy.address()));
     draft.keys.add(key);
   }
 }

@@ -164,8 +164,8 @@ public final class Trash {
   public static final class Entry {
     private final Detach detach;
 
-    public Entry(JudgeRecord.Size size, List<Detach.Group> groups) {
-      detach = Detach.empty(size);
+    public Entry(JudgeRecord.Size size, List<Detach.Group> groups, List<String> searched) {
+      detach = Detach.empty(size, searched);
       detach.groups().addAll(groups);
     }
 
