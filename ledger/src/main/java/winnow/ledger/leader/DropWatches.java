@@ -10,10 +10,11 @@ import winnow.model.log.Commit;
 
 /** Tells the relinks that are being decided of each reference that is dropped meanwhile. */
 final class DropWatches {
-  private record Watch(IdSet ids, IdSet dropped) {}
+  private record Watch(long number, IdSet ids, IdSet dropped) {}
 
   private final Sequencer sequencer;
   private final List<Watch> watches = new ArrayList<>();
+  private long begun;
 
   DropWatches(Sequencer sequencer) {
     this.sequencer = sequencer;
@@ -26,14 +27,14 @@ final class DropWatches {
    * @param decide gets those too, in a set that grows with every commit that is admitted
    */
   <T> T watch(IdSet ids, Supplier<IdSet> inTheLog, Function<IdSet, T> decide) {
-    Watch watch = new Watch(ids, new IdSet());
+    Watch watch = new Watch(begun++, ids, new IdSet());
     watches.add(watch);
     try {
       sequencer.confirm();
       watch.dropped().addAll(inTheLog.get());
       return decide.apply(watch.dropped());
     } finally {
-      watches.removeIf(other -> other.dropped() == watch.dropped());
+      watches.removeIf(other -> other.number() == watch.number());
     }
   }
 
