@@ -32,12 +32,14 @@ Tops come from a pass over the garbage's references. Trying the lowest id first,
 
 ## Old garbage and the sweep limit
 
-The model gave all old garbage one mark, which waits if a question stood or the judge was behind. Here a standing question keeps its commit and what its tops reach. Otherwise an operator's `sweep approve TID` would stop working
-across an upgrade, and two accidents could be approved only together. The rest waits by being given the size that it could have been part of, so no second rule is needed in the sweeps or the ledger.
+The model gave all old garbage one mark, which waits if a question stood or the judge was behind. Here a lone question keeps its commit and what its tops reach, so that an operator's `sweep approve TID` works
+across an upgrade. The rest waits by being given the size that it could have been part of, so no second rule is needed in the sweeps or the ledger.
 
 ## What went wrong
 
 - A reference that dangled at the floor, and was mended since, would be built into every attempt until the floor passed it, and for ever under a hold. Hence the attempt without the window.
+- At first every standing question kept what its tops reached. With rebuilds made far more frequent, one of 2,000 seeds approved a question about 4 objects during a build, and 31 went under it, among them a later commit's that was past the limit.
+  Tops prove nothing about whose orphans lie below them, unless nobody else's can be waiting (`one_question`).
 - The flood of supports has to read as of the base. Reading the present gave a ring the parent that it got later, and the judge then missed its detach (mutant `flood_as_of_base`).
 - A copy that was saved inside a replayed commit would have finished it under the marker's TID (`replay_resumes`). The first story for that passed on the mutant, since applying creations twice is harmless.
 - The status showed no lag between a verdict and the next tick. A build that outlasted a window made that gap 50 s of hidden wait, and the oracle found it.

@@ -18,10 +18,12 @@ import winnow.replica.Cluster;
 /**
  * The objects that were already unreachable at a build's base. The judge starts from their marks.
  *
- * <p>What hangs from the tops of a standing question keeps that question's commit. Nobody knows
- * which commits detached the rest, so it counts as one, at the base. That may be all that is left
- * of a much larger detach, so it is then given the size which that could have had, and waits under
- * the sweep limit just as that would.
+ * <p>Nobody knows which commits detached them, so they count as one, at the base. They may be all
+ * that is left of a much larger detach, so they are given the size which that could have had, and
+ * wait under the sweep limit just as it would.
+ *
+ * <p>If only one commit can be waiting, what hangs from its question's tops keeps that commit. With
+ * several, one's tops may reach another's orphans, and its approval would take those too.
  */
 final class OldGarbage {
   /** Each group of tops costs a walk of its own. Past so many, one top stands for several. */
@@ -43,18 +45,20 @@ final class OldGarbage {
     left = mark.unmarked();
     long all = reachable + left.size();
     Size mayHaveBeen = new Size(0, build.unjudged() ? all - 1 : 0, all);
-    for (LimitCalls.Question question : terms.standing()) {
-      if (question.commit() <= build.base()) {
-        // Earlier releases did not note how many were reachable.
-        long before = question.reachable() == 0 ? all : question.reachable();
-        Size asked = new Size(question.commit(), question.mostObjects(), before);
+    List<LimitCalls.Question> questions =
+        terms.standing().stream().filter(question -> question.commit() <= build.base()).toList();
+    for (LimitCalls.Question question : questions) {
+      // Earlier releases did not note how many were reachable.
+      long before = question.reachable() == 0 ? all : question.reachable();
+      Size asked = new Size(question.commit(), question.mostObjects(), before);
+      if (questions.size() == 1 && !build.unjudged()) {
         note(asked, takeBelow(question.commit(), question.tops()));
-        mayHaveBeen =
-            new Size(
-                0,
-                Math.max(mayHaveBeen.objects(), asked.objects()),
-                Math.min(mayHaveBeen.reachable(), before));
       }
+      mayHaveBeen =
+          new Size(
+              0,
+              Math.max(mayHaveBeen.objects(), asked.objects()),
+              Math.min(mayHaveBeen.reachable(), before));
     }
     long commit = build.base();
     while (terms.approves(commit) || terms.question(commit).isPresent()) {

@@ -206,9 +206,15 @@ final class ToldMutants {
               "aMoveInsideTheWindowIsJudgedFromTheSupportsBeforeIt",
               "WRONG_VERDICT"),
           new Told(
-              new Mutant("old_unjudged", swap("audit/OldGarbage", "build.unjudged()", "false")),
+              new Mutant(
+                  "old_unjudged", swap("audit/OldGarbage", "build.unjudged() ? all - 1 : 0", "0")),
               REPLAY,
               "theRestOfADetachThatWasNeverJudgedWaitsThoughItIsWithinTheLimit",
+              "PAST_THE_LIMIT"),
+          new Told(
+              new Mutant("one_question", swap("audit/OldGarbage", "questions.size() == 1", "true")),
+              REPLAY,
+              "itDoesNotTakeInTheOrphansOfAnother",
               "PAST_THE_LIMIT"),
           new Told(
               new Mutant("old_questions", swap("audit/OldGarbage", "asked.objects()", "0")),

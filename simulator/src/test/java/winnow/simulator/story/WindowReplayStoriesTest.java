@@ -145,21 +145,40 @@ class WindowReplayStoriesTest {
   }
 
   @Test
-  void standingQuestionsKeepTheirCommitsAndAreAnsweredOneByOne() {
+  void aStandingQuestionKeepsItsCommit() {
     story.order(new Order.SetSweepLimit(5));
-    long[] other = story.folder(8, 16);
-    long first = story.unlink(ROOT, folder[0]);
-    long second = story.unlink(ROOT, other[0]);
-    story.runUntilFloorPasses(second);
+    long accident = story.unlink(ROOT, folder[0]);
+    story.runUntilFloorPasses(accident);
 
     rebuild();
 
-    story.world.runFor(30_000);
-    assertThat(questions()).containsExactly(first, second);
-    story.order(new Order.Approve(second));
     story.world.runFor(10_000);
+    assertThat(questions()).containsExactly(accident);
+    story.order(new Order.Approve(accident));
+    story.world.runFor(10_000);
+    assertThat(story.present(folder)).isEmpty();
+  }
+
+  @Test
+  void itDoesNotTakeInTheOrphansOfAnother() {
+    story.order(new Order.SetSweepLimit(5));
+    long[] other = story.folder(8, 16);
+    story.link(folder[0], other[0]);
+    long first = story.unlink(ROOT, folder[0]);
+    story.runUntilFloorPasses(story.unlink(ROOT, other[0]));
+    story.world.wires().delay(message -> isNamed(message, "GetUnmarked") ? 3_000 : 0);
+    story.order(new Order.Rebuild());
+    story.runUntil(Notice.Rebuild.class::isInstance);
+    story.world.runFor(1_000);
+
+    story.order(new Order.Approve(first));
+    story.world.runFor(20_000);
+
+    assertThat(story.present(other)).hasSize(other.length);
+    story.order(new Order.Approve(questions().getFirst()));
+    story.world.runFor(10_000);
+    assertThat(story.present(folder)).isEmpty();
     assertThat(story.present(other)).isEmpty();
-    assertThat(story.present(folder)).hasSize(folder.length);
   }
 
   @Test

@@ -1,0 +1,14 @@
+package winnow.collector;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import winnow.model.log.Notice;
+
+class IndexKindTest {
+  @Test
+  void noCopyReplaysALogThatAnEarlierReleaseBegan() {
+    assertThat(new IndexKind().isOutdatedBy(new Notice.Genesis(4, 1_000, false))).isTrue();
+    assertThat(new IndexKind().isOutdatedBy(new Notice.Genesis(4, 1_000))).isFalse();
+  }
+}
