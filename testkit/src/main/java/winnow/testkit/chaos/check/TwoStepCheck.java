@@ -32,6 +32,10 @@ final class TwoStepCheck {
   private final Verdict verdict;
   private final Map<String, Long> firstPrepared = new HashMap<>();
   private final Map<String, Long> leasedUntil = new HashMap<>();
+
+  /** A prepare whose answer was lost has a lease too, which cannot end sooner than this. */
+  private final Map<String, Long> askedUntil = new HashMap<>();
+
   private final Map<String, Long> firstAborted = new HashMap<>();
   private final Set<Long> everLocked = new HashSet<>();
 
@@ -75,7 +79,8 @@ final class TwoStepCheck {
           Promise.FINISH_SUCCEEDS,
           committed
               || firstAborted.getOrDefault(requestId, Long.MAX_VALUE) <= received
-              || (until != null && until <= received),
+              || (until != null ? until : askedUntil.getOrDefault(requestId, Long.MAX_VALUE))
+                  <= received,
           () ->
               "at %s request %s had expired, with no abort and inside its lease"
                   .formatted(Verdict.time(received), requestId));
@@ -104,6 +109,10 @@ final class TwoStepCheck {
     } else if (call.request() instanceof PrepareRequest prepare) {
       firstPrepared.merge(prepare.getRequestId(), call.sent(), Math::min);
       CommitCheck.versioned(contentOf(prepare)).forEach(everLocked::add);
+      if (prepare.getLeaseMs() > 0) {
+        askedUntil.merge(
+            prepare.getRequestId(), call.sent() + (prepare.getLeaseMs() - 1) * 1_000L, Math::min);
+      }
       if (call.reply() instanceof PrepareReply reply && reply.getLeaseMs() > 0) {
         leasedUntil.merge(
             prepare.getRequestId(), call.sent() + (reply.getLeaseMs() - 1) * 1_000L, Math::max);

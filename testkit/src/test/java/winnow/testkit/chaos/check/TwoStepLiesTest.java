@@ -36,6 +36,14 @@ class TwoStepLiesTest {
   }
 
   @Test
+  void aPrepareWhoseAnswerWasLostExpiresInsideItsLease() {
+    var brief = PREPARE.toBuilder().setLeaseMs(3_000).build();
+    catches(
+        Promise.FINISH_SUCCEEDS,
+        lie -> new Story().refuse(brief, UNAVAILABLE).after(lie ? 2 : 3).refuse(brief, EXPIRED));
+  }
+
+  @Test
   void whatIsPreparedOrAbortedShows() {
     catches(
         Promise.READS_EXACT,
