@@ -27,7 +27,7 @@ It now reads the last dated change of each row on its way, which names the cut e
 
 A commit of 60,000 unlinked objects was searched in 256 groups, one after another, and had found 4,465 after a second. In four groups it had found all after 1.5 s, though its verdict was not yet logged.
 
-The oracle took a commit for known once it was in the log, and so failed a preview that began 4 ms after an unacknowledged one. It now demands every commit that a client has heard of.
+The oracle took a commit for known once it was in the log, and so failed a preview that began 4 ms after an unacknowledged one. It now demands every commit that a client has heard of. Likewise, an Execute counts once every ledger member has applied it.
 
 **What changed for users.** A deletion inside a detached folder no longer has a row of its own: its objects stay under the folder's commit, which is how the sweep limit counts them.
 Tests that expected "not known" for the commit now demand the exact one.

@@ -191,7 +191,7 @@ public final class Client {
   }
 
   public ExplainCalls.Pending preview(ExplainCalls.Selection selection) {
-    Previewed judge = new Previewed(fleet.oracle(), answers.ask());
+    Previewed judge = new Previewed(fleet.oracle(), answers.ask(), fleet.quorum().appliedByAll());
     var pending = call(AUDIT_TIMEOUT_MS, database -> database.preview(selection));
     judge.check(selection, pending);
     return pending;

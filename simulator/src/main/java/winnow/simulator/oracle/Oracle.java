@@ -58,6 +58,7 @@ public final class Oracle {
   private final NavigableMap<Long, List<Write>> commits = new TreeMap<>();
   private final List<Consumer<Entry>> watchers = new ArrayList<>();
   private final List<Long> clockAfterBatch = new ArrayList<>(List.of(0L));
+  private final List<Long> positionAfterBatch = new ArrayList<>(List.of(0L));
   private @Nullable Topology topology;
   private List<Write> imported = List.of();
   private boolean importing;
@@ -99,6 +100,7 @@ public final class Oracle {
       judge(entry.record());
     }
     clockAfterBatch.add(window.time().clockMs());
+    positionAfterBatch.add(position);
   }
 
   public Graph graph() {
@@ -159,6 +161,10 @@ public final class Oracle {
   /** The log's clock after so many batches. */
   long clockMsAfter(int batches) {
     return clockAfterBatch.get(Math.min(batches, clockAfterBatch.size() - 1));
+  }
+
+  long positionAfter(int batches) {
+    return positionAfterBatch.get(Math.min(batches, positionAfterBatch.size() - 1));
   }
 
   Changes changes() {

@@ -20,14 +20,15 @@ public final class Previewed {
   private final long lastCommit;
   private final long known;
   private final Set<Life> orphansBefore;
-  private final long reclaimed;
+  private final long applied;
 
-  public Previewed(Oracle oracle, Answers.Asked asked) {
+  /** Every ledger member, and so the leader, has applied {@code appliedBatches} of the log. */
+  public Previewed(Oracle oracle, Answers.Asked asked, int appliedBatches) {
     known = oracle.window().commitAt(asked.known());
     this.oracle = oracle;
     lastCommit = oracle.lastCommit();
     orphansBefore = Set.copyOf(oracle.graph().orphans());
-    reclaimed = oracle.reclaimed().objects();
+    applied = oracle.positionAfter(appliedBatches);
   }
 
   /** A preview takes no snapshot, so it may or may not count what was an orphan only for a time. */
@@ -49,7 +50,11 @@ public final class Previewed {
             .toList();
     List<Long> atSomeTime =
         oracle.graph().all().stream()
-            .filter(life -> life.orphanedAt > lastCommit || orphansBefore.contains(life))
+            .filter(
+                life ->
+                    life.orphanedAt > lastCommit
+                        || orphansBefore.contains(life)
+                        || isNewlyReclaimed(life))
             .map(Life::id)
             .toList();
     long counted = pending.totals().objects();
@@ -60,11 +65,15 @@ public final class Previewed {
               .formatted(throughout, atSomeTime, pending));
     }
     if (oracle.lastCommit() == lastCommit
-        && oracle.reclaimed().objects() == reclaimed
+        && oracle.graph().all().stream().noneMatch(this::isNewlyReclaimed)
         && oracle.verdicts().judged().through() >= lastCommit) {
       checkExactly(
           pending, selection.after().equals(Cursor.START) && pending.next().equals(Cursor.END));
     }
+  }
+
+  private boolean isNewlyReclaimed(Life life) {
+    return life.isReclaimed() && !life.wasReclaimedBy(applied);
   }
 
   /** Nothing has changed during the call. */
