@@ -29,5 +29,7 @@ A commit of 60,000 unlinked objects was searched in 256 groups, one after anothe
 
 The oracle took a commit for known once it was in the log, and so failed a preview that began 4 ms after an unacknowledged one. It now demands every commit that a client has heard of. Likewise, an Execute counts once every ledger member has applied it.
 
+**Cost.** With 37,820 one-object detaches pending on 4 partitions, on four shared cores, a page of 1,000 took 73 to 234 ms and one of 30 took 33 ms. Millions were not tried.
+
 **What changed for users.** A deletion inside a detached folder no longer has a row of its own: its objects stay under the folder's commit, which is how the sweep limit counts them.
 Tests that expected "not known" for the commit now demand the exact one.
