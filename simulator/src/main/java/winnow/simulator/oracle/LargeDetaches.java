@@ -53,8 +53,10 @@ final class LargeDetaches {
   void apply(LedgerRecord record) {
     switch (record) {
       case LedgerRecord.SetSweepLimit set -> {
+        if (!set.limit().lowers(limit)) {
+          waitedBeforeRebuild.clear();
+        }
         limit = set.limit();
-        waitedBeforeRebuild.clear();
       }
       case LedgerRecord.ApproveOrphans(long commit) -> {
         approved.add(commit);

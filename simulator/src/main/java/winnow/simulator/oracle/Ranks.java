@@ -81,7 +81,7 @@ final class Ranks {
     Set<Long> unsupported = new HashSet<>(ranks.keySet());
     pending.forEach(unsupported::remove);
     unsupported.removeAll(graph.reach(linkedAgainUnjudged()));
-    verdicts.judged().pins().forEach(pin -> unsupported.remove(pin.id()));
+    verdicts.judged().standingPins().forEach(pin -> unsupported.remove(pin.id()));
     for (Life life : graph.present()) {
       Rank rank = rankOf(life.id());
       life.newest().refs().stream()

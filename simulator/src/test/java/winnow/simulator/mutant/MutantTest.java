@@ -36,13 +36,13 @@ class MutantTest {
   @TempDir Path scratch;
 
   static Stream<Mutant> mutants() {
-    return Stream.of(Mutants.ALL, PrepareMutants.SEEDED, UndoMutants.SEEDED)
+    return Stream.of(Mutants.ALL, JudgeMutants.SEEDED, PrepareMutants.SEEDED, UndoMutants.SEEDED)
         .flatMap(List::stream)
         .filter(MutantTest::isWanted);
   }
 
   static Stream<ToldMutants.Told> told() {
-    return Stream.of(ToldMutants.ALL, PrepareMutants.TOLD, UndoMutants.TOLD)
+    return Stream.of(ToldMutants.ALL, JudgeMutants.TOLD, PrepareMutants.TOLD, UndoMutants.TOLD)
         .flatMap(List::stream)
         .filter(told -> isWanted(told.mutant()));
   }

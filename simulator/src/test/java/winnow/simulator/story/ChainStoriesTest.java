@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static winnow.simulator.story.Story.ROOT;
 
 import java.util.Arrays;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import winnow.collector.index.CollectorTuning;
 import winnow.simulator.cluster.Layout;
+import winnow.simulator.workload.Draft;
 import winnow.world.RequestNames;
 import winnow.world.Wires;
 
@@ -41,6 +43,22 @@ class ChainStoriesTest {
     assertThat(story.present(chain)).hasSize(LINKS);
   }
 
+  @Test
+  void linksThatAreAppendedAfterTheCutAreNotItsOrphans() {
+    long[] more = story.newIds(LINKS / 4);
+    plantAndDetach(
+        false,
+        0,
+        draft -> {
+          draft.create(more).link(chain[LINKS - 1], more[0]);
+          for (int i = 1; i < more.length; i++) {
+            draft.link(more[i - 1], more[i]);
+          }
+        });
+
+    assertThat(story.present(more)).isEmpty();
+  }
+
   /** One collector is slow to get batches of many ids, so a jump leaves gaps for a while. */
   private long delayMs(Wires.Message message) {
     if (message.reply() != null) {
@@ -55,6 +73,11 @@ class ChainStoriesTest {
   }
 
   private void plantAndDetach(boolean bothWays, int held) {
+    plantAndDetach(bothWays, held, draft -> draft.write(ROOT));
+  }
+
+  /** Nothing else holds it if {@code held} is 0. */
+  private void plantAndDetach(boolean bothWays, int held, Consumer<Draft> afterTheCut) {
     story.commit(
         draft -> {
           draft.create(chain).link(ROOT, chain[0]);
@@ -65,9 +88,12 @@ class ChainStoriesTest {
             }
           }
         });
-    story.link(story.child(ROOT), chain[held]);
+    if (held > 0) {
+      story.link(story.child(ROOT), chain[held]);
+    }
     story.world.wires().delay(this::delayMs);
     story.unlink(ROOT, chain[0]);
+    story.commit(afterTheCut);
     story.world.runFor(LONG_ENOUGH_MS);
     assertThat(story.counted("searches_surveyed")).isPositive();
     assertThat(story.counted("verdicts_retried") + story.counted("sweeps_retried"))

@@ -56,6 +56,20 @@ class EarlySweepStoriesTest {
   }
 
   @Test
+  void aCutThatIsPastedSoonCostsTwoWalksAndNoSweep() {
+    story.world.runFor(2 * GRACE_MS);
+    long before = counted("index_rows_read");
+    story.unlink(ROOT, folder[0]);
+    story.world.runFor(GRACE_MS / 20);
+    story.link(ROOT, folder[0]);
+    story.world.runFor(2 * GRACE_MS);
+
+    // One read marks a member, one unmarks it, and one checks its support.
+    assertThat(counted("index_rows_read") - before).isLessThan(3L * folder.length + 50);
+    assertThat(counted("sweeps_early")).isZero();
+  }
+
+  @Test
   void aCutThatIsPastedAtOnceCostsAFewRows() {
     story.world.runFor(2 * GRACE_MS);
     long before = counted("index_rows_read");

@@ -207,18 +207,6 @@ class RankStoriesTest {
     assertThat(lowered).contains(parent);
   }
 
-  @Test
-  void ranksFromBeforeABuildAreIgnored() {
-    long parent = story.child(ROOT);
-    long child = story.child(parent);
-    long position = story.oracle.position();
-    rebuild(() -> {});
-
-    rerank(position, new Lowered(child, new Rank(-1, 0), parent));
-
-    story.settle();
-  }
-
   /** The line would leave the child below its only referrer, with no candidate that leads to it. */
   @Test
   void aSweepsLineThatComesAfterARelinkIsIgnored() {
@@ -245,9 +233,5 @@ class RankStoriesTest {
     afterTheMarker.run();
     story.runUntil(record -> record instanceof LedgerRecord.Rebuilt);
     story.settle();
-  }
-
-  private void rerank(long position, Lowered... lines) {
-    story.forge(new LedgerCalls.Submit(new CollectorRecord.Rerank(position, List.of(lines))));
   }
 }

@@ -10,6 +10,7 @@ import java.util.stream.LongStream;
 import winnow.collector.index.CollectorTuning;
 import winnow.model.Ids;
 import winnow.model.Role;
+import winnow.model.Topology;
 import winnow.model.log.CollectorRecord;
 import winnow.model.log.JudgeRecord;
 import winnow.model.log.LogRecord;
@@ -238,6 +239,16 @@ final class Story {
   /** Waits for all garbage to go, then checks every copy and runs an audit. */
   void settle() {
     rest.check();
+  }
+
+  /** The collector that judges. */
+  Node judge() {
+    Topology topology = oracle.topology().orElseThrow();
+    return topology.copies(Role.COLLECTOR, topology.partitionOf(ROOT)).stream()
+        .filter(Topology.Node::up)
+        .map(copy -> fleet.node(copy.member().name()))
+        .findFirst()
+        .orElseThrow();
   }
 
   void restart(List<Node> nodes) {

@@ -1,0 +1,327 @@
+package winnow.simulator.mutant;
+
+import static winnow.simulator.mutant.Edits.GATE;
+import static winnow.simulator.mutant.Edits.INDEX;
+import static winnow.simulator.mutant.Edits.JUDGE;
+import static winnow.simulator.mutant.Edits.drop;
+import static winnow.simulator.mutant.Edits.never;
+import static winnow.simulator.mutant.Edits.swap;
+
+import java.util.List;
+import java.util.stream.Stream;
+import winnow.simulator.mutant.ToldMutants.Told;
+
+/** The rules of the judge, its marks and the sweep limit. */
+final class JudgeMutants {
+  private static final String SMALL = "collector/judge/SmallCommit";
+  private static final String LARGE = "collector/judge/LargeCommit";
+  private static final String GRAPH = "collector/judge/GraphAt";
+  private static final String PASS = "collector/judge/Pass";
+  private static final String BATCH = "collector/judge/CommitBatch";
+  private static final String SERVICE = "collector/judge/JudgeService";
+  private static final String WAY_DOWN = "collector/judge/WayDown";
+  private static final String OVERTAKER = "collector/judge/Overtaker";
+  private static final String READING = "collector/reading/Reading";
+  private static final String MARKS = "collector/index/Marks";
+  private static final String REVIEW = "collector/limit/QuestionReview";
+  private static final String ANCHOR = "collector/search/Anchor";
+  private static final String STORIES = "JudgeStoriesTest";
+  private static final String QUESTIONS = "SweepQuestionStoriesTest";
+
+  static final List<Mutant> SEEDED =
+      List.of(
+          new Mutant(
+              "as_of",
+              swap(GRAPH, "change.tid() > tid) { ReferenceDiff", "false) { ReferenceDiff")),
+          new Mutant("as_of_rows", never(READING, "row.used() > view.lens().asOf()")),
+          new Mutant("as_of_wide_rows", drop("collector/index/PastLinks", "undo(row);")),
+          new Mutant("as_of_support", swap(GRAPH, "return !added;", "held = added;")),
+          new Mutant(
+              "harmless_until_changed", never(MARKS, "changedSinceUse.containsKey(change.id())")),
+          new Mutant("harmless_until_large", drop(MARKS, "allInDoubtThrough = tid;")),
+          new Mutant("check_the_border", drop(LARGE, "doubtful.addAll(search.border());")),
+          new Mutant(
+              "pieces_saved",
+              drop("collector/index/trash/Drafts", "stored.put(key, CODEC.encode(piece));")));
+
+  private static final List<Mutant> IN_BATCHES =
+      List.of(
+          new Mutant(
+              "dates_until_judged",
+              swap(
+                  INDEX,
+                  "old.used() > marks.judged().through()",
+                  "old.used() > replica.time().floor()")),
+          new Mutant(
+              "in_order",
+              drop(PASS, "changed.putAll(graph.changed());"),
+              swap(
+                  PASS,
+                  "Long2ObjectMap<Standing> changed() { return changed; }",
+                  "final Long2ObjectMap<Standing> all = new Long2ObjectLinkedOpenHashMap<>(); Long2ObjectMap<Standing> changed() { return all; }"),
+              swap(
+                  PASS,
+                  "GraphAt graph = commit.graph();",
+                  "GraphAt graph = commit.graph(); all.putAll(graph.changed());")),
+          new Mutant(
+              "follow_marked",
+              drop(PASS, "change.forEachLinked(other -> agenda.lookAt(change.tid(), other));")),
+          new Mutant("follow_support", drop(PASS, "agenda.lookAt(change.tid(), id);")),
+          new Mutant(
+              "ignore_marked",
+              swap(
+                  SMALL,
+                  "graph, id, graph.of(id).rank(), graph::isMarked)",
+                  "graph, id, graph.of(id).rank(), above -> !graph.exists(above) || graph.wasOrphanedNow(above))")),
+          new Mutant("judge_lowers", never("collector/judge/WayUp", "rank.isBelow(own)")),
+          new Mutant(
+              "ask_again",
+              swap(
+                  SMALL,
+                  "doubtful = graph.restingOn(fallen);",
+                  "doubtful = graph.restingOn(fallen); doubtful.removeIf(graph.changed()::containsKey);")),
+          new Mutant("born_adrift", swap(SERVICE, "change.adrift() || (request", "(request")),
+          new Mutant(
+              "born_in_trash",
+              drop("collector/index/Dates", "Arrays.stream(referents.added()).forEach(visitor);")),
+          new Mutant(
+              "revive_below", swap(SMALL, "graph.referentsOf(front);", "new LongArrayList();")),
+          new Mutant(
+              "live_source",
+              never(
+                  SMALL,
+                  "LongList.of(graph.referrerChange(id).added()).longStream().allMatch(graph::isMarked)")),
+          new Mutant("seat_the_revived", drop(SMALL, "settle(revived);")),
+          new Mutant(
+              "doubt_below", swap(WAY_DOWN, "graph.restingOn(front);", "new LongArrayList();")),
+          new Mutant("rescue_below", drop(WAY_DOWN, "rescueBelow(id);")),
+          new Mutant(
+              "raise_the_rescued",
+              swap(WAY_DOWN, "above.isBelow(own) ? own : above.plus(Rank.GAP)", "own")),
+          new Mutant("prove_paste", swap(PASS, "then.rootReaches(id)", "true")),
+          new Mutant(
+              "pin_ends",
+              drop(PASS, "pasted.forEach(pin -> agenda.lookAt(pin.paste(), pin.id()));")),
+          new Mutant(
+              "pin_ends_later",
+              drop(
+                  BATCH,
+                  "before.standingPins().forEach(pin -> agenda.lookAt(pin.paste(), pin.id()));")));
+
+  private static final List<Mutant> BETWEEN_BATCHES =
+      List.of(
+          new Mutant(
+              "read_after_verdict",
+              swap(JUDGE, "new Viewpoint(position, position,", "new Viewpoint(tid, position,")),
+          new Mutant("pin_ends_in_large", swap(LARGE, "pin.paste() == tid", "false")),
+          new Mutant(
+              "behind_the_judge",
+              swap(
+                  INDEX,
+                  "Math.min(replica.time().floor(), marks.judged().through())",
+                  "replica.time().floor()")));
+
+  private static final List<Mutant> ALONE =
+      List.of(
+          new Mutant(
+              "large_born_in_trash",
+              drop(SERVICE, "Arrays.stream(change.referents().added()).forEach(doubtful::add);")),
+          new Mutant("large_seats_the_revived", drop(LARGE, "settle(revived);")));
+
+  private static final List<Told> SCRIPTED =
+      List.of(
+          new Told(
+              new Mutant(
+                  "no_support",
+                  swap(GRAPH, "pairs.getLong(i) || support == Hints.ABSENT", "pairs.getLong(i)")),
+              STORIES,
+              "anObjectWithNoKnownSupportFallsWithItsReferrers",
+              "WRONG_VERDICT"),
+          new Told(
+              new Mutant("stale_support", drop(INDEX, "hints = hints.withoutSupport();")),
+              STORIES,
+              "aFormerSupportThatHasMovedUpKeepsNoCycle",
+              "COVERAGE"),
+          new Told(
+              new Mutant(
+                  "stale_support_unjudged", drop(MARKS, "forgetLostSupport(change, orphans);")),
+              STORIES,
+              "norDoesOneThatIsBackBeforeTheJudgeHasLooked",
+              "COVERAGE"),
+          new Told(
+              new Mutant(
+                  "support_ranks_lower",
+                  drop(SMALL, "&& support.rank().maySupport(graph.of(id).rank())")),
+              STORIES,
+              "whatAFormerSupportLinksAgainMovesUpWithIt",
+              "COVERAGE"),
+          new Told(
+              new Mutant(
+                  "created_later",
+                  swap(READING, "row.rank().major() <= view.lens().asOf() &&", "")),
+              "ChainStoriesTest",
+              "linksThatAreAppendedAfterTheCutAreNotItsOrphans",
+              "WRONG_VERDICT"),
+          new Told(
+              new Mutant(
+                  "one_chain", swap("model/log/JudgeRecord", "verdict.after() == name", "true")),
+              STORIES,
+              "aDeposedJudgesLateVerdictChangesNothing",
+              "UNCLEAN_AUDIT"),
+          new Told(
+              new Mutant("all_or_no_pins", never(PASS, "commit.orphans() > 0")),
+              STORIES,
+              "aPasteOfTheLargerPartDoesNotLetTheSmallerGo",
+              "only a part of what was cut"),
+          new Told(
+              new Mutant("pin_holds_in_large", swap(READING, "pin.id() == id &&", "false &&")),
+              STORIES,
+              "aPinHoldsThroughALargeCommit",
+              "WRONG_VERDICT"),
+          new Told(
+              new Mutant(
+                  "paste_ends_walk",
+                  drop(
+                      JUDGE,
+                      "replica.loop().repeat(Records.gatherMs(replica), judge::lookForPaste);")),
+              STORIES,
+              "aPasteEndsTheWalkOfItsCut",
+              "the last judged commit"),
+          new Told(
+              new Mutant("late_lines", never(INDEX, "!marks.of(row).isSetBy(reranks.horizon())")),
+              "RankStoriesTest",
+              "aSweepsLineThatComesAfterARelinkIsIgnored",
+              "support of lower rank"),
+          new Told(
+              new Mutant(
+                  "rerank_era", swap(INDEX, "reranks.position() >= marks.builtAt()", "true")),
+              STORIES,
+              "aSweepsLineFromBeforeABuildIsIgnored",
+              "COVERAGE"),
+          new Told(
+              new Mutant("judge_is_no_witness", swap(LARGE, "base.copies().asked()", "List.of()")),
+              "WrongIndexStoriesTest",
+              "norCanOneThatOnlyTheJudgeRead",
+              "RECLAIMED_IN_WINDOW"),
+          new Told(
+              new Mutant(
+                  "every_mark_waits",
+                  swap(
+                      ANCHOR,
+                      "view.allowance().waits(row.mark().size())",
+                      "row.mark().top() == row.id() && view.allowance().waits(row.mark().size())")),
+              QUESTIONS,
+              "aDeletionInsideADetachedFolderDoesNotSplitTheCount",
+              "PAST_THE_LIMIT"),
+          new Told(
+              new Mutant(
+                  "gate_limit", never(GATE, "close.limitSetAt() < log.terms().limitSetAt()")),
+              STORIES,
+              "theGateRefusesASetThatWasFoundUnderAHigherLimit",
+              "PAST_THE_LIMIT"),
+          new Told(
+              new Mutant(
+                  "all_tops_back",
+                  swap(REVIEW, "commit, objects, tops.isEmpty())", "commit, objects, true)")),
+              QUESTIONS,
+              "aRefusalMayRelinkOneTopAfterAnother",
+              "PAST_THE_LIMIT"),
+          new Told(
+              new Mutant(
+                  "rest_within_limit",
+                  swap("model/message/LimitCalls", "topsAreBack ? left :", "topsAreBack ? 0 :")),
+              STORIES,
+              "aLargeDeleteInsideASetStillWaitsOnceItsTopIsBack",
+              "PAST_THE_LIMIT"),
+          new Told(
+              new Mutant(
+                  "ask_when_lowered",
+                  drop(
+                      REVIEW,
+                      "askEveryPartition(to -> replica.loop().fork(() -> askAboutOlder(to, terms)));")),
+              QUESTIONS,
+              "aLimitThatIsLoweredDuringAHoldAsksAboutWhatIsDue",
+              "to contain exactly"),
+          new Told(
+              new Mutant(
+                  "share_of_before",
+                  swap(LARGE, "tid, orphans, before.reachable()", "tid, orphans, reachable")),
+              STORIES,
+              "exactlyThatShareGoesThoughTheNextCommitLeavesLittle",
+              "WRONG_VERDICT"),
+          new Told(
+              new Mutant(
+                  "overtake",
+                  drop(
+                      JUDGE, "replica.loop().repeat(Records.gatherMs(replica), judge::overtake);")),
+              STORIES,
+              "aSmallDeleteOvertakesALongWalkAndIsCountedLater",
+              "left behind"),
+          new Told(
+              new Mutant("overtake_own_horizon", swap(JUDGE, "found.horizon()", "floor")),
+              STORIES,
+              "aSmallDeleteOvertakesALongWalkAndIsCountedLater",
+              "STUCK"),
+          new Told(
+              new Mutant(
+                  "rows_until_judged",
+                  swap("collector/purge/Purger", "batch.horizon() <= judged", "true")),
+              STORIES,
+              "aSmallDeleteOvertakesALongWalkAndIsCountedLater",
+              "STUCK"),
+          new Told(
+              new Mutant(
+                  "overtake_within_limit",
+                  never(OVERTAKER, "!mayGo.test(new JudgeRecord.Size(tid, most, 0))")),
+              STORIES,
+              "aCommitThatIsPastTheLimitDoesNotOvertake",
+              "PAST_THE_LIMIT"),
+          new Told(
+              new Mutant(
+                  "overtake_share",
+                  swap(OVERTAKER, "Size(tid, most, 0)", "Size(tid, most, 2_105)")),
+              STORIES,
+              "norDoesOneThatIsPastAShareOfWhatTheWalkedCommitLeft",
+              "PAST_THE_LIMIT"),
+          new Told(
+              new Mutant("path_to_root", swap(OVERTAKER, "before.rootReaches(id)", "true")),
+              STORIES,
+              "aDeleteInsideTheWalkedSetDoesNotOvertake",
+              "PAST_THE_LIMIT"),
+          new Told(
+              new Mutant(
+                  "overtake_own_orphans",
+                  never(OVERTAKER, "graph.referrerChange(id).added().length > 0")),
+              STORIES,
+              "whatOvertakesTakesNoneOfTheWalkedCommitsOrphans",
+              "PAST_THE_LIMIT"),
+          new Told(
+              new Mutant(
+                  "link_into_old_ring",
+                  swap(INDEX, ": row.hints().withoutSupport();", ": row.hints();")),
+              "RankStoriesTest",
+              "aRingOfGarbageThatIsLinkedDuringABuildCanStillGo",
+              "WRONG_VERDICT"),
+          new Told(
+              new Mutant(
+                  "prepared_group_stays", never("collector/sweep/LargeGroups", "isPrepared(id)")),
+              "EarlySweepStoriesTest",
+              "aUseThatReachesAllOfItHasItPreparedAgainForTheLaterWindow",
+              "Expecting empty"));
+
+  static final List<Told> TOLD =
+      Stream.of(
+              byHistories(IN_BATCHES, "inBatches"),
+              byHistories(BETWEEN_BATCHES, "inBatchesAndAlone"),
+              byHistories(ALONE, "mostlyAlone"),
+              SCRIPTED)
+          .flatMap(List::stream)
+          .toList();
+
+  private JudgeMutants() {}
+
+  /** As with a seed, any failure counts, since the real code passes the same histories. */
+  private static List<Told> byHistories(List<Mutant> mutants, String kind) {
+    return mutants.stream().map(it -> new Told(it, "JudgeHistoriesTest", kind, "history")).toList();
+  }
+}
