@@ -106,3 +106,41 @@ It ran at `de771af7` and just after, on a crowded machine, so most rules got 1,2
 | `spread_acknowledged` | 6,000 | **Nothing catches it so far.** It was not given its 20,000 seeds, and has no story |
 
 The two stories are narrower than a seed: they show that the rule acts, and not that the oracle would notice its loss.
+
+## The judge
+
+The 18 mutants of the old counts went with them; `gate_limit` and `ask_when_lowered` stand for the rules that remain. `support_noted_late` became `late_lines`.
+
+**Six stories still passed, and had stopped needing their rules.** Nothing but their mutants showed it.
+
+| rule | why its story missed it | now |
+| --- | --- | --- |
+| `chain_gaps`, `chain_sole_referrer` | The story counted only sweeps that were tried again, and half of its chain fitted a batch | Twice the links, and the judge's attempts count |
+| `spread_horizon`, `spread_copies` | The judge did the walk, and the set was proposed as marked | `SpreadSweepStoriesTest`. Asking why led to [a real fault](bugs/judges-copy-was-the-only-witness.md) |
+| `rerank_era` | The late line was for an unmarked object, which ignores it anyway | It is for a detached ring |
+| `gate_limit` | Probably because the order itself ends the sets that are open | The first step is held up across the order |
+
+**Seeds are too thin for the rules between commits.** Editors pause for up to 1.5 s, so a batch mostly holds one commit. `as_of_support` first fell at seed 196, and objects overtook
+in 6 of 300 seeds. `JudgeHistoriesTest` makes 300 commits in bursts, with prompt pastes, while the judge is frozen or slow. It catches 23 mutants, each in its first or second history.
+The simulator's own workload still has no such habit.
+
+| caught by | rules |
+| --- | --- |
+| seeds | `as_of_rows` (2), `as_of_wide_rows` (2), `check_the_border` (2), `as_of` (5), `harmless_until_large` (23), `pieces_saved` (23), `harmless_until_changed` (36), `as_of_support` (196) |
+| histories | 23 |
+| scripted stories | 27. Six of them had outlived 14 histories: `no_support`, `stale_support`, `stale_support_unjudged`, `support_ranks_lower`, `pin_holds_in_large` and `created_later` |
+
+These were tried, and are in no list. The machine was crowded, so the hunts were short.
+
+| edit | result |
+| --- | --- |
+| a large commit's check of supports ignores ranks | 100 seeds and 4 histories clean |
+| an early sweep may pass the judge | the same |
+| a suspect is due with its use, not its mark | 4 histories clean |
+| rows are read though the judge has passed the lens (two places) | the same |
+| a large commit's lines may raise ranks; a verdict of lines adopts pieces | the same |
+| a restart forgets which changes are in doubt; a mark after the horizon is no anchor | caught, but only by the 13th and the 3rd history, which other changes would shift |
+| a large commit revives from marked referrers | 14 histories clean. The lens hides those, so the edit changes nothing |
+
+Not tried: the deposed judge's empty verdict, sweeps' lines during an unmarking, overtaking's test of later uses, and reading a hub from its lost support.
+The older rules that seeds catch were refitted, and not hunted again. Those about ranks now act only in the trash, so some may need more seeds than before.
