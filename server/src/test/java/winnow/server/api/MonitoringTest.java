@@ -81,7 +81,7 @@ class MonitoringTest {
         StatusReplies.of(ScriptedDatabase.status(0, true, "", true, "", List.of(), List.of()));
 
     assertThat(status.getPromiseKept()).isFalse();
-    assertThat(status.getSummary()).contains("suspended", "the index is being built");
+    assertThat(status.getSummary()).contains("suspended", "new index");
   }
 
   @Test
