@@ -63,4 +63,4 @@ A detached tree of 400,000 objects had its top linked by a transaction with a le
 
 - **The tree above was searched, condemned and spared 14 times during the lease**, since the collector does not know why its set shrank. It could wait until the transaction ends.
 - A resolved conflict holds its locks for four log rounds. Two only confirm that the request has not committed, and the second could go if a conflicting version is older than the first.
-- Requests that wait for locks hold commit memory. Hundreds of them on one gateway would delay its other commits, for up to 4 s each. This was not measured.
+- Requests that wait for locks hold commit memory. [A test](tested-prepare-and-undo.md) showed that this stopped other commits, so they are now bounded.

@@ -9,8 +9,10 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 import winnow.ledger.CommitCalls;
 import winnow.ledger.CommitCalls.Ground;
+import winnow.ledger.CommitMemory;
 import winnow.ledger.PrepareCalls;
 import winnow.model.log.RequestKey;
 import winnow.model.message.Api;
@@ -80,39 +82,13 @@ final class Commits {
     RequestChecks.checkCommit(transaction);
     RequestKey key = keyOf(transaction);
     long deadline = loop.millis() + tuning.commitMs();
-    return replacedRefs.commit(
-        loop,
-        transaction,
-        cluster.topology().partitions(),
-        maxRefs -> submit(transaction, purpose, key, deadline, maxRefs));
-  }
-
-  /** Empty if the versions that it replaces have more than {@code maxRefs} references. */
-  private Optional<Api.Vote> submit(
-      Api.Transaction transaction, Purpose purpose, RequestKey key, long deadline, long maxRefs) {
     Newest fresh = null;
-    Runnable watch =
-        () -> cluster.askLedger(new CommitCalls.Watch(key, Validation.expectedIds(transaction)));
     // Only a second validation can refuse, however long the first took.
     for (int pass = 0; pass < 2 || loop.millis() < deadline; pass++) {
       long term = cluster.topology().term();
-      Validation validation =
-          fresh == null
-              ? firstValidation(transaction, maxRefs, watch)
-              : finalValidation(transaction, fresh, maxRefs, watch);
-      Refusal refusal = null;
-      Request<CommitCalls.Verdict> request;
-      try {
-        request = purpose.ifValid(validation.run(key));
-      } catch (Refusal e) {
-        if (e.code() == Refusal.Code.TOO_LARGE && maxRefs < Api.MAX_REPLACED_REFS) {
-          return Optional.empty();
-        }
-        // The fault may be a stale answer, or the work of this very request, sent before.
-        refusal = fresh == null ? null : e;
-        request = fresh == null ? purpose.ifDoubted(key, e) : lastWord(transaction, key, e, fresh);
-      }
-      CommitCalls.Verdict verdict = verdict(request, key);
+      Answer outcome = validateAndAsk(transaction, purpose, key, fresh);
+      Refusal refusal = outcome.refusal();
+      CommitCalls.Verdict verdict = outcome.verdict();
       if (verdict instanceof CommitCalls.PreparedBefore) {
         verdict = verdict(purpose.ifPrepared(key), key);
       }
@@ -120,10 +96,10 @@ final class Commits {
         case CommitCalls.Committed committed -> {
           newestPosition.heardOf(committed.tid());
           noteWritten(transaction.writes(), committed.tid(), term);
-          return Optional.of(new Api.Finished(committed.tid()));
+          return new Api.Finished(committed.tid());
         }
         case CommitCalls.Leased leased -> {
-          return Optional.of(new Api.Prepared(leased.remainingMs()));
+          return new Api.Prepared(leased.remainingMs());
         }
         case CommitCalls.PreparedBefore _ ->
             throw new Unavailable("the transaction is being prepared");
@@ -132,7 +108,7 @@ final class Commits {
         case CommitCalls.NotCommitted answer -> {
           // In another term, what the stores said may be of a history that the ledger has lost.
           if (refusal != null && answer.newest().term() == requireNonNull(fresh).term()) {
-            return Optional.of(purpose.ifRefused(refusal));
+            return purpose.ifRefused(refusal);
           }
           fresh = answer.newest();
         }
@@ -149,6 +125,41 @@ final class Commits {
       }
     }
     throw new Unavailable("the commit could not be validated in time");
+  }
+
+  /** The ledger's verdict, and the fault that a final validation found, if it found one. */
+  private record Answer(CommitCalls.Verdict verdict, @Nullable Refusal refusal) {}
+
+  /** The validation is final if {@code fresh} is given. */
+  private Answer validateAndAsk(
+      Api.Transaction transaction, Purpose purpose, RequestKey key, @Nullable Newest fresh) {
+    Runnable watch =
+        () -> cluster.askLedger(new CommitCalls.Watch(key, Validation.expectedIds(transaction)));
+    ReplacedRefs.Pass<Answer> pass =
+        (maxRefs, keepOnly) -> {
+          Validation validation =
+              fresh == null
+                  ? firstValidation(transaction, maxRefs, watch)
+                  : finalValidation(transaction, fresh, maxRefs, watch);
+          Refusal refusal = null;
+          Request<CommitCalls.Verdict> request;
+          try {
+            CommitCalls.Propose proposal = validation.run(key);
+            keepOnly.accept(CommitMemory.Size.of(proposal.commit()).replaced() / Long.BYTES);
+            request = purpose.ifValid(proposal);
+          } catch (Refusal e) {
+            if (e.code() == Refusal.Code.TOO_LARGE && maxRefs < Api.MAX_REPLACED_REFS) {
+              return Optional.empty();
+            }
+            keepOnly.accept(0);
+            // The fault may be a stale answer, or the work of this very request, sent before.
+            refusal = fresh == null ? null : e;
+            request =
+                fresh == null ? purpose.ifDoubted(key, e) : lastWord(transaction, key, e, fresh);
+          }
+          return Optional.of(new Answer(verdict(request, key), refusal));
+        };
+    return replacedRefs.run(loop, transaction, cluster.topology().partitions(), pass);
   }
 
   /** The commit that had the id will be forgotten, so a refusal for its reuse is logged too. */

@@ -55,7 +55,8 @@ sealed interface Purpose {
           lease,
           proposal,
           transaction.writes().size(),
-          SortedIds.of(kept.toLongArray()));
+          SortedIds.of(kept.toLongArray()),
+          0);
     }
 
     /** The locks come first, so that the versions that the next validation finds will stay. */
@@ -67,7 +68,10 @@ sealed interface Purpose {
               lease,
               key,
               Validation.expectedIds(transaction),
-              transaction.writes().size())
+              transaction.writes().size(),
+              transaction.writes().stream()
+                  .mapToLong(put -> Write.bytes(put.refs(), put.body().length))
+                  .sum())
           : Purpose.super.ifDoubted(key, refusal);
     }
 

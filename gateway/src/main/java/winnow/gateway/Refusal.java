@@ -48,7 +48,7 @@ public final class Refusal extends RuntimeException {
   static Refusal expired() {
     return new Refusal(
         Code.EXPIRED,
-        "this requestId was aborted, or its lease ended, or it was finished without being prepared; nothing was stored. Begin again with a new requestId");
+        "this requestId was aborted, or its lease ended, or it was finished without being prepared. Nothing was stored, unless it committed over 10 minutes ago and is forgotten. Begin again with a new requestId");
   }
 
   static Refusal locked(long[] ids) {

@@ -1,7 +1,7 @@
 package winnow.gateway;
 
 import java.util.Optional;
-import java.util.function.LongFunction;
+import java.util.function.LongConsumer;
 import winnow.model.message.Api;
 import winnow.replica.partition.MemoryTurns;
 import winnow.runtime.Heap;
@@ -35,18 +35,30 @@ public final class ReplacedRefs {
     many = new MemoryTurns(bytes, Integer.MAX_VALUE);
   }
 
-  /**
-   * In a fiber: returns the commit's outcome.
-   *
-   * @param commit is given how many references it may fetch, and is empty if those are too few
-   */
-  <T> T commit(
-      Loop loop, Api.Transaction transaction, int partitions, LongFunction<Optional<T>> commit) {
+  /** One validation, and the ledger's answer to it. */
+  interface Pass<T> {
+    /**
+     * Empty if it would have to fetch more than {@code maxRefs} references.
+     *
+     * @param keepOnly is told how many it still holds before it asks the ledger, where it may wait
+     *     for seconds. One that holds many keeps its whole turn, so those still go a few at a time
+     */
+    Optional<T> within(long maxRefs, LongConsumer keepOnly);
+  }
+
+  /** In a fiber: returns the pass's outcome. */
+  <T> T run(Loop loop, Api.Transaction transaction, int partitions, Pass<T> pass) {
     for (long refs = guess(transaction, partitions); ; refs *= GROWTH) {
       long most = Math.min(refs, Api.MAX_REPLACED_REFS);
       Optional<T> outcome =
           (most < MANY_REFS ? few : many)
-              .inTurn(loop, BYTES_A_REF * most, () -> commit.apply(most));
+              .inTurn(
+                  loop,
+                  BYTES_A_REF * most,
+                  keep ->
+                      pass.within(
+                          most,
+                          held -> keep.accept(BYTES_A_REF * (held < MANY_REFS ? held : most))));
       if (outcome.isPresent()) {
         return outcome.get();
       }

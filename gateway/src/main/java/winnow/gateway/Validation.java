@@ -98,6 +98,7 @@ final class Validation {
     // A replaced version stays for a window, so even a rewrite of the same size takes space.
     boolean shrinks = writtenBytes <= (drops ? replacedBytes : replacedBytes / 2);
     boolean relinks = keepsBodySizes && !added.isEmpty();
+    boolean byOperator = transaction.requestId().startsWith(Api.RELINK_PREFIX);
     return new CommitCalls.Propose(
         new Commit(key, writes),
         inspector.position(),
@@ -106,7 +107,8 @@ final class Validation {
         versions,
         linked,
         !shrinks && !relinks,
-        relinks && transaction.requestId().startsWith(Api.RELINK_PREFIX));
+        relinks && byOperator,
+        byOperator);
   }
 
   /** The written ids, and then the checked. */

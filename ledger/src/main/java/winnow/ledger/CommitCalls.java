@@ -22,6 +22,7 @@ public final class CommitCalls {
    * @param grows false only if it gives space back or undoes a detach, and so is taken on a full
    *     disk
    * @param rescues whether it is an operator's re-link, for which a full disk keeps room
+   * @param byOperator whether it is any undo or re-link. A lock only puts those off
    */
   @RequestId(0xff470730eb8e7b4cL)
   public record Propose(
@@ -32,7 +33,8 @@ public final class CommitCalls {
       long[] versions,
       long[] linked,
       boolean grows,
-      boolean rescues)
+      boolean rescues,
+      boolean byOperator)
       implements Request<Verdict> {
     public Propose(
         Commit commit,
@@ -42,7 +44,7 @@ public final class CommitCalls {
         long[] versions,
         long[] linked,
         boolean grows) {
-      this(commit, validatedAt, term, expected, versions, linked, grows, false);
+      this(commit, validatedAt, term, expected, versions, linked, grows, false, false);
     }
   }
 

@@ -95,6 +95,16 @@ public final class CommitMemory {
         : large == 0 || large + weight <= heapBytes / 16;
   }
 
+  /**
+   * The stricter bound for commits that only wait. It leaves half of the room for small commits,
+   * and of that for large ones about what the largest takes.
+   */
+  public boolean fitsWhileIdle(long weight, long heapBytes) {
+    return weight < LARGE_BYTES
+        ? small + weight <= heapBytes / 24
+        : large + weight <= heapBytes / 64;
+  }
+
   /** Counts a commit until {@link #giveBack}, whether there is room or not. */
   public void add(long weight) {
     if (weight < LARGE_BYTES) {

@@ -18,19 +18,30 @@ public final class PrepareCalls {
    *
    * @param written how many of the proposal's expected ids are written. The others are checked
    * @param kept as in the log's record
+   * @param unsentBytes the content that the gateway holds meanwhile, and the proposal lacks
    */
   @RequestId(0x7f7b80d008600f8aL)
   public record Prepare(
-      String requestId, Api.Lease lease, Propose proposal, int written, long[] kept)
+      String requestId,
+      Api.Lease lease,
+      Propose proposal,
+      int written,
+      long[] kept,
+      long unsentBytes)
       implements Request<Verdict> {
     /**
      * For a transaction that has met a conflict. It was never valid, so it only takes the locks.
      */
     public static Prepare locksOnly(
-        String requestId, Api.Lease lease, RequestKey key, long[] expected, int written) {
+        String requestId,
+        Api.Lease lease,
+        RequestKey key,
+        long[] expected,
+        int written,
+        long bytes) {
       long[] none = {};
       var invalid = new Propose(new Commit(key, List.of()), 0, 0, expected, none, none, false);
-      return new Prepare(requestId, lease, invalid, written, none);
+      return new Prepare(requestId, lease, invalid, written, none, bytes);
     }
   }
 

@@ -44,6 +44,7 @@ final class Admission {
   private final OpenSweeps sweeps;
   private final Backpressure backpressure;
   private final LockHolders holders;
+  private final WaitingRoom waitingRoom;
   private final LongSupplier clockMs;
   private final Set<RequestId> inFlight = new HashSet<>();
   private final Set<RequestKey> justRefused = new HashSet<>();
@@ -71,6 +72,7 @@ final class Admission {
     this.recent = recent;
     this.sweeps = sweeps;
     this.backpressure = backpressure;
+    waitingRoom = new WaitingRoom(loop, backpressure::heapBytes);
     importing = state.lastImport().open();
     justRefusedSinceMs = loop.millis();
   }
@@ -133,7 +135,7 @@ final class Admission {
     RecentRequests.Lookup earlier = state.requests().lookUp(key);
     RecentRequests.Lookup refusal = state.requests().lookUp(key.ofRefusal());
     BooleanSupplier mayPass = () -> isNew(key, earlier) && isUnused(key.ofRefusal(), refusal);
-    LockAttempt locks = new LockAttempt(holders, proposal, prepare);
+    LockAttempt locks = new LockAttempt(holders, waitingRoom, proposal, prepare);
     try {
       do {
         sweeps.awaitUnsealed(proposal);
@@ -148,7 +150,17 @@ final class Admission {
     if (!isNew(key, earlier)) {
       return recall(key, earlier);
     }
+    if (locks.isCrowdedOut()) {
+      return new CommitCalls.Overloaded(
+          "an object is locked, and the ledger has no memory for more requests that wait");
+    }
     if (locks.areDenied() && (locks.areKept() || stillValid(proposal))) {
+      if (proposal.byOperator()) {
+        // Its repeats have the same id and content, so a final refusal would outlast the lock.
+        return new CommitCalls.Overloaded(
+            "object %d is locked by a transaction, which the status lists and 'winnow abort' ends"
+                .formatted(locks.claim().awaitedIds()[0]));
+      }
       return refusing(key, Ground.LOCKED, new CommitCalls.Locked(locks.claim().awaitedIds()));
     }
     if (!stillValid(proposal)) {
@@ -250,6 +262,8 @@ final class Admission {
 
   /** Whether the request has committed, once every copy that was admitted before this call has. */
   Verdict recall(RequestKey key) {
+    // A request that has gone out of date does not come back for its locks.
+    waitingRoom.giveUpPlace(key);
     RecentRequests.Lookup earlier = state.requests().lookUp(key);
     earlier.readRows(loop);
     return recall(key, earlier);
@@ -308,6 +322,7 @@ final class Admission {
   /** The key is in flight until the state has it. */
   private Sequencer.Appended appendInFlight(RequestKey key, LogRecord record) {
     Sequencer.Appended appended = sequencer.append(record);
+    waitingRoom.giveUpPlace(key);
     RequestId id = idOf(key);
     inFlight.add(id);
     appended.durable().whenDone(() -> inFlight.remove(id));

@@ -4,6 +4,7 @@ import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import winnow.ledger.CommitCalls.Propose;
+import winnow.ledger.CommitMemory;
 import winnow.ledger.PrepareCalls.Prepare;
 import winnow.runtime.Loop;
 
@@ -13,11 +14,14 @@ import winnow.runtime.Loop;
  */
 final class LockAttempt {
   private final LockHolders holders;
+  private final WaitingRoom room;
   private final Propose proposal;
   private final @Nullable Prepare prepare;
   private Locks.@Nullable Claim claim;
+  private boolean crowdedOut;
 
-  LockAttempt(LockHolders holders, Propose proposal, @Nullable Prepare prepare) {
+  LockAttempt(LockHolders holders, WaitingRoom room, Propose proposal, @Nullable Prepare prepare) {
+    this.room = room;
     this.holders = holders;
     this.proposal = proposal;
     this.prepare = prepare;
@@ -34,8 +38,38 @@ final class LockAttempt {
         return false;
       }
       claim = holders.claim(proposal.commit().request(), proposal.expected(), written);
+      room.giveUpPlace(proposal.commit().request());
     }
-    return !claim.isGranted() && (areKept() || isValid.getAsBoolean()) && claim.awaitProgress();
+    return !claim.isGranted()
+        && !claim.isOverdue()
+        && (areKept() || isValid.getAsBoolean())
+        && awaitInRoom(claim);
+  }
+
+  private boolean awaitInRoom(Locks.Claim own) {
+    long weight = weightWhileWaiting();
+    if (!room.enter(weight)) {
+      crowdedOut = true;
+      room.savePlace(proposal.commit().request(), own);
+      return false;
+    }
+    try {
+      return own.awaitProgress();
+    } finally {
+      room.leave(weight);
+    }
+  }
+
+  /** Here or on its gateway, which holds each replaced reference three times. */
+  private long weightWhileWaiting() {
+    return CommitMemory.weigh(proposal)
+        + 2 * CommitMemory.Size.of(proposal.commit()).replaced()
+        + (prepare == null ? 0 : prepare.unsentBytes());
+  }
+
+  /** Whether it would have had to wait, and there was no memory for that. */
+  boolean isCrowdedOut() {
+    return crowdedOut;
   }
 
   /** Lets those behind it go on once this fiber next waits, by when it has been decided. */

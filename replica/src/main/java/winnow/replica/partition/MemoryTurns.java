@@ -1,8 +1,10 @@
 package winnow.replica.partition;
 
 import java.util.ArrayDeque;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import winnow.runtime.Loop;
 import winnow.runtime.Promise;
@@ -18,7 +20,10 @@ public final class MemoryTurns {
   private final long maxBytes;
   private final int maxWaiting;
   private final ArrayDeque<Turn> waiting = new ArrayDeque<>();
-  private final Set<Turn> running = new HashSet<>();
+
+  /** With what each still holds. */
+  private final Map<Turn, Long> running = new HashMap<>();
+
   private long takenBytes;
 
   public MemoryTurns(long maxBytes, int maxWaiting) {
@@ -28,23 +33,28 @@ public final class MemoryTurns {
 
   /** In a fiber of {@code loop}: waits for room, and runs the work. */
   public <T> T inTurn(Loop loop, long bytes, Supplier<T> work) {
+    return inTurn(loop, bytes, _ -> work.get());
+  }
+
+  /** The same for work that tells, once it knows, how many of those bytes it still needs. */
+  public <T> T inTurn(Loop loop, long bytes, Function<LongConsumer, T> work) {
     Turn turn = new Turn(loop, bytes, new Promise<>());
     boolean started = join(turn);
     try {
       if (!started) {
         turn.granted().await();
       }
-      return work.get();
+      return work.apply(needed -> shrink(turn, needed));
     } finally {
-      end(turn);
+      shrink(turn, 0);
     }
   }
 
   /** Ends the turns of a loop whose fibers will never run again. */
   synchronized void forget(Loop loop) {
     waiting.removeIf(turn -> turn.loop().equals(loop));
-    running.removeIf(turn -> turn.loop().equals(loop));
-    takenBytes = running.stream().mapToLong(Turn::bytes).sum();
+    running.keySet().removeIf(turn -> turn.loop().equals(loop));
+    takenBytes = running.values().stream().mapToLong(Long::longValue).sum();
     grant();
   }
 
@@ -60,8 +70,15 @@ public final class MemoryTurns {
     return false;
   }
 
-  private synchronized void end(Turn turn) {
-    takenBytes -= running.remove(turn) ? turn.bytes() : 0;
+  private synchronized void shrink(Turn turn, long needed) {
+    long held = running.getOrDefault(turn, 0L);
+    long kept = Math.min(held, needed);
+    takenBytes -= held - kept;
+    if (kept == 0) {
+      running.remove(turn);
+    } else {
+      running.put(turn, kept);
+    }
     grant();
   }
 
@@ -78,7 +95,7 @@ public final class MemoryTurns {
   }
 
   private void start(Turn turn) {
-    running.add(turn);
+    running.put(turn, turn.bytes());
     takenBytes += turn.bytes();
   }
 }

@@ -123,6 +123,13 @@ final class PrepareMutants {
               "othersLeaveAPreparedTransactionItsRoomOnTheDisks",
               "reserved room"),
           new Told(
+              new Mutant(
+                  "prepared_place_saved",
+                  drop(ATTEMPT, "room.savePlace(proposal.commit().request(), own);")),
+              "LockWaitStoriesTest",
+              "aRequestThatIsTooLargeToWaitKeepsItsPlaceWhileItIsRepeated",
+              "the late checker"),
+          new Told(
               new Mutant("prepared_memory", drop(HOLDERS, "memory.add(holder.weight());")),
               STORIES,
               "preparedTransactionsTakeABoundedPartOfTheHeapAlsoAfterAnElection",
