@@ -7,7 +7,7 @@ Eleven nodes with `memory-mib` 768 and the clients shared four cores of a busy m
 
 Fifteen Python threads ran under a window of 3 s. They moved money between 12 objects, linked cycles of orphans at the moment when these fell due, prepared 8 MiB at a time, and undid detaches during pauses.
 Meanwhile the leader, a gateway and a store were each killed and each frozen for 7 s, the leader and a store lost their folders, and all nodes were killed at once.
-The record had 2,297 commits and 1,136 aborted or abandoned transactions.
+The record had 2,297 commits and 1,136 aborted or abandoned transactions. A second run after the fixes below, with 2,866 and 1,517, was as clean.
 
 | promise | check | result |
 | --- | --- | --- |
