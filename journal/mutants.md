@@ -143,4 +143,4 @@ These were tried, and are in no list. The machine was crowded, so the hunts were
 | a large commit revives from marked referrers | 14 histories clean. The lens hides those, so the edit changes nothing |
 
 Not tried: the deposed judge's empty verdict, sweeps' lines during an unmarking, overtaking's test of later uses, and reading a hub from its lost support.
-The older rules that seeds catch were refitted, and not hunted again. Those about ranks now act only in the trash, so some may need more seeds than before.
+Five older rules whose edits were refitted fall again by seed 8: the three `used_on`, `due_at_used` and `strictly_lower`. The other older ones were not hunted again. Those about ranks now act only in the trash, so some may need more seeds than before.
