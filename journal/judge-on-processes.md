@@ -44,6 +44,7 @@ Nodes had 768 MiB, and five ordinary orphans a second were watched meanwhile. Th
 - Uploads cost 11 rows each, and the judge took 105 s over them. The reported lag then stayed at 47 to 92 s for about another minute. A million candidates that fall due together seem to keep ordinary ones waiting. That was not compared with 0.2.0.
 - The judge's node, and then a worker, were also killed 3 s after a detach. Those walks took only 3 to 4 s, so the kills may have come too late to interrupt them.
 - All collectors were down for two minutes, while 60,000 commits changed a folder of 5,000 and a hub of 200,000, some of them in two steps. About 20 s after their return the lag was under 1 s. That took 335,000 rows and 178 MiB.
+- Under that load, a pause and then a hold each met a detach of 200,000 past the limit. Its question had the exact size, nothing was reclaimed meanwhile, and the audit was clean.
 - Beside a pending detach of 1M, 1,100 deleted documents that linked into it went at most 1.4 s late.
 
 ## Chaos
