@@ -33,8 +33,20 @@ final class RetainedLog implements History {
   /** The entries after {@code tid} start at or after {@code index} of the consensus log. */
   record Mark(long tid, long index) {}
 
-  /** No page of the archive above {@code bodiesThrough} has bodies. */
-  record Saved(List<Mark> marks, long archivedAfter, @Since(2) long bodiesThrough) {}
+  /**
+   * No page of the archive above {@code bodiesThrough} has bodies.
+   *
+   * @param bodiesCounted false if pages of schema 1, which kept no such figure, may have them too
+   */
+  record Saved(
+      List<Mark> marks,
+      long archivedAfter,
+      @Since(2) long bodiesThrough,
+      @Since(4) boolean bodiesCounted) {
+    Saved(List<Mark> marks, long archivedAfter, long bodiesThrough) {
+      this(marks, archivedAfter, bodiesThrough, true);
+    }
+  }
 
   /** A row of the archive, whose key is its last TID. */
   record Page(boolean bodies, List<Batch> batches) {
@@ -72,7 +84,8 @@ final class RetainedLog implements History {
     saved.marks().forEach(mark -> marks.put(mark.tid(), mark));
     end = saved.marks().getLast();
     archivedAfter = saved.archivedAfter();
-    bodiesThrough = saved.bodiesThrough();
+    // The archive ends where the log begins.
+    bodiesThrough = Math.max(saved.bodiesThrough(), saved.bodiesCounted() ? 0 : marks.firstKey());
   }
 
   void applied(long tid, long index, int bytes) {
