@@ -115,9 +115,29 @@ public final class SalvageReader {
     int highest = all.stream().mapToInt(SavedCopy::partition).max().orElse(0);
     int partitions =
         stores.stream().flatMap(DatabaseIdentity::partitions).reduce(highest + 1, Math::max);
+    if (stores.stream().flatMap(DatabaseIdentity::partitions).findAny().isEmpty()) {
+      all.forEach(copy -> requireIdsToBelong(copy, partitions));
+    }
     return IntStream.range(0, partitions)
         .mapToObj(partition -> ofPartition(all, partition))
         .toList();
+  }
+
+  /** If the last partitions are missing, most copies have ids that would belong to another. */
+  private static void requireIdsToBelong(SavedCopy copy, int partitions) {
+    IdSet sample = new IdSet();
+    try (SavedObjects objects = new SavedObjects(copy)) {
+      objects.list(0, copy.position(), sample::add);
+      sample.addAll(copy.reclaimed().from(0, BATCH_BLOCKS));
+    } catch (Damaged damage) {
+      // It is reported if those rows are needed.
+    }
+    if (sample.byPartition(partitions).keySet().stream().anyMatch(it -> it != copy.partition())) {
+      throw new TransferFailure(
+          ("the ids show that there are more than %1$d partitions, and no folder has a sound copy of"
+                  + " partition %1$d; give every store's folder")
+              .formatted(partitions));
+    }
   }
 
   /**

@@ -265,6 +265,23 @@ class SalvageStoriesTest {
     assertThatThrownBy(() -> remains(store)).hasMessageContaining("copy of partition " + last);
   }
 
+  @Test
+  void soIsOneInFoldersOfTheFirstReleaseThatHoldsOnlyOrphans() {
+    story.unlink(Story.ROOT, folder[0]);
+    story.order(new Order.SetGrace(600_000));
+    story.commit(draft -> draft.create(story.newIds(40)));
+    presentOnceSaved();
+    MemoryDisk store = stop("store-1");
+    store.delete("partition-count");
+    assertThat(objects(remains(store))).hasSizeGreaterThan(40);
+
+    store.rollBack(store.backUp());
+    store.delete("partitions/" + (Story.PARTITIONS - 1));
+
+    assertThatThrownBy(() -> objects(remains(store)))
+        .hasMessageContaining("more than 3 partitions");
+  }
+
   private Map<Long, String> presentOnceSaved() {
     story.world.runFor(UNTIL_SAVED_MS);
     Map<Long, String> present = new TreeMap<>();
