@@ -76,6 +76,22 @@ class FollowingTest {
   }
 
   @Test
+  void theTicksOfTheFirstReleaseFoldNoMoreThanItsOwnCopiesDid() {
+    Scene single = new Scene(1, 1, 1, 0);
+    single.ledger.ticksAsTheFirstRelease = true;
+    IdSet scattered = new IdSet();
+    LongStream.rangeClosed(1, 400_000).forEach(block -> scattered.add(block << Ids.BLOCK_BITS));
+    long sweep = single.condemn(scattered);
+    single.ledger.append(new SweepRecord.Execute(sweep, 0, 0, new int[] {0}, true));
+
+    // One step of 256 blocks at each tick takes 156 s.
+    single.world.runFor(150_000);
+    assertThat(single.replica("store-0", 0).reclaimed().unfolded().size()).isOne();
+    single.world.runFor(10_000);
+    assertThat(single.replica("store-0", 0).reclaimed().unfolded().size()).isZero();
+  }
+
+  @Test
   void aCopyThatMissedAFoldSavesWhileItMakesUpForIt() {
     Scene single = new Scene(1, 1, 1, 0);
     IdSet scattered = new IdSet();

@@ -42,6 +42,8 @@ final class ScriptedLedger {
   /** How much of its older log a member reads at once. */
   int batchesARead = 50;
 
+  boolean ticksAsTheFirstRelease;
+
   /** One member's feed, and how much of the log it has been given. */
   private static final class Seat {
     Loop loop;
@@ -151,7 +153,10 @@ final class ScriptedLedger {
   }
 
   private void tick() {
-    append(new Notice.Tick(world.millis(), 0, 0, 1_000));
+    long wallMs = ticksAsTheFirstRelease ? 0 : 1;
+    append(
+        new Notice.Tick(
+            world.millis(), 0, 0, 1_000, 0, 0, false, 0, 0, wallMs, Notice.Tick.START.keeping()));
     world.after(100, this::tick);
   }
 

@@ -23,7 +23,7 @@ public sealed interface Notice extends LogRecord {
    * @param earlyFloor the newest TID that is a tenth of the window old, so that sweeps may prepare
    * @param doubtMs the newest part of the window's clock, after which no gateway is yet known to
    *     have reached the stores. It ends no window
-   * @param wallMs the leader's time of day, or 0. Only {@code lostMs} depends on it
+   * @param wallMs the leader's time of day, or 0 from release 0.1.0. No window depends on it
    */
   @Tag(11)
   record Tick(

@@ -196,8 +196,8 @@ final class Applier<S> implements BatchSplitter.Receiver<S> {
           Notice.Base _ -> {}
     }
     sweeps.apply(notice).forEach(state()::ended);
-    if (notice instanceof Notice.Tick) {
-      folder.tick();
+    if (notice instanceof Notice.Tick tick) {
+      folder.tick(tick);
       resting = !reclaimed.unfolded().isEmpty() && isOverfull.getAsBoolean();
     }
     state().notice(tid, notice);

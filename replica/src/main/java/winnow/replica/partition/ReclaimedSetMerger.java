@@ -7,6 +7,7 @@ import java.util.OptionalLong;
 import winnow.gate.OpenSet;
 import winnow.model.IdSet;
 import winnow.model.codec.Codec;
+import winnow.model.log.Notice;
 import winnow.replica.ReplicaTuning;
 import winnow.replica.Rows;
 import winnow.runtime.Keys;
@@ -52,9 +53,13 @@ final class ReclaimedSetMerger {
     fold(set, ids, clockMs, false);
   }
 
-  void tick() {
+  /**
+   * Release 0.1.0 took one step at each tick, and other copies may have applied its ticks before
+   * the upgrade. Those have no time of day.
+   */
+  void tick(Notice.Tick tick) {
     for (OpenSet set : List.copyOf(reclaimed.unfolded())) {
-      long owed = set.condemned().size() / MOST_TICKS;
+      long owed = tick.wallMs() == 0 ? 0 : set.condemned().size() / MOST_TICKS;
       do {
         Progress progress = progress(set);
         IdSet ids = set.condemned().slice(progress.next(), step.ids(), step.blocks());
