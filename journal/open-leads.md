@@ -16,16 +16,16 @@ Each was read in the code or seen once, by a model. None has a test. Remove a li
 
 ## Stores
 
-- Table damage in several copies at once. The archive of 0.1.0 may keep bodies.
 - The memory bound leaves out an audit's marks, the plans of large sets and an import's decoded requests.
 - On a full disk, a flood of small saves can get an application's own re-link refused. A member that must catch up on a full disk stops again.
 - Neither the conversion of a 0.1.0 index nor RocksDB's own flush asks for disk room.
 - On a full disk: a ledger table that is too large to compact. The charge for changed pages also counts against the members' disks.
 - An import of 3 million scattered reclaimed ids left the cluster unhealthy for over 240 s, on starved cores.
-- An upgrade in the middle of a fold may leave copies at different points of it. An entry of `unheardDrains` stays if its node never returns.
-- A store that returns behind the log offers its old bodies only once its new copy is whole; an export before that names them as lost. `SecondOpinion` holds mended bodies with no bound in bytes.
+- An entry of `unheardDrains` stays if its node never returns.
+- `LostBodyCheck` holds mended bodies with no bound in bytes.
 - A copy's reported size leaves out references, and after a restart is only what has been replayed. Unreadable pages were repaired only in the simulator.
-- With no sound peer, a damaged row stops its copy for 3 s at each read, and perhaps at each turn of `Scrub.spotCheck`. `Outlet`'s `withRefs` runs outside `intact`.
+- With no sound peer, a damaged row stops its copy for 3 s at each read. `ObjectStreamSource`'s `withRefs` runs outside `intact`.
+- Two damaged tables whose third copy is gone, or has been stopped by a write to its own damaged row, do not mend each other.
 - A short store keeps its copies if moving them would cost a rack. A third copy that outgrows its disk is never called off if there is no fourth store. A drain may count half-arrived bytes twice.
 - The ballast allows for an open log file of 4 MiB, which a kill after a larger commit may exceed. With no room for a part, a large commit's parts stay on a collector's heap.
 
@@ -46,14 +46,16 @@ Each was read in the code or seen once, by a model. None has a test. Remove a li
 
 ## Clients and tools
 
-- A program that ignores a failed `Import` writer can still call `finish`. During an open import, a read `at` the time of day shows what is loaded so far.
+- An export's TID, a ticket and `preview --since` name no history, so another cluster's may pass.
+- The inputs of `import`, `restore` and `salvage` are not checked for their owner, nor is a secret that all can read refused. Another user could take a stopped cluster's port, and hear its token.
+- A prepared link on a large orphan has it swept again and again during the lease. A pause keeps replaced versions even after their orphans are relinked.
 - Streamed JSON reads were not tried with slow clients or small gateways. The ledger's rows of feed positions grow through a long hold.
-- 60 previews at once each took over 40 s, and one under faults took 63 s. `ReadMemory` ends a wait only when another turn starts or ends. Wide commits may starve in `ReplacedRefs`. A stopped window may keep request ids.
+- 60 previews at once each took over 40 s, and one under faults took 63 s. `ReadMemory` ends a wait only when another turn starts or ends. Wide commits may starve in `ReplacedRefs`.
 - Under a mix of large calls, a gateway with 256 MiB refused all of 53 reads near the size limit. One gateway exited round a freeze with nothing in its log, perhaps by the tester's own harness.
 - The heap that half-finished TLS handshakes take. A fast flood can close a new connection before it shows its token. A 3 MiB body hangs with `curl --http2` in cleartext, but not with the JDK's client.
 - The cache counts serialized bytes.
 - With most gateways frozen, the doubling waits can use up a call's timeout. A frozen gateway still gets calls while the others fail their probes too. Relinks run one at a time on a gateway, and backed up at 25 a second.
 - The time of an import's closing check was not measured at scale.
-- `salvage` guesses the number of partitions for folders in which this release has never started. `restore-subtree` does not see an earlier copy that was moved to another parent.
+- `restore-subtree` does not see an earlier copy that was moved to another parent.
 - Not run: the connection limit under floods; all stores full at once; an upgrade on a full disk.
   No record has been checked with a recovery that loses commits, or with heavy faults at 4,000 commits/s.

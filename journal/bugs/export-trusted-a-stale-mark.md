@@ -11,5 +11,5 @@
 | Refuse while any copy is silent, as a read does | A new copy is silent until it is whole. With one lost body, every move would stop the backup, which would then fall out of the window |
 
 - **Cost.** Up to one call to each copy for each lost body, and 5 s for each answer with lost bodies while a copy is up and unreachable. None without lost bodies.
-- **Limit.** A store that returns behind the log offers its old bodies only once its new copy is whole. Until then no read gets the body either, and an export names it as lost. A backup has it again from its next base.
+- **Limit.** A store that returns behind the log [offered its old bodies late](returning-store-kept-its-bodies-back.md).
 - **Test.** `LastCopyStoriesTest.anExportHasABodyThatTwoCopiesHaveGivenUpAndTheThirdBringsBack`.

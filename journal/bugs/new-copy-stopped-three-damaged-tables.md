@@ -7,5 +7,5 @@
 - **Not chosen.** Shrinking the page in the asker: each try would still stop a peer. Never stopping: the first stop is what marks the copy and begins its replacement.
 - **Measured.** With the tester's script, none of 56 reads took over 1 s, and the status ended without a blocker.
 - **Cost.** A page that meets damage is looked up again, once for each halving.
-- **Not covered.** A client's read of a damaged row, the routine check of bodies, and damage in the maps of the files still stop the copy for 3 s.
+- **Not covered.** A client's read of a damaged row, and damage in the maps of the files, still stop the copy for 3 s. So did [the routine check of bodies](three-damaged-tables-never-mended.md).
 - **Test.** `CopyStoriesTest.tablesThatAreDamagedInDifferentRowsFillANewCopyAndGoOnServing`. The simulated table can now be damaged in single rows.

@@ -60,6 +60,11 @@ record Extended<S>(ReplicaKind<S> kind, Consumer<Replica> attach) implements Rep
   }
 
   @Override
+  public boolean canBeFilledFrom(Source peers, int partition, long position) {
+    return kind.canBeFilledFrom(peers, partition, position);
+  }
+
+  @Override
   public Optional<BodyFinder> bodyFinder() {
     return kind.bodyFinder();
   }

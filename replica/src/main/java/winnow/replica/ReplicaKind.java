@@ -5,6 +5,7 @@ import java.util.Optional;
 import winnow.model.Role;
 import winnow.model.log.LogRecord;
 import winnow.model.log.Notice;
+import winnow.model.message.Request;
 import winnow.replica.partition.SavedCopy;
 import winnow.runtime.DataFile;
 import winnow.runtime.KeyValueReader;
@@ -85,5 +86,16 @@ public interface ReplicaKind<S> {
 
     /** Puts all that is cached into the rows. */
     void flush();
+  }
+
+  /** Other copies of a partition. */
+  interface Source {
+    /** In a fiber. Throws {@code Unavailable} if none of them answers. */
+    <R> R ask(Request<R> request);
+  }
+
+  /** In a fiber: whether these peers, between them, give all that a new copy needs. */
+  default boolean canBeFilledFrom(Source peers, int partition, long position) {
+    return false;
   }
 }

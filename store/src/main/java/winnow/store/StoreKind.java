@@ -16,6 +16,7 @@ import winnow.replica.Replica;
 import winnow.replica.ReplicaKind;
 import winnow.runtime.KeyValueReader;
 import winnow.runtime.RowPage;
+import winnow.store.bulk.ReplicaBackfill;
 
 /** The replicas that hold objects: their references, bodies and recent versions. */
 public final class StoreKind implements ReplicaKind<StoreKind.Writes> {
@@ -58,6 +59,11 @@ public final class StoreKind implements ReplicaKind<StoreKind.Writes> {
   @Override
   public List<RowPage.Row> seedOfACopy(KeyValueReader rows) {
     return List.of(Totals.seed(rows));
+  }
+
+  @Override
+  public boolean canBeFilledFrom(Source peers, int partition, long position) {
+    return ReplicaBackfill.rehearse(peers, partition, position);
   }
 
   @Override

@@ -50,6 +50,7 @@ final class ReplicaLifecycle<S> {
   private final Siblings siblings;
   private final Shortage shortage;
   private final CopyRoom copyRoom;
+  private final CopyRehearsal rehearsal;
   private @Nullable LocalReplica<S> replica;
   private @Nullable RebuildSession refill;
   private long placedAt;
@@ -66,6 +67,7 @@ final class ReplicaLifecycle<S> {
     this.disk = lane.host().disk();
     this.partition = partition;
     this.siblings = new Siblings(lane, partition);
+    this.rehearsal = new CopyRehearsal(lane, partition);
     this.shortage = new Shortage(disk, lane.host().counters());
     this.copyRoom = new CopyRoom(disk, lane.host().counters());
   }
@@ -168,6 +170,9 @@ final class ReplicaLifecycle<S> {
       if (reason == Stop.DIVERGED && !keepUntilGivenUp()) {
         loop.sleep(RETRY_MS);
         return;
+      }
+      if (reason == Stop.BEHIND_THE_LOG) {
+        offerBodies();
       }
       opened = reason == Stop.TAKEN_AWAY ? null : replace(reason);
       if (opened != null) {
@@ -313,6 +318,17 @@ final class ReplicaLifecycle<S> {
     noteCopied(false);
   }
 
+  /**
+   * In a fiber, while no generation is open. A new copy can take hours, and until then nobody could
+   * read a body that is sound only here. They are offered again before they are deleted.
+   */
+  private void offerBodies() {
+    if (lane.role() == Role.STORE) {
+      LastCopies old = new LastCopies(lane, loop, Generation.all(disk, partition));
+      siblings.serving().forEach(peer -> old.handOverTo(List.of(peer.address())));
+    }
+  }
+
   private void noteCopied(boolean withDamage) {
     damaged = withDamage;
     copyRoom.end();
@@ -330,7 +346,8 @@ final class ReplicaLifecycle<S> {
     copyRoom.end();
     running.deleteOlderGenerations();
     while (damaged) {
-      loop.sleep(REPAIR_RETRY_MS);
+      // Copies that all stopped at the same moment would find no peer.
+      loop.sleep(REPAIR_RETRY_MS + loop.random().nextLong(REPAIR_RETRY_MS));
       if (choosePeer(Stop.DAMAGED).isPresent()) {
         running.stop(Stop.DAMAGED);
       }
@@ -459,13 +476,20 @@ final class ReplicaLifecycle<S> {
     return copy;
   }
 
-  /** A peer with damage of its own is better than nothing, but no cure for damage. */
+  /**
+   * A peer with damage of its own is better than nothing, but by itself no cure for damage. A store
+   * takes its rows from all its peers, so several whose damage differs will do.
+   */
   private Optional<Sibling> choosePeer(Stop reason) {
     List<Sibling> peers = new ArrayList<>(siblings.serving());
     Collections.shuffle(peers, loop.random());
+    boolean anyWillDo =
+        reason != Stop.DAMAGED
+            || (peers.stream().allMatch(peer -> peer.standing().damaged())
+                && rehearsal.hasPassedWith(peers));
     return peers.stream()
         .filter(peer -> reason != Stop.OUTDATED || peer.standing().position() > position)
-        .filter(peer -> reason != Stop.DAMAGED || !peer.standing().damaged())
+        .filter(peer -> anyWillDo || !peer.standing().damaged())
         .min(Comparator.comparing(peer -> peer.standing().damaged()));
   }
 
@@ -484,6 +508,7 @@ final class ReplicaLifecycle<S> {
       return true;
     }
     lane.membership().stopReporting(partition);
+    offerBodies();
     while (!isSafeElsewhere(loop, Generation.all(disk, partition))) {
       loop.sleep(RETRY_MS);
       if (belongsHere()) {

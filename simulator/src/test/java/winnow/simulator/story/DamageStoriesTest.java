@@ -7,9 +7,12 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import winnow.collector.index.CollectorTuning;
 import winnow.model.Role;
+import winnow.runtime.Keys;
 import winnow.runtime.Promise;
 import winnow.simulator.cluster.Layout;
 import winnow.simulator.cluster.Node;
+import winnow.store.Kinds;
+import winnow.store.objects.HeaderPage;
 
 /** Damage that nobody has read yet, while the other copies are replaced. */
 class DamageStoriesTest {
@@ -40,12 +43,18 @@ class DamageStoriesTest {
 
   @Test
   void aDamagedTableThatNoPeerCanReplaceDoesNotCountAsHealthy() {
-    Story story = new Story();
+    Story story = story(1);
+    long child = story.child(Story.ROOT);
     story.settle();
+    story.world.runFor(LOG_IS_CUT_MS);
     List<Node> stores = story.fleet.nodes(Role.STORE);
     for (Node store : stores) {
       store.machine().disk().openFile("partitions/0/1/damaged").close();
       store.machine().crash();
+      store
+          .machine()
+          .disk()
+          .damageRows("partitions/0/1/rows", Keys.of(Kinds.HEADERS, HeaderPage.numberOf(child)));
     }
     stores.forEach(Node::start);
     story.world.runFor(30_000);

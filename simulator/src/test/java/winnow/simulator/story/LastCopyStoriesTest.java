@@ -69,6 +69,47 @@ class LastCopyStoriesTest {
   }
 
   @Test
+  void aStoreThatIsBehindTheLogSuppliesTheLastSoundBodyBeforeItsNewCopyIsWhole() {
+    exportWhileNoNewCopyIsFilled(3, LOG_IS_CUT_MS);
+  }
+
+  @Test
+  void soDoesOneWhosePartitionHasMoved() {
+    exportWhileNoNewCopyIsFilled(4, NODE_IS_REPLACED_MS);
+  }
+
+  private static void exportWhileNoNewCopyIsFilled(int stores, long awayMs) {
+    Story story = story(stores);
+    long[] folder = story.folder(20, BODY_BYTES);
+    Node away = leaveWithTheLastSoundBody(story, awayMs);
+    story
+        .world
+        .wires()
+        .drop(
+            it ->
+                it.request() instanceof BulkCalls.GetObjects
+                    && it.from().startsWith("store")
+                    && it.to().startsWith("store"));
+    if (stores > 3) {
+      // A holder that is being copied keeps the moved partition from being deleted.
+      Node holder = holders(story).getLast();
+      holder.wipe();
+      holder.start();
+    }
+    away.start();
+    story.world.runFor(10_000);
+
+    TransferClient transferClient = Exporter.visitor(story.fleet);
+    Exported export =
+        story.world.call(transferClient.loop(), () -> Exporter.take(transferClient, _ -> {}));
+
+    assertThat(away.machine().disk().list("partitions/0")).contains("1");
+    assertThat(export.lost().toArray()).isEmpty();
+    export.check(story.oracle);
+    assertReadable(story, folder);
+  }
+
+  @Test
   void aTableThatOnceFailedToOpenIsTriedAgain() {
     Story story = story(3);
     long[] folder = story.folder(20, BODY_BYTES);
@@ -95,9 +136,23 @@ class LastCopyStoriesTest {
   private static void returnWithTheLastSoundBody(int stores, long awayMs) {
     Story story = story(stores);
     long[] folder = story.folder(20, BODY_BYTES);
+    Node away = leaveWithTheLastSoundBody(story, awayMs);
+
+    away.start();
+    story.world.runFor(60_000);
+
+    assertThat(away.machine().disk().list("partitions/0")).doesNotContain("1");
+    assertReadable(story, folder);
+    assertThat(story.counted("store_lost_bodies")).isZero();
+  }
+
+  private static List<Node> holders(Story story) {
+    return story.fleet.nodes(Role.STORE).stream().filter(it -> !segments(it).isEmpty()).toList();
+  }
+
+  private static Node leaveWithTheLastSoundBody(Story story, long awayMs) {
     story.world.runFor(10_000);
-    List<Node> holders =
-        story.fleet.nodes(Role.STORE).stream().filter(node -> !segments(node).isEmpty()).toList();
+    List<Node> holders = holders(story);
     Node away = holders.getFirst();
     away.machine().crash();
     for (Node other : holders.subList(1, 3)) {
@@ -106,13 +161,7 @@ class LastCopyStoriesTest {
     story.world.runFor(awayMs);
     story.child(Story.ROOT);
     story.world.runFor(LOG_IS_CUT_MS);
-
-    away.start();
-    story.world.runFor(60_000);
-
-    assertThat(away.machine().disk().list("partitions/0")).doesNotContain("1");
-    assertReadable(story, folder);
-    assertThat(story.counted("store_lost_bodies")).isZero();
+    return away;
   }
 
   private static void assertReadable(Story story, long[] ids) {

@@ -12,6 +12,9 @@ import winnow.model.Role;
 import winnow.model.log.LedgerRecord;
 import winnow.model.message.Order;
 import winnow.model.message.Status;
+import winnow.runtime.KeyValueReader;
+import winnow.runtime.KeyValues;
+import winnow.runtime.Keys;
 import winnow.simulator.cluster.Layout;
 import winnow.simulator.cluster.Node;
 import winnow.world.MemoryDisk;
@@ -59,6 +62,31 @@ class OutageStoriesTest {
     assertThat(during.healthy()).isFalse();
     cut.world.runFor(30_000);
     assertThat(cut.present(x)).isEmpty();
+  }
+
+  @Test
+  void requestIdsAreForgottenWhileTheWindowStandsStill() {
+    story.child(ROOT);
+    story.fleet.nodes(Role.STORE).forEach(node -> node.machine().crash());
+    story.world.runFor(300_000);
+    assertThat(hasSavedRequestIds("ledger-1")).isTrue();
+
+    story.world.runFor(330_000);
+
+    assertThat(story.status().windowStopped()).contains("no store serves");
+    assertThat(hasSavedRequestIds("ledger-2")).isFalse();
+  }
+
+  private boolean hasSavedRequestIds(String name) {
+    Node member = story.fleet.node(name);
+    member.machine().crash();
+    MemoryDisk disk = member.machine().disk();
+    try (KeyValues table = disk.openKeyValues(disk.tables("ledger").getFirst());
+        KeyValueReader.Scan scan = table.scan(Keys.of('r'), Keys.after('r'))) {
+      return scan.next();
+    } finally {
+      member.start();
+    }
   }
 
   @Test

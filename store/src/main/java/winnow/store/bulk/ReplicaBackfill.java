@@ -8,6 +8,7 @@ import winnow.model.message.Api;
 import winnow.model.message.Request;
 import winnow.replica.MemoryUse;
 import winnow.replica.Replica;
+import winnow.replica.ReplicaKind;
 import winnow.runtime.Keys;
 import winnow.runtime.Promise;
 import winnow.runtime.Unavailable;
@@ -55,6 +56,25 @@ public final class ReplicaBackfill {
     contents.damage().checkNewCopy();
     IntStream.range(0, STRIPES).forEach(stripe -> replica.rows().delete(key(stripe)));
     filling.finish();
+  }
+
+  /**
+   * In a fiber: asks for all that {@link #run} would, and keeps nothing. False if some is not had.
+   */
+  public static boolean rehearse(ReplicaKind.Source peers, int partition, long at) {
+    var all = BulkCalls.Stripe.ALL;
+    try {
+      for (long from = 0; from >= 0; ) {
+        from =
+            peers.ask(new BulkCalls.GetObjects(partition, 0, at, all, from, false, false)).next();
+      }
+      for (byte[] from = Keys.of(Kinds.OLD_VERSIONS, 0, 0); from.length > 0; ) {
+        from = peers.ask(new BulkCalls.GetOldVersions(partition, at, at, all, from, false)).next();
+      }
+      return true;
+    } catch (Unavailable e) {
+      return false;
+    }
   }
 
   private void dropFromPageCache() {

@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import winnow.replica.MemoryUse;
 import winnow.replica.Replica;
+import winnow.runtime.Damaged;
 import winnow.runtime.Keys;
 import winnow.store.Contents;
 import winnow.store.Kinds;
@@ -46,9 +47,24 @@ public final class Scrub {
   }
 
   public void start() {
-    replica.loop().repeat(tuning.pauseMs(), this::spotCheck);
-    replica.loop().repeat(1, this::checkSomeOfAll);
-    replica.loop().repeat(tuning.pauseMs() / 5, this::retryRepairs);
+    replica.loop().repeat(tuning.pauseMs(), () -> sparingDamagedRows(this::spotCheck));
+    replica.loop().repeat(1, () -> sparingDamagedRows(this::checkSomeOfAll));
+    replica.loop().repeat(tuning.pauseMs() / 5, () -> sparingDamagedRows(this::retryRepairs));
+  }
+
+  /**
+   * Damaged rows stop the copy, so that it is replaced. If that has been tried, another stop would
+   * only keep it from serving its sound rows.
+   */
+  private void sparingDamagedRows(Runnable turn) {
+    try {
+      turn.run();
+    } catch (Damaged rows) {
+      if (!replica.isDamaged()) {
+        throw rows;
+      }
+      replica.loop().sleep(tuning.pauseMs());
+    }
   }
 
   private void spotCheck() {
