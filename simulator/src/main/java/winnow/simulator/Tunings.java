@@ -63,8 +63,7 @@ final class Tunings {
                 dice.oneOf(100L, 2_000L),
                 upTo(dice, 3),
                 dice.oneOf(4, 1_000),
-                upTo(dice, 3),
-                0)),
+                upTo(dice, 3))),
         either(
             dice,
             standard.early(),

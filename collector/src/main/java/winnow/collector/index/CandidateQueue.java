@@ -35,12 +35,7 @@ public final class CandidateQueue {
    * @param sinceMs when the first of their windows ended. It is earlier if other work handed them
    *     on
    */
-  public record Due(long position, long clockMs, long queuedAt, IdSet ids, long sinceMs) {
-    /** Whether a record of the collector's queued them, when they were due already. */
-    public boolean wasHandedOn() {
-      return queuedAt == position;
-    }
-  }
+  public record Due(long position, long clockMs, long queuedAt, IdSet ids, long sinceMs) {}
 
   /** The first due list after a position. */
   private record Peek(long after, long position, long clockMs) {}

@@ -57,7 +57,7 @@ public record CollectorTuning(
         cacheBytes,
         new Paging(4_096, 4_096, 4_096, 128, 64, 64, 4_096, 512 << 10, 256),
         new Searching(48, 128, 131_072, 20_000),
-        new Sweeping(4, 2_048, 40, 2_000, 64, 16_384, 8, 15_000),
+        new Sweeping(4, 2_048, 40, 2_000, 64, 16_384, 8),
         new Early(4_096, 4, 120_000),
         new Spreading(65_536, 512, 16, 131_072, 256, 120_000, 32),
         new Storage(256, 8, 131_072, 2_048, 65_536, new Hinting(1 << 20, 131_072, 512)));
@@ -143,7 +143,6 @@ public record CollectorTuning(
    * @param buildCalls calls to index copies that each node makes at once during a build
    * @param judgedEvents objects that the judge looks at first in one batch, in all partitions
    * @param condemnPieces pieces of a due set that are on their way to the log at once
-   * @param ageSpanMs a quick sweep takes at least what fell due so close to its middle top
    */
   public record Sweeping(
       int laneSweeps,
@@ -152,8 +151,7 @@ public record CollectorTuning(
       long quickTimeoutMs,
       int buildCalls,
       int judgedEvents,
-      int condemnPieces,
-      long ageSpanMs) {}
+      int condemnPieces) {}
 
   /**
    * What is swept inside its window.

@@ -392,7 +392,7 @@ public final class Index {
         rows.put(left);
         if (isMarked && mayBeQueued(row.id()) && !left.isSupported()) {
           queued.add(row.id());
-          dues.accept(left.due());
+          dues.accept(Math.max(left.due(), marks.of(row).commit()));
         }
       }
     }

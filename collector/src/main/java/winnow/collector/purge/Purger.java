@@ -5,13 +5,10 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import winnow.collector.index.CollectorTuning;
 import winnow.collector.index.DeadRows;
-import winnow.collector.index.DueTimes;
 import winnow.collector.index.Index;
 import winnow.collector.index.Row;
 import winnow.collector.reading.IndexClient;
@@ -88,11 +85,7 @@ public final class Purger {
       }
       List<DeadRows.Batch> batches = nextRound(ready);
       more = batches.size() < ready.size();
-      batches.stream()
-          .collect(
-              Collectors.groupingBy(
-                  batch -> DueTimes.period(dueMs(batch)), TreeMap::new, Collectors.toList()))
-          .forEach((_, alike) -> new Round(alike).run());
+      new Round(batches).run();
     }
   }
 

@@ -44,7 +44,6 @@ final class Confirm {
     @Nullable Node up;
 
     boolean isStart;
-    boolean hangsFromAMember;
     boolean kept;
     boolean inDoubt;
 
@@ -193,7 +192,6 @@ final class Confirm {
       long id = referrers[node.referrersTried++];
       if (findings.members.contains(id)) {
         node.due = Math.max(node.due, findings.due);
-        node.hangsFromAMember = true;
       } else {
         Node referrer = node(id);
         node.above.add(referrer);
@@ -303,9 +301,6 @@ final class Confirm {
     for (Node node : dead) {
       if (node.up == null) {
         findings.due = Math.min(findings.due, node.due);
-        if (!node.hangsFromAMember && !context.view().background()) {
-          findings.tops.add(node.id, node.due);
-        }
       }
     }
   }

@@ -22,19 +22,6 @@ public final class Descent {
     return referents;
   }
 
-  /** These objects, and all that they reach through the others. */
-  IdSet within(IdSet others, IdSet from) {
-    IdSet reached = from.copy();
-    flood.run(
-        from,
-        reply -> {
-          IdSet next = reply.next().and(others).without(reached);
-          reached.addAll(next);
-          return next;
-        });
-    return reached;
-  }
-
   /**
    * The members of the sweep's open set that {@code from} reaches, itself included. It stops once
    * it has found more than {@code most}.

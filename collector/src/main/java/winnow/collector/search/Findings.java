@@ -54,9 +54,6 @@ final class Findings {
   /** No member's window ended before this TID's. What lies below a member is due no sooner. */
   long due = Long.MAX_VALUE;
 
-  /** Empty unless the search is a quick one. */
-  final Tops tops = new Tops();
-
   /** Referents of members that Extend has yet to look at. */
   IdSet edge = new IdSet();
 

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.function.LongUnaryOperator;
 import winnow.collector.index.CollectorTuning;
 import winnow.collector.search.spread.DistributedWalk;
 import winnow.model.IdSet;
@@ -41,26 +40,6 @@ public final class Search {
   /** No member's window ended before this TID's, or will. */
   public long due() {
     return Math.min(findings.due, context.view().horizon());
-  }
-
-  /**
-   * Leaves out of some members what hangs from an object of another age than most tops, unless that
-   * is all of them. Only those that it returns may be condemned, since {@link #due} is then theirs.
-   *
-   * @param members no other member refers to any of them
-   * @param ageMs for how long a TID has been due
-   */
-  public IdSet ofOneAge(IdSet members, LongUnaryOperator ageMs) {
-    IdSet others = findings.tops.ofOtherAges(members, ageMs, context);
-    if (others.isEmpty()) {
-      return members;
-    }
-    IdSet alike = members.without(new Descent(context).within(members, others));
-    if (alike.isEmpty()) {
-      return members;
-    }
-    findings.due = findings.tops.earliestDueAmong(alike).orElse(findings.due);
-    return alike;
   }
 
   /** The objects, lowest first. */

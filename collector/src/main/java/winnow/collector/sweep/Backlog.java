@@ -3,11 +3,8 @@ package winnow.collector.sweep;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.SequencedSet;
-import java.util.TreeMap;
 import winnow.collector.index.CandidateQueue;
-import winnow.collector.index.DueTimes;
 import winnow.model.IdSet;
 
 /**
@@ -70,23 +67,12 @@ final class Backlog {
     }
   }
 
-  /**
-   * What was handed on keeps its own due time, and so shares a job only with work of its period.
-   */
   private List<Job> jobs(List<CandidateQueue.Due> dues) {
-    NavigableMap<Long, IdSet> byPeriod = new TreeMap<>();
-    long nowMs = dues.getLast().clockMs();
-    for (CandidateQueue.Due due : dues) {
-      long period = due.wasHandedOn() ? DueTimes.period(due.sinceMs(), nowMs) : Long.MAX_VALUE;
-      byPeriod.computeIfAbsent(period, _ -> new IdSet()).addAll(due.ids());
-    }
+    IdSet ids = new IdSet();
+    dues.forEach(due -> ids.addAll(due.ids()));
     List<Job> jobs = new ArrayList<>();
-    IdSet inAJob = new IdSet();
-    for (IdSet listed : byPeriod.reversed().values()) {
-      for (IdSet ids = listed.without(inAJob); !ids.isEmpty(); ) {
-        jobs.add(Job.due(ids.take(jobSize)));
-      }
-      inAJob.addAll(listed);
+    while (!ids.isEmpty()) {
+      jobs.add(Job.due(ids.take(jobSize)));
     }
     return jobs;
   }
@@ -137,10 +123,6 @@ final class Backlog {
   /** Whether candidates that were listed as due before {@code clockMs} are still to be taken. */
   boolean isBehind(long clockMs) {
     return queue.firstListedMs(taken) < clockMs;
-  }
-
-  long settledMs() {
-    return queue.oldestDueMs(settledThrough());
   }
 
   private static List<Task> tasks(Ticket ticket, List<Job> jobs) {

@@ -90,12 +90,6 @@ record SearchContexts(Replica replica, Index index, IndexClient copies, Approval
     return row == null ? Mark.NONE : index.marks().of(row);
   }
 
-  /** For how long work with this due TID has been due. */
-  long ageMs(long due) {
-    long nowMs = replica.time().clockMs();
-    return nowMs - index.dueTimes().dueMs(due, nowMs);
-  }
-
   private boolean isUnused(long id, long horizon) {
     Row row = index.row(id);
     return row != null && row.used() <= horizon;

@@ -40,9 +40,6 @@ final class Sweep {
   /** The candidates that it has put in the log. */
   private IdSet condemned = new IdSet();
 
-  /** The dead candidates that it has left out of its set, for their age. */
-  private IdSet ofOtherAges = new IdSet();
-
   Sweep(SearchContext context, Job job, Reclamations reclamations, SearchContexts contexts) {
     this.contexts = contexts;
     this.reclamations = reclamations;
@@ -62,9 +59,6 @@ final class Sweep {
       IdSet unsettled = condemned.without(context.replica().reclaimed().among(condemned));
       if (!unsettled.isEmpty() && !job.isEarly()) {
         leftOver.add(job.later(unsettled));
-      }
-      if (!ofOtherAges.isEmpty()) {
-        leftOver.add(job.only(ofOtherAges));
       }
       Map<Long, IdSet> waiting = new TreeMap<>();
       search
@@ -172,23 +166,21 @@ final class Sweep {
     IdSet members = search.members();
     context.suspect(search.suspects());
     if (members.size() >= (job.isEarly() ? context.limits().early().objects() : 1)) {
-      IdSet alike = search.ofOneAge(members, contexts::ageMs);
       var handover =
           new SweepRecord.Handover(
               context.replica().partition(),
               0,
-              candidates.and(alike),
+              candidates.and(members),
               context.copies().asked(),
               search.due(),
               job.whole() != 0);
-      if (!reclamations.run(search.scoutForMembers(), alike, handover, elapsedMs())) {
+      if (!reclamations.run(search.scoutForMembers(), members, handover, elapsedMs())) {
         count("sweeps_blocked", 1);
         blocked = true;
         return false;
       }
       closed = true;
-      condemned = candidates.and(alike);
-      ofOtherAges = candidates.and(members).without(alike);
+      condemned = candidates.and(members);
     }
     if (!job.isEarly()) {
       count(

@@ -53,6 +53,7 @@ public final class Sweeper {
   private final Reclamations reclamations;
   private final LargeGroups largeGroups;
   private final Backlog backlog;
+  private final OldestCandidate oldest;
   private final Approvals approvals;
 
   private final Lane quick = new Lane();
@@ -89,6 +90,7 @@ public final class Sweeper {
     largeGroups = new LargeGroups(replica, index);
     this.limits = limits;
     backlog = new Backlog(queue, limits.sweepCandidates());
+    oldest = new OldestCandidate(replica, index, backlog::settledThrough);
 
     gatherMs = Records.gatherMs(replica);
     replica.loop().repeat(gatherMs, this::adoptAndGather);
@@ -102,9 +104,9 @@ public final class Sweeper {
     return new OvertakingSets(this::maySweep, approvals, contexts, reclamations);
   }
 
-  /** The log's clock when the oldest unsettled candidate fell due. */
+  /** The log's clock when the oldest candidate fell due that may still lead to an orphan. */
   public long settledMs() {
-    return backlog.settledMs();
+    return oldest.dueMs();
   }
 
   /** Whether due candidates have been waiting for a sweep to take them. */

@@ -1,8 +1,10 @@
 package winnow.simulator.oracle;
 
+import java.util.stream.Stream;
+
 /**
- * The least that the reported lag may be. An orphan's wait begins when its window ends, and leaves
- * out only the time under holds.
+ * The true lag, below which the reported one may never be. An orphan's wait begins when its window
+ * ends, and leaves out only the time under holds.
  */
 final class Lag {
   /** The status takes a report for current until it is 1.5 s old, and a tick adds up to 0.5 s. */
@@ -19,8 +21,7 @@ final class Lag {
   /** Checks an answer to a question that was put at this {@link Window#elapsedMs}. */
   void check(long askedMs, long reportedMs) {
     for (Life orphan : graph.orphans()) {
-      long dueMs = window.expiredAtMs(orphan.dueAt()).orElse(askedMs);
-      long waitedMs = askedMs - dueMs - window.heldMsSince(dueMs);
+      long waitedMs = waitedMs(orphan.dueAt(), askedMs);
       if (reportedMs < waitedMs - SLACK_MS) {
         throw new Violation(
             Violation.Kind.HIDDEN_LAG,
@@ -28,5 +29,20 @@ final class Lag {
                 .formatted(orphan.id(), waitedMs, reportedMs));
       }
     }
+  }
+
+  /** The longest wait of an orphan, a reference that awaits its release, or an unjudged commit. */
+  long longestWaitMs(long judged) {
+    Stream<Life> unreleased = graph.all().stream().filter(life -> !life.unreleased.isEmpty());
+    long oldest =
+        Stream.concat(graph.orphans().stream(), unreleased)
+            .mapToLong(Life::dueAt)
+            .reduce(window.commitAfter(judged), Math::min);
+    return waitedMs(oldest, window.elapsedMs());
+  }
+
+  private long waitedMs(long due, long nowMs) {
+    long dueMs = window.expiredAtMs(due).orElse(nowMs);
+    return nowMs - dueMs - window.heldMsSince(dueMs);
   }
 }

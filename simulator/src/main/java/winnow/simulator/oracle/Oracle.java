@@ -153,6 +153,11 @@ public final class Oracle {
         && coverage.isIdleThrough(floor);
   }
 
+  /** What the reclaim lag is now, by brute force. */
+  public long trueLagMs() {
+    return lag.longestWaitMs(verdicts.judged().through());
+  }
+
   /** Each total that stood at or after a TID. */
   Collection<Total> totalsSince(long tid) {
     return totals.tailMap(totals.floorKey(tid)).values();

@@ -70,6 +70,11 @@ public final class Window {
     return Objects.requireNonNullElse(committedNanos.floorKey(tid), 0L);
   }
 
+  /** The first commit above a TID, or the greatest number. */
+  long commitAfter(long tid) {
+    return Objects.requireNonNullElse(committedNanos.higherKey(tid), Long.MAX_VALUE);
+  }
+
   /** The {@link #elapsedMs} when a TID left the window, if it has. */
   Optional<Long> expiredAtMs(long tid) {
     return Optional.ofNullable(floorClocks.ceilingEntry(tid)).map(Map.Entry::getValue);

@@ -63,7 +63,7 @@ class WideBuildStoriesTest {
         usual.cacheBytes(),
         usual.paging(),
         usual.searching(),
-        new CollectorTuning.Sweeping(4, 2_048, 40, 2_000, 4, 131_072, 8, 15_000),
+        new CollectorTuning.Sweeping(4, 2_048, 40, 2_000, 4, 131_072, 8),
         usual.early(),
         usual.spreading(),
         usual.storage());
