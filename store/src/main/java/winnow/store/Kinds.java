@@ -47,5 +47,11 @@ public final class Kinds {
   /** By the TID that replaced it and id: a version that may have to outlast the window. */
   public static final char KEPT = 'k';
 
+  /** One row each, while that work is due: a {@link SavedDueTime}. */
+  public static final char PRUNING_DUE = 't';
+
+  public static final char REVIEW_DUE = 'j';
+  public static final char COMPACTION_DUE = 'b';
+
   private Kinds() {}
 }

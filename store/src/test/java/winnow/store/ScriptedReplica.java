@@ -47,6 +47,7 @@ final class ScriptedReplica implements Replica, Rows, Reclaimed, Cluster {
 
   final PartitionState<StoreKind.Writes> store;
   boolean diskHeld;
+  boolean neverIdle;
   long lastBriefOverdueMs;
   boolean stalled;
   boolean savesHeld;
@@ -229,7 +230,9 @@ final class ScriptedReplica implements Replica, Rows, Reclaimed, Cluster {
 
   @Override
   public void paceIdly() {
-    pace(0);
+    do {
+      pace(0);
+    } while (neverIdle);
   }
 
   @Override

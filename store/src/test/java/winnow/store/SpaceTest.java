@@ -3,6 +3,7 @@ package winnow.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import winnow.model.message.StoreCalls;
@@ -277,6 +278,47 @@ class SpaceTest {
       stores.world.runFor(1_000);
     }
     assertThat(stores.counter("store_pruned_versions")).isGreaterThan(10_000);
+  }
+
+  @Test
+  void soDoesThatOfPruningThatHasNotBegun() {
+    stores.fill(100, 200);
+    LongStream.range(0, 100).forEach(id -> log.write(id, stores.body(200)));
+    log.commit();
+    stores.replica().turnMs = 600_000;
+    stores.passWindow();
+
+    assertLagOutlastsARestart(replica -> replica.turnMs = 600_000);
+  }
+
+  @Test
+  void soDoesThatOfACompaction() {
+    stores.fill(2_000, 200);
+    stores.replica().neverIdle = true;
+    log.reclaim(LongStream.range(0, 2_000));
+    stores.settle();
+    assertThat(stores.fileBytes()).isLessThan(10_000);
+
+    assertLagOutlastsARestart(replica -> replica.neverIdle = true);
+
+    stores.replica().neverIdle = false;
+    stores.settle();
+    assertThat(stores.replica().store.settledMs()).isEqualTo(stores.replica().time().clockMs());
+  }
+
+  private void assertLagOutlastsARestart(Consumer<ScriptedReplica> holdUp) {
+    stores.world.runFor(60_000);
+    long dueMs = stores.replica().store.settledMs();
+    assertThat(dueMs).isLessThan(stores.world.millis() - 55_000);
+
+    stores.world.machine("a").crash();
+    stores.start("a");
+    holdUp.accept(stores.replica());
+
+    for (int look = 0; look < 20; look++) {
+      stores.world.runFor(1_000);
+      assertThat(stores.replica().store.settledMs()).isEqualTo(dueMs);
+    }
   }
 
   @Test

@@ -1,13 +1,19 @@
 package winnow.ledger.leader;
 
+import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import winnow.ledger.placement.NodeReports;
 import winnow.ledger.state.LedgerState;
 import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.model.log.LedgerRecord;
+import winnow.model.message.Heartbeat;
 import winnow.model.message.Heartbeat.Progress;
 
 /**
@@ -24,6 +30,9 @@ final class Lags {
   private final LedgerState state;
   private final NodeReports roster;
   private final StoreErasure stores;
+  private final SilentNodes silentPurgers;
+  private final SilentNodes silentErasers;
+  private final SilentNodes silentMembers;
   private final long beganMs;
 
   /** Where the leader before this one last knew the stores to be. */
@@ -42,12 +51,30 @@ final class Lags {
     beganMs = state.clockMs();
     inherited = state.analysed();
     purgedMs.defaultReturnValue(orTermsStart(inherited.purgedMs()));
+    silentPurgers = new SilentNodes(state, roster, Role.STORE, orTermsStart(inherited.purgedMs()));
+    silentErasers = new SilentNodes(state, roster, Role.STORE, orTermsStart(inherited.erasedMs()));
+    silentMembers = new SilentNodes(state, roster, Role.LEDGER, orTermsStart(inherited.erasedMs()));
   }
 
+  /** The copies that are left after a crash may be behind what was once recorded. */
   long analysisMs() {
     LedgerRecord.Analysed analysed = state.analysed();
-    boolean done = analysed.position() >= state.newest().lastCommit();
-    return done ? 0 : sinceMs(analysed.clockMs());
+    long lagMs = behindMs(analysed.position(), analysed.clockMs());
+    Topology topology = state.topology();
+    for (int partition = 0; partition < topology.partitions(); partition++) {
+      long bestMs =
+          open(topology.copies(Role.COLLECTOR, partition), partition)
+              .filter(Progress::serving)
+              .mapToLong(progress -> behindMs(progress.position(), progress.clockMs()))
+              .min()
+              .orElse(0);
+      lagMs = Math.max(lagMs, bestMs);
+    }
+    return lagMs;
+  }
+
+  private long behindMs(long position, long clockMs) {
+    return position >= state.newest().lastCommit() ? 0 : sinceMs(clockMs);
   }
 
   /** Time under a hold that stops all reclaiming does not count. */
@@ -58,9 +85,14 @@ final class Lags {
     return Math.max(0, state.clock().waitedMs(analysed.settledMs()) - (fresh ? reportAgeMs : 0));
   }
 
-  /** The log's clock up to which the running stores have erased. */
+  /** The log's clock up to which the stores and the ledger's members have erased. */
   long erasedMs() {
-    return stores.observe(unheardMs(inherited.erasedMs()));
+    Map<String, Long> members = membersErasedMs();
+    return Longs.min(
+        stores.observe(unheardMs(inherited.erasedMs())),
+        silentErasers.slowestBeside(stores.byStore()),
+        members.values().stream().reduce(state.clockMs(), Math::min),
+        silentMembers.slowestBeside(members));
   }
 
   /** How long a body that should be gone has been left in a file of a running node. */
@@ -74,19 +106,22 @@ final class Lags {
   long logErasureMs() {
     long cut = state.cut().stores();
     long ageMs = state.lastBodies() <= cut ? 0 : state.history().ageMs(cut, state.clockMs());
-    long writtenMs = state.clockMs() - Math.max(ageMs, slowestMemberMs());
-    return Math.max(0, sinceMs(writtenMs + state.clock().graceMs()));
+    long cutMs = state.clockMs() - ageMs + state.clock().graceMs();
+    return Math.max(0, sinceMs(membersErasedMs().values().stream().reduce(cutMs, Math::min)));
   }
 
   /** A member deletes its files some time after the cut, and only as far as it has applied. */
-  private long slowestMemberMs() {
-    return roster.up().stream()
-        .filter(node -> node.member().role() == Role.LEDGER)
-        .flatMap(node -> node.replicas().stream())
-        .filter(progress -> progress.position() > 0)
-        .mapToLong(progress -> state.clockMs() - progress.settledMs())
-        .max()
-        .orElse(0);
+  private Map<String, Long> membersErasedMs() {
+    Map<String, Long> erasedMs = new HashMap<>();
+    for (Heartbeat node : roster.up()) {
+      if (node.member().role() == Role.LEDGER) {
+        for (Progress progress : node.replicas()) {
+          long writtenMs = progress.position() > 0 ? progress.settledMs() : state.clockMs();
+          erasedMs.put(node.member().name(), writtenMs + state.clock().graceMs());
+        }
+      }
+    }
+    return erasedMs;
   }
 
   /** The stores whose erasure is more than this far behind, each with its reason. */
@@ -112,7 +147,32 @@ final class Lags {
       purgedMs.put(partition, slowest);
       worst = Math.min(worst, slowest);
     }
-    return worst;
+    return Math.min(worst, silentPurgers.slowestBeside(storesPurgedMs()));
+  }
+
+  /** By name, for the stores that are up and have reported on all their copies. */
+  private Map<String, Long> storesPurgedMs() {
+    Topology topology = state.topology();
+    Map<String, Long> reachedMs = new HashMap<>();
+    Set<String> silent = new HashSet<>();
+    topology.nodes().stream()
+        .map(node -> node.member().name())
+        .filter(roster::isUp)
+        .forEach(name -> reachedMs.put(name, state.clockMs()));
+    for (int partition = 0; partition < topology.partitions(); partition++) {
+      for (Topology.Node copy : topology.copies(Role.STORE, partition)) {
+        String name = copy.member().name();
+        Progress progress = roster.progress(name, partition);
+        if (progress == null) {
+          silent.add(name);
+        } else if (progress.clockMs() > 0) {
+          long doneMs = broughtForwardMs(progress.clockMs(), progress.settledMs());
+          reachedMs.computeIfPresent(name, (_, others) -> Math.min(others, doneMs));
+        }
+      }
+    }
+    reachedMs.keySet().removeAll(silent);
+    return reachedMs;
   }
 
   /** Where a copy may be that this leader has not heard of: the slowest, while the term is new. */

@@ -97,6 +97,14 @@ final class StoreErasure {
     return copies.entrySet().stream().filter(copy -> roster.isUp(copy.getKey().node()));
   }
 
+  /** By name, how far each running store was when it was last observed. */
+  Map<String, Long> byStore() {
+    Map<String, Long> erasedMs = new HashMap<>();
+    ofRunningStores()
+        .forEach(copy -> erasedMs.merge(copy.getKey().node(), copy.getValue().throughMs(), Math::min));
+    return erasedMs;
+  }
+
   /** Each store whose place on the log's clock is late, with the reason. */
   Stream<String> behind(LongPredicate isLate) {
     return ofRunningStores()

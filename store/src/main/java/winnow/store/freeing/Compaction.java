@@ -4,6 +4,8 @@ import winnow.replica.Replica;
 import winnow.runtime.Gauge;
 import winnow.runtime.Keys;
 import winnow.store.Contents;
+import winnow.store.Kinds;
+import winnow.store.SavedDueTime;
 import winnow.store.Totals;
 
 /**
@@ -23,13 +25,14 @@ public final class Compaction {
   private final Totals totals;
   private final Purge purge;
   private final Gauge tableGauge;
+  private final SavedDueTime due;
   private long removedBefore;
-  private long dueMs = Long.MAX_VALUE;
 
   public Compaction(Replica replica, Contents contents, Purge purge) {
     this.replica = replica;
     this.totals = contents.totals();
     this.purge = purge;
+    due = new SavedDueTime(replica.rows(), Kinds.COMPACTION_DUE);
     tableGauge = new Gauge(replica.counters(), "store_table_bytes");
   }
 
@@ -39,7 +42,7 @@ public final class Compaction {
 
   /** When the compaction that is under way fell due, or {@code nowMs} if there is none. */
   public long settledMs(long nowMs) {
-    return Math.min(nowMs, dueMs);
+    return due.settledMs(nowMs);
   }
 
   public void close() {
@@ -53,15 +56,16 @@ public final class Compaction {
     long removed = totals.removedRowBytes;
     boolean quiet = removed == removedBefore;
     long enough = quiet ? tableBytes / QUIET_SHARE : Math.max(tableBytes / 2, BUSY_BYTES);
+    boolean wanted = due.isDue() || removed > enough;
     // In the middle of a burst it would rewrite the rows that are about to go.
-    if (removed > enough && !purge.isInBurst() && replica.disk().hasRoomToRewrite(tableBytes)) {
-      dueMs = replica.time().clockMs();
+    if (wanted && !purge.isInBurst() && replica.disk().hasRoomToRewrite(tableBytes)) {
+      due.set(settledMs(replica.time().clockMs()));
       replica.awaitSaved();
       replica.paceIdly();
       replica.rows().compact(Keys.of('a'), Keys.after('z'));
       totals.removedRowBytes -= removed;
-      dueMs = Long.MAX_VALUE;
     }
+    due.set(SavedDueTime.NOT_DUE);
     removedBefore = totals.removedRowBytes;
   }
 }

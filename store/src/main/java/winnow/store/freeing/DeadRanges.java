@@ -111,11 +111,6 @@ public final class DeadRanges {
     return Math.min(backlog.settledMs(nowMs), sourcesSettledMs(nowMs));
   }
 
-  /** How far the sources had come when they last added any, or {@code nowMs} if all are cleaned. */
-  public long newestDueMs(long nowMs) {
-    return backlog.size() == 0 ? nowMs : backlog.get(backlog.size() - 1).dueMs();
-  }
-
   boolean isEmpty() {
     return backlog.size() == 0;
   }

@@ -10,6 +10,7 @@ import winnow.replica.Replica;
 import winnow.replica.pacing.RowRoom;
 import winnow.runtime.Unavailable;
 import winnow.store.Kinds;
+import winnow.store.SavedDueTime;
 import winnow.store.freeing.Wakeup;
 import winnow.store.objects.OldVersions.Replaced;
 
@@ -29,6 +30,7 @@ public final class KeptVersions {
 
   private final Replica replica;
   private final VersionQueue queue;
+  private final SavedDueTime saved;
   private final int versionsASlice;
   private final ObjLongConsumer<List<Replaced>> free;
   private final Wakeup wakeup = new Wakeup();
@@ -48,11 +50,11 @@ public final class KeptVersions {
   KeptVersions(
       Replica replica,
       int versionsASlice,
-      long reviewedThroughMs,
       ObjLongConsumer<List<Replaced>> free) {
     this.replica = replica;
     this.versionsASlice = versionsASlice;
-    this.reviewedThroughMs = reviewedThroughMs;
+    saved = new SavedDueTime(replica.rows(), Kinds.REVIEW_DUE);
+    reviewedThroughMs = saved.settledMs(replica.time().clockMs());
     this.free = free;
     queue = new VersionQueue(replica.rows(), Kinds.KEPT);
     reviewedUnder = replica.time().keeping();
@@ -90,6 +92,10 @@ public final class KeptVersions {
 
   long settledMs(long nowMs) {
     return reviewing || unreviewedFrom != VersionQueue.NONE ? reviewedThroughMs : nowMs;
+  }
+
+  void flush() {
+    saved.set(settledMs(SavedDueTime.NOT_DUE));
   }
 
   private boolean isEmpty() {

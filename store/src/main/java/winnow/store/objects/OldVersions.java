@@ -19,6 +19,7 @@ import winnow.runtime.KeyValueReader;
 import winnow.runtime.Keys;
 import winnow.store.Backlog;
 import winnow.store.Kinds;
+import winnow.store.SavedDueTime;
 import winnow.store.StoreTuning;
 import winnow.store.Totals;
 import winnow.store.freeing.DeadRanges;
@@ -63,6 +64,7 @@ public final class OldVersions {
   private final KeptVersions kept;
   private final Wakeup wakeup = new Wakeup();
   private final LongAdder pruned;
+  private final SavedDueTime saved;
 
   /** All that was due at this time, on the log's clock, is pruned. */
   private long prunedThroughMs;
@@ -80,8 +82,9 @@ public final class OldVersions {
     toPrune = new Backlog<>(rows, Kinds.TO_PRUNE, Group.class);
     copied = new VersionQueue(rows, Kinds.TO_PRUNE_COPIED);
     pruned = replica.counters().get("store_pruned_versions");
-    prunedThroughMs = deaths.newestDueMs(replica.time().clockMs());
-    kept = new KeptVersions(replica, tuning.versionsAnItem(), prunedThroughMs, this::free);
+    saved = new SavedDueTime(rows, Kinds.PRUNING_DUE);
+    prunedThroughMs = saved.settledMs(replica.time().clockMs());
+    kept = new KeptVersions(replica, tuning.versionsAnItem(), this::free);
     deaths.comeFrom(this::settledMs);
     deaths.comeFrom(kept::settledMs);
   }
@@ -111,7 +114,7 @@ public final class OldVersions {
     Write.Splice refs = whole ? new Write.Splice(0, write.previousRefs(), 0) : write.undo();
     recent.add(put(new Listed(previous, tid, refs, DroppedLinks.of(write))));
     if (recent.size() == tuning.versionsAnItem()) {
-      flush();
+      queueRecent();
     }
   }
 
@@ -201,6 +204,12 @@ public final class OldVersions {
   }
 
   public void flush() {
+    queueRecent();
+    saved.set(settledMs(SavedDueTime.NOT_DUE));
+    kept.flush();
+  }
+
+  private void queueRecent() {
     if (!recent.isEmpty()) {
       wake();
       toPrune.add(replica.time().clockMs(), new Group(recent));
