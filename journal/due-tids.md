@@ -21,4 +21,4 @@ Having collectors report finished work for a second longer would have been exact
 The mutant `release_keeps_due` fails seed 68, and `handovers_count` seed 1,064.
 
 **Costs.** A released row grows by a few bytes, and each save of a partition writes the floor's history, a few KB after a day. During a build that outlasts a window, the lag grows even if there is no orphan.
-The lag can still be too high: one set may mix tops of different ages, and what it releases counts from the oldest. `CascadeTest` checks that this does not go on under a load of versions that share parts. It did under a heavier load, so quick sweeps now [keep ages apart](bugs/old-orphans-dated-new-sets.md), which helps only in part.
+The lag can still be too high: one set may mix tops of different ages, and what it releases counts from the oldest. `CascadeTest` checks that this does not go on under a load of versions that share parts. It did under a heavier load, until [marks gave each orphan its own date](bugs/old-orphans-dated-new-sets.md).

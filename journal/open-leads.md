@@ -37,7 +37,6 @@ Each was read in the code or seen once, by a model. None has a test. Remove a li
 - Eight quick sweeps at once were not tried on small heaps.
 - A pause keeps replaced versions after their commit's orphans have been linked again.
 - A set that is reachable only between two looks keeps its age as a set in use. With a floor that moves in steps of 1 s, as from 500 partitions × gateways on, one went unnamed for three windows.
-- A set that mixes tops of different ages passes on the oldest due time, so the lag may be too high under rolling shared versions.
 - The survey of a long live list gains less as the index grows.
 - An audit's `GetRanks`, `FindUnreleased` and `GetRefs` are cut by ids, not bytes, and `Witness` retries a refusal with no pause. 4,096 partitions have not been run.
 - `CandidateQueue.groupOldLists`, and the room checks in `RowRemoval` and `Evacuation`, have no test of their own.

@@ -19,7 +19,7 @@ minutes, all with the burst's date, between newer everyday ones. Whenever a newe
 | Remember only the oldest item that is out of order | Such items never stop coming, so it would overstate by up to the queue's whole length. Not built |
 | **Date each item by the oldest work that has yet to add its deaths** | That work's own items will queue behind this one, so nothing is overstated. Dates then never fall, and the first item is the oldest. No format changes |
 
-A fifth fault turned up by reading: a restart forgot how late pruning was. The newest death's date now stands for it.
+A fifth fault turned up by reading: a restart forgot how late pruning was. The newest death's date stood for it, which was [not enough](bugs/lags-low-after-a-restart.md).
 `SpaceTest` has both cases and `HealthStoriesTest` the copy that does not yet serve. Each failed before `039ead8`.
 
 **A store that is down adds no lag.** It frees nothing, but would make the figure useless for the others until it is replaced, and `status` names it.

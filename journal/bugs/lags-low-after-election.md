@@ -8,6 +8,6 @@
 
 **Cost.** For those 3 s the lags include the election, also on an idle cluster.
 
-**Left.** The backup's lag and the age of a detached set in use are not in the record. A store that is down adds no lag, so the figure still dips while a slow store restarts.
+**Left.** The backup's lag and the age of a detached set in use are not in the record. A store that is down adds no lag, so the figure dipped while a slow store restarted, [until later](lags-low-after-a-restart.md).
 
 **Tests.** `HealthStoriesTest.aNewLeaderThatHasYetToHearOfTheSlowestStoreKnowsItsLags`. The test of silent stores allowed the count to start again, and no longer does.

@@ -5,7 +5,7 @@
   In a logged run the lag was 60 s while the queue was 2 s long.
 - **Cause.** All that a set releases counts from its oldest top. A new job's search met an old orphan above one of its candidates, and thousands of new orphans took that time. An old job's search also took the newer garbage around it.
   Their survivors were then old too, and enough of them were dead to do the same again. The lag was too high, never too low.
-- **Partial fix.** A quick sweep leaves out what fell due over 15 s, and over a third of the age, before or after its middle top, and all that hangs from that (`Tops`). Its own candidates among those get another job.
+- **First fix, since deleted.** A quick sweep left out what fell due over 15 s, and over a third of the age, before or after its middle top, and all that hangs from that (`Tops`). Its own candidates among those got another job.
 
 | option | built | result |
 | --- | --- | --- |
@@ -13,7 +13,35 @@
 | Give an old job an old horizon | no | A candidate above that horizon is kept for a turn that it may have had already |
 | A due TID for each released reference | no | Only the search knows the tops, and floods hold no edges |
 
-- **What it costs.** A set that is over 15 s late has its members read once more. A job of many ages, as after a long pause under a light load, takes several sweeps. Thorough sweeps still mix ages, and so does [a set under a question or an approval](approved-set-asked-again.md).
-- **Test.** `CascadeTest.theLagOfWhatAReleaseQueuesRunsFromTheWindowsEnd`, with an older orphan beside the folder and above it.
-- **Still open.** With both changes, under a limit and at 3,900 commits a second, the lag was 52 s at 244 s and 193 s at 466 s, while the queue was about 3 s long.
-  New sets had their own time, but a line of old ones went on. We do not know whether those orphans were truly as old, in a tangle that goes one release at a time, or still dated too early. No test shows it.
+That helped only in part. Under a limit and at 3,900 commits a second, the lag was 52 s at 244 s and 193 s at 466 s, while the queue was about 3 s long.
+
+## With marks
+
+A row could not say when its object had been cut off, so it took the date of whatever released it. A [mark](../../docs/judge.md) says so. An old date now passes only to orphans that are as old, and those run out.
+So `Tops` went, and with it the splitting of jobs and of releases by age.
+
+**The wrong guess** was that this would be all. The oracle had only a lower bound. We gave it the true lag, and wrote stories that compare the status with that four times a second. Seven of eight failed with marks:
+
+| story | shown | true |
+| --- | --- | --- |
+| After a pause, old orphans go and a newer set awaits approval | 52 s | 12 s |
+| Under a pause, one orphan is linked again and another is written | 32 s | 2 s |
+| Under a pause, documents are only moved | growing | none |
+| A steady, tangled load on slow collectors | 33 s | 16 s |
+
+**Cause.** The lag was the date of the first list that the cursor had not passed. A list holds live candidates too, and one job that waited held the cursor before all lists that were taken with it.
+By reading, a survivor's date also left out a mark that is kept in a bitmap.
+
+**Fix.** `OldestCandidate` reads the rows of late lists, oldest first, until one candidate is marked, unsupported and not reclaimed.
+
+| option | built | result |
+| --- | --- | --- |
+| Read only the lists in front of that candidate | yes | 34 s shown for 30 s. A list that a release queues is behind newer ones, and its candidates may have gone with another sweep |
+| Drop live candidates as they fall due | no | Every copy would read each row while it applies the log, and later links and uses would be missed |
+| Date each job, not each list | no | Under a pause no job runs |
+| Bound the lag by the oldest mark in the cluster | no | It needs a field in the heartbeat, and one detached set in use would void it |
+
+- **What it costs.** Nothing while the queue is under a second late. After that, the leading copy reads one paced row for each late candidate at most, and more if it must read a list again. It was not timed.
+- **Left.** A write to a leaf with parent pointers keeps its whole detached tree for another window. The top's row does not show that, so under a pause or a question the tree still counts from its own window. `soDoesOneThatIsHeldUnderAPause` is expected to fail.
+  The saturated run on real processes has not been repeated.
+- **Tests.** `ReclaimLagStoriesTest`, and `CascadeTest.theLagOfWhatAReleaseQueuesRunsFromTheWindowsEnd`. Random seeds keep only the lower bound, since under faults work that is not known to be done must count.

@@ -21,7 +21,9 @@ final class SilentNodes {
   /** A node's last report ages so much before it counts as down. */
   private static final long NO_LAG_MS = 3_000;
 
-  /** When the log's clock read {@code atMs}, the node had done all that was due by then less this. */
+  /**
+   * When the log's clock read {@code atMs}, the node had done all that was due by then less this.
+   */
   private record Known(long atMs, long lagMs) {}
 
   private final LedgerState state;

@@ -101,7 +101,8 @@ final class StoreErasure {
   Map<String, Long> byStore() {
     Map<String, Long> erasedMs = new HashMap<>();
     ofRunningStores()
-        .forEach(copy -> erasedMs.merge(copy.getKey().node(), copy.getValue().throughMs(), Math::min));
+        .forEach(
+            copy -> erasedMs.merge(copy.getKey().node(), copy.getValue().throughMs(), Math::min));
     return erasedMs;
   }
 

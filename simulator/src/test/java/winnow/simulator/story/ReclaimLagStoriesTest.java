@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.model.Role;
 import winnow.model.log.SweepRecord;
 import winnow.model.message.Order;
@@ -102,6 +103,19 @@ class ReclaimLagStoriesTest {
     watchFor(20_000);
 
     assertThat(story.present(folder[0], hub)).containsExactly(hub);
+  }
+
+  @Test
+  @ExpectedToFail("only a search shows that the leaf keeps the top, and none runs under a pause")
+  void soDoesOneThatIsHeldUnderAPause() {
+    long[] tree = story.treeWithParentPointers(4, 3);
+    pause();
+    story.unlink(ROOT, tree[0]);
+    watchFor(10_000);
+
+    story.commit(draft -> draft.write(tree[3]));
+
+    watchFor(10_000);
   }
 
   /** The collectors are slow, and a pause has left them behind. Then they are fast again. */

@@ -31,7 +31,8 @@ class RestartLagStoriesTest {
     if (withAllOthers) {
       story.restart(story.fleet.nodes().stream().filter(node -> node != slow).toList());
     }
-    assertStaysAbove(85_000, 20_000, status -> Math.min(status.purgeLagMs(), status.erasureLagMs()));
+    assertStaysAbove(
+        85_000, 20_000, status -> Math.min(status.purgeLagMs(), status.erasureLagMs()));
     slow.machine().setSlowestOffload(STALLED_MS);
     slow.start();
     assertStaysAbove(85_000, 5_000, status -> Math.min(status.purgeLagMs(), status.erasureLagMs()));
@@ -50,6 +51,7 @@ class RestartLagStoriesTest {
     story.world.runFor(40_000);
 
     assertThat(story.status().purgeLagMs()).isZero();
+    story.world.runFor(35_000); // A new leader keeps the log for the store for another minute.
     assertThat(story.status().erasureLagMs()).isLessThan(15_000);
   }
 
@@ -69,7 +71,8 @@ class RestartLagStoriesTest {
     story
         .world
         .wires()
-        .drop(it -> it.from().equals(slow.name()) && it.request() instanceof LedgerCalls.Heartbeats);
+        .drop(
+            it -> it.from().equals(slow.name()) && it.request() instanceof LedgerCalls.Heartbeats);
     if (election) {
       story.fleet.quorum().depose(0);
       story.runUntil(record -> record instanceof Notice.NewLeader);
@@ -89,6 +92,7 @@ class RestartLagStoriesTest {
             it ->
                 it.request() instanceof StreamCalls.Pull
                     && List.of("collector-2", "collector-3").contains(it.from()));
+    story.world.runFor(2_000); // The pulls that were under way are answered.
     story.folder(8, 1);
     story.world.runFor(30_000);
     assertThat(story.status().analysisLagMs()).isZero();
@@ -98,7 +102,7 @@ class RestartLagStoriesTest {
     assertThat(story.status().analysisLagMs()).isBetween(30_000L, 37_000L);
 
     story.world.wires().heal();
-    story.world.runFor(10_000);
+    story.world.runFor(35_000); // Their last pulls have to time out.
     assertThat(story.status().analysisLagMs()).isZero();
   }
 

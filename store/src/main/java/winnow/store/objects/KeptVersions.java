@@ -47,10 +47,7 @@ public final class KeptVersions {
   private boolean reviewing;
 
   /** {@code free} prunes versions, which fell due at the given time. */
-  KeptVersions(
-      Replica replica,
-      int versionsASlice,
-      ObjLongConsumer<List<Replaced>> free) {
+  KeptVersions(Replica replica, int versionsASlice, ObjLongConsumer<List<Replaced>> free) {
     this.replica = replica;
     this.versionsASlice = versionsASlice;
     saved = new SavedDueTime(replica.rows(), Kinds.REVIEW_DUE);
