@@ -97,9 +97,10 @@ final class StoreErasure {
     return copies.entrySet().stream().filter(copy -> roster.isUp(copy.getKey().node()));
   }
 
-  /** By name, how far each running store was when it was last observed. */
+  /** By name, how far each running node was when last observed. It may have no copy at all. */
   Map<String, Long> byStore() {
     Map<String, Long> erasedMs = new HashMap<>();
+    roster.up().forEach(node -> erasedMs.put(node.member().name(), state.clockMs()));
     ofRunningStores()
         .forEach(
             copy -> erasedMs.merge(copy.getKey().node(), copy.getValue().throughMs(), Math::min));
