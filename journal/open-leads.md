@@ -11,6 +11,7 @@ Each was read in the code or seen once, by a model. None has a test. Remove a li
 - The ledger's memory under many large pulls at once.
 - `ForcedRecoveryTest.theOnlyLogLeft…` failed once on a crowded machine, and not in 12 runs on a starved core.
 - A gateway's own `TOO_LARGE` is not logged as a refusal. Elections about once a second all but stop the window's clock. The `ageMs` of sweeps and questions leaves out time with no leader.
+- `ReplicationTest.pipelinedAppends…` gave up once on a crowded machine. It counts appends that nobody has acknowledged, so one election would explain that; no log shows one.
 - Commits once stopped for 72 s after a member lost power, on starved cores.
 - A commit in the 100 ms before a new leader's first tick is charged with the stop before it. Moving one of three members paused commits for 25 and 39 s, on starved cores. An overtaken candidacy may raise the term once more.
 
@@ -31,8 +32,8 @@ Each was read in the code or seen once, by a model. None has a test. Remove a li
 
 ## Collector
 
-- With a rebuild ordered before three faults in ten, two of about 2,000 seeds had a complete preview that counted too many: 108 for 98, and 33 for 24. The cause is not known, and the seeds are of a commit that was not kept.
-- About one seed in some thousands refuses an undo that the oracle expects to work. In one, the commit lay between a cut and its paste, so the judge found no orphans and the pause kept nothing. The oracle may have to know of pins there.
+- With a rebuild ordered before three faults in ten, two of about 2,000 seeds had a complete preview that counted too many: 108 for 98, and 33 for 24. The cause is not known, and the seeds are of a commit that was not kept. 1,200 such seeds of later code did not show it.
+- About one seed in some thousands refuses an undo that the oracle expects to work. In two, the commit lay between a cut and its paste or was the paste, so the judge found no orphans and the pause kept nothing. The oracle may have to know of pins there.
 - Commits of a few thousand orphans each are judged one at a time, with several records each. A job that makes thousands of them has not been timed.
 - A sweep limit of between 1 and 500 million counts as lower than the default, and so needs no ticket, as in 0.2.0. It does drop the rule of nine tenths.
 - A verdict is applied in one step. One link that brings back the orphans of very many small commits rewrites all their rows in one save.

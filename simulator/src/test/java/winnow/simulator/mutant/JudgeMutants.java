@@ -47,12 +47,6 @@ final class JudgeMutants {
   private static final List<Mutant> IN_BATCHES =
       List.of(
           new Mutant(
-              "dates_until_judged",
-              swap(
-                  INDEX,
-                  "old.used() > marks.judged().through()",
-                  "old.used() > replica.time().floor()")),
-          new Mutant(
               "in_order",
               drop(PASS, "changed.putAll(graph.changed());"),
               swap(
@@ -130,6 +124,16 @@ final class JudgeMutants {
 
   private static final List<Told> SCRIPTED =
       List.of(
+          new Told(
+              new Mutant(
+                  "dates_until_judged",
+                  swap(
+                      INDEX,
+                      "old.used() > marks.judged().through()",
+                      "old.used() > replica.time().floor()")),
+              STORIES,
+              "aJudgeThatIsBehindTheWindowStillSeesEachCommitAsItWas",
+              "WRONG_VERDICT"),
           new Told(
               new Mutant(
                   "no_support",

@@ -22,6 +22,7 @@ import winnow.model.message.Order;
 import winnow.model.message.SweepStep;
 import winnow.simulator.cluster.Node;
 import winnow.simulator.workload.Draft;
+import winnow.world.RequestNames;
 
 /** Pastes, overtaking, deposed judges, and limits that are shares. */
 class JudgeStoriesTest extends SweepLimitStories {
@@ -95,6 +96,25 @@ class JudgeStoriesTest extends SweepLimitStories {
       long to = ids[change.charAt(3) - '0'];
       var _ = change.startsWith("+") ? draft.link(from, to) : draft.unlink(from, to);
     }
+  }
+
+  @Test
+  void aJudgeThatIsBehindTheWindowStillSeesEachCommitAsItWas() {
+    long first = story.child(ROOT);
+    long second = story.child(ROOT);
+    long shared = story.child(first);
+    story.link(second, shared);
+    story.world.runFor(1_000);
+    story.world.wires().drop(message -> RequestNames.is("GetEvents", message.request()));
+
+    story.unlink(ROOT, first);
+    story.unlink(second, shared);
+    story.world.runFor(3 * Story.GRACE_MS);
+    story.commit(draft -> draft.write(shared));
+    story.world.wires().heal();
+    story.world.runFor(LONG_ENOUGH_MS);
+
+    assertThat(story.present(first, second, shared)).containsExactly(second);
   }
 
   @Test

@@ -53,7 +53,7 @@ class OrderStoriesTest {
     story.world.runFor(4_000);
     story.order(hold);
     story.order(new Order.ReleaseHold("job"));
-    story.world.runFor(2_000); // Or a slow first call would date the order before the release.
+    story.world.runFor(10_000); // Or a slow first call would date the order before the release.
 
     frozen.machine().resume();
     story.world.runFor(10_000);
