@@ -65,11 +65,13 @@ final class Explainer {
   }
 
   private Explanation walk(long patienceMs) {
+    long deadlineMs = beganMs + patienceMs;
+    boolean mayRepeat = patienceMs == PATIENCE_MS;
     while (true) {
       long position = replica.position();
       long judged = judged();
       ExplainReader reader =
-          new ExplainReader(replica, index.limits().paging(), position, beganMs + patienceMs);
+          new ExplainReader(replica, index.limits().paging(), position, deadlineMs);
       PathToRoot ascent = PathToRoot.from(id, reader, new IdSet());
       if (replica.reclaimed().contains(id)) {
         return reclaimed();
@@ -90,7 +92,17 @@ final class Explainer {
         return marked(own.get(), ascent, reader, isCurrent);
       }
       if (isWhole) {
-        Detachment how = unjudgedCut(ascent, reader).orElse(Detachment.unknown(ascent.highest()));
+        Optional<Detachment> cut = unjudgedCut(ascent, reader);
+        if (cut.isEmpty()
+            && judged < ascent.lastUse()
+            && judged() >= ascent.lastUse()
+            && mayRepeat) {
+          // A verdict during the walk: the first rows had no mark yet, and the last no dates.
+          mayRepeat = false;
+          deadlineMs = replica.loop().millis() + PATIENCE_MS;
+          continue;
+        }
+        Detachment how = cut.orElse(Detachment.unknown(ascent.highest()));
         return new Explanation(Fate.DETACHED, ascent.pathFrom(how.top()), how, ascent.lastUse(), 0);
       }
       if (reader.isOutOfTime() || ascent.fate() == Fate.UNDECIDED) {
