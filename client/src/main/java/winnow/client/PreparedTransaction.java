@@ -35,6 +35,7 @@ public final class PreparedTransaction<T> implements AutoCloseable {
                   .setRequestId(client.newRequestId())
                   .addAllWrites(content.getWritesList())
                   .addAllChecks(content.getChecksList())
+                  .setMetadata(content.getMetadata())
                   .setLeaseMs((int) Math.min(lease.toMillis(), Integer.MAX_VALUE))
                   .build();
           client.prepare(request);

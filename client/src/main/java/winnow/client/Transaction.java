@@ -24,6 +24,7 @@ public final class Transaction {
   private final Map<Long, Write> writes = new LinkedHashMap<>();
   private long snapshot;
   private String history = "";
+  private ByteString metadata = ByteString.EMPTY;
 
   Transaction(WinnowClient client) {
     this.client = client;
@@ -82,6 +83,14 @@ public final class Transaction {
         object.getData());
   }
 
+  /**
+   * Gives the commit up to 64 KiB, such as who made it and why, for {@link
+   * WinnowClient#listCommits}.
+   */
+  public void setMetadata(ByteString metadata) {
+    this.metadata = metadata;
+  }
+
   /** Returns the commit's TID, or the snapshot's if nothing was written. */
   long commit() {
     return writes.isEmpty() ? snapshot : submit(client::commit);
@@ -89,7 +98,8 @@ public final class Transaction {
 
   /** Gives {@code call} what was written and read, as a request that has no id yet. */
   <R> R submit(Function<CommitRequest, R> call) {
-    CommitRequest.Builder request = CommitRequest.newBuilder().addAllWrites(writes.values());
+    CommitRequest.Builder request =
+        CommitRequest.newBuilder().addAllWrites(writes.values()).setMetadata(metadata);
     for (StoredObject object : seen.values()) {
       if (isChecked(object.getId())) {
         request.addChecksBuilder().setId(object.getId()).setVersion(object.getVersion());

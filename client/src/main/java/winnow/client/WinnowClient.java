@@ -22,6 +22,10 @@ import winnow.v1.ExplainRequest;
 import winnow.v1.FinishRequest;
 import winnow.v1.IdsReply;
 import winnow.v1.IdsRequest;
+import winnow.v1.ListCommitsReply;
+import winnow.v1.ListCommitsRequest;
+import winnow.v1.ListVersionsReply;
+import winnow.v1.ListVersionsRequest;
 import winnow.v1.PrepareReply;
 import winnow.v1.PrepareRequest;
 import winnow.v1.ReadReply;
@@ -128,6 +132,16 @@ public final class WinnowClient implements AutoCloseable {
       }
       next.setAfter(reply.getTid()).setHistory(reply.getHistory());
     }
+  }
+
+  /** One page of the grace window's commits, newest first. An empty page is the end. */
+  public ListCommitsReply listCommits(ListCommitsRequest request) {
+    return Gateways.await(gateways.call(WinnowGrpc.getListCommitsMethod(), request));
+  }
+
+  /** The same for the versions of one object that can still be read. */
+  public ListVersionsReply listVersions(ListVersionsRequest request) {
+    return Gateways.await(gateways.call(WinnowGrpc.getListVersionsMethod(), request));
   }
 
   /** Follows the change feed from the commit after a TID, given the history that came with it. */

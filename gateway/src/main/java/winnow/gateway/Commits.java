@@ -273,6 +273,10 @@ final class Commits {
       content.putBytes(put.body());
     }
     transaction.checks().forEach(check -> content.putLong(check.id()).putLong(check.version()));
+    // With none, a request that an earlier release took keeps its key.
+    if (transaction.metadata().length > 0) {
+      content.putBytes(transaction.metadata()).putInt(transaction.metadata().length);
+    }
     return new RequestKey(id.getLong(), id.getLong(), content.hash().asLong());
   }
 }

@@ -66,6 +66,12 @@ public interface Database {
     return changes(after, HistoryId.NONE, limit, waitMs).answer();
   }
 
+  /** The window's commits below a TID, or from the newest if that is 0. None is the end. */
+  Api.CommitList listCommits(long before, HistoryId history, long limit);
+
+  /** The same for the versions of one object that can still be read. */
+  Api.VersionList listVersions(long id, long before, HistoryId history, long limit);
+
   /** Returns the commit's TID. */
   long commit(Api.Transaction transaction);
 

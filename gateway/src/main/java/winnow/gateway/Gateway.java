@@ -35,6 +35,7 @@ public final class Gateway implements Database {
   private final OrderForwarder orders;
   private final CollectorQuestions collectors;
   private final PastCommits past;
+  private final WindowLists lists;
 
   public Gateway(
       Loop loop,
@@ -52,6 +53,7 @@ public final class Gateway implements Database {
     feed = new ChangeFeed(loop, cluster, newestPosition::ask, feedTuning);
     orders = new OrderForwarder(loop, cluster);
     past = new PastCommits(loop, cluster, newestPosition);
+    lists = new WindowLists(cluster, newestPosition);
     collectors = new CollectorQuestions(loop, network, cluster, newestPosition);
   }
 
@@ -102,6 +104,16 @@ public final class Gateway implements Database {
           return feed.after(after, history, (int) limit, leftMs);
         },
         ChangePage::through);
+  }
+
+  @Override
+  public Api.CommitList listCommits(long before, HistoryId history, long limit) {
+    return refusing(() -> lists.commits(before, history, limit));
+  }
+
+  @Override
+  public Api.VersionList listVersions(long id, long before, HistoryId history, long limit) {
+    return refusing(() -> lists.versions(id, before, history, limit));
   }
 
   @Override

@@ -38,6 +38,11 @@ public final class RequestChecks {
     atMost(waitMs, Api.MAX_WAIT_MS, "ms to wait for changes");
   }
 
+  static void checkList(long before, long limit) {
+    inRange(before, "before");
+    atMost(limit, Api.MAX_LISTED, "entries in one page");
+  }
+
   static void checkRequestId(String requestId) {
     if (requestId.isEmpty()) {
       throw invalid(
@@ -48,6 +53,7 @@ public final class RequestChecks {
 
   static void checkCommit(Api.Transaction transaction) {
     checkRequestId(transaction.requestId());
+    atMost(transaction.metadata().length, Api.MAX_METADATA_BYTES, "bytes of metadata");
     atMost(transaction.writes().size(), Api.MAX_WRITES, "writes in one commit");
     atMost(transaction.checks().size(), Api.MAX_WRITES, "checks in one commit");
     LongOpenHashSet written = new LongOpenHashSet(transaction.writes().size());

@@ -100,7 +100,7 @@ final class Validation {
     boolean relinks = keepsBodySizes && !added.isEmpty();
     boolean byOperator = transaction.requestId().startsWith(Api.RELINK_PREFIX);
     return new CommitCalls.Propose(
-        new Commit(key, writes),
+        new Commit(key, writes, transaction.metadata()),
         inspector.position(),
         inspector.term(),
         expected,

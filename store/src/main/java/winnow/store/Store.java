@@ -74,6 +74,10 @@ final class Store implements PartitionState<StoreKind.Writes> {
         UndoCalls.GetReplaced.class,
         replica.partition(),
         new ReplacedReads(replica, contents, bodies)::read);
+    network.serve(
+        StoreCalls.ListVersions.class,
+        replica.partition(),
+        new VersionLists(replica, contents)::list);
     network.serve(StoreCalls.FetchBody.class, replica.partition(), bodies::supply);
     Rescue rescue = new Rescue(replica, contents, bodies);
     network.serve(RescueCalls.ListDamaged.class, replica.partition(), rescue::list);

@@ -1,6 +1,7 @@
 package winnow.ledger.feed;
 
 import java.util.ArrayList;
+import java.util.Optional;
 import java.util.function.Consumer;
 import winnow.model.codec.Codec;
 import winnow.model.log.Batch;
@@ -76,6 +77,20 @@ public final class ChangeHistory {
     return tid >= recent.after()
         ? new FeedCalls.Found(recent.slice(tid, tuning.pageIds()))
         : loop.offload(() -> read(tid)).await();
+  }
+
+  /**
+   * In a fiber: some of the newest commits at or below a TID. If it has none, the newest is the one
+   * that it follows. There is no page where the feed does not reach.
+   */
+  public Optional<ChangePage> through(long tid, Loop loop) {
+    FeedCalls.Answer answer =
+        tid > recent.after()
+            ? new FeedCalls.Found(recent)
+            : loop.offload(() -> read(tid - 1)).await();
+    return answer instanceof FeedCalls.Found(ChangePage page)
+        ? Optional.of(page.upTo(tid))
+        : Optional.empty();
   }
 
   /** In a fiber: whether a record that is no commit has this TID, as far back as the feed goes. */

@@ -43,6 +43,12 @@ public record ChangePage(long after, List<Change> commits) {
     return new ChangePage(lastUpTo(tid), List.copyOf(rest.subList(0, count)));
   }
 
+  /** A copy without the commits after a TID. */
+  ChangePage upTo(long tid) {
+    return new ChangePage(
+        after, List.copyOf(commits.subList(0, commits.size() - commitsAfter(tid).size())));
+  }
+
   public long weight() {
     return commits.stream().mapToLong(Change::weight).sum();
   }

@@ -1,6 +1,8 @@
 package winnow.ledger.feed;
 
+import java.util.List;
 import winnow.model.codec.Tag;
+import winnow.model.message.Api;
 import winnow.model.message.Request;
 import winnow.model.message.RequestId;
 
@@ -15,6 +17,20 @@ public final class FeedCalls {
   /** Asks about a TID that the log has passed, and that is not a commit's. */
   @RequestId(0xd4866bffb0763057L)
   public record FindRecord(long tid) implements Request<Finding> {}
+
+  /** Lists the window's commits, from the newest at or below a TID that the log has passed. */
+  @RequestId(0xa438e23268397623L)
+  public record ListCommits(long through, int limit) implements Request<Listed> {}
+
+  /** It is empty only if the window has no such commit. */
+  public record Listed(List<Api.ListedCommit> commits) {}
+
+  /** Asks for the metadata of these commits, of which none is above {@code need}. */
+  @RequestId(0xf242b9a920b964f2L)
+  public record GetMetadata(long need, long[] tids) implements Request<Metadata> {}
+
+  /** In the order asked. It may end early, but not before the first. */
+  public record Metadata(List<byte[]> values) {}
 
   /** The answer to a {@link FindRecord}. */
   public enum Finding {

@@ -21,6 +21,8 @@ final class Backpressure {
 
   private static final long REFUSE_AT_LAG_MS = 15_000;
 
+  private static final long HEAP_PER_METADATA_BYTE = 32;
+
   private final Loop loop;
   private final Sequencer sequencer;
   private final LedgerState state;
@@ -95,6 +97,10 @@ final class Backpressure {
 
   /** Why there is no room for the commit, or nothing. It never waits. */
   String objectionTo(Propose proposal) {
+    if (proposal.commit().metadata().length > 0
+        && state.metadata().unsavedBytes() > memberHeap.bytes() / HEAP_PER_METADATA_BYTE) {
+      return "the ledger has no memory for more metadata until its next save";
+    }
     return disks
         .objectionTo(proposal)
         .orElse(sequencer.overloaded() ? "the ledger's queue is full" : "");

@@ -104,6 +104,9 @@ public final class LedgerFolder implements History {
         saving.state().prepared().erase(loop, saving.state().clockMs());
       }
       if (!copies.pinsLog()) {
+        saving.state().metadata().erase(loop, saving.state().clockMs());
+      }
+      if (!copies.pinsLog()) {
         LedgerRecord.Cut cut = saving.state().cut();
         loop.awaitOffloaded(() -> saving.log().cut(cut));
       }

@@ -118,6 +118,7 @@ public final class LedgerState {
   private final RecentRequests requests;
   private final OpenSets openSets;
   private final PreparedRecords prepared;
+  private final CommitMetadata metadata;
   private final GraceClock clock;
   private final Questions questions;
   private final Handovers handovers;
@@ -150,7 +151,13 @@ public final class LedgerState {
   private Judged judged;
   private DetachCalls.Summary detached;
 
-  LedgerState(Saved saved, RecentRequests requests, OpenSets openSets, PreparedRecords prepared) {
+  LedgerState(
+      Saved saved,
+      RecentRequests requests,
+      OpenSets openSets,
+      PreparedRecords prepared,
+      CommitMetadata metadata) {
+    this.metadata = metadata;
     this.prepared = prepared;
     this.openSets = openSets;
     this.requests = requests;
@@ -242,6 +249,7 @@ public final class LedgerState {
               new Totals(totals.commits() + 1, totals.objectsReclaimed(), totals.bytesReclaimed());
           requests.add(commit.request(), position);
           prepared.end(commit.request());
+          metadata.add(position, commit.metadata());
         }
         case SweepRecord record -> apply(record);
         case Notice notice -> apply(notice);
@@ -469,6 +477,10 @@ public final class LedgerState {
 
   public PreparedRecords prepared() {
     return prepared;
+  }
+
+  public CommitMetadata metadata() {
+    return metadata;
   }
 
   /** The TID of the last record with bodies, whether they were committed or only prepared. */

@@ -1,5 +1,6 @@
 package winnow.ledger.state;
 
+import com.google.common.primitives.Longs;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -81,7 +82,8 @@ public final class LedgerTable {
             head.state(),
             new RecentRequests(table, damage),
             OpenSets.load(table),
-            new PreparedRecords(table));
+            new PreparedRecords(table),
+            new CommitMetadata(table));
     changes =
         new ChangeHistory(table, head.state().position(), head.state().lastCommit(), feedTuning);
     drops = new DropHistory(table);
@@ -110,7 +112,9 @@ public final class LedgerTable {
     long nowMs = state.clockMs();
     long inLogMs =
         state.lastBodies() <= heldAfter ? nowMs : nowMs - state.history().ageMs(heldAfter, nowMs);
-    return Math.min(inLogMs, state.prepared().unerasedSinceMs());
+    // Metadata is removed a window after its commit.
+    long metadataMs = Math.max(0, state.metadata().unerasedSinceMs() - state.clock().graceMs());
+    return Longs.min(inLogMs, state.prepared().unerasedSinceMs(), metadataMs);
   }
 
   public ChangeHistory changes() {
@@ -141,6 +145,7 @@ public final class LedgerTable {
    * In a fiber: saves the state, and only then lets consensus drop what the state no longer uses.
    */
   void save(Loop loop) {
+    long[] expiredMetadata = state.metadata().findExpired(state.clock().time().floor(), loop);
     while (!released.isEmpty() && released.getFirst().index() <= consensus.firstHeld()) {
       heldAfter = released.remove().tid();
     }
@@ -149,6 +154,7 @@ public final class LedgerTable {
     state.requests().save(state.clockMs(), rows::add);
     state.openSets().save(rows::add);
     state.prepared().save(state.clockMs(), rows::add);
+    state.metadata().save(expiredMetadata, state.clockMs(), rows::add);
     changes.save(rows::add);
     drops.save(rows::add);
     verdicts.save(rows::add);
@@ -170,6 +176,7 @@ public final class LedgerTable {
           rows.add(head.toRow());
           table.write(rows);
         });
+    state.metadata().madeDurable();
     RetainedLog.Mark first = head.log().marks().getFirst();
     consensus.release(head.place(), first.index() - 1);
     if (!first.equals(released.peekLast())) {

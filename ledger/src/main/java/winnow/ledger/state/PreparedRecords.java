@@ -28,18 +28,13 @@ public final class PreparedRecords {
   private static final Codec<Prepared> RECORD = Codec.of(Prepared.class);
   private static final Codec<Summary> SUMMARY = Codec.of(Summary.class);
 
-  /** A compaction also rewrites the rows nearby, so one serves all that ended in this time. */
-  private static final long ERASE_AFTER_MS = 30_000;
-
-  private static final long NEVER = Long.MAX_VALUE;
-
   /** A transaction that was prepared at {@code tid}, and where its lease now ends. */
   public record Open(long tid, Prepared record, long untilMs) {}
 
   /** What changes while the records do not. {@code untilMs} is in the order of their rows. */
   private record Summary(long newest, long[] untilMs, long unerasedSinceMs) {}
 
-  private final KeyValues table;
+  private final RowErasure erasure;
 
   /** By request id, oldest first. */
   private final Map<RequestKey, Open> open = new LinkedHashMap<>();
@@ -47,11 +42,10 @@ public final class PreparedRecords {
   private final LongArrayList obsoleteTids = new LongArrayList();
   private long newest;
   private long savedThrough;
-  private long unerasedSinceMs = NEVER;
   private boolean changed;
 
   PreparedRecords(KeyValues table) {
-    this.table = table;
+    erasure = new RowErasure(table);
     byte[] row = table.get(SUMMARY_KEY);
     if (row == null) {
       return;
@@ -59,7 +53,7 @@ public final class PreparedRecords {
     Summary summary = SUMMARY.decodeVersioned(row, "the prepared transactions");
     newest = summary.newest();
     savedThrough = newest;
-    unerasedSinceMs = summary.unerasedSinceMs();
+    erasure.removedAt(summary.unerasedSinceMs());
     try (KeyValueReader.Scan scan = table.scan(Keys.of(RECORDS), Keys.after(RECORDS))) {
       while (scan.next()) {
         Prepared record = RECORD.decodeVersioned(scan.value(), "a prepared transaction");
@@ -85,7 +79,7 @@ public final class PreparedRecords {
 
   /** The log's clock since when the table's files may hold an ended transaction, if they may. */
   long unerasedSinceMs() {
-    return unerasedSinceMs;
+    return erasure.sinceMs();
   }
 
   void add(long tid, Prepared record) {
@@ -115,7 +109,7 @@ public final class PreparedRecords {
     }
     for (long tid : obsoleteTids.toLongArray()) {
       rows.accept(new KeyValues.Change(Keys.of(RECORDS, tid), null));
-      unerasedSinceMs = Math.min(unerasedSinceMs, clockMs);
+      erasure.removedAt(clockMs);
     }
     obsoleteTids.clear();
     for (Open each : open.values()) {
@@ -128,7 +122,7 @@ public final class PreparedRecords {
     long[] untilMs = open.values().stream().mapToLong(Open::untilMs).toArray();
     rows.accept(
         new KeyValues.Change(
-            SUMMARY_KEY, SUMMARY.encodeVersioned(new Summary(newest, untilMs, unerasedSinceMs))));
+            SUMMARY_KEY, SUMMARY.encodeVersioned(new Summary(newest, untilMs, erasure.sinceMs()))));
     savedThrough = newest;
     changed = false;
   }
@@ -138,9 +132,7 @@ public final class PreparedRecords {
    * rows out of its files, if that is due.
    */
   void erase(Loop loop, long clockMs) {
-    if (clockMs - ERASE_AFTER_MS >= unerasedSinceMs) {
-      loop.awaitOffloaded(() -> table.compact(Keys.of(RECORDS), Keys.after(RECORDS)));
-      unerasedSinceMs = NEVER;
+    if (erasure.runIfDue(loop, clockMs, Keys.of(RECORDS), Keys.after(RECORDS))) {
       changed = true;
     }
   }

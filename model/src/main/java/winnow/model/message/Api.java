@@ -20,6 +20,14 @@ public final class Api {
   public static final long MAX_REPLACED_REFS = 4_000_000;
 
   public static final int MAX_REQUEST_ID_CHARS = 1_000;
+  public static final int MAX_METADATA_BYTES = 64 << 10;
+
+  /** Commits, or versions, in one page of a list. */
+  public static final int MAX_LISTED = 1_000;
+
+  /** A page of a list ends with the entry that brings its metadata to this size. */
+  public static final int LISTED_METADATA_BYTES = 1 << 20;
+
   public static final int MAX_RELINKED = 1_000;
   public static final int MAX_REFERRERS = 100_000;
 
@@ -42,7 +50,12 @@ public final class Api {
   /** The request ids of an operator's re-links begin with this. */
   public static final String RELINK_PREFIX = "relink/";
 
-  public record Transaction(String requestId, List<Put> writes, List<Check> checks) {}
+  public record Transaction(
+      String requestId, List<Put> writes, List<Check> checks, byte[] metadata) {
+    public Transaction(String requestId, List<Put> writes, List<Check> checks) {
+      this(requestId, writes, checks, new byte[0]);
+    }
+  }
 
   /** How long a transaction stays prepared, and whether its locks also outlast a conflict. */
   public record Lease(long ms, boolean keepLocks) {}
@@ -59,6 +72,14 @@ public final class Api {
   public record Conflicts(long[] ids) implements Vote {}
 
   public record Snapshot(long tid, List<StoreCalls.Stored> objects) {}
+
+  public record ListedCommit(long tid, int writes, byte[] metadata) {}
+
+  /** Newest first. {@code tid} is the newest commit of all. */
+  public record CommitList(long tid, List<ListedCommit> commits) {}
+
+  /** An object's versions as of {@code tid}, and for each the metadata of its commit. */
+  public record VersionList(long tid, StoreCalls.Versions found, List<byte[]> metadata) {}
 
   /**
    * The commit that undid another, and the objects that it wrote.

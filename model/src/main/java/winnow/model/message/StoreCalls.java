@@ -93,4 +93,20 @@ public final class StoreCalls {
 
   /** The body as that copy has it, unchecked. {@code freed} says that it has let the version go. */
   public record Fetched(boolean freed, byte[] body) {}
+
+  /** Lists the readable versions below {@code before}, as the snapshot {@code at} knows them. */
+  @RequestId(0x67412c8d662cb240L)
+  public record ListVersions(int partition, long need, long at, long id, long before, int limit)
+      implements Request<Versions> {
+    @Override
+    public boolean needsSameTerm() {
+      return true;
+    }
+  }
+
+  /** Newest first. It means nothing if the snapshot asked for is below {@code oldestSnapshot}. */
+  public record Versions(State state, long oldestSnapshot, List<Version> versions) {}
+
+  /** {@code replacedAt} is 0 for the newest. */
+  public record Version(long tid, long replacedAt, int size) {}
 }

@@ -116,6 +116,7 @@ final class SplitBatch {
     long weight = 100;
     switch (record) {
       case Commit commit -> {
+        weight += commit.metadata().length;
         for (Write write : commit.writes()) {
           weight += 120 + write.body().length;
           weight += 8L * (write.refs().length + write.undo().middle().length);

@@ -51,6 +51,7 @@ public final class ApiServer implements AutoCloseable {
     ApplicationCalls application = new ApplicationCalls(lanes, bulk);
     List<Call> calls = new ArrayList<>(application.calls());
     calls.addAll(new ChangeCalls(lanes).calls());
+    calls.addAll(new ListCalls(lanes).calls());
     calls.addAll(new OperatorCalls(lanes).calls());
 
     OtherRequests others = new OtherRequests(Budget.maxOtherRequests());

@@ -170,6 +170,7 @@ final class ApplicationCalls {
             .setRequestId(request.getRequestId())
             .addAllWrites(request.getWritesList())
             .addAllChecks(request.getChecksList())
+            .setMetadata(request.getMetadata())
             .build();
     long leaseMs = Integer.toUnsignedLong(request.getLeaseMs());
     var lease =
@@ -238,7 +239,8 @@ final class ApplicationCalls {
     for (Check check : request.getChecksList()) {
       checks.add(new Api.Check(check.getId(), check.getVersion()));
     }
-    return new Api.Transaction(request.getRequestId(), puts, checks);
+    return new Api.Transaction(
+        request.getRequestId(), puts, checks, request.getMetadata().toByteArray());
   }
 
   /** In a fiber. {@code commit} gives a TID, and commits once however often it is called. */

@@ -35,7 +35,8 @@ final class LargeCommits {
       bytes += write.getData().size() + (long) Long.BYTES * write.getRefsCount();
     }
     CommitMemory.Size size = new CommitMemory.Size(bytes, 0, request.getWritesCount());
-    long weight = CommitMemory.weigh(size.weight(), request.getChecksCount());
+    long weight =
+        CommitMemory.weigh(size.weight() + request.getMetadata().size(), request.getChecksCount());
     if (weight < COUNTED_BYTES) {
       return work.get();
     }

@@ -228,6 +228,16 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
   }
 
   @Override
+  public Api.CommitList listCommits(long before, HistoryId history, long limit) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public Api.VersionList listVersions(long id, long before, HistoryId history, long limit) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public long commit(Api.Transaction transaction) {
     commits.add(transaction);
     if (transaction.writes().stream().anyMatch(put -> put.body().length > 0)) {

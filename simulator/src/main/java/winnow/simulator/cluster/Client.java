@@ -169,6 +169,30 @@ public final class Client {
     }
   }
 
+  public Api.CommitList listCommits(long before, int limit) {
+    Answers.Asked asked = answers.ask();
+    Api.CommitList list = list(database -> database.listCommits(before, historyOf(before), limit));
+    fleet.oracle().listings().check(asked, before, limit, list);
+    return list;
+  }
+
+  public Api.VersionList listVersions(long id, long before, int limit) {
+    Answers.Asked asked = answers.ask();
+    Api.VersionList list =
+        list(database -> database.listVersions(id, before, historyOf(before), limit));
+    fleet.oracle().listings().check(asked, id, before, limit, list);
+    return list;
+  }
+
+  private <T> T list(Function<Database, T> question) {
+    try {
+      return call(TIMEOUT_MS, question);
+    } catch (Refusal refusal) {
+      throw new Violation(
+          Violation.Kind.WRONG_ANSWER, "a list is refused: " + refusal.getMessage());
+    }
+  }
+
   public IndexCalls.Referrers referrers(long id, long from, int limit) {
     IndexCalls.Referrers page = call(TIMEOUT_MS, database -> database.referrers(id, from, limit));
     answers.referrers(id, from, limit, page);

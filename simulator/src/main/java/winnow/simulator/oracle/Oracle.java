@@ -52,6 +52,7 @@ public final class Oracle {
   private final Undos undos = new Undos(graph);
   private final Window window;
   private final Lag lag;
+  private final Listings listings;
   private final Map<Long, Set<Long>> openSweeps = new TreeMap<>();
   private final Map<Long, Long> horizons = new TreeMap<>();
   private final NavigableMap<Long, Total> totals = new TreeMap<>(Map.of(0L, new Total(0, 0)));
@@ -73,6 +74,7 @@ public final class Oracle {
     coverage = new Coverage(graph, ranks, verdicts, tickEntries);
     window = new Window(world);
     requests = new Requests(graph, twoSteps, world::millis);
+    listings = new Listings(graph, window);
     lag = new Lag(graph, window);
   }
 
@@ -109,6 +111,10 @@ public final class Oracle {
 
   public JudgeOracle verdicts() {
     return verdicts;
+  }
+
+  public Listings listings() {
+    return listings;
   }
 
   public Undos undos() {
@@ -221,6 +227,7 @@ public final class Oracle {
     }
     commits.put(position, commit.writes());
     changes.committed(position, commit);
+    listings.committed(position, commit);
     verdicts.committed(position, commit.writes());
     window.commit(position);
     long reachableBefore = (long) graph.present().size() - graph.orphans().size();

@@ -102,7 +102,7 @@ final class Requests {
             content(
                 commit.writes().stream()
                     .map(write -> written(write.id(), write.refs(), write.body()))));
-    if (fate == null) {
+    if (fate == null || !Arrays.equals(fate.transaction.metadata(), commit.metadata())) {
       throw new Violation(CONFLICTING_COMMIT, "no client sent commit " + tid);
     }
     String id = fate.transaction.requestId();

@@ -16,6 +16,8 @@ public final class Draft {
   private final Map<Long, List<Long>> refs = new LinkedHashMap<>();
   private final List<Api.Check> checks = new ArrayList<>();
 
+  private byte[] metadata = {};
+
   public Draft(Graph graph) {
     this.graph = graph;
   }
@@ -47,6 +49,11 @@ public final class Draft {
     return this;
   }
 
+  public Draft describe(byte[] bytes) {
+    metadata = bytes;
+    return this;
+  }
+
   public boolean isEmpty() {
     return refs.isEmpty();
   }
@@ -62,7 +69,8 @@ public final class Draft {
     return new Api.Transaction(
         requestId,
         puts,
-        checks.stream().filter(check -> !refs.containsKey(check.id())).distinct().toList());
+        checks.stream().filter(check -> !refs.containsKey(check.id())).distinct().toList(),
+        metadata);
   }
 
   private long version(long id) {

@@ -1,5 +1,6 @@
 package winnow.simulator.workload;
 
+import com.google.common.primitives.Longs;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -194,6 +195,9 @@ final class Edits {
   }
 
   private Api.Transaction finish(Draft draft) {
+    if (requests % 3 == 0) {
+      draft.describe(Longs.toByteArray(requests));
+    }
     return draft.finish("request-" + ++requests, this::body);
   }
 

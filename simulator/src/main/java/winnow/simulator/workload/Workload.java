@@ -149,13 +149,15 @@ public final class Workload {
         LongStream.generate(() -> dice.among(known).id() + (dice.chance(0.1) ? 1 : 0))
             .limit(1 + dice.spread(12))
             .toArray();
-    switch (dice.below(9)) {
+    switch (dice.below(11)) {
       case 0 -> client.allocate(1 + dice.spread(10_000));
       case 1, 2 ->
           client.referrers(
               ids[0], dice.chance(0.7) ? 0 : dice.among(known).id(), dice.oneOf(1, 2, 1_000));
       case 3, 4 -> client.read(ids, 0);
       case 5 -> client.explain(ids[0]);
+      case 6 -> client.listCommits(pageStart(), dice.oneOf(1, 3, 100));
+      case 7 -> client.listVersions(ids[0], pageStart(), dice.oneOf(1, 3, 100));
       default -> {
         List<Long> snapshots =
             oracle.window().recentCommits().stream()
@@ -167,6 +169,11 @@ public final class Workload {
                 dice.below(dice.chance(0.5) ? snapshots.size() : Math.min(4, snapshots.size()))));
       }
     }
+  }
+
+  private long pageStart() {
+    long tid = dice.among(oracle.window().recentCommits());
+    return tid == 0 || dice.chance(0.4) ? 0 : tid + dice.below(2);
   }
 
   /** Mostly of a detach. A copy of the call may come much later. */

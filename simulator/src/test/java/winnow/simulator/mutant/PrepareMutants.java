@@ -90,8 +90,8 @@ final class PrepareMutants {
               new Mutant(
                   "prepared_erased",
                   drop(
-                      RECORDS,
-                      "loop.awaitOffloaded(() -> table.compact(Keys.of(RECORDS), Keys.after(RECORDS)));")),
+                      "ledger/state/RowErasure",
+                      "loop.awaitOffloaded(() -> table.compact(from, to));")),
               STORIES,
               "theBodiesOfAnAbortedTransactionLeaveTheLedgersTablesAlsoAfterARestart",
               "the ledger's files"),
