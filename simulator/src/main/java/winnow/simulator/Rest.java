@@ -78,8 +78,12 @@ public final class Rest {
             fleet.nodes(Role.STORE).stream().allMatch(store -> store.isRetired() || isLean(store)));
   }
 
-  /** No file of a store holds the last eight bytes, which are random, of a reclaimed body. */
+  /**
+   * No file of a store holds the last eight bytes, which are random, of a reclaimed body, and the
+   * status shows that this work is done.
+   */
   public void checkErasure() {
+    long beganMs = client.loop().millis();
     LongSet ends = new LongOpenHashSet();
     oracle.graph().all().stream()
         .filter(Life::isReclaimed)
@@ -93,6 +97,9 @@ public final class Rest {
           return fleet.nodes(Role.STORE).stream()
               .allMatch(it -> it.isRetired() || !holds(it, ends));
         });
+    await(
+        "the purge lag to end",
+        () -> client.status().purgeLagMs() < client.loop().millis() - beganMs);
   }
 
   private static boolean holds(Node store, LongSet words) {

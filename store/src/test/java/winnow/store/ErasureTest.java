@@ -36,6 +36,24 @@ class ErasureTest {
   }
 
   @Test
+  void noLagStaysAfterTheLastVersionArrivedDuringTheReviewThatFreedIt() {
+    for (int writes = 1; writes <= 12; writes++) {
+      Stores slow = new Stores(writes, "a");
+      slow.fill(10, 300);
+      slow.log.doubtEveryCommit();
+      slow.replica().turnMs = 400;
+      for (int i = 0; i < writes; i++) {
+        slow.log.write(5, slow.body(300)).commit();
+        slow.world.runFor(350);
+      }
+      slow.settle();
+
+      assertThat(slow.holdsPartOf(slow.log.deadBodies(300))).isFalse();
+      assertThat(slow.replica().store.settledMs()).isEqualTo(slow.replica().time().clockMs());
+    }
+  }
+
+  @Test
   void aPowerCutAtAnyStepOfAVisitLeavesNoCopyOfABodyThatDiesThenOrLater() {
     for (int step = 0; step < 40; step++) {
       Stores cut = new Stores(step, "a");

@@ -7,6 +7,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import winnow.model.IdSet;
+import winnow.model.log.Keeping;
 import winnow.model.log.Notice;
 import winnow.model.log.SweepRecord;
 import winnow.model.log.Write;
@@ -32,6 +33,7 @@ final class ScriptedLog {
   private Notice.Tick time = Notice.Tick.START;
   private long lastCommit;
   private boolean held;
+  private Keeping keeping = Keeping.NOTHING;
 
   long position() {
     return steps.size();
@@ -63,11 +65,16 @@ final class ScriptedLog {
     held = true;
   }
 
+  /** The store must then ask about each expired version, as it does under a pause. */
+  void doubtEveryCommit() {
+    keeping = new Keeping(1, 0, 0);
+  }
+
   void tick(long clockMs) {
     lastCommitByClock.put(clockMs, lastCommit);
     long floor = lastCommitByClock.floorEntry(Math.max(0, clockMs - GRACE_MS)).getValue();
     floor = held ? time.floor() : floor;
-    time = new Notice.Tick(clockMs, floor, floor, 0);
+    time = new Notice.Tick(clockMs, floor, floor, 0).with(keeping);
     steps.add(new Step(position() + 1, null, time, null, null));
   }
 

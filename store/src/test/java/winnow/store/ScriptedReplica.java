@@ -22,6 +22,7 @@ import winnow.model.Topology;
 import winnow.model.log.Notice;
 import winnow.model.log.SweepRecord;
 import winnow.model.message.Request;
+import winnow.model.message.UndoCalls;
 import winnow.replica.Cluster;
 import winnow.replica.MemoryUse;
 import winnow.replica.PartitionState;
@@ -308,7 +309,11 @@ final class ScriptedReplica implements Replica, Rows, Reclaimed, Cluster {
   }
 
   @Override
+  @SuppressWarnings("unchecked")
   public <R> R askLedger(Request<R> request, long timeoutMillis) {
+    if (request instanceof UndoCalls.GetKept) {
+      return (R) new UndoCalls.Subset(new IdSet());
+    }
     throw new Unavailable("there is no ledger");
   }
 

@@ -132,6 +132,11 @@ public final class TestCluster implements AutoCloseable {
     return nodes().stream().filter(node -> node.role().equals(role)).toList();
   }
 
+  /** The status without its nodes, for the message of a wait that has failed. */
+  public String standing() {
+    return client.status().toBuilder().clearNodes().toString().replace('\n', ' ');
+  }
+
   public void awaitHealthy() {
     Time.await(
         Time.PROMISE,

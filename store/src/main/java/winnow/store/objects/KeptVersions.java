@@ -87,8 +87,10 @@ public final class KeptVersions {
     sawReclaims = true;
   }
 
+  /** A version that arrives during a review is noted for the next, though this one may free it. */
   long settledMs(long nowMs) {
-    return reviewing || unreviewedFrom != VersionQueue.NONE ? reviewedThroughMs : nowMs;
+    boolean waits = !isEmpty() && (reviewing || unreviewedFrom != VersionQueue.NONE);
+    return waits ? reviewedThroughMs : nowMs;
   }
 
   void flush() {

@@ -244,7 +244,7 @@ final class Bench {
     Time.sleep(Duration.ofSeconds(1));
     Time.await(
         Time.PROMISE,
-        () -> "the stores have not purged: " + client.status().getSummary(),
+        () -> "the stores have not purged: " + cluster.standing(),
         () -> client.status().getPurgeLagMs() < Time.since(reclaimed).toMillis() - 1_000);
     Time.await(
         Time.PROMISE,

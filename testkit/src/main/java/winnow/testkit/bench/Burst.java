@@ -11,7 +11,6 @@ import winnow.testkit.graph.Edit;
 import winnow.testkit.graph.Forest;
 import winnow.testkit.graph.Session;
 import winnow.testkit.measure.Phase;
-import winnow.v1.StatusReply;
 import winnow.v1.StoredObject;
 
 /**
@@ -85,7 +84,7 @@ record Burst(Bench bench, Archive archive, long windowEnd, long count) {
     var seen = new AtomicLong();
     Time.await(
         Time.PROMISE,
-        () -> "the detached objects are not all reclaimed: " + status().getSummary(),
+        () -> "the detached objects are not all reclaimed: " + bench.cluster().standing(),
         () -> {
           long reclaimed = bench.reclaimed();
           seen.set(System.nanoTime());
@@ -99,10 +98,6 @@ record Burst(Bench bench, Archive archive, long windowEnd, long count) {
 
   void awaitPurged() {
     bench.awaitPurged(windowEnd);
-  }
-
-  private StatusReply status() {
-    return bench.cluster().client().status();
   }
 
   private LongArrayList probes() {

@@ -85,7 +85,7 @@ final class WholeGraph {
     WinnowClient client = bench.cluster().client();
     Time.await(
         bench.session().window().plus(Time.PROMISE),
-        () -> "reclaiming has not resumed: " + client.status().getSummary(),
+        () -> "reclaiming has not resumed: " + bench.cluster().standing(),
         () -> client.status().getPromiseKept());
     bench.awaitCaughtUp();
   }
