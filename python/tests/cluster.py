@@ -40,14 +40,16 @@ def needs(present: object, what: str) -> None:
 
 
 class Cluster:
-    def __init__(self, folder: Path, offset: int = 0) -> None:
+    def __init__(self, folder: Path, offset: int = 0, copies: int = 1) -> None:
         """It takes free ports, or those from $WINNOW_TEST_PORT plus the offset."""
         self.folder = folder
+        self._copies = copies
         first = os.environ.get("WINNOW_TEST_PORT")
         self._port = int(first) + offset if first else 0
 
     def __enter__(self) -> "Cluster":
-        sizes = "--ledgers=1", "--stores=1", "--collectors=1", "--partitions=4", "--memory-mib=768"
+        copies = f"--ledgers={self._copies}", f"--stores={self._copies}"
+        sizes = *copies, "--collectors=1", "--partitions=4", "--memory-mib=768"
         self.command("up", f"--port={self._port}", f"--grace={GRACE_SECONDS}s", *sizes)
         self.urls: list[str] = self._file()["gateways"]
         self.ports = [int(url.rpartition(":")[2]) for url in self.urls]

@@ -4,7 +4,7 @@ import contextlib
 import io
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from typing import TYPE_CHECKING, Protocol
 
 from winnow._errors import WinnowError
@@ -37,7 +37,7 @@ class Attachments:
         file = io.BytesIO(source) if isinstance(source, bytes) else source
         manifest = Write(id=self._client.new_id())
         length = 0
-        with contextlib.closing(_KeepAlive(self._client, manifest.id)) as keep_alive:
+        with contextlib.closing(_KeepAlive(self._client, [manifest.id])) as keep_alive:
             while not manifest.data:
                 chunks: list[Write] = []
                 while len(chunks) < _CHUNKS_A_CALL and not manifest.data:
@@ -54,6 +54,22 @@ class Attachments:
                 manifest.version = self._client.commit([*chunks, manifest]).tid
                 keep_alive.used = sent
         return manifest.id
+
+    def as_writes(self, content: bytes) -> list[Write]:
+        """A small attachment, to go into the caller's own commit. The last write's id is its id."""
+        chunks = [
+            Write(id=self._client.new_id(), data=content[start : start + _CHUNK_BYTES])
+            for start in range(0, len(content), _CHUNK_BYTES)
+        ]
+        body = _MANIFEST + b"%d" % len(content)
+        return [*chunks, Write(id=self._client.new_id(), refs=[it.id for it in chunks], data=body)]
+
+    @contextlib.contextmanager
+    def keeping(self, ids: Sequence[int]) -> Iterator[None]:
+        """Keeps attachments that were just written from the collector. The list may grow."""
+        with contextlib.closing(_KeepAlive(self._client, ids)) as keep_alive:
+            keep_alive.start()
+            yield
 
     def open(self, id: int) -> io.BufferedReader:
         """Streams an attachment. If it is not whole, that is an `OSError`, never an early end."""
@@ -129,9 +145,9 @@ class _KeepAlive:
     # An operator may shorten the window, so it is asked for again at least this often.
     _MAX_PAUSE = 5.0
 
-    def __init__(self, client: "Client", manifest: int) -> None:
+    def __init__(self, client: "Client", manifests: Sequence[int]) -> None:
         self._client = client
-        self._manifest = manifest
+        self._manifests = manifests
         self._closed = threading.Event()
         self._window = 0.0
         self.used = 0.0
@@ -159,7 +175,7 @@ class _KeepAlive:
         self._window = self._client.status().grace_ms / 1000
 
     def _use(self) -> None:
-        self._client.commit([Write(id=self._client.new_id(), refs=[self._manifest])])
+        self._client.commit([Write(id=self._client.new_id(), refs=list(self._manifests))])
 
 
 def _begin(open_calls: threading.Semaphore, call: Callable[[], None]) -> None:

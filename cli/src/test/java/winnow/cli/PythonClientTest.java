@@ -3,17 +3,30 @@ package winnow.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
+@Timeout(value = 30, unit = TimeUnit.MINUTES)
 class PythonClientTest {
   @Test
-  @Timeout(value = 20, unit = TimeUnit.MINUTES)
   void passesItsLintItsTypeCheckAndItsTests() throws Exception {
+    check("--ignore=tests/storage");
+  }
+
+  @Test
+  void theZodbStoragePassesItsTests() throws Exception {
+    check("tests/storage");
+  }
+
+  private static void check(String... pytestArguments) throws Exception {
     SharedCluster.needs(SharedCluster.onPath("python3").isPresent(), "python3, with venv");
 
-    Process check = new ProcessBuilder("../python/check").redirectErrorStream(true).start();
+    List<String> command = new ArrayList<>(List.of("../python/check"));
+    command.addAll(List.of(pytestArguments));
+    Process check = new ProcessBuilder(command).redirectErrorStream(true).start();
     String output = new String(check.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
 
     assertThat(check.waitFor()).as(output).isZero();

@@ -1,0 +1,190 @@
+"""One transaction, from `tpc_begin` to its end. The vote is Winnow's prepare."""
+
+import contextlib
+import logging
+import time
+import uuid
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Any, NoReturn
+
+from ZODB import POSException
+
+import winnow
+from winnow import api
+from winnow_zodb._database import Database
+from winnow_zodb._errors import UnfinishedCommitError
+from winnow_zodb._pickles import merge, references
+from winnow_zodb._reader import Reader
+from winnow_zodb._reads import IDS_A_READ, read_all
+from winnow_zodb._serials import oid_of, serial_of
+from winnow_zodb._votes import Vote
+
+_log = logging.getLogger("winnow_zodb")
+
+# Blobs go with the transaction itself up to this sum. The others are uploaded ahead of it.
+_INLINE_BLOB_BYTES = 1 << 20
+
+# A finish is tried for this many timeouts, but only while the cluster must remember the outcome.
+_FINISH_TIMEOUTS = 5
+_OUTCOME_KNOWN_SECONDS = 9 * 60
+
+
+class Commit:
+    def __init__(self, database: Database, reader: Reader, transaction: Any) -> None:
+        self._database = database
+        self._client = database.client
+        self._reader = reader
+        self.transaction = transaction
+        self.writes: dict[int, api.Write] = {}
+        self.checks: dict[int, api.Check] = {}
+        self._merged: set[int] = set()
+        self._blob_files: dict[int, Path] = {}
+        self._blob_writes: list[api.Write] = []
+        self._inline_bytes = 0
+        self._uploads: list[int] = []
+        self._vote = Vote(self.writes.keys(), self.checks.keys(), self._prepare)
+        self._request_id = ""
+        self._cleanup = contextlib.ExitStack()
+        self.voted = False
+
+    def store(self, id: int, version: int, data: bytes) -> None:
+        self.writes[id] = api.Write(id=id, version=version, refs=references(data), data=data)
+
+    def store_blob(self, id: int, version: int, data: bytes, file_name: str) -> None:
+        path = self._blob_files[id] = self._database.blob_files.take(file_name)
+        self._cleanup.callback(path.unlink, missing_ok=True)
+        self.store(id, version, data)
+        self.writes[id].refs.insert(0, self._attach(path))
+
+    def vote(self) -> set[int]:
+        """Returns the objects whose conflicts it resolved."""
+        votes = self._database.votes.get()
+        if ids := votes.own_locks_in_the_way(self._vote):
+            raise POSException.StorageTransactionError(
+                f"two connections in one transaction both depend on object {min(ids):#x}, and one"
+                " of them changes it; make those changes through one connection"
+            )
+        deadline = time.monotonic() + self._database.timeout
+        while blocked := self._try_to_prepare():
+            if time.monotonic() > deadline:
+                raise POSException.ConflictError("an object stayed locked", oid=oid_of(blocked[0]))
+        self._cleanup.callback(votes.remove, self._vote)
+        votes.add(self._vote)
+        self.voted = True
+        return self._merged
+
+    def finish(self) -> int:
+        try:
+            reply = self._finish_patiently()
+            self._reader.committed(self.writes, reply.tid)
+            for id, path in self._blob_files.items():
+                with contextlib.suppress(OSError):  # It can be downloaded.
+                    self._database.blob_files.keep(path, id, reply.tid)
+            return reply.tid
+        finally:
+            self._clean_up()
+
+    def abort(self) -> None:
+        self._clean_up()
+        try:
+            self._unlock()
+        except winnow.WinnowError as error:
+            _log.warning("An aborted transaction keeps its locks until its lease ends: %s", error)
+
+    def _attach(self, path: Path) -> int:
+        attachments, size = self._client.attachments, path.stat().st_size
+        if self._inline_bytes + size <= _INLINE_BLOB_BYTES:
+            self._inline_bytes += size
+            self._blob_writes += attachments.as_writes(path.read_bytes())
+            return self._blob_writes[-1].id
+        with path.open("rb") as file:
+            self._uploads.append(attachments.write(file))
+        if len(self._uploads) == 1:
+            self._cleanup.enter_context(attachments.keeping(self._uploads))
+        return self._uploads[-1]
+
+    def _prepare(self) -> api.PrepareReply:
+        return self._client.prepare(
+            self._request_id,
+            [*self.writes.values(), *self._blob_writes],
+            self.checks.values(),
+            lease=self._database.lease,
+            keep_locks=True,
+        )
+
+    def _try_to_prepare(self) -> list[int]:
+        """Returns the objects that stood in the way. After a conflict their locks are ours."""
+        self._request_id = self._request_id or str(uuid.uuid4())
+        try:
+            conflicts = self._prepare().conflicts
+        except (winnow.ReclaimedError, winnow.DanglingReferenceError) as error:
+            self._refuse_missing(error)
+        except (winnow.ConflictError, winnow.ExpiredError) as error:
+            # The wait for a lock ran out, or the conflicting objects did not fit into the reply.
+            self._unlock()
+            self._resolve(read_all(self._client, error.ids, self._client.read([])))
+            return list(error.ids) or [winnow.ROOT]
+        self._resolve(conflicts)
+        return [it.id for it in conflicts]
+
+    def _resolve(self, newest: Iterable[api.StoredObject]) -> None:
+        for theirs in newest:
+            check, write = self.checks.get(theirs.id), self.writes.get(theirs.id)
+            if check and check.version != theirs.version:
+                serials = serial_of(theirs.version), serial_of(check.version)
+                raise POSException.ReadConflictError(oid=oid_of(theirs.id), serials=serials)
+            if write and write.version != theirs.version:
+                self._rebase(write, theirs)
+
+    def _rebase(self, ours: api.Write, theirs: api.StoredObject) -> None:
+        def base() -> bytes:
+            record = self._reader.load_version(ours.id, ours.version)
+            if record is None:
+                raise POSException.ConflictError
+            return record.data
+
+        if ours.id == winnow.ROOT and not (ours.version or theirs.data or theirs.refs):
+            ours.version = theirs.version  # ZODB creates the root that Winnow has from the start.
+        elif not theirs.data:
+            raise POSException.ConflictError(oid=oid_of(ours.id))
+        else:
+            self.store(ours.id, theirs.version, merge(base, ours.version, ours.data, theirs))
+            self._merged.add(ours.id)
+
+    def _refuse_missing(self, error: winnow.WinnowError) -> NoReturn:
+        missing = self._client.versions(error.ids[:IDS_A_READ]).objects
+        reclaimed = [it.id for it in missing if it.state == api.StoredObject.RECLAIMED]
+        if not reclaimed:
+            raise error
+        self._database.cache.forget_reclaimed(reclaimed)
+        raise POSException.ReadConflictError(
+            "the object was unreachable for a whole grace window, and has been reclaimed",
+            oid=oid_of(reclaimed[0]),
+        ) from error
+
+    def _finish_patiently(self) -> api.CommitReply:
+        # The time of day, since it also runs while the machine is suspended.
+        forgotten = time.time() + _OUTCOME_KNOWN_SECONDS
+        tries = 0
+        while True:
+            try:
+                return self._client.finish(self._request_id)
+            except winnow.WinnowError as error:
+                tries += 1
+                left = forgotten - time.time()
+                expired = isinstance(error, winnow.ExpiredError) and left > 0
+                if expired or tries == _FINISH_TIMEOUTS or left < self._database.timeout:
+                    outcome = "has not committed" if expired else "may or may not have committed"
+                    raise UnfinishedCommitError(
+                        f"transaction {self._request_id} passed its vote, but {outcome}: {error}"
+                    ) from error
+
+    def _unlock(self) -> None:
+        if self._request_id:
+            self._client.abort(self._request_id)
+            self._request_id = ""
+
+    def _clean_up(self) -> None:
+        with contextlib.suppress(OSError):
+            self._cleanup.close()

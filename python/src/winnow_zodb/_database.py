@@ -1,0 +1,57 @@
+"""What all the connections of one storage share."""
+
+import os
+from datetime import timedelta
+
+from ZODB.POSException import StorageError
+
+import winnow
+from winnow._per_process import PerProcess
+from winnow_zodb._blob_files import BlobFiles
+from winnow_zodb._cache import Cache
+from winnow_zodb._pickles import references
+from winnow_zodb._votes import Votes
+
+
+class Database:
+    def __init__(
+        self,
+        client: winnow.Client,
+        *,
+        read_only: bool,
+        cache_size: int,
+        blob_dir: str | os.PathLike[str] | None,
+        blob_cache_size: int,
+        timeout: float,
+        lease: float,
+    ) -> None:
+        start = client.read([winnow.ROOT])
+        _refuse_foreign(start.objects[0])
+        status = client.status()
+        if not (read_only or status.bodies_hold_ids):
+            client.declare_bodies_hold_ids()
+        self.client = client
+        self.read_only = read_only
+        self.timeout = timeout
+        self.lease = timedelta(seconds=lease)
+        self.founded = status.founded
+        self.empty_at = 0 if start.objects[0].data else start.tid
+        """A TID at which ZODB had not yet made its root, if one is known."""
+        self.cache = Cache(client, start, cache_size)
+        self.votes = PerProcess(lambda: Votes(lease))
+        self.blob_files = BlobFiles(blob_dir, status.founded, blob_cache_size)
+
+    def close(self) -> None:
+        self.client.close()
+        self.blob_files.close()
+
+
+def _refuse_foreign(root: winnow.api.StoredObject) -> None:
+    """ZODB would put its own root there, and all that the old one reached would be reclaimed."""
+    if root.data or root.refs:
+        try:
+            references(root.data)
+        except StorageError:
+            raise StorageError(
+                "this cluster holds another application's objects; give ZODB one of its own"
+            ) from None

@@ -1,0 +1,49 @@
+"""What the storage has to know about ZODB's records."""
+
+import io
+from collections.abc import Callable
+from types import SimpleNamespace
+from typing import Any
+
+from ZODB._compat import PersistentUnpickler
+from ZODB.ConflictResolution import tryToResolveConflict
+from ZODB.POSException import StorageError, Unsupported
+
+from winnow import api
+from winnow_zodb._serials import id_of, oid_of, serial_of
+
+
+def references(record: bytes) -> list[int]:
+    """The objects that a record keeps alive. As in ZODB's own pack, weak references keep none."""
+    found: list[Any] = []
+    try:
+        unpickler = PersistentUnpickler(None, found.append, io.BytesIO(record))
+        unpickler.noload()  # The class.
+        unpickler.noload()  # The state.
+    except Exception as error:
+        raise StorageError(
+            "a record is not a plain pickle, so Winnow cannot tell what it refers to"
+        ) from error
+    ids = []
+    for reference in found:
+        if not isinstance(reference, list):
+            oid = reference[0] if isinstance(reference, tuple) else reference
+            ids.append(id_of(oid.encode("ascii") if isinstance(oid, str) else oid))
+        elif reference[:1] in (["m"], ["n"]):
+            raise Unsupported(
+                f"a reference into the database {reference[1][0]!r} cannot be stored, since"
+                " nothing would keep its target from being reclaimed there"
+            )
+    return list(dict.fromkeys(ids))
+
+
+def merge(base: Callable[[], bytes], version: int, ours: bytes, theirs: api.StoredObject) -> bytes:
+    """Lets the object's class join two changes to that version, or raises `ConflictError`.
+    The version's own record is asked for only if the class can use it."""
+    storage = SimpleNamespace(
+        loadSerial=lambda *_: base(),
+        _crs_transform_record_data=bytes,
+        _crs_untransform_record_data=bytes,
+    )
+    serials = serial_of(theirs.version), serial_of(version)
+    return bytes(tryToResolveConflict(storage, oid_of(theirs.id), *serials, ours, theirs.data))

@@ -1,0 +1,286 @@
+"""ZODB's storage interfaces. The methods have ZODB's names, and its documentation applies."""
+
+import contextlib
+import copy
+import os
+import ssl
+import threading
+from collections.abc import Callable, Iterable
+from pathlib import Path
+from typing import Any, BinaryIO
+
+from ZODB import POSException, interfaces
+from ZODB.blob import BlobFile
+from zope.interface import implementer
+
+import winnow
+from winnow_zodb._commit import Commit
+from winnow_zodb._database import Database
+from winnow_zodb._errors import translated
+from winnow_zodb._reader import Reader
+from winnow_zodb._reads import read_as_of
+from winnow_zodb._serials import NO_SERIAL, id_of, oid_of, serial_of, tid_before, tid_of
+from winnow_zodb._undo import undo
+
+
+@implementer(
+    interfaces.IMVCCPrefetchStorage,
+    interfaces.IMultiCommitStorage,
+    interfaces.IBlobStorage,
+    interfaces.ReadVerifyingStorage,
+)
+class WinnowStorage:
+    """Keeps a ZODB database in a Winnow cluster. ZODB makes an instance for each connection.
+
+    gateways, token, timeout, trust: as for `winnow.Client`.
+    cache_size: the bytes of records that the connections share in memory.
+    blob_dir: where copies of blobs are kept. Without it, a temporary folder until `close`.
+    blob_cache_size: the bytes to which that folder is trimmed.
+    lease: for how many seconds a process that dies after its vote keeps its locks.
+    """
+
+    @translated
+    def __init__(
+        self,
+        gateways: str | Iterable[str],
+        token: str,
+        *,
+        name: str = "",
+        read_only: bool = False,
+        cache_size: int = 64 << 20,
+        blob_dir: str | os.PathLike[str] | None = None,
+        blob_cache_size: int = 4 << 30,
+        timeout: float = 60,
+        lease: float = 30,
+        trust: str | os.PathLike[str] | ssl.SSLContext | None = None,
+    ) -> None:
+        if not 1 <= lease <= 300:
+            raise ValueError("the lease must be from 1 to 300 s")
+        urls = [gateways] if isinstance(gateways, str) else list(gateways)
+        self._client = winnow.Client(urls, token, timeout=timeout, trust=trust)
+        try:
+            self._database = Database(
+                self._client,
+                read_only=read_only,
+                cache_size=cache_size,
+                blob_dir=blob_dir,
+                blob_cache_size=blob_cache_size,
+                timeout=timeout,
+                lease=lease,
+            )
+        except BaseException:
+            self._client.close()
+            raise
+        self._name = name or f"Winnow at {', '.join(urls)}"
+        self._begin_instance(first=True)
+
+    def _begin_instance(self, *, first: bool) -> None:
+        self._first = first
+        self._reader = Reader(self._client, self._database.cache)
+        self._commit: Commit | None = None
+        self._committing = threading.Lock()
+
+    def new_instance(self) -> "WinnowStorage":
+        instance = copy.copy(self)
+        instance._begin_instance(first=False)
+        return instance
+
+    def release(self) -> None:
+        self._reader.release()
+
+    def close(self) -> None:
+        self.release()
+        if self._first:
+            self._database.close()
+
+    # The database as a whole.
+
+    def getName(self) -> str:
+        return self._name
+
+    def sortKey(self) -> str:
+        return f"winnow:{self._database.founded}"
+
+    def isReadOnly(self) -> bool:
+        return self._database.read_only
+
+    @translated
+    def getSize(self) -> int:
+        """The bytes of one copy of all records and blobs, those that the window keeps included."""
+        status = self._client.status()
+        stores = [it for it in status.nodes if it.role == "store" and it.up]
+        total = sum(it.counters.get("store_live_bytes", 0) for it in stores)
+        return total * status.partitions // max(1, sum(it.copies for it in stores))
+
+    @translated
+    def __len__(self) -> int:
+        """How many objects the root reached a moment ago, with the pieces of blobs."""
+        return self._client.status().reachable_objects
+
+    def __bool__(self) -> bool:
+        return True
+
+    @translated
+    def lastTransaction(self) -> bytes:
+        tid = self._database.cache.catch_up().tid
+        return NO_SERIAL if tid == self._database.empty_at else serial_of(tid)
+
+    def pack(self, pack_time: float, referencesf: object, gc: bool | None = None) -> None:
+        """Has nothing to do: old versions and orphans go by themselves, after the grace window."""
+        self._refuse_if_read_only()
+
+    # Reading.
+
+    def sync(self, force: bool = True) -> None:
+        """Has nothing to do, since every poll asks the cluster."""
+
+    def poll_invalidations(self) -> list[bytes] | None:
+        stale = self._reader.advance()
+        return None if stale is None else [oid_of(id) for id in stale]
+
+    @translated
+    def load(self, oid: bytes, version: str = "") -> tuple[bytes, bytes]:
+        record = self._reader.load(id_of(oid))
+        if record is None:
+            raise POSException.POSKeyError(oid)
+        return record.data, serial_of(record.version)
+
+    def getTid(self, oid: bytes) -> bytes:
+        return self.load(oid)[1]
+
+    @translated
+    def prefetch(self, oids: Iterable[bytes]) -> None:
+        self._reader.prefetch(map(id_of, oids))
+
+    @translated
+    def loadBefore(self, oid: bytes, tid: bytes) -> tuple[bytes, bytes, bytes | None] | None:
+        if found := read_as_of(self._client, id_of(oid), tid_before(tid)):
+            stored, replaced = found
+            return stored.data, serial_of(stored.version), serial_of(replaced) if replaced else None
+        if not self._client.get(id_of(oid)).data:
+            raise POSException.POSKeyError(oid)
+        return None
+
+    @translated
+    def loadSerial(self, oid: bytes, serial: bytes) -> bytes:
+        record = self._reader.load_version(id_of(oid), tid_of(serial))
+        if record is None:
+            raise POSException.POSKeyError(oid)
+        return record.data
+
+    # Blobs.
+
+    @translated
+    def loadBlob(self, oid: bytes, serial: bytes) -> str:
+        id, version, files = id_of(oid), tid_of(serial), self._database.blob_files
+        if path := files.find(id, version):
+            return str(path)
+        record = self._reader.load_version(id, version)
+        if record is None or not record.first_reference:
+            raise POSException.POSKeyError(oid, serial)
+        with self._client.attachments.open(record.first_reference) as content:
+            return str(files.download(content, id, version))
+
+    def openCommittedBlobFile(self, oid: bytes, serial: bytes, blob: Any = None) -> BinaryIO:
+        def open_file() -> BinaryIO:
+            name = self.loadBlob(oid, serial)
+            return Path(name).open("rb") if blob is None else BlobFile(name, "r", blob)
+
+        with contextlib.suppress(FileNotFoundError):  # Another process may just have trimmed it.
+            return open_file()
+        return open_file()
+
+    def temporaryDirectory(self) -> str:
+        return str(self._database.blob_files.temporary)
+
+    # Committing.
+
+    @translated
+    def new_oid(self) -> bytes:
+        self._refuse_if_read_only()
+        return oid_of(self._client.new_id())
+
+    def tpc_begin(self, transaction: Any, tid: bytes | None = None, status: str = " ") -> None:
+        self._refuse_if_read_only()
+        if tid is not None:
+            raise POSException.Unsupported("Winnow chooses each transaction's id itself")
+        if self._is_committing(transaction):
+            raise POSException.StorageTransactionError("this transaction has begun already")
+        self._committing.acquire()
+        self._commit = Commit(self._database, self._reader, transaction)
+
+    @translated
+    def store(
+        self, oid: bytes, serial: bytes | None, data: bytes, version: str, transaction: Any
+    ) -> None:
+        self._commit_of(transaction).store(id_of(oid), tid_of(serial or NO_SERIAL), data)
+
+    @translated
+    def storeBlob(
+        self,
+        oid: bytes,
+        oldserial: bytes | None,
+        data: bytes,
+        blobfilename: str,
+        version: str,
+        transaction: Any,
+    ) -> None:
+        commit = self._commit_of(transaction)
+        commit.store_blob(id_of(oid), tid_of(oldserial or NO_SERIAL), data, blobfilename)
+
+    def checkCurrentSerialInTransaction(self, oid: bytes, serial: bytes, transaction: Any) -> None:
+        check = winnow.api.Check(id=id_of(oid), version=tid_of(serial))
+        self._commit_of(transaction).checks[check.id] = check
+
+    @translated
+    def tpc_vote(self, transaction: Any) -> list[bytes]:
+        return [oid_of(id) for id in self._commit_of(transaction).vote()]
+
+    def tpc_finish(self, transaction: Any, func: Callable[[bytes], object] | None = None) -> bytes:
+        commit = self._commit_of(transaction)
+        if not commit.voted:
+            self.tpc_vote(transaction)
+        try:
+            serial = serial_of(commit.finish())
+            if func:
+                func(serial)
+            return serial
+        finally:
+            self._end_commit()
+
+    def tpc_abort(self, transaction: Any) -> None:
+        if self._is_committing(transaction):
+            try:
+                self._commit_of(transaction).abort()
+            finally:
+                self._end_commit()
+
+    # The past, as far back as the grace window.
+
+    @translated
+    def undo(self, transaction_id: bytes, transaction: Any) -> tuple[None, list[bytes]]:
+        commit = self._commit_of(transaction)
+        tid = int(transaction_id) if transaction_id.isdigit() else 0
+        return None, [oid_of(id) for id in undo(self._client, tid, commit)]
+
+    def supportsUndo(self) -> bool:
+        return True
+
+    def _is_committing(self, transaction: Any) -> bool:
+        commit = self._commit
+        return commit is not None and commit.transaction is transaction
+
+    def _commit_of(self, transaction: Any) -> Commit:
+        self._refuse_if_read_only()
+        commit = self._commit
+        if commit is None or commit.transaction is not transaction:
+            raise POSException.StorageTransactionError("this transaction has not begun to commit")
+        return commit
+
+    def _end_commit(self) -> None:
+        self._commit = None
+        self._committing.release()
+
+    def _refuse_if_read_only(self) -> None:
+        if self._database.read_only:
+            raise POSException.ReadOnlyError

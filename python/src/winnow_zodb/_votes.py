@@ -1,0 +1,63 @@
+"""A process's transactions that have voted and not yet ended."""
+
+import contextlib
+import threading
+import time
+from collections.abc import Callable, Set
+from dataclasses import dataclass, field
+
+import winnow
+
+_RENEWALS_A_LEASE = 4
+
+
+@dataclass(eq=False)
+class Vote:
+    written: Set[int]
+    checked: Set[int]
+    renew: Callable[[], object]
+    thread: int = field(default_factory=threading.get_ident)
+
+
+class Votes:
+    """Renews their leases, since another resource may take long over its own vote. So the lease
+    can be short, and a process that dies does not hold its locks for long."""
+
+    def __init__(self, lease: float) -> None:
+        self._pause = lease / _RENEWALS_A_LEASE
+        self._lock = threading.Lock()
+        self._open: set[Vote] = set()
+        self._renewing = False
+
+    def add(self, vote: Vote) -> None:
+        with self._lock:
+            self._open.add(vote)
+            if not self._renewing:
+                threading.Thread(target=self._run, name="winnow-leases", daemon=True).start()
+                self._renewing = True
+
+    def remove(self, vote: Vote) -> None:
+        with self._lock:
+            self._open.discard(vote)
+
+    def own_locks_in_the_way(self, vote: Vote) -> set[int]:
+        """The locks that this thread would wait for in vain, since it holds them itself."""
+        with self._lock:
+            own = [it for it in self._open if it.thread == vote.thread]
+        ids: set[int] = set()
+        for it in own:
+            ids.update(it.written & (vote.written | vote.checked), it.checked & vote.written)
+        return ids
+
+    def _run(self) -> None:
+        seen: set[Vote] = set()
+        while True:
+            time.sleep(self._pause)
+            with self._lock:
+                slow, seen = seen & self._open, set(self._open)
+                if not seen:
+                    self._renewing = False
+                    return
+            for vote in slow:
+                with contextlib.suppress(winnow.WinnowError):  # The finish will say so.
+                    vote.renew()
