@@ -19,6 +19,7 @@ import winnow.v1.CommitRequest;
 import winnow.v1.DeclareRequest;
 import winnow.v1.ExplainReply;
 import winnow.v1.ExplainRequest;
+import winnow.v1.FetchRequest;
 import winnow.v1.FinishRequest;
 import winnow.v1.IdsReply;
 import winnow.v1.IdsRequest;
@@ -98,6 +99,11 @@ public final class WinnowClient implements AutoCloseable {
 
   public ReadReply read(ReadRequest request) {
     return Gateways.await(readAsync(request));
+  }
+
+  /** A cheaper read at a TID that a reply has given, which can bring referents along. */
+  public ReadReply fetch(FetchRequest request) {
+    return Gateways.await(gateways.call(WinnowGrpc.getFetchMethod(), request));
   }
 
   /** For objects that are known to be too large for a pipe. */

@@ -51,6 +51,12 @@ public interface Database {
   /** The same, for a TID that came with its history. */
   Optional<Api.Snapshot> readWithin(long[] ids, long at, HistoryId history, long maxBytes);
 
+  /**
+   * The same, mostly without asking the ledger, so an object that was reclaimed after the TID may
+   * be present. Referents follow the objects asked for, as far as {@code maxBytes} has room.
+   */
+  Optional<Api.Snapshot> fetchWithin(Api.Fetch fetch, long maxBytes);
+
   /** Like {@link #read}, with no references and no bodies. */
   Api.Snapshot versions(long[] ids, long at, HistoryId history);
 

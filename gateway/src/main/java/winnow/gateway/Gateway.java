@@ -30,6 +30,7 @@ public final class Gateway implements Database {
   private final Loop loop;
   private final Cluster cluster;
   private final SnapshotReads reads;
+  private final Fetches fetches;
   private final Commits commits;
   private final ChangeFeed feed;
   private final OrderForwarder orders;
@@ -49,6 +50,7 @@ public final class Gateway implements Database {
     this.cluster = cluster;
     NewestPosition newestPosition = new NewestPosition(loop, cluster, tuning);
     reads = new SnapshotReads(loop, cluster, newestPosition, sightings, tuning);
+    fetches = new Fetches(loop, cluster, newestPosition, reads);
     commits = new Commits(loop, cluster, newestPosition, sightings, replacedRefs, tuning);
     feed = new ChangeFeed(loop, cluster, newestPosition::ask, feedTuning);
     orders = new OrderForwarder(loop, cluster);
@@ -104,6 +106,11 @@ public final class Gateway implements Database {
           return feed.after(after, history, (int) limit, leftMs);
         },
         ChangePage::through);
+  }
+
+  @Override
+  public Optional<Api.Snapshot> fetchWithin(Api.Fetch fetch, long maxBytes) {
+    return refusing(() -> fetches.fetchWithin(fetch, maxBytes));
   }
 
   @Override

@@ -1,7 +1,9 @@
 package winnow.gateway;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Optional;
 import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 import winnow.ledger.CoalescedCall;
 import winnow.ledger.CommitCalls;
 import winnow.ledger.state.LedgerState;
@@ -25,6 +27,7 @@ final class NewestPosition {
   private final CoalescedCall<CommitCalls.Changes> rounds;
   private final LongArrayList unsentIds = new LongArrayList();
   private long known;
+  private CommitCalls.@Nullable Changes lastAnswer;
 
   NewestPosition(Loop loop, Cluster cluster, GatewayTuning tuning) {
     maxIds = tuning.locatedIds();
@@ -54,6 +57,10 @@ final class NewestPosition {
     return known;
   }
 
+  Optional<CommitCalls.Changes> lastAnswer() {
+    return Optional.ofNullable(lastAnswer);
+  }
+
   void heardOf(long position) {
     known = Math.max(known, position);
   }
@@ -63,6 +70,7 @@ final class NewestPosition {
     unsentIds.clear();
     CommitCalls.Changes changes = cluster.askLedger(question);
     heardOf(changes.newest().position());
+    lastAnswer = changes;
     return changes;
   }
 }

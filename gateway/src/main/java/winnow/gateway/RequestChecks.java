@@ -23,6 +23,17 @@ public final class RequestChecks {
     }
   }
 
+  public static void checkFetch(Api.Fetch fetch) {
+    checkRead(fetch.ids(), fetch.at());
+    if (fetch.at() == 0 || fetch.history().isNone()) {
+      throw invalid("a fetch needs at and history; take both from the reply of a read");
+    }
+    Api.Referents referents = fetch.referents();
+    atMost(referents.objects(), Api.MAX_READ_IDS, "referents in one fetch");
+    atMost(referents.bytes(), Api.MAX_REFERENT_BYTES, "bytes of referents in one fetch");
+    atMost(referents.skip().length, Api.MAX_READ_IDS, "ids to skip");
+  }
+
   static void checkReferrers(long id, long from, long limit) {
     inRange(from, "the page's first id");
     inRange(id, "id");

@@ -127,7 +127,7 @@ final class SnapshotReads {
   }
 
   /** A copy that has each object's last change can answer, however far it is from {@code at}. */
-  private List<Stored> askStores(
+  List<Stored> askStores(
       long[] ids, long at, IntToLongFunction settled, long maxBytes, boolean whole) {
     int partitions = cluster.topology().partitions();
     Allowance bytes =

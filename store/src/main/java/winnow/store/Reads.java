@@ -1,5 +1,6 @@
 package winnow.store;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -33,6 +34,28 @@ final class Reads {
   StoreCalls.ReadResult read(StoreCalls.Read request) {
     replica.awaitPosition(request.need());
     return contents.metering().run(MemoryUse.ANSWERS, () -> lookUp(request));
+  }
+
+  StoreCalls.ReadResult readWhatFits(StoreCalls.ReadWhatFits request) {
+    replica.awaitPosition(request.read().need());
+    return contents
+        .metering()
+        .run(MemoryUse.ANSWERS, () -> lookUp(narrow(request.read(), request.largest())));
+  }
+
+  private StoreCalls.Read narrow(StoreCalls.Read read, long largest) {
+    LongArrayList fitting = new LongArrayList();
+    long left = read.maxBytes();
+    for (long id : read.ids()) {
+      Header header = missing(id) == State.RECLAIMED ? null : contents.at(id, read.at());
+      long bytes = header == null ? Long.MAX_VALUE : header.bytes(replica.rows());
+      if (bytes <= Math.min(left, largest)) {
+        fitting.add(id);
+        left -= bytes;
+      }
+    }
+    return new StoreCalls.Read(
+        read.partition(), read.need(), read.at(), fitting.toLongArray(), read.maxBytes());
   }
 
   private Job<StoreCalls.ReadResult> lookUp(StoreCalls.Read request) {

@@ -1,12 +1,15 @@
 package winnow.model.message;
 
 import java.util.List;
+import winnow.model.HistoryId;
 
 /** The requests and replies of the public interface, apart from any transport. */
 public final class Api {
   public static final int MAX_IDS = 1_000_000;
   public static final int MAX_READ_IDS = 10_000;
   public static final long MAX_READ_BYTES = 128L << 20;
+
+  public static final int MAX_REFERENT_BYTES = 2 << 20;
 
   /** Writes, and separately checks, in one commit. */
   public static final int MAX_WRITES = 100_000;
@@ -70,6 +73,16 @@ public final class Api {
 
   /** It is not prepared, since these objects have other versions. It keeps its locks. */
   public record Conflicts(long[] ids) implements Vote {}
+
+  /**
+   * What a fetch brings along: so many objects of so many bytes together, but none that is larger
+   * than {@code largest} or is in {@code skip}.
+   */
+  public record Referents(long objects, long bytes, long largest, long[] skip) {
+    public static final Referents NONE = new Referents(0, 0, 0, new long[0]);
+  }
+
+  public record Fetch(long[] ids, long at, HistoryId history, Referents referents) {}
 
   public record Snapshot(long tid, List<StoreCalls.Stored> objects) {}
 

@@ -46,6 +46,28 @@ public final class StoreCalls {
     }
   }
 
+  /**
+   * Reads as many of the objects as fit in its {@code maxBytes}. It leaves out any that is not
+   * present or has more than {@code largest} bytes.
+   */
+  @RequestId(0xe9462de3d507d7c5L)
+  public record ReadWhatFits(Read read, long largest) implements Request<ReadResult> {
+    @Override
+    public int partition() {
+      return read.partition();
+    }
+
+    @Override
+    public boolean brief() {
+      return read.brief();
+    }
+
+    @Override
+    public boolean needsSameTerm() {
+      return true;
+    }
+  }
+
   /** The answer to a {@link Read}. */
   public sealed interface ReadResult {}
 

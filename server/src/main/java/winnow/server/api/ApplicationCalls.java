@@ -15,6 +15,7 @@ import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import winnow.gateway.Database;
 import winnow.gateway.Refusal;
+import winnow.gateway.RequestChecks;
 import winnow.model.HistoryId;
 import winnow.model.message.Api;
 import winnow.model.message.IndexCalls;
@@ -30,6 +31,7 @@ import winnow.v1.Done;
 import winnow.v1.ExplainReply;
 import winnow.v1.ExplainRequest;
 import winnow.v1.Failure;
+import winnow.v1.FetchRequest;
 import winnow.v1.FinishRequest;
 import winnow.v1.IdsReply;
 import winnow.v1.IdsRequest;
@@ -47,6 +49,8 @@ import winnow.v1.Write;
 /** Translates the calls of the service {@code Winnow} for the database, which checks content. */
 final class ApplicationCalls {
   private static final int DEFAULT_REFERRERS = 1_000;
+  private static final int DEFAULT_REFERENT_BYTES = 256 << 10;
+  private static final int DEFAULT_LARGEST_REFERENT = 64 << 10;
 
   private final Lanes lanes;
   private final Bulk bulk;
@@ -71,6 +75,7 @@ final class ApplicationCalls {
         Call.holding(
             WinnowGrpc.getVersionsMethod(),
             (request, exchange) -> read(request, false, exchange::encode)),
+        Call.holding(WinnowGrpc.getFetchMethod(), this::fetch),
         Call.of(WinnowGrpc.getCommitMethod(), this::commit),
         Call.holding(WinnowGrpc.getPrepareMethod(), this::prepare),
         Call.of(WinnowGrpc.getFinishMethod(), this::finish),
@@ -135,24 +140,57 @@ final class ApplicationCalls {
     return readMemory.read(
         ids.length,
         maxBytes ->
-            lanes
-                .run(
-                    database ->
-                        database.named(
-                            () ->
-                                whole
-                                    ? database.readWithin(ids, at, history, maxBytes)
-                                    : Optional.of(database.versions(ids, at, history)),
-                            found -> found.map(Api.Snapshot::tid).orElse(0L)))
-                .thenCompose(
-                    found ->
-                        found.answer().isEmpty()
-                            ? CompletableFuture.completedFuture(Optional.empty())
-                            : bulk.convert(
-                                    workToConvert(found.answer().get()),
-                                    () -> reply(found.answer().get(), found.history()))
-                                .thenCompose(encode)
-                                .thenApply(Optional::of)));
+            tryRead(
+                database ->
+                    whole
+                        ? database.readWithin(ids, at, history, maxBytes)
+                        : Optional.of(database.versions(ids, at, history)),
+                encode));
+  }
+
+  private CompletableFuture<HttpResponse> fetch(FetchRequest request, Call.Exchange exchange) {
+    var referents =
+        new Api.Referents(
+            Integer.toUnsignedLong(request.getReferents()),
+            orDefault(request.getReferentBytes(), DEFAULT_REFERENT_BYTES),
+            orDefault(request.getLargestReferent(), DEFAULT_LARGEST_REFERENT),
+            array(request.getSkipCount(), request::getSkip));
+    var fetch =
+        new Api.Fetch(
+            array(request.getIdsCount(), request::getIds),
+            request.getAt(),
+            historyIn(request.getHistory()),
+            referents);
+    RequestChecks.checkFetch(fetch);
+    return readMemory.read(
+        fetch.ids().length + (int) referents.objects(),
+        referents.objects() == 0 ? 0 : referents.bytes(),
+        maxBytes -> tryRead(database -> database.fetchWithin(fetch, maxBytes), exchange::encode));
+  }
+
+  /** It completes with nothing if the read gives nothing. */
+  private <T> CompletableFuture<Optional<T>> tryRead(
+      Function<Database, Optional<Api.Snapshot>> read,
+      Function<? super ReadReply, CompletableFuture<T>> encode) {
+    return lanes
+        .run(
+            database ->
+                database.named(
+                    () -> read.apply(database), found -> found.map(Api.Snapshot::tid).orElse(0L)))
+        .thenCompose(
+            found ->
+                found.answer().isEmpty()
+                    ? CompletableFuture.completedFuture(Optional.empty())
+                    : bulk.convert(
+                            workToConvert(found.answer().get()),
+                            () -> reply(found.answer().get(), found.history()))
+                        .thenCompose(encode)
+                        .thenApply(Optional::of));
+  }
+
+  /** For an unsigned field that may be left out. */
+  static long orDefault(int given, long otherwise) {
+    return given == 0 ? otherwise : Integer.toUnsignedLong(given);
   }
 
   CompletableFuture<CommitReply> commit(CommitRequest request) {

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import winnow.v1.FetchRequest;
 import winnow.v1.OperatorGrpc;
 import winnow.v1.ReadRequest;
 import winnow.v1.StatusRequest;
@@ -90,7 +91,8 @@ record Call(
 
   /** Whether a reply at this path may be sent while it is written. */
   boolean mayReplyInPieces(String path) {
-    return streams || (prototype instanceof ReadRequest && path.equals(jsonPath()));
+    boolean reads = prototype instanceof ReadRequest || prototype instanceof FetchRequest;
+    return streams || (reads && path.equals(jsonPath()));
   }
 
   String jsonPath() {

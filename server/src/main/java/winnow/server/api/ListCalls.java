@@ -41,7 +41,7 @@ final class ListCalls {
   private CompletableFuture<HttpResponse> commits(
       ListCommitsRequest request, Call.Exchange exchange) {
     HistoryId history = ApplicationCalls.historyIn(request.getHistory());
-    long limit = limit(request.getLimit());
+    long limit = ApplicationCalls.orDefault(request.getLimit(), DEFAULT_LIMIT);
     return page(
         limit,
         exchange,
@@ -55,7 +55,7 @@ final class ListCalls {
   private CompletableFuture<HttpResponse> versions(
       ListVersionsRequest request, Call.Exchange exchange) {
     HistoryId history = ApplicationCalls.historyIn(request.getHistory());
-    long limit = limit(request.getLimit());
+    long limit = ApplicationCalls.orDefault(request.getLimit(), DEFAULT_LIMIT);
     return page(
         limit,
         exchange,
@@ -75,10 +75,6 @@ final class ListCalls {
             entries * Api.MAX_METADATA_BYTES, Api.LISTED_METADATA_BYTES + Api.MAX_METADATA_BYTES);
     return memory.reserve(
         entries * BYTES_PER_ENTRY + metadata, () -> lanes.run(fetch).thenCompose(exchange::encode));
-  }
-
-  private static long limit(int asked) {
-    return asked == 0 ? DEFAULT_LIMIT : Integer.toUnsignedLong(asked);
   }
 
   private static ListCommitsReply commitsReply(Named<Api.CommitList> list) {

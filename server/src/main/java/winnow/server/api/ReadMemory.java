@@ -57,7 +57,12 @@ final class ReadMemory {
   }
 
   <T> CompletableFuture<T> read(int ids, Attempt<T> attempt) {
-    return start(ids, (long) BYTES_PER_OBJECT * ids, attempt);
+    return read(ids, 0, attempt);
+  }
+
+  /** For a read that is meant to fill so many bytes. */
+  <T> CompletableFuture<T> read(int ids, long bytes, Attempt<T> attempt) {
+    return start(ids, (long) BYTES_PER_OBJECT * ids + bytes, attempt);
   }
 
   /** For a fetch whose largest size is known beforehand, and which is therefore tried once. */

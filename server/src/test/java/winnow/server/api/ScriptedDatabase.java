@@ -228,6 +228,11 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
   }
 
   @Override
+  public Optional<Api.Snapshot> fetchWithin(Api.Fetch fetch, long maxBytes) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public Api.CommitList listCommits(long before, HistoryId history, long limit) {
     throw new UnsupportedOperationException();
   }

@@ -1,8 +1,9 @@
 package winnow.simulator.cluster;
 
-import java.util.HashMap;
-import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import winnow.gateway.Database;
@@ -46,7 +47,7 @@ public final class Client {
   private final Answers answers;
 
   /** What came with the TIDs of commits and pages. Half of them are sent back with it. */
-  private final Map<Long, HistoryId> histories = new HashMap<>();
+  private final NavigableMap<Long, HistoryId> histories = new TreeMap<>();
 
   public Client(Fleet fleet) {
     this.fleet = fleet;
@@ -146,6 +147,27 @@ public final class Client {
                       .readWithin(ids, at, historyOf(at), Api.MAX_READ_BYTES)
                       .orElseThrow(() -> Refusal.readOver(Api.MAX_READ_BYTES)));
       answers.read(asked, ids, at, snapshot);
+      return snapshot;
+    } catch (Refusal refusal) {
+      answers.readRefused(at, refusal);
+      throw refusal;
+    }
+  }
+
+  /** The newest TID, up to this one, that has come with its history. */
+  public Optional<Long> namedTidUpTo(long tid) {
+    return Optional.ofNullable(histories.floorKey(tid)).filter(found -> found > 0);
+  }
+
+  /** The TID must have come with its history. */
+  public Api.Snapshot fetch(long[] ids, long at, Api.Referents referents) {
+    Answers.Asked asked = answers.ask();
+    var fetch = new Api.Fetch(ids, at, Objects.requireNonNull(histories.get(at)), referents);
+    try {
+      Api.Snapshot snapshot =
+          call(TIMEOUT_MS, database -> database.fetchWithin(fetch, Api.MAX_READ_BYTES))
+              .orElseThrow();
+      answers.fetched(asked, fetch, snapshot);
       return snapshot;
     } catch (Refusal refusal) {
       answers.readRefused(at, refusal);

@@ -4,15 +4,19 @@ import static winnow.simulator.oracle.Violation.Kind.RECLAIMED_IN_WINDOW;
 import static winnow.simulator.oracle.Violation.Kind.UNCLEAN_AUDIT;
 import static winnow.simulator.oracle.Violation.Kind.WRONG_ANSWER;
 
+import com.google.common.primitives.Longs;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import winnow.gateway.Refusal;
 import winnow.ledger.feed.ChangePage;
 import winnow.model.Ids;
+import winnow.model.log.Write;
 import winnow.model.message.Api;
 import winnow.model.message.AuditCalls;
 import winnow.model.message.ExplainCalls;
@@ -115,6 +119,34 @@ public final class Answers {
     long goneBy = Math.max(at == 0 ? asked.seenGone() : tid, newestExecute(snapshot));
     snapshot.objects().forEach(object -> checkObject(object, tid, goneBy));
     known = Math.max(known, tid);
+  }
+
+  /** The objects asked for are judged like a read's. Each referent must follow a referrer. */
+  public void fetched(Asked asked, Api.Fetch fetch, Api.Snapshot snapshot) {
+    List<StoreCalls.Stored> all = snapshot.objects();
+    int count = Math.min(fetch.ids().length, all.size());
+    read(asked, fetch.ids(), fetch.at(), new Api.Snapshot(snapshot.tid(), all.subList(0, count)));
+    Api.Referents budget = fetch.referents();
+    Set<Long> barred = new HashSet<>(Graph.list(Longs.concat(fetch.ids(), budget.skip())));
+    Set<Long> referred = new HashSet<>();
+    long bytes = 0;
+    for (int i = 0; i < all.size(); i++) {
+      StoreCalls.Stored object = all.get(i);
+      if (i >= count) {
+        checkObject(object, fetch.at(), fetch.at());
+        long size = Write.bytes(object.refs(), object.body().length);
+        bytes += size;
+        if (object.state() != StoreCalls.State.PRESENT
+            || !referred.contains(object.id())
+            || !barred.add(object.id())
+            || size > budget.largest()
+            || bytes > budget.bytes()
+            || i - count >= budget.objects()) {
+          throw new Violation(WRONG_ANSWER, "a fetch should not bring " + object.id() + " along");
+        }
+      }
+      referred.addAll(Graph.list(object.refs()));
+    }
   }
 
   public void readRefused(long at, Refusal refusal) {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import winnow.gateway.Refusal;
+import winnow.model.Ids;
 import winnow.model.log.Entry;
 import winnow.model.log.Notice;
 import winnow.model.log.SweepRecord;
@@ -49,6 +50,7 @@ public final class Workload {
       keepDoing(habits.thinkMs(), () -> submit(edits.any()));
     }
     keepDoing(600, this::look);
+    keepDoing(800, this::fetch);
     keepDoing(1_000, client::status);
     keepDoing(500, this::follow);
     keepDoing(2_000, this::undo);
@@ -169,6 +171,19 @@ public final class Workload {
                 dice.below(dice.chance(0.5) ? snapshots.size() : Math.min(4, snapshots.size()))));
       }
     }
+  }
+
+  /** Mostly at the newest TID that a client has been given, which some copies have yet to reach. */
+  private void fetch() {
+    long highest = dice.chance(0.6) ? Long.MAX_VALUE : dice.among(oracle.window().recentCommits());
+    long[] ids = {dice.chance(0.4) ? Ids.ROOT : dice.among(oracle.graph().present()).id()};
+    var referents =
+        new Api.Referents(
+            dice.oneOf(0, 3, 100),
+            dice.oneOf(200, Api.MAX_REFERENT_BYTES),
+            dice.oneOf(50, Api.MAX_REFERENT_BYTES),
+            new long[] {dice.among(oracle.graph().all()).id()});
+    client.namedTidUpTo(highest).ifPresent(at -> client.fetch(ids, at, referents));
   }
 
   private long pageStart() {

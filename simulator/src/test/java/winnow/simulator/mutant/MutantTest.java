@@ -42,7 +42,12 @@ class MutantTest {
   }
 
   static Stream<ToldMutants.Told> told() {
-    return Stream.of(ToldMutants.ALL, JudgeMutants.TOLD, PrepareMutants.TOLD, UndoMutants.TOLD)
+    return Stream.of(
+            ToldMutants.ALL,
+            JudgeMutants.TOLD,
+            PrepareMutants.TOLD,
+            UndoMutants.TOLD,
+            FetchMutants.TOLD)
         .flatMap(List::stream)
         .filter(told -> isWanted(told.mutant()));
   }
