@@ -2,6 +2,7 @@ package winnow.gateway;
 
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -48,7 +49,10 @@ public final class Rescues {
   public long relink(
       Optional<Order.Ticket> brought, long[] ids, long parentId, Consumer<Stored> check) {
     Order.Ticket ticket = usable(brought);
-    String requestId = Api.RELINK_PREFIX + "%d/%d/%d".formatted(ticket.nonce(), ids[0], parentId);
+    // Only a call with all the same ids is a repeat.
+    long allIds =
+        Arrays.stream(ids).reduce((sum, id) -> HashCommon.murmurHash3(~sum) + id).orElseThrow();
+    String requestId = Api.RELINK_PREFIX + "%d/%d/%d".formatted(ticket.nonce(), allIds, parentId);
     return once(
         requestId,
         TRIES,

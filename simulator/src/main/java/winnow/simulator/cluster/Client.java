@@ -286,13 +286,17 @@ public final class Client {
 
   /** The same for a relink. */
   public Supplier<Long> relink(Order.Ticket ticket, long id, long parent) {
-    fleet.oracle().undos().relinkAsked(id, parent, ticket.position());
+    return relink(ticket, new long[] {id}, parent);
+  }
+
+  public Supplier<Long> relink(Order.Ticket ticket, long[] ids, long parent) {
+    for (long id : ids) {
+      fleet.oracle().undos().relinkAsked(id, parent, ticket.position());
+    }
     return () ->
         call(
             TIMEOUT_MS,
-            database ->
-                new Rescues(database)
-                    .relink(Optional.of(ticket), new long[] {id}, parent, _ -> {}));
+            database -> new Rescues(database).relink(Optional.of(ticket), ids, parent, _ -> {}));
   }
 
   public long declare(boolean bodiesHoldIds) {

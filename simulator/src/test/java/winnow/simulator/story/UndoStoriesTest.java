@@ -411,6 +411,19 @@ class UndoStoriesTest {
     return refusal;
   }
 
+  @Test
+  void aRelinkOfMoreObjectsIsNotTakenForARepeatBecauseOfItsTicket() {
+    story.order(new Order.Pause("accident"));
+    story.unlink(parent, folder[5]);
+    story.unlink(parent, folder[6]);
+    Order.Ticket ticket = ticket();
+    story.ask(story.client.relink(ticket, folder[5], parent));
+
+    story.ask(story.client.relink(ticket, new long[] {folder[5], folder[6]}, parent));
+
+    assertThat(newest(parent).refs()).endsWith(folder[5], folder[6]);
+  }
+
   private void relinkMeanwhile(Order.Ticket ticket, long id) {
     var relink = story.client.relink(ticket, id, parent);
     story.client.loop().fork(() -> catchThrowable(relink::get) == null);
