@@ -59,6 +59,5 @@ Each was read in the code or seen once, by a model. None has a test. Remove a li
 - The cache counts serialized bytes.
 - With most gateways frozen, the doubling waits can use up a call's timeout. A frozen gateway still gets calls while the others fail their probes too. Relinks run one at a time on a gateway, and backed up at 25 a second.
 - The time of an import's closing check was not measured at scale.
-- `restore-subtree` does not see an earlier copy that was moved to another parent.
 - Not run: the connection limit under floods; all stores full at once; an upgrade on a full disk.
   No record has been checked with a recovery that loses commits, or with heavy faults at 4,000 commits/s.

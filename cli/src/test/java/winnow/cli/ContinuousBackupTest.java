@@ -36,6 +36,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import winnow.backup.DirectClient;
 import winnow.backup.Progress;
 import winnow.backup.continuous.Backup;
+import winnow.backup.continuous.EarlierCopies;
 import winnow.backup.continuous.Restore;
 import winnow.backup.continuous.Subtree;
 import winnow.backup.continuous.SubtreeRestore;
@@ -47,6 +48,7 @@ import winnow.model.message.Api;
 import winnow.testkit.JavaProcess;
 import winnow.testkit.TestCluster;
 import winnow.testkit.Time;
+import winnow.transfer.CopyMark;
 import winnow.transfer.TransferFailure;
 import winnow.v1.CommitRequest;
 import winnow.v1.ReadRequest;
@@ -502,6 +504,45 @@ class ContinuousBackupTest {
 
     assertThat(command(ObjectArrays.concat(restore, "--again")).exitCode()).isZero();
     assertThat(client.read(0).getRefsList()).hasSize(2);
+  }
+
+  @Test
+  void aCopyThatWasMovedToAnotherParentIsNotMadeAgainUnasked() {
+    long archive = child(0, "archive");
+    long top = reclaimedAfterABackup();
+    restoreSubtree(top);
+    long copy = client.read(0).getRefsList().getLast();
+    client.update(
+        tx -> {
+          tx.unlink(0, copy);
+          tx.link(archive, copy);
+        });
+
+    Output second = restoreSubtree(top);
+
+    assertThat(client.read(0).getRefsList()).containsExactly(archive);
+    assertThat(second.exitCode()).isOne();
+    assertThat(second.err()).contains("already has " + copy, "--again");
+
+    // As if the ids had jumped so far that the backup must say which of them exist.
+    var subtree =
+        new Subtree(client, folder, Catalog.read(folder), OptionalLong.empty(), new IdSet(), top);
+    for (long taken = 0; taken <= CopyMark.PERIOD; taken += Api.MAX_IDS) {
+      client.allocate(Api.MAX_IDS);
+    }
+    EarlierCopies copies = new EarlierCopies(client);
+    assertThatThrownBy(() -> copies.requireNoneReachable(subtree, 1))
+        .hasMessageContaining("jumped too far");
+
+    CommitRequest.Builder afterTheJump = CommitRequest.newBuilder();
+    afterTheJump.addWritesBuilder().setId(client.allocate(1));
+    client.operator().pause("keeps the newest object");
+    client.commit(afterTheJump.build());
+    backUpOnce();
+    OptionalLong at = OptionalLong.of(subtree.tid());
+    var fromNewer = new Subtree(client, folder, Catalog.read(folder), at, new IdSet(), top);
+    assertThatThrownBy(() -> copies.requireNoneReachable(fromNewer, 1))
+        .hasMessageContaining("already has " + copy);
   }
 
   @Test

@@ -46,7 +46,12 @@ public record IdLine(long id, long wallMicros) {
    */
   public static long afterRestore(long id, long tid, long importTid, RandomGenerator random) {
     long now = importTid - 1;
-    long from = Math.max(Math.max(id, tid), EACH_MICROSECOND * Math.min(tid, LATEST_MICROS));
+    long from = Math.max(Math.max(id, tid), leastAfterRestore(tid));
     return new IdLine(from, tid).skipFrom(from, tid, now, random) + Ids.LOST;
+  }
+
+  /** A database that is restored at this TID or later gives no id below this. */
+  public static long leastAfterRestore(long tid) {
+    return EACH_MICROSECOND * Math.min(tid, LATEST_MICROS);
   }
 }

@@ -5,6 +5,7 @@ import java.util.OptionalLong;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
+import winnow.model.IdSet;
 import winnow.model.message.Api;
 
 /**
@@ -15,7 +16,10 @@ public final class CopyMark {
   /** On each side of the new top. An application uses its ids one after another. */
   private static final int UNUSED_IDS = 16;
 
-  private static final long BITS = (1 << 24) - 1;
+  /** One id in so many has a given mark. */
+  public static final long PERIOD = 1 << 24;
+
+  private static final long BITS = PERIOD - 1;
 
   private final long original;
   private final long mark;
@@ -29,7 +33,7 @@ public final class CopyMark {
   public long newId(LongUnaryOperator allocate) {
     while (true) {
       long first = allocate.applyAsLong(Api.MAX_IDS);
-      long offset = (mark - first) & BITS;
+      long offset = firstFrom(first) - first;
       if (UNUSED_IDS <= offset && offset < Api.MAX_IDS - UNUSED_IDS) {
         return first + offset;
       }
@@ -44,6 +48,21 @@ public final class CopyMark {
       }
     }
     return OptionalLong.empty();
+  }
+
+  /** The ids with this mark from one id up to, but not including, another. */
+  public LongStream markedBetween(long from, long end) {
+    return LongStream.iterate(firstFrom(from), id -> id < end, id -> id + PERIOD);
+  }
+
+  /** Those of a set's ids that have this mark. */
+  public LongStream markedIn(IdSet ids) {
+    return LongStream.iterate(ids.next(original), id -> id >= 0, id -> ids.next(firstFrom(id + 1)))
+        .filter(id -> (id & BITS) == mark);
+  }
+
+  private long firstFrom(long id) {
+    return id + ((mark - id) & BITS);
   }
 
   private static long[] around(long id) {

@@ -27,6 +27,7 @@ public final class Subtree {
   final IdSet leftOut;
   final IdSet members = new IdSet();
   final IdSet lostInState = new IdSet();
+  long highestIdInState;
   private final List<String> notes = new ArrayList<>();
   private long shared;
   private IdSet formerParents = new IdSet();
@@ -108,6 +109,7 @@ public final class Subtree {
       }
       members.addAll(leftOut.isEmpty() ? all : walk(client, graph, from, ids.objects(), leftOut));
       lostInState.addAll(ids.lost());
+      highestIdInState = ids.objects().last();
       return from;
     }
   }

@@ -1,7 +1,6 @@
 package winnow.backup.continuous;
 
 import com.google.common.base.Joiner;
-import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
@@ -23,7 +22,6 @@ import winnow.transfer.TransferFailure;
 import winnow.v1.AddHoldRequest;
 import winnow.v1.CommitRequest;
 import winnow.v1.Failure;
-import winnow.v1.ReadRequest;
 import winnow.v1.StatusReply;
 import winnow.v1.StoredObject;
 import winnow.v1.Write;
@@ -35,7 +33,7 @@ import winnow.v1.Write;
  * The last commit links the tops, so applications see all or nothing. A short hold keeps the
  * objects until then. If this is interrupted, the hold lapses and they go like any orphans.
  *
- * <p>Each new top's id has a {@link CopyMark}, so a later run can tell that the parent has a copy.
+ * <p>Each new top's id has a {@link CopyMark}, so a later run can find the copy.
  */
 public final class SubtreeRestore {
   /** So many empty objects fit every node's memory. */
@@ -63,25 +61,6 @@ public final class SubtreeRestore {
     this.client = client;
     this.subtree = subtree;
     oldIds = subtree.members.toArray();
-  }
-
-  /** Throws if the parent refers to what an earlier run made of the old top. */
-  public static void requireNoCopy(WinnowClient client, StoredObject parent, long oldTop) {
-    OptionalLong copy =
-        new CopyMark(oldTop)
-            .findAmong(Longs.toArray(parent.getRefsList()), ids -> areAllAbsent(client, ids));
-    if (copy.isPresent()) {
-      throw new TransferFailure(
-          ("%d already refers to %d, whose id marks it as an earlier run's copy of %d, so nothing"
-                  + " more was linked. If you want another copy, add --again")
-              .formatted(parent.getId(), copy.getAsLong(), oldTop));
-    }
-  }
-
-  private static boolean areAllAbsent(WinnowClient client, long[] ids) {
-    ReadRequest request = ReadRequest.newBuilder().addAllIds(Longs.asList(ids)).build();
-    return client.versions(request).getObjectsList().stream()
-        .allMatch(object -> object.getState() == StoredObject.State.ABSENT);
   }
 
   /**
@@ -148,7 +127,7 @@ public final class SubtreeRestore {
       }
       if (e.error() == Failure.Error.INVALID && !again) {
         StoredObject under = client.read(parent);
-        newTops.keySet().forEach(top -> requireNoCopy(client, under, top));
+        newTops.keySet().forEach(top -> new EarlierCopies(client).requireNoneUnder(under, top));
       }
       throw e;
     }

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import winnow.backup.continuous.EarlierCopies;
 import winnow.backup.continuous.Subtree;
 import winnow.backup.continuous.SubtreeRestore;
 import winnow.backup.folder.Catalog;
@@ -81,7 +82,9 @@ public final class RestoreSubtreeCommand extends ClusterCommand {
       description = "Gives an empty body to each object whose body is lost in the backup.")
   boolean lostAsEmpty;
 
-  @Option(names = "--again", description = "Links a copy although the parent has an earlier run's.")
+  @Option(
+      names = "--again",
+      description = "Links a copy although the database has an earlier run's.")
   boolean again;
 
   @Option(
@@ -126,8 +129,9 @@ public final class RestoreSubtreeCommand extends ClusterCommand {
         return reportEarlierRun(client, screen, copies);
       }
     }
+    EarlierCopies earlier = new EarlierCopies(client);
     if (!again) {
-      ids.forEach(id -> SubtreeRestore.requireNoCopy(client, under, id));
+      ids.forEach(id -> earlier.requireNoneUnder(under, id));
     }
     OptionalLong tid = at == null ? OptionalLong.empty() : OptionalLong.of(at);
     Catalog catalog = Catalog.read(folder, note -> screen.note("winnow: " + note));
@@ -156,6 +160,9 @@ public final class RestoreSubtreeCommand extends ClusterCommand {
           "these objects' bodies were damaged in every copy: "
               + lost
               + ". An earlier --at may have older versions. With --lost-as-empty they come back empty");
+    }
+    if (!again) {
+      earlier.requireNoneReachable(subtree, EarlierCopies.MOST_IDS_ASKED);
     }
     SubtreeRestore graft = new SubtreeRestore(client, subtree);
     long linked =

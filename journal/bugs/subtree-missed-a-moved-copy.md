@@ -1,0 +1,17 @@
+# `restore-subtree` missed a copy that had been moved
+
+- **Found by** reading, and shown by an independent tester (a model).
+- **How it showed.** A folder was restored under the root and then moved to its place. The same command again exited 0, with a second copy of the old contents. The manual says that this needs `--again`.
+- **Cause.** Only the references of `--under` were searched for a [marked id](subtree-map-of-the-loser.md).
+- **Fix.** One id in 2^24 has the mark, and a copy is newer than everything in the restored state. `EarlierCopies` asks for the version of each such id up to the next unused one, and `explain` says whether the root reaches it.
+  So the orphans of an interrupted run, and a copy that was deleted, do not stop a new run.
+- **Jumps.** A restart of the ledger adds 5 million marked ids for each day that it had run. Past 10 million, the backup's newest state says which exist, and only those above it are asked for. If those are too many as well, the command refuses.
+
+| option | why not |
+| --- | --- |
+| A list of copies in the ledger | It grows for ever, and backups, exports and salvage would have to carry it |
+| Search only the backup | It may have stopped before the first run |
+| A scan of the stores | A new call that reads every partition, where one small read usually does |
+
+- **What is left.** Two runs at once under different parents each link a copy, as each was told to. If a marked object exists, the check needs a collector. A real jump of 10 million was not timed.
+- **Test.** `ContinuousBackupTest.aCopyThatWasMovedToAnotherParentIsNotMadeAgainUnasked`, which failed before.
