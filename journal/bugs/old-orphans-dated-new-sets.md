@@ -42,6 +42,27 @@ By reading, a survivor's date also left out a mark that is kept in a bitmap.
 | Bound the lag by the oldest mark in the cluster | no | It needs a field in the heartbeat, and one detached set in use would void it |
 
 - **What it costs.** Nothing while the queue is under a second late. After that, the leading copy reads one paced row for each late candidate at most, and more if it must read a list again. It was not timed.
-- **Left.** A write to a leaf with parent pointers keeps its whole detached tree for another window. The top's row does not show that, so under a pause or a question the tree still counts from its own window. `soDoesOneThatIsHeldUnderAPause` is expected to fail.
-  The saturated run on real processes has not been repeated.
+- **Left.** The saturated run on real processes has not been repeated.
 - **Tests.** `ReclaimLagStoriesTest`, and `CascadeTest.theLagOfWhatAReleaseQueuesRunsFromTheWindowsEnd`. Random seeds keep only the lower bound, since under faults work that is not known to be done must count.
+
+## Later uses above a candidate
+
+A write to a leaf with parent pointers keeps its whole detached tree for another window. The top's row does not show that. A sweep finds the use, but under a pause or a question none searches.
+So the tree counted from its own window, while its true lag was 1.6 s. `preview` had the same fault, since it read only the top's row. `explain` already walked up.
+
+**Fix.** `TrashWalk` reads the marked objects above an orphan, and takes their latest due TID. `OldestCandidate` uses it for the oldest candidate that no sweep may search from, and `preview` for each top that has a referrer.
+
+It cannot make the lag too low. A commit that adds or drops a reference uses its target, so whatever reaches an object, or did at its own last use, is due no later than that object.
+Rows are read at different moments, though, so a path may be cut just before the object above it is written. A use during the walk therefore counts as one at its start.
+
+| option | built | result |
+| --- | --- | --- |
+| Let a sweep search under a pause, and never condemn | no | It stops only at uses inside the window, and a pause outlasts those. Under a question every member is an anchor. It would also write ranks to the log |
+| Keep a last use for each mark | no | Too low: in a plain tree a leaf keeps nothing. It also misses a holder that another commit detached |
+| Use `explain`'s walk | no | It keeps its path, so it stops at 500,000 objects. The default limit asks about larger sets |
+| A walk that only reads, and holds bitmaps | yes | The stories pass |
+
+- **What it costs.** Nothing for a top with no referrer. Otherwise one paced reading of what is above it, and then one small request a second to each partition that the walk came to.
+  Any use of an orphan there has it made again, after a rest four times as long. A second walk, down from the use, spares the list's other candidates a walk each. None of this was timed.
+- **Left.** The lag is too high until the walk ends, and each partition with a candidate in one set walks that set. `preview` and `explain` must answer quickly, so in a very large set they may miss the use.
+- **Tests.** Four cases in `ReclaimLagStoriesTest`, and `ExplainTest.aSaveOfALeafWithAParentPointerPutsOffTheDueTimeOfItsTree`, failed first.

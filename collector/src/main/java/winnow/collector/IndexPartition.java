@@ -13,6 +13,7 @@ import winnow.collector.judge.JudgeService;
 import winnow.collector.purge.Purger;
 import winnow.collector.reading.IndexClient;
 import winnow.collector.reading.ReclaimedLookup;
+import winnow.collector.reading.TrashWalkService;
 import winnow.collector.rebuild.HintSetter;
 import winnow.collector.safety.Witness;
 import winnow.collector.search.SearchService;
@@ -30,6 +31,7 @@ final class IndexPartition implements PartitionState<Share> {
   private final Witness witness;
   private final Index index;
   private final TrashService trash;
+  private final TrashWalkService trashWalks;
 
   private final Sweeper sweeper;
   private final Purger purger;
@@ -40,6 +42,7 @@ final class IndexPartition implements PartitionState<Share> {
     ReclaimHistory history = new ReclaimHistory(replica, limits.paging().historyBytes());
     index = new Index(replica, limits, this::beforeUse, history);
     trash = new TrashService(replica, index);
+    trashWalks = new TrashWalkService(replica, index);
 
     ReclaimedLookup.serve(replica);
     HintSetter.serve(replica, index);
@@ -116,6 +119,7 @@ final class IndexPartition implements PartitionState<Share> {
   private void beforeUse(Row old) {
     witness.beforeUse(old);
     trash.beforeUse(old);
+    trashWalks.beforeUse(old);
   }
 
   private IndexCalls.Referrers referrers(IndexCalls.GetReferrers request) {

@@ -306,6 +306,18 @@ class ExplainTest {
   }
 
   @Test
+  void aSaveOfALeafWithAParentPointerPutsOffTheDueTimeOfItsTree() {
+    long[] tree = scene.plant(ROOT, 200, 3, true);
+    long detach = detach(tree[0]);
+    scene.edit().link(tree[199]).commit();
+
+    long lastUse = explain(tree[0]).lastUse();
+
+    assertThat(lastUse).isGreaterThan(detach);
+    assertThat(preview(0, 100).subtrees()).extracting(Subtree::lastUse).containsExactly(lastUse);
+  }
+
+  @Test
   void totalsThatLeaveCandidatesOutSaySo() {
     scene.ledger.append(new Notice.Pause("a test"));
     long since = scene.ledger.position();

@@ -34,6 +34,11 @@ public final class Approvals {
     parked.computeIfAbsent(commit, _ -> new ArrayList<>()).add(start);
   }
 
+  /** Whether a job waits for the answer about this commit. */
+  public boolean isAwaited(long commit) {
+    return parked.containsKey(commit);
+  }
+
   /** In a fiber: the terms as they are now. */
   LimitCalls.Terms fetch() {
     long nowMs = replica.loop().millis();

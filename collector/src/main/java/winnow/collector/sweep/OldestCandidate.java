@@ -4,10 +4,12 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.PriorityQueue;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import winnow.collector.index.CandidateQueue;
 import winnow.collector.index.Index;
 import winnow.collector.index.Row;
+import winnow.collector.reading.TrashWalk;
 import winnow.model.IdSet;
 import winnow.replica.Replica;
 
@@ -19,6 +21,9 @@ import winnow.replica.Replica;
  * the leading copy reads the rows of its first lists, until it meets a candidate that does wait.
  * What it learns stays true, because due TIDs only rise, and an object that is cut off again or
  * loses its support is queued again.
+ *
+ * <p>A candidate's row does not show a later use of garbage above it. A sweep would find that use,
+ * so only where none may search does this look for it.
  */
 final class OldestCandidate {
   private static final long LATE_MS = 1_000;
@@ -31,7 +36,11 @@ final class OldestCandidate {
   private final Replica replica;
   private final Index index;
   private final CandidateQueue queue;
+  private final LaterUses laterUses;
   private final LongSupplier settledThrough;
+
+  /** Whether a pause, a hold or a question keeps the sweeps from a commit's orphans. */
+  private final LongPredicate isHeldUp;
 
   /** One for each list through {@link #readThrough} that has a candidate left. */
   private final PriorityQueue<Earliest> waiting =
@@ -40,10 +49,17 @@ final class OldestCandidate {
   private long readThrough;
   private long work;
 
-  OldestCandidate(Replica replica, Index index, LongSupplier settledThrough) {
+  OldestCandidate(
+      Replica replica,
+      Index index,
+      LaterUses laterUses,
+      LongSupplier settledThrough,
+      LongPredicate isHeldUp) {
     this.replica = replica;
     this.index = index;
+    this.laterUses = laterUses;
     this.settledThrough = settledThrough;
+    this.isHeldUp = isHeldUp;
     queue = index.queue();
     replica.loop().repeat(LATE_MS, this::look);
   }
@@ -80,7 +96,7 @@ final class OldestCandidate {
   /** Returns false if its list is as old as it was. */
   private boolean readOldestAgain() {
     Earliest old = waiting.element();
-    if (old.position() > settledThrough.getAsLong() && dueOf(old.id()) <= old.due()) {
+    if (old.position() > settledThrough.getAsLong() && isStillAsOld(old)) {
       return false;
     }
     Optional<Earliest> found =
@@ -94,19 +110,55 @@ final class OldestCandidate {
     return found.isEmpty() || found.get().due() > old.due();
   }
 
-  /** Goes round the list from an id, and stops early at a due TID that none can be below. */
+  private boolean isStillAsOld(Earliest old) {
+    return dueOf(old.id()) <= old.due()
+        && walkAbove(old.id()).map(TrashWalk::due).orElse(0L) <= old.due();
+  }
+
+  /**
+   * Goes round the list from an id, and stops early at a due TID that none can be below. At a first
+   * reading that is 0, and no walk is made.
+   */
   private Optional<Earliest> earliestOf(CandidateQueue.Due list, long from, long leastDue) {
     IdSet ids = list.ids();
     Earliest earliest = new Earliest(list.position(), from, NEVER);
+    IdSet noEarlier = new IdSet();
     long id = from;
     spend(list);
     for (long left = ids.size(); left > 0 && earliest.due() > leastDue; left--, id++) {
       id = ids.next(id) < 0 ? ids.next(0) : ids.next(id);
-      long due = dueOf(id);
+      long due = noEarlier.contains(id) ? NEVER : Math.max(leastDue, dueOf(id));
+      if (leastDue > 0 && due < earliest.due()) {
+        due = putOff(id, due, left - 1, noEarlier);
+      }
       earliest = due < earliest.due() ? new Earliest(list.position(), id, due) : earliest;
       spend(list);
     }
     return earliest.due() == NEVER ? Optional.empty() : Optional.of(earliest);
+  }
+
+  /**
+   * The candidate's due TID, given all that is above it. A later use may well keep the list's other
+   * candidates too, so it adds what that keeps to {@code noEarlier}, which spares each a walk.
+   */
+  private long putOff(long id, long due, long others, IdSet noEarlier) {
+    Optional<TrashWalk> later = walkAbove(id).filter(walk -> walk.due() > due);
+    if (later.isPresent() && others > 0) {
+      long mostRows = later.get().rows() + others * replica.partitions();
+      noEarlier.addAll(later.get().keptWithIt(rows -> rows < mostRows && needsWalk(id)));
+    }
+    return later.map(TrashWalk::due).orElse(due);
+  }
+
+  private Optional<TrashWalk> walkAbove(long id) {
+    return needsWalk(id) ? Optional.of(laterUses.above(id, () -> needsWalk(id))) : Optional.empty();
+  }
+
+  private boolean needsWalk(long id) {
+    Row row = replica.leads() && dueOf(id) != NEVER ? index.row(id) : null;
+    return row != null
+        && row.referrers().count() > 0
+        && isHeldUp.test(index.marks().of(row).commit());
   }
 
   /** A sweep would settle a candidate at once that has a support, or no mark. */

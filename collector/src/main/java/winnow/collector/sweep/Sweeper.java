@@ -90,7 +90,13 @@ public final class Sweeper {
     largeGroups = new LargeGroups(replica, index);
     this.limits = limits;
     backlog = new Backlog(queue, limits.sweepCandidates());
-    oldest = new OldestCandidate(replica, index, backlog::settledThrough);
+    oldest =
+        new OldestCandidate(
+            replica,
+            index,
+            new LaterUses(replica, copies),
+            backlog::settledThrough,
+            commit -> !maySweep() || approvals.isAwaited(commit));
 
     gatherMs = Records.gatherMs(replica);
     replica.loop().repeat(gatherMs, this::adoptAndGather);

@@ -11,7 +11,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.model.Role;
 import winnow.model.log.SweepRecord;
 import winnow.model.message.Order;
@@ -106,7 +105,6 @@ class ReclaimLagStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("only a search shows that the leaf keeps the top, and none runs under a pause")
   void soDoesOneThatIsHeldUnderAPause() {
     long[] tree = story.treeWithParentPointers(4, 3);
     pause();
@@ -116,6 +114,69 @@ class ReclaimLagStoriesTest {
     story.commit(draft -> draft.write(tree[3]));
 
     watchFor(10_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoesOneThatAwaitsApproval(boolean restart) {
+    long[] tree = story.treeWithParentPointers(200, 70);
+    story.order(new Order.SetSweepLimit(50));
+    story.unlink(ROOT, tree[0]);
+    watchFor(15_000);
+
+    story.commit(draft -> draft.write(tree[199]));
+    watchFor(15_000);
+    story.commit(draft -> draft.write(tree[60]));
+    if (restart) {
+      story.restart(story.fleet.nodes(Role.COLLECTOR));
+      story.world.runFor(15_000);
+    }
+    watchFor(15_000);
+
+    assertThat(story.status().sweeps()).anyMatch(Status.Sweep::awaitsApproval);
+  }
+
+  /** The holder was detached by another commit, and no document's row shows its use. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void olderGarbageThatIsWrittenPutsOffOnlyWhatItHolds(int notHeld) {
+    long[] folder = story.folder(300, 1);
+    long holder = story.child(ROOT);
+    story.commit(
+        draft ->
+            IntStream.range(1, folder.length - notHeld)
+                .forEach(i -> draft.link(holder, folder[i])));
+    pause();
+    story.unlink(ROOT, holder);
+    story.commit(
+        draft ->
+            IntStream.range(1, folder.length).forEach(i -> draft.unlink(folder[0], folder[i])));
+    watchFor(20_000);
+
+    story.commit(draft -> draft.write(holder));
+    watchFor(10_000);
+
+    assertThat(story.status().reclaimLagMs() > 20_000).isEqualTo(notHeld > 0);
+    resume();
+    watchFor(10_000);
+    story.settle();
+  }
+
+  @Test
+  void aWaitingSetIsNotWalkedAgainWhileOnlyTheLivingAreUsed() {
+    long living = story.child(ROOT);
+    long[] tree = story.treeWithParentPointers(200, 3);
+    pause();
+    story.unlink(ROOT, tree[0]);
+    watchFor(15_000);
+    long rows = story.counted("due_rows_read");
+
+    for (int write = 0; write < 20; write++) {
+      story.commit(draft -> draft.write(living));
+      watchFor(1_000);
+    }
+
+    assertThat(story.counted("due_rows_read")).isEqualTo(rows).isBetween(200L, 1_000L);
   }
 
   /** The collectors are slow, and a pause has left them behind. Then they are fast again. */
