@@ -333,10 +333,19 @@ class RebuildStoriesTest {
     story.settle();
     List<CollectorRecord.Lowered> lines = story.watchVerdictLines();
 
-    story.commit(draft -> draft.unlink(tree[5], leaf).unlink(tree[21], tree[5]));
+    story.commit(
+        draft -> {
+          draft.unlink(tree[5], leaf);
+          for (int i = 1; i < tree.length; i++) {
+            draft.unlink(tree[i], tree[(i - 1) / 4]);
+          }
+        });
     story.settle();
 
     assertThat(lines).as("objects that were given a support").isEmpty();
+    story.commit(draft -> draft.link(leaf, tree[1]).unlink(tree[0], tree[1]));
+    story.settle();
+    assertThat(lines).as("the same after a true support has gone").isNotEmpty();
   }
 
   @Test

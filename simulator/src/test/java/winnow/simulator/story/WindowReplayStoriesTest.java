@@ -24,6 +24,7 @@ import winnow.runtime.Keys;
 import winnow.simulator.cluster.Layout;
 import winnow.simulator.cluster.Node;
 import winnow.world.MemoryDisk;
+import winnow.world.RequestNames;
 import winnow.world.Wires;
 
 /** A build starts at the floor and replays the window. The oracle checks each of its verdicts. */
@@ -331,6 +332,6 @@ class WindowReplayStoriesTest {
   }
 
   private static boolean isNamed(Wires.Message message, String name) {
-    return message.reply() == null && message.request().getClass().getSimpleName().equals(name);
+    return message.reply() == null && RequestNames.is(name, message.request());
   }
 }

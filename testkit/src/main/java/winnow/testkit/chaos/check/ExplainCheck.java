@@ -19,8 +19,6 @@ import winnow.v1.PreviewReply;
  * states that the database can have had during the call.
  */
 final class ExplainCheck {
-  private static final int LONGEST_PATH = 1000;
-
   private final History history;
   private final ReadCheck reads;
   private final Verdict verdict;
@@ -50,8 +48,7 @@ final class ExplainCheck {
             case REACHABLE ->
                 there
                     && (path.getFirst() == 0
-                        || path.size() == LONGEST_PATH
-                        || reply.getOmittedSteps() > 0);
+                        || (reply.getOmittedSteps() > 0 && Reach.possibly(life, from, through)));
             case DETACHED -> there && !Reach.always(life, from, through);
             case UNDECIDED -> there;
             case FATE_UNSPECIFIED, UNRECOGNIZED -> false;
@@ -76,6 +73,12 @@ final class ExplainCheck {
     long sent = history.timeline.newestCertainAt(call.sent());
     long from = reply.getJudgedTid() == 0 ? sent : Math.min(sent, reply.getJudgedTid());
     long through = history.timeline.newestPossibleAt(call.received());
+    verdict.test(
+        Promise.PREVIEWS_TRULY,
+        !reply.getComplete() || from == sent,
+        () ->
+            "%s, a preview was complete as of TID %d"
+                .formatted(when(call, sent, through), reply.getJudgedTid()));
     var reach = new Reach(from, through);
     for (PreviewReply.Subtree subtree : reply.getSubtreesList()) {
       Life top = history.life(subtree.getTop());
@@ -108,14 +111,22 @@ final class ExplainCheck {
   /** What has since been deleted inside a subtree stays in its row. A row may have several tops. */
   private boolean isCountedTruly(
       PreviewReply.Subtree subtree, Life top, Reach reach, long through) {
-    return subtree.getTops() == 1
-        ? subtree.getObjects() <= orphansBelow(top, reach, subtree.getDetachedBy(), through)
-        : reach.path(top).isEmpty();
+    long commit = subtree.getDetachedBy();
+    if (!reach.path(top).isEmpty()) {
+      return false;
+    }
+    if (subtree.getTops() == 1) {
+      return subtree.getObjects() <= orphansBelow(List.of(top), reach, commit, through);
+    }
+    // What is older than the index has no commit.
+    return commit == 0
+        || subtree.getObjects()
+            <= orphansBelow(history.possibleTops(commit), reach, commit, through);
   }
 
-  /** The top included. */
-  private long orphansBelow(Life top, Reach reach, long from, long through) {
-    Set<Life> seen = new HashSet<>(List.of(top));
+  /** The tops included. */
+  private long orphansBelow(List<Life> tops, Reach reach, long from, long through) {
+    Set<Life> seen = new HashSet<>(tops);
     long orphans = 0;
     for (var queue = new ArrayDeque<>(seen); !queue.isEmpty(); ) {
       Life life = queue.remove();

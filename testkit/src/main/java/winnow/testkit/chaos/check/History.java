@@ -25,12 +25,14 @@ final class History {
   final Timeline timeline;
   final long window;
   private final Verdict verdict;
+  private final List<Outcomes.Request> commits;
   private final Lives lives = new Lives();
   private final Map<Long, Referrers> sortedReferrers = new HashMap<>();
 
   History(StoredObject firstRoot, List<Outcomes.Request> commits, long window, Verdict verdict) {
     this.window = window;
     this.verdict = verdict;
+    this.commits = commits;
     this.timeline = new Timeline(commits, verdict);
     Life root = lives.create(0);
     root.add(
@@ -51,6 +53,25 @@ final class History {
   Life.@Nullable Version version(long id, long tid) {
     Life life = lives.get(id);
     return life == null ? null : life.at(tid);
+  }
+
+  /** What a commit created or dropped a reference to. All of its orphans were below these. */
+  List<Life> possibleTops(long tid) {
+    int count = timeline.commitsThrough(tid);
+    if (count == 0 || commits.get(count - 1).tid != tid) {
+      return List.of();
+    }
+    var ids = new LongOpenHashSet();
+    for (Write write : commits.get(count - 1).content().getWritesList()) {
+      Life.Version before = version(write.getId(), tid - 1);
+      if (before == null) {
+        ids.add(write.getId());
+      } else {
+        var kept = new LongOpenHashSet(write.getRefsList());
+        LongStream.of(before.refs()).filter(ref -> !kept.contains(ref)).forEach(ids::add);
+      }
+    }
+    return ids.longStream().mapToObj(lives::get).filter(Objects::nonNull).toList();
   }
 
   Referrers everReferrers(long id) {

@@ -12,12 +12,23 @@ import java.util.stream.Stream;
 final class Reach {
   private final long from;
   private final long through;
+  private final boolean atOnce;
   private final Map<Life, List<Life>> paths = new HashMap<>();
   private final Set<Life> unreached = new HashSet<>();
 
   Reach(long from, long through) {
+    this(from, through, true);
+  }
+
+  private Reach(long from, long through, boolean atOnce) {
     this.from = from;
     this.through = through;
+    this.atOnce = atOnce;
+  }
+
+  /** Whether the root reaches the object by references that each stood at some TID of the span. */
+  static boolean possibly(Life life, long from, long through) {
+    return !new Reach(from, through, false).path(life).isEmpty();
   }
 
   /** Whether the root reached the object at every TID of the span, by whatever path. */
@@ -60,7 +71,9 @@ final class Reach {
   }
 
   private boolean holds(Life source, Life target) {
-    return source.created() <= from
-        && source.during(from, through).stream().allMatch(version -> version.refersTo(target.id));
+    Stream<Life.Version> versions = source.during(from, through).stream();
+    return atOnce
+        ? source.created() <= from && versions.allMatch(version -> version.refersTo(target.id))
+        : versions.anyMatch(version -> version.refersTo(target.id));
   }
 }

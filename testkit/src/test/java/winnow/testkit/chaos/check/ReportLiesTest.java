@@ -15,9 +15,15 @@ import static winnow.v1.ExplainReply.Fate.RECLAIMED;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import winnow.testkit.chaos.record.Entry;
 import winnow.v1.ChangesRequest;
+import winnow.v1.ExplainReply;
+import winnow.v1.ExplainRequest;
 import winnow.v1.Failure;
+import winnow.v1.PreviewReply;
+import winnow.v1.PreviewRequest;
 import winnow.v1.StoredObject;
 
 /** Explanations, previews and exports describe a state that the database had. */
@@ -74,6 +80,49 @@ class ReportLiesTest {
                 .read(NEWEST, 20, reclaimed(2))
                 .preview(2, 1)
                 .begunBefore(lie ? 0 : 1));
+  }
+
+  @Test
+  void aPathThatIsCutShortDoesNotLeadOnToTheRoot() {
+    catches(
+        Promise.EXPLAINS_TRULY,
+        lie -> {
+          long id = lie ? 3 : 1;
+          return new Story()
+              .call(
+                  ExplainRequest.newBuilder().setId(id).build(),
+                  ExplainReply.newBuilder()
+                      .setId(id)
+                      .setFate(REACHABLE)
+                      .addPath(id)
+                      .setOmittedSteps(1)
+                      .build());
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void aRowWithoutASingleTopCountsMoreThanItsCommitCutOff(int tops) {
+    var row =
+        PreviewReply.Subtree.newBuilder()
+            .setTop(2)
+            .setTops(tops)
+            .setDetachedBy(20)
+            .setCounted(true);
+    catches(
+        Promise.PREVIEWS_TRULY,
+        lie -> previewed(PreviewReply.newBuilder().addSubtrees(row.setObjects(lie ? 3 : 2))));
+  }
+
+  @Test
+  void aPreviewIsCompleteWithoutACommitThatWasAcknowledged() {
+    catches(
+        Promise.PREVIEWS_TRULY,
+        lie -> previewed(PreviewReply.newBuilder().setJudgedTid(10).setComplete(lie)));
+  }
+
+  private static Story previewed(PreviewReply.Builder reply) {
+    return new Story().call(PreviewRequest.getDefaultInstance(), reply.build());
   }
 
   @Test
