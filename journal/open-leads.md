@@ -9,9 +9,7 @@ Each was read in the code or seen once, by a model. None has a test. Remove a li
 - Random seeds have no restore or recovery that loses commits, because the oracle knows one history.
 - `Redial` on starved cores; `SmallestHeap`'s refusal may stop being true; a member left on an old release; moving a member; gateways that reach only a relay.
 - The ledger's memory under many large pulls at once.
-- `ForcedRecoveryTest.theOnlyLogLeft…` failed once on a crowded machine, and not in 12 runs on a starved core.
 - A gateway's own `TOO_LARGE` is not logged as a refusal. Elections about once a second all but stop the window's clock. The `ageMs` of sweeps and questions leaves out time with no leader.
-- `ReplicationTest.pipelinedAppends…` gave up once on a crowded machine. It counts appends that nobody has acknowledged, so one election would explain that; no log shows one.
 - Commits once stopped for 72 s after a member lost power, on starved cores.
 - A commit in the 100 ms before a new leader's first tick is charged with the stop before it. Moving one of three members paused commits for 25 and 39 s, on starved cores. An overtaken candidacy may raise the term once more.
 
@@ -39,6 +37,7 @@ Each was read in the code or seen once, by a model. None has a test. Remove a li
 - A verdict is applied in one step. One link that brings back the orphans of very many small commits rewrites all their rows in one save.
 - The judge's own fibers take [21 µs a commit](judge.md#can-one-thread-keep-up), on a loop that other copies share. Nobody has run it at 40,000 commits/s, or with hundreds of partitions.
 - A large group that older orphans refer to is searched again whole, though a search from those orphans would do.
+- The oracle checks no count of a preview that lacks the log's last commit, though the orphans as of its `judged` are a lower bound. It compares the rows' objects only once all their bytes are counted.
 - Eight quick sweeps at once were not tried on small heaps.
 - A pause keeps replaced versions after their commit's orphans have been linked again.
 - A set that is reachable only between two looks keeps its age as a set in use. With a floor that moves in steps of 1 s, as from 500 partitions × gateways on, one went unnamed for three windows.

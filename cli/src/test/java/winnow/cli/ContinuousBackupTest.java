@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
@@ -59,11 +60,17 @@ import winnow.v1.StoredObject.State;
 class ContinuousBackupTest {
   private static final Duration GRACE = Duration.ofSeconds(2);
 
+  /** No backup falls so far behind. */
+  private static final Duration LONG_GRACE = Duration.ofMinutes(10);
+
   @TempDir Path scratch;
 
   private Path folder;
   private TestCluster live;
   private WinnowClient client;
+
+  /** A backup that must miss no commit. The window is long while there is one. */
+  private Optional<Backup> following = Optional.empty();
 
   @BeforeEach
   void start() {
@@ -81,6 +88,7 @@ class ContinuousBackupTest {
   void aBackupThatWasKilledAndFellBehindRestoresWhatItSaysItCovers() throws Exception {
     long kept = child(0, "first");
     long doomed = child(0, "doomed");
+    client.operator().setGrace(LONG_GRACE);
     Process killed = startBackup();
     long early;
     try {
@@ -92,6 +100,7 @@ class ContinuousBackupTest {
     } finally {
       killed.destroyForcibly().waitFor();
     }
+    client.operator().setGrace(GRACE);
     long missed = client.update(tx -> tx.unlink(0, doomed));
     rewrite(kept, "fourth");
     awaitReclaimed(doomed);
@@ -102,8 +111,8 @@ class ContinuousBackupTest {
     long orphan;
     try {
       awaitBackedUp();
-      orphan = client.transact(tx -> tx.create(List.of(kept), text("orphan"))).value();
       client.operator().pause("keeps the orphan");
+      orphan = client.transact(tx -> tx.create(List.of(kept), text("orphan"))).value();
     } finally {
       stopped.toHandle().destroy();
     }
@@ -132,6 +141,7 @@ class ContinuousBackupTest {
   void everyDamagedCutMissingOrForeignFileIsNamedAndTheClusterStaysNew() throws IOException {
     Path other = scratch.resolve("other");
     long id = child(0, "in the base");
+    client.operator().setGrace(LONG_GRACE);
     try (DirectClient visit = live.visit();
         Backup one = new Backup(visit, folder, Backup.Retention.STANDARD, _ -> {});
         Backup two = new Backup(visit, other, Backup.Retention.STANDARD, _ -> {})) {
@@ -171,10 +181,13 @@ class ContinuousBackupTest {
   @Test
   void anInterruptedRestoreIsNotFinishedWithAnotherStateOfItsTid() {
     long doomed = child(0, "doomed");
+    client.operator().setGrace(LONG_GRACE);
     try (DirectClient visit = live.visit();
         Backup backup = new Backup(visit, folder, Backup.Retention.STANDARD, _ -> {})) {
       catchUp(backup);
       client.update(tx -> tx.unlink(0, doomed));
+      catchUp(backup);
+      client.operator().setGrace(GRACE);
       await(
           "the backup has seen it reclaimed",
           () -> {
@@ -627,12 +640,16 @@ class ContinuousBackupTest {
   }
 
   private void whileBackingUp(Runnable work) {
+    client.operator().setGrace(LONG_GRACE);
     try (DirectClient visit = live.visit();
         Backup backup = new Backup(visit, folder, Backup.Retention.STANDARD, _ -> {})) {
       catchUp(backup);
+      following = Optional.of(backup);
       work.run();
+      following = Optional.empty();
       catchUp(backup);
     }
+    client.operator().setGrace(GRACE);
   }
 
   private long reclaimedAfterABackup() {
@@ -743,7 +760,13 @@ class ContinuousBackupTest {
   }
 
   private void awaitReclaimed(long id) {
+    following.ifPresent(
+        backup -> {
+          catchUp(backup);
+          client.operator().setGrace(GRACE);
+        });
     await(id + " is reclaimed", () -> client.read(id).getState() == State.RECLAIMED);
+    following.ifPresent(_ -> client.operator().setGrace(LONG_GRACE));
   }
 
   private long child(long parent, String body) {

@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static winnow.cli.SharedCluster.await;
 
+import com.google.common.base.Stopwatch;
 import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executors;
@@ -15,6 +19,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import winnow.client.WinnowClient;
 import winnow.client.WinnowException;
+import winnow.model.Role;
+import winnow.server.local.ClusterFile;
 import winnow.v1.CommitRequest;
 import winnow.v1.Failure;
 import winnow.v1.PrepareReply;
@@ -26,6 +32,7 @@ import winnow.v1.Write;
 @ExtendWith(SharedCluster.Resolver.class)
 class PrepareTest {
   private static final Duration LEASE = Duration.ofMinutes(2);
+  private static final Duration LOCK_WAIT = Duration.ofSeconds(4);
 
   private final SharedCluster cluster;
   private final WinnowClient client;
@@ -73,20 +80,18 @@ class PrepareTest {
         "\"writes\":[{\"id\":\"%d\",\"version\":\"%d\"}]"
             .formatted(id, client.read(id).getVersion());
 
-    assertThat(cluster.post("prepare", "{\"requestId\":\"j1\",%s}".formatted(writes)))
+    assertThat(post("prepare", "{\"requestId\":\"j1\",%s}".formatted(writes)))
         .containsPattern("\"leaseMs\":(2\\d{4}|30000)");
-    assertThat(cluster.post("abort", "{\"requestId\":\"j1\"}")).isEqualTo("{\"tid\":\"0\"}");
-    assertThat(cluster.post("finish", "{\"requestId\":\"j1\"}")).contains("EXPIRED");
-    assertThat(cluster.post("prepare", "{\"requestId\":\"j1\",%s}".formatted(writes)))
-        .contains("EXPIRED");
-    assertThat(cluster.post("prepare", "{\"requestId\":\"j2\",\"leaseMs\":300001}"))
-        .contains("TOO_LARGE");
-    assertThat(cluster.post("finish", "{}")).contains("INVALID", "requestId is missing");
+    assertThat(post("abort", "{\"requestId\":\"j1\"}")).isEqualTo("{\"tid\":\"0\"}");
+    assertThat(post("finish", "{\"requestId\":\"j1\"}")).contains("EXPIRED");
+    assertThat(post("prepare", "{\"requestId\":\"j1\",%s}".formatted(writes))).contains("EXPIRED");
+    assertThat(post("prepare", "{\"requestId\":\"j2\",\"leaseMs\":300001}")).contains("TOO_LARGE");
+    assertThat(post("finish", "{}")).contains("INVALID", "requestId is missing");
 
-    cluster.post("prepare", "{\"requestId\":\"j3\",\"leaseMs\":\"60000\",%s}".formatted(writes));
-    assertThat(cluster.post("finish", "{\"requestId\":\"j3\"}"))
+    post("prepare", "{\"requestId\":\"j3\",\"leaseMs\":\"60000\",%s}".formatted(writes));
+    assertThat(post("finish", "{\"requestId\":\"j3\"}"))
         .contains("\"" + client.read(id).getVersion() + "\"");
-    assertThat(cluster.post("prepare", "{\"requestId\":\"j4\",%s}".formatted(writes)))
+    assertThat(post("prepare", "{\"requestId\":\"j4\",%s}".formatted(writes)))
         .contains("CONFLICT", Long.toString(id));
   }
 
@@ -94,7 +99,11 @@ class PrepareTest {
   void aLeaseEnds() {
     long id = cluster.publish();
     PrepareRequest request = preparing(client.read(id), "lapsed").setLeaseMs(200).build();
-    client.prepare(request);
+    try {
+      client.prepare(request);
+    } catch (WinnowException repeatedTooLate) {
+      assertThat(repeatedTooLate.error()).isEqualTo(Failure.Error.EXPIRED);
+    }
 
     await("the lease ends", () -> client.status().getPreparedCount() == 0);
 
@@ -129,29 +138,80 @@ class PrepareTest {
     long id = cluster.publish();
     StoredObject stale = client.read(id);
     client.update(it -> it.write(id, List.of(), ByteString.EMPTY));
+    long electionsBefore = elections();
+    int rounds = 0;
     try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      List<Future<Long>> writers =
+      List<Future<Integer>> writers =
           IntStream.range(0, 24).mapToObj(_ -> threads.submit(() -> appendTo(stale))).toList();
-      for (Future<Long> writer : writers) {
-        writer.get();
+      for (Future<Integer> writer : writers) {
+        rounds += writer.get();
       }
     }
 
     assertThat(client.read(id).getData().toStringUtf8()).isEqualTo("+".repeat(24));
+    assertThat(rounds - 24L)
+        .as("further rounds, since an election drops the one lock that is kept")
+        .isBetween(0L, elections() - electionsBefore);
   }
 
-  private long appendTo(StoredObject stale) {
+  /** Returns how many conflicts it had to resolve. */
+  private int appendTo(StoredObject stale) {
     PrepareRequest.Builder request = preparing(stale, "+").setKeepLocks(true);
-    StoredObject current = client.prepare(request.build()).getConflicts(0);
-    request.setWrites(0, rewriting(current, current.getData().toStringUtf8() + "+"));
-    PrepareReply second = client.prepare(request.build());
-    assertThat(second.getConflictsList()).isEmpty();
-    return client.finish(request.getRequestId());
+    for (int rounds = 0; ; rounds++) {
+      PrepareReply reply = queueUntilServed(request);
+      if (reply.getConflictsCount() == 0) {
+        client.finish(request.getRequestId());
+        return rounds;
+      }
+      StoredObject current = reply.getConflicts(0);
+      request.setWrites(0, rewriting(current, current.getData().toStringUtf8() + "+"));
+    }
+  }
+
+  private PrepareReply queueUntilServed(PrepareRequest.Builder request) {
+    Stopwatch queueing = Stopwatch.createStarted();
+    while (true) {
+      Stopwatch waiting = Stopwatch.createStarted();
+      try {
+        return client.prepare(request.build());
+      } catch (WinnowException refusal) {
+        assertThat(refusal).hasMessageContaining("stayed locked");
+        assertThat(waiting.elapsed()).isGreaterThan(LOCK_WAIT.minusMillis(10));
+        assertThat(queueing.elapsed())
+            .as("no lock is left to lapse")
+            .isLessThan(LEASE.minusSeconds(10));
+        request.setRequestId(client.newRequestId());
+      }
+    }
+  }
+
+  private long elections() throws IOException {
+    long count = 0;
+    for (ClusterFile.Node member : cluster.file.nodes(Role.LEDGER)) {
+      count +=
+          Files.readAllLines(Path.of(member.log())).stream()
+              .filter(line -> line.contains("leading the ledger in term"))
+              .count();
+    }
+    return count;
+  }
+
+  /** Repeats the call as a client must. */
+  private String post(String call, String json) {
+    String[] reply = {""};
+    await(
+        call + " is answered",
+        () -> {
+          reply[0] = cluster.post(call, json);
+          return !reply[0].contains("UNAVAILABLE");
+        });
+    return reply[0];
   }
 
   private PrepareRequest.Builder preparing(StoredObject object, String body) {
     return PrepareRequest.newBuilder()
         .setRequestId(client.newRequestId())
+        .setLeaseMs((int) LEASE.toMillis())
         .addWrites(rewriting(object, body));
   }
 

@@ -7,12 +7,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import winnow.consensus.restart.ForcedRecovery;
 import winnow.platform.RealHost;
 import winnow.platform.net.Address;
 import winnow.runtime.Loop;
+import winnow.runtime.Unavailable;
 
 class ForcedRecoveryTest {
   private static final long ABOVE = 1_000_000;
@@ -28,7 +30,7 @@ class ForcedRecoveryTest {
       members.startAll();
       members.assertNoLeader();
 
-      force(members);
+      insist(members);
 
       members.commit("in the new epoch");
       members.awaitAgreement();
@@ -77,7 +79,7 @@ class ForcedRecoveryTest {
   @Test
   void forceIsRefusedWhereItIsNotNeededOrCannotHelp() throws IOException {
     try (Members members = Members.started(root, 3)) {
-      assertThatThrownBy(() -> force(members)).hasMessageContaining("needs no force");
+      assertThatThrownBy(() -> insist(members)).hasMessageContaining("needs no force");
 
       members.stopAll();
       members.start(0);
@@ -92,9 +94,31 @@ class ForcedRecoveryTest {
     members.start(1);
     members.start(2);
     members.assertNoLeader();
-    force(members);
+    insist(members);
     members.acknowledged.removeIf(entry -> entry.startsWith("lost"));
     members.commit("in the new epoch");
+  }
+
+  /** Runs it again while a member is too slow to answer, as the operator is told to. */
+  private static void insist(Members members) {
+    boolean[] mayHaveWorked = {false};
+    members.await(
+        "the members' answers",
+        () -> {
+          try {
+            force(members);
+            return true;
+          } catch (CompletionException e) {
+            if (e.getCause() instanceof Unavailable) {
+              mayHaveWorked[0] = true;
+            } else if (mayHaveWorked[0] && e.toString().contains("needs no force")) {
+              return true;
+            } else if (!e.toString().contains("a majority must")) {
+              throw e;
+            }
+            return false;
+          }
+        });
   }
 
   private static void force(Members members) {

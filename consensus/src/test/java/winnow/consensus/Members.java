@@ -200,6 +200,31 @@ final class Members implements Closeable {
     acknowledged.add(digest);
   }
 
+  /**
+   * Appends all at once, and returns the leader once it has committed {@code enough} of them. A new
+   * leader gets those that follow as many as it has, so a hole or a repeat stays to be seen.
+   */
+  int pipeline(List<byte[]> entries, int enough) {
+    long[] triedIn = {0};
+    int[] last = {-1};
+    await(
+        enough + " commits",
+        () -> {
+          last[0] = leader();
+          Node leader = node(last[0]);
+          long term = leader.leadingTerm;
+          int committed = leader.entries().size() - acknowledged.size();
+          if (term > triedIn[0]) {
+            triedIn[0] = term;
+            for (byte[] entry : entries.subList(committed, entries.size())) {
+              leader.loop.execute(() -> leader.consensus.append(term, entry));
+            }
+          }
+          return committed >= enough;
+        });
+    return last[0];
+  }
+
   /** Enough to close three segments. */
   void commitMuch() {
     for (int i = 0; i < 14; i++) {
@@ -211,7 +236,13 @@ final class Members implements Closeable {
   void cutEverywhere() {
     awaitAgreement();
     running.values().forEach(node -> node.saveAndCut(Long.MAX_VALUE));
-    await("the cut", () -> running.keySet().stream().allMatch(i -> segments(i).size() <= 1));
+    await("the cut", () -> running.keySet().stream().allMatch(this::isCut));
+  }
+
+  /** An election starts further files, as does the age of the open one. No cut reaches those. */
+  private boolean isCut(int member) {
+    long cut = node(member).saved.place().index();
+    return segments(member).stream().filter(file -> firstIndex(file) <= cut).count() <= 1;
   }
 
   /** Waits until all that run are proven and hold exactly what was acknowledged. */

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import winnow.platform.security.Identity;
@@ -28,11 +29,11 @@ class ReplicationTest {
     try (Members members = new Members(root, 3)) {
       members.startAll();
       members.commit("");
-      Node leader = members.node(members.leader());
-      for (int i = 0; i < 5000; i++) {
-        leader.append(bytes("entry " + i));
-        members.acknowledged.add("entry " + i);
-      }
+      List<byte[]> entries = IntStream.range(0, 5000).mapToObj(i -> bytes("entry " + i)).toList();
+
+      members.pipeline(entries, entries.size());
+
+      entries.forEach(entry -> members.acknowledged.add(Node.digest(entry)));
       members.awaitAgreement();
     }
   }
@@ -41,15 +42,11 @@ class ReplicationTest {
   void whatSurvivesALeaderIsAPrefixOfItsAppends() throws IOException {
     // All three must be proven first: one dead member and one unproven elect nobody, by design.
     try (Members members = Members.started(root, 3)) {
-      int first = members.leader();
-      Node leader = members.node(first);
+      List<byte[]> ofThreePieces =
+          IntStream.range(0, 30).mapToObj(i -> random(i, 2_500_000)).toList();
       List<String> appended = new ArrayList<>(members.acknowledged);
-      for (int i = 0; i < 30; i++) {
-        byte[] threePieces = random(i, 2_500_000);
-        appended.add(Node.digest(threePieces));
-        leader.append(threePieces);
-      }
-      members.await("some commits", () -> leader.entries().size() >= 3);
+      ofThreePieces.forEach(entry -> appended.add(Node.digest(entry)));
+      int first = members.pipeline(ofThreePieces, 2);
       members.stop(first);
 
       members.acknowledged.clear();

@@ -84,6 +84,10 @@ class WideObjectsTest {
       assertThat(client.operator().audit())
           .returns(0L, AuditReply::getIndexMismatches)
           .returns(0L, AuditReply::getReplicaMismatches);
+      Time.await(
+          Duration.ofMinutes(2),
+          () -> "the judge has not caught up",
+          () -> client.operator().preview(PreviewRequest.getDefaultInstance()).getComplete());
       assertThat(client.operator().preview(PreviewRequest.getDefaultInstance()))
           .returns(1L + FILES + LARGE_BODIES, PreviewReply::getTotalObjects)
           .matches(reply -> reply.getSubtreesList().stream().anyMatch(it -> it.getTop() == folder));

@@ -2,6 +2,7 @@ package winnow.server.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -18,7 +19,12 @@ class HistoryFieldTest {
   private static final HistoryId NAMED = ScriptedDatabase.HISTORY;
 
   private final TestGateway gateway = new TestGateway();
-  private final WinnowClient client = gateway.client();
+
+  /** The calls are counted, so a slow one must not be repeated. */
+  private final WinnowClient client =
+      WinnowClient.builder(List.of(gateway.url()), TestGateway.OPERATOR)
+          .attemptTimeout(Duration.ofMinutes(1))
+          .connect();
 
   @AfterEach
   void stop() {
