@@ -44,16 +44,16 @@ final class DetachReporter {
     if (!replica.leads() || index.marks().awaitsOldGarbage()) {
       return;
     }
-    Optional<Judge.Progress> walk = judge.progress();
     long through = index.marks().judged().through();
+    Optional<Judge.Progress> walk =
+        judge
+            .progress()
+            .filter(it -> it.commit() > through && it.objects() >= DetachCalls.LEAST_LISTED);
     if (through != askedThrough || !marked.equals(Summary.NOTHING)) {
-      marked = gather(through);
+      marked = gather(through, walk);
       askedThrough = through;
     }
-    Summary summary =
-        walk.filter(it -> it.commit() > through && it.objects() >= DetachCalls.LEAST_LISTED)
-            .map(this::withWalk)
-            .orElse(marked);
+    Summary summary = walk.map(this::withWalk).orElse(marked);
     replica.cluster().askLedger(new DetachCalls.Report(summary));
   }
 
@@ -64,8 +64,8 @@ final class DetachReporter {
     return new Summary(marked.objects() + walk.objects(), marked.bytes(), all, marked.inUse());
   }
 
-  private Summary gather(long through) {
-    TrashReader trash = new TrashReader(replica, copies);
+  private Summary gather(long through, Optional<Judge.Progress> walk) {
+    TrashReader trash = new TrashReader(replica, copies, through, walk);
     List<News> news = trash.askAll(Questions.GetNews::new);
     List<Size> sizes = TrashReader.largest(news, News::largest, DetachCalls.MOST_LISTED);
     List<InUse> uses = oldestUses(news);

@@ -69,12 +69,13 @@ final class Previewer {
     Explainer.awaitVerdict(replica, index, lastCommit, replica.loop().millis() + JUDGE_PATIENCE_MS);
     Optional<Judge.Progress> progress =
         index.marks().judged().through() < lastCommit
-            ? new TrashReader(replica, copies).progress()
+            ? new TrashReader(replica, copies, 0, Optional.empty()).progress()
             : Optional.empty();
     judged = index.marks().judged().through();
     isCurrent = judged >= lastCommit;
-    walking = progress.filter(it -> it.commit() > Math.max(judged, selection.since()));
-    trash = new TrashReader(replica, copies);
+    walking =
+        progress.filter(it -> !isCurrent && it.commit() > Math.max(judged, selection.since()));
+    trash = new TrashReader(replica, copies, judged, walking);
     reader = new ExplainReader(replica, index.limits().paging(), replica.position(), 0);
   }
 
@@ -83,9 +84,9 @@ final class Previewer {
     List<Size> listed =
         TrashReader.largest(
             trash.askAll(
-                (to, need) ->
+                (to, asOf) ->
                     new Questions.ListDetaches(
-                        to, need, selection.since(), selection.after(), most + 1)),
+                        to, asOf, selection.since(), selection.after(), most + 1)),
             Questions.Listed::sizes,
             most + 1);
     List<Size> read = fewEnoughToRead(listed);
@@ -134,7 +135,7 @@ final class Previewer {
   private Questions.Sum sumOfAll() {
     long each = Math.ceilDiv(selection.candidates(), trash.partitions());
     List<Questions.Sum> sums =
-        trash.askAll((to, need) -> new Questions.GetSum(to, need, selection.since(), each));
+        trash.askAll((to, asOf) -> new Questions.GetSum(to, asOf, selection.since(), each));
     return new Questions.Sum(
         sums.stream().map(Questions.Sum::totals).reduce(Totals.NONE, Totals::plus),
         sums.stream().allMatch(Questions.Sum::isWhole));

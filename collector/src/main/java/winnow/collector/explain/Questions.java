@@ -75,16 +75,26 @@ final class Questions {
 
   record Ids(long[] ids) {}
 
+  /**
+   * What the asker knew when it began. It reads in several steps, so a later verdict could show it
+   * the same object a second time, under a later commit.
+   *
+   * @param judged commits after this TID are left out, except from the running sums, which are read
+   *     in one step
+   * @param walked the commit whose orphans the asker counts from the judge's walk, or 0
+   */
+  record AsOf(long position, long judged, long walked) {}
+
   /** Asks for the next commits that still have orphans in the partition, in a preview's order. */
   @RequestId(0x3c5be07a91d2f846L)
-  record ListDetaches(int partition, long need, long since, Cursor after, int most)
+  record ListDetaches(int partition, AsOf asOf, long since, Cursor after, int most)
       implements Request<Listed> {}
 
   record Listed(List<JudgeRecord.Size> sizes) {}
 
   /** Asks what is left of these commits' orphans. Bytes are added up only if {@code weigh}. */
   @RequestId(0xa7e24d6815c3b09fL)
-  record GetShares(int partition, long need, long[] commits, boolean weigh)
+  record GetShares(int partition, AsOf asOf, long[] commits, boolean weigh)
       implements Request<Shares> {}
 
   record Shares(List<Share> shares) {}
@@ -116,13 +126,13 @@ final class Questions {
 
   /** Asks for the totals of the commits after one. Unless that is 0, it reads their rows. */
   @RequestId(0x58f9a3c1e6047bd2L)
-  record GetSum(int partition, long need, long since, long mostObjects) implements Request<Sum> {}
+  record GetSum(int partition, AsOf asOf, long since, long mostObjects) implements Request<Sum> {}
 
   record Sum(Totals totals, boolean isWhole) {}
 
   /** Asks for the partition's part in the status. */
   @RequestId(0xd04b7e92a8f1653cL)
-  record GetNews(int partition, long need) implements Request<News> {}
+  record GetNews(int partition, AsOf asOf) implements Request<News> {}
 
   record News(
       List<JudgeRecord.Size> largest, Totals ofLargeCommits, List<DetachCalls.InUse> uses) {}

@@ -27,8 +27,11 @@ final class TrashReader {
   private final IndexClient copies;
   private final int partitions;
   private final Viewpoint view;
+  private final Questions.AsOf asOf;
 
-  TrashReader(Replica replica, IndexClient copies) {
+  TrashReader(Replica replica, IndexClient copies, long judged, Optional<Judge.Progress> walk) {
+    asOf =
+        new Questions.AsOf(replica.position(), judged, walk.map(Judge.Progress::commit).orElse(0L));
     this.copies = copies.forOneSweep();
     partitions = replica.partitions();
     view = new Viewpoint(replica.position(), 0, false, 0);
@@ -61,16 +64,16 @@ final class TrashReader {
     }
     Map<Share, Share> sums =
         new TreeMap<>(Comparator.comparingLong(Share::commit).thenComparingLong(Share::top));
-    askAll((to, need) -> new Questions.GetShares(to, need, asked, weigh))
+    askAll((to, then) -> new Questions.GetShares(to, then, asked, weigh))
         .forEach(reply -> reply.shares().forEach(share -> sums.merge(share, share, Share::plus)));
     return List.copyOf(sums.values());
   }
 
-  /** {@code question} is given the partition, and the position that it must have. */
-  <R> List<R> askAll(BiFunction<Integer, Long, Request<R>> question) {
+  /** {@code question} is given the partition. */
+  <R> List<R> askAll(BiFunction<Integer, Questions.AsOf, Request<R>> question) {
     return Promise.awaitAll(
         IntStream.range(0, partitions)
-            .mapToObj(to -> copies.ask(question.apply(to, view.position()), view))
+            .mapToObj(to -> copies.ask(question.apply(to, asOf), view))
             .toList());
   }
 }

@@ -3,6 +3,7 @@ package winnow.collector.explain;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 import winnow.collector.explain.Questions.Share;
 import winnow.collector.index.Index;
@@ -63,12 +64,19 @@ public final class TrashService {
     }
   }
 
-  private Questions.Listed list(Questions.ListDetaches question) {
-    replica.awaitPosition(question.need());
-    return new Questions.Listed(largest(question.after(), question.since(), question.most(), 1));
+  private void await(Questions.AsOf asOf) {
+    replica.awaitPosition(asOf.position());
+    index.marks().requireBuiltBy(asOf.position());
   }
 
-  private List<JudgeRecord.Size> largest(Cursor from, long since, int most, long leastObjects) {
+  private Questions.Listed list(Questions.ListDetaches question) {
+    await(question.asOf());
+    return new Questions.Listed(
+        largest(question.asOf(), question.after(), question.since(), question.most(), 1));
+  }
+
+  private List<JudgeRecord.Size> largest(
+      Questions.AsOf asOf, Cursor from, long since, int most, long leastObjects) {
     List<JudgeRecord.Size> sizes = new ArrayList<>();
     for (Cursor after = from; ; replica.loop().giveWay()) {
       List<Detach> some = trash.largest(after, since, Math.min(most, DETACHES_A_TURN));
@@ -76,7 +84,8 @@ public final class TrashService {
         if (sizes.size() == most || detach.size().objects() < leastObjects) {
           return sizes;
         }
-        if (detach.groups().stream().anyMatch(group -> !waiting(group).isEmpty())) {
+        if (detach.commit() <= asOf.judged()
+            && detach.groups().stream().anyMatch(group -> !waiting(group).isEmpty())) {
           sizes.add(detach.size());
         }
         after = Cursor.at(detach.size());
@@ -88,7 +97,7 @@ public final class TrashService {
   }
 
   private Questions.Shares shares(Questions.GetShares question) {
-    replica.awaitPosition(question.need());
+    await(question.asOf());
     List<Share> shares = new ArrayList<>();
     for (long commit : question.commits()) {
       trash.find(commit).ifPresent(detach -> shares.addAll(shares(detach, question.weigh())));
@@ -123,15 +132,17 @@ public final class TrashService {
   }
 
   private Questions.Sum sum(Questions.GetSum question) {
-    replica.awaitPosition(question.need());
-    Totals totals = inBitmaps(question.since(), 1);
+    await(question.asOf());
     if (question.since() == 0) {
-      Questions.Sum inRows = withoutUnfolded(index.marks().totals().all(), 1);
-      return new Questions.Sum(totals.plus(inRows.totals()), inRows.isWhole());
+      return sumOfAll(question.asOf(), index.marks().totals().all(), 1);
     }
+    Totals totals = inBitmaps(question.asOf(), question.since(), 1);
     long examined = 0;
     for (long after = question.since(); examined < question.mostObjects(); ) {
-      List<Detach> some = trash.after(after, DETACHES_A_TURN);
+      List<Detach> some =
+          trash.after(after, DETACHES_A_TURN).stream()
+              .filter(detach -> detach.commit() <= question.asOf().judged())
+              .toList();
       if (some.isEmpty()) {
         return new Questions.Sum(totals, true);
       }
@@ -147,7 +158,7 @@ public final class TrashService {
   }
 
   private Questions.News news(Questions.GetNews question) {
-    replica.awaitPosition(question.need());
+    await(question.asOf());
     weights.forgetEnded();
     forgetEndedUses();
     List<DetachCalls.InUse> uses = new ArrayList<>();
@@ -160,10 +171,25 @@ public final class TrashService {
         });
     long large = index.limits().early().objects();
     return new Questions.News(
-        largest(Cursor.START, 0, DetachCalls.MOST_LISTED, DetachCalls.LEAST_LISTED),
-        inBitmaps(0, large)
-            .plus(withoutUnfolded(index.marks().totals().ofLargeCommits(), large).totals()),
+        largest(
+            question.asOf(), Cursor.START, 0, DetachCalls.MOST_LISTED, DetachCalls.LEAST_LISTED),
+        sumOfAll(question.asOf(), index.marks().totals().ofLargeCommits(), large).totals(),
         uses);
+  }
+
+  /** {@code inRows} is the running sum for commits of at least this size, as it is now. */
+  private Questions.Sum sumOfAll(Questions.AsOf asOf, Totals inRows, long leastObjects) {
+    Questions.Sum waiting = withoutUnfolded(inRows, leastObjects);
+    Totals walked =
+        Optional.of(asOf.walked())
+            .filter(commit -> commit != 0 && !trash.isLarge(commit))
+            .flatMap(trash::find)
+            .filter(detach -> detach.size().objects() >= leastObjects)
+            .map(this::totalsOf)
+            .orElse(Totals.NONE);
+    return new Questions.Sum(
+        waiting.totals().plus(walked.times(-1)).plus(inBitmaps(asOf, 0, leastObjects)),
+        waiting.isWhole());
   }
 
   /**
@@ -198,8 +224,9 @@ public final class TrashService {
             });
   }
 
-  private Totals inBitmaps(long since, long leastObjects) {
+  private Totals inBitmaps(Questions.AsOf asOf, long since, long leastObjects) {
     return trash.large().stream()
+        .filter(detach -> detach.commit() <= asOf.judged())
         .filter(detach -> detach.commit() > since && detach.size().objects() >= leastObjects)
         .map(this::totalsOf)
         .reduce(Totals.NONE, Totals::plus);

@@ -22,6 +22,7 @@ import winnow.replica.Replica;
 import winnow.replica.Rows;
 import winnow.runtime.KeyValueReader;
 import winnow.runtime.Keys;
+import winnow.runtime.Unavailable;
 
 /**
  * What the judge's verdicts have left in one partition.
@@ -100,6 +101,16 @@ public final class Marks {
   /** The marker of the build that made this index, or 0. */
   public long builtAt() {
     return builtAt;
+  }
+
+  /**
+   * Refuses a copy that asks from this position, if this index was built after it. The judge has
+   * gone back to the base since, so these marks may be older than the asker's.
+   */
+  public void requireBuiltBy(long position) {
+    if (builtAt > position) {
+      throw new Unavailable("the index has been built again");
+    }
   }
 
   /** The TID as of which that build wrote its rows. It stands for every earlier use. */

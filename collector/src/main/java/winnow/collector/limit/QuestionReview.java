@@ -16,7 +16,6 @@ import winnow.model.message.Request;
 import winnow.model.message.RequestId;
 import winnow.replica.Replica;
 import winnow.runtime.Promise;
-import winnow.runtime.Unavailable;
 
 /**
  * Keeps the ledger's questions in step with the marks. The ledger asks about a commit by itself
@@ -146,7 +145,7 @@ public final class QuestionReview {
 
   private AllRemains remains(GetRemains request) {
     replica.awaitPosition(request.position());
-    requireMarksOf(request.position());
+    marks.requireBuiltBy(request.position());
     List<Remains> each = new ArrayList<>();
     for (long commit : request.commits()) {
       each.add(marks.trash().find(commit).map(this::remains).orElse(new Remains(0, new IdSet())));
@@ -164,7 +163,7 @@ public final class QuestionReview {
 
   private Past past(FindPast request) {
     replica.awaitPosition(request.position());
-    requireMarksOf(request.position());
+    marks.requireBuiltBy(request.position());
     List<JudgeRecord.Size> sizes = new ArrayList<>();
     long after = request.after();
     for (int reads = 0; reads < READS_A_REQUEST && after >= 0; reads++) {
@@ -177,14 +176,5 @@ public final class QuestionReview {
       replica.loop().giveWay();
     }
     return new Past(sizes, after);
-  }
-
-  /**
-   * An index that was built later lacks marks that the asker's has, until they are judged again.
-   */
-  private void requireMarksOf(long position) {
-    if (marks.builtAt() > position) {
-      throw new Unavailable("the index has been built again");
-    }
   }
 }
