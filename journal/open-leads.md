@@ -30,8 +30,6 @@ Each was read in the code or seen once, by a model. None has a test. Remove a li
 
 ## Collector
 
-- With a rebuild ordered before three faults in ten, two of about 2,000 seeds had a complete preview that counted too many: 108 for 98, and 33 for 24. The cause is not known, and the seeds are of a commit that was not kept. 1,200 such seeds of later code did not show it.
-- About one seed in some thousands refuses an undo that the oracle expects to work. In two, the commit lay between a cut and its paste or was the paste, so the judge found no orphans and the pause kept nothing. The oracle may have to know of pins there.
 - Commits of a few thousand orphans each are judged one at a time, with several records each. A job that makes thousands of them has not been timed.
 - A sweep limit of between 1 and 500 million counts as lower than the default, and so needs no ticket, as in 0.2.0. It does drop the rule of nine tenths.
 - A verdict is applied in one step. One link that brings back the orphans of very many small commits rewrites all their rows in one save.

@@ -25,6 +25,10 @@ public final class VerdictHistory {
     boolean clears(long tid) {
       return after < tid && tid <= through && !detaching.contains(tid);
     }
+
+    Stretch endingBy(long tid) {
+      return new Stretch(Math.min(after, tid), Math.min(through, tid), detaching.copy());
+    }
   }
 
   private final KeyValueReader table;
@@ -34,6 +38,14 @@ public final class VerdictHistory {
   private final List<Stretch> recent = new ArrayList<>();
 
   private int saving;
+
+  /**
+   * Saved rows count only through both TIDs. The last save removes the rest for the second, and the
+   * next save for the first.
+   */
+  private long forgottenAfter = Long.MAX_VALUE;
+
+  private long removingAfter = Long.MAX_VALUE;
 
   public VerdictHistory(KeyValueReader table) {
     this.table = table;
@@ -57,12 +69,13 @@ public final class VerdictHistory {
   public IdSet harmlessAmong(long[] tids, Loop loop) {
     IdSet harmless = new IdSet();
     recent.forEach(stretch -> Arrays.stream(tids).filter(stretch::clears).forEach(harmless::add));
+    long savedThrough = Math.min(forgottenAfter, removingAfter);
     loop.awaitOffloaded(
         () -> {
           Stretch stretch = new Stretch(0, 0, new IdSet());
           for (long tid : tids) {
             stretch = tid > stretch.through() ? savedFrom(tid) : stretch;
-            if (stretch.clears(tid)) {
+            if (tid <= savedThrough && stretch.clears(tid)) {
               harmless.add(tid);
             }
           }
@@ -70,11 +83,43 @@ public final class VerdictHistory {
     return harmless;
   }
 
-  /** Hands over the rows of the next save. The one before it must be durable. */
-  public void save(Consumer<KeyValues.Change> rows) {
+  /**
+   * A new index judges the commits after this TID again. It may see other cuts and pastes as moves,
+   * and so give an orphan to a commit that had none. An operator may have heard of either commit,
+   * so none of them counts as harmless any more.
+   */
+  public void forgetAfter(long tid) {
+    recent.replaceAll(stretch -> stretch.endingBy(tid));
+    forgottenAfter = Math.min(forgottenAfter, tid);
+  }
+
+  /**
+   * Begins the next save. The one before it must be durable. The result blocks, and hands over the
+   * rows.
+   */
+  public Runnable save(Consumer<KeyValues.Change> rows) {
     recent.subList(0, saving).clear();
     saving = recent.size();
-    for (Stretch stretch : recent) {
+    List<Stretch> fresh = List.copyOf(recent);
+    long end = forgottenAfter;
+    removingAfter = end;
+    forgottenAfter = Long.MAX_VALUE;
+    return () -> {
+      if (end != Long.MAX_VALUE) {
+        try (KeyValueReader.Scan scan =
+            table.scan(Keys.of(STRETCHES, end + 1), Keys.after(STRETCHES))) {
+          while (scan.next()) {
+            rows.accept(new KeyValues.Change(scan.key(), null));
+          }
+        }
+        put(savedFrom(end + 1).endingBy(end), rows);
+      }
+      fresh.forEach(stretch -> put(stretch, rows));
+    };
+  }
+
+  private static void put(Stretch stretch, Consumer<KeyValues.Change> rows) {
+    if (stretch.after() < stretch.through()) {
       rows.accept(
           new KeyValues.Change(
               Keys.of(STRETCHES, stretch.through()), STRETCH.encodeVersioned(stretch)));

@@ -225,7 +225,10 @@ public final class LedgerState {
         List.of(detached));
   }
 
-  /** {@code verdicts} gets each verdict that counts, and the TID after which it judges. */
+  /**
+   * {@code verdicts} gets each verdict that counts, and the TID through which earlier ones have
+   * judged.
+   */
   void apply(Batch batch, BiConsumer<Long, JudgeRecord.Verdict> verdicts) {
     if (batch.previous() != position) {
       throw new IllegalStateException(
@@ -257,7 +260,7 @@ public final class LedgerState {
         case JudgeRecord.Verdict verdict when judged.isFollowedBy(verdict) -> {
           // The first verdict of a built index says nothing of the commits before the build.
           if (judged.through() != 0) {
-            verdicts.accept(judged.through(), verdict);
+            verdicts.accept(Math.max(judged.through(), rebuild.judgedThrough()), verdict);
           }
           judged = verdict.result();
           questions.judged(position, verdict, clockMs());

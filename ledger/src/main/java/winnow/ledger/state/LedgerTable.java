@@ -14,6 +14,7 @@ import winnow.ledger.feed.VerdictHistory;
 import winnow.model.codec.Codec;
 import winnow.model.codec.Since;
 import winnow.model.log.Batch;
+import winnow.model.log.Notice;
 import winnow.model.message.LimitCalls;
 import winnow.runtime.Consensus;
 import winnow.runtime.Consensus.Place;
@@ -100,7 +101,11 @@ public final class LedgerTable {
   }
 
   public void apply(Place at, Batch batch, int bytes) {
+    long floor = state.clock().time().floor();
     state.apply(batch, verdicts::add);
+    if (batch.entries().stream().anyMatch(entry -> entry.record() instanceof Notice.Rebuild)) {
+      verdicts.forgetAfter(floor);
+    }
     changes.apply(batch);
     drops.apply(batch);
     place = at;
@@ -157,7 +162,7 @@ public final class LedgerTable {
     state.metadata().save(expiredMetadata, state.clockMs(), rows::add);
     changes.save(rows::add);
     drops.save(rows::add);
-    verdicts.save(rows::add);
+    Runnable saveVerdicts = verdicts.save(rows::add);
     long kept = state.history().at(state.clockMs() - changes.leastKeptMs()).position();
     long expired = Math.min(kept, state.clock().time().floor());
     long dropsExpired =
@@ -172,6 +177,7 @@ public final class LedgerTable {
         () -> {
           changes.dropThrough(expired, rows::add);
           drops.dropThrough(dropsExpired, asked, rows::add);
+          saveVerdicts.run();
           verdicts.dropThrough(dropsExpired, rows::add);
           rows.add(head.toRow());
           table.write(rows);

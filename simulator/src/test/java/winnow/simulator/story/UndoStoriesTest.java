@@ -129,6 +129,30 @@ class UndoStoriesTest {
   }
 
   @Test
+  void aPauseKeepsBothCommitsIfARebuildGivesAnOrphanToAnother() {
+    story.order(new Order.SetGrace(30_000));
+    story.order(new Order.Pause("accident"));
+    long other = story.child(ROOT);
+    long image = folder[5];
+    story.link(other, image);
+    story.unlink(ROOT, parent);
+    story.world.runFor(1_000);
+    long first = story.unlink(other, image);
+    long second = story.unlink(parent, image);
+    story.link(ROOT, parent);
+    story.world.runFor(3_000);
+    assertThat(story.oracle.verdicts().markOf(image)).isEqualTo(first);
+
+    // This time the judge sees the paste, and so takes the folder for attached throughout.
+    story.order(new Order.Rebuild());
+    story.world.runFor(LONG_MS);
+
+    assertThat(story.oracle.verdicts().markOf(image)).isEqualTo(second);
+    assertUndone(second);
+    assertUndone(first);
+  }
+
+  @Test
   void aPauseKeepsItThroughARebuildThatIsAskedForTwice() {
     story.order(new Order.Pause("accident"));
     long tid = story.unlink(parent, folder[5]);
