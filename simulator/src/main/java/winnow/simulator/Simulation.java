@@ -1,5 +1,7 @@
 package winnow.simulator;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -54,19 +56,23 @@ public final class Simulation {
   private static final long PREVIEW_GAP_MS = 150;
   private static final double EXPORT_SHARE = 0.3;
 
+  /** One seed in so many has many rebuilds, and previews while its faults go on. */
+  private static final int REBUILDING_EVERY = 8;
+
   private Simulation() {}
 
   /** Throws {@link Failure}. The listener, if any, hears the whole story. */
   public static Result run(long seed, @Nullable Consumer<String> listener) {
     World world = new World(seed);
     try {
-      return run(world, new Trace(world, listener));
+      return run(
+          world, new Trace(world, listener), seed % REBUILDING_EVERY == REBUILDING_EVERY - 1);
     } catch (RuntimeException | AssertionError | StackOverflowError e) {
       throw new Failure(seed, world.millis(), e);
     }
   }
 
-  private static Result run(World world, Trace trace) {
+  private static Result run(World world, Trace trace, boolean manyRebuilds) {
     Recipe recipe = Recipe.draw(new Dice(world.random()));
     trace.note(recipe::toString);
     recipe.tunings().forEach(world::tune);
@@ -82,19 +88,26 @@ public final class Simulation {
     Workload workload =
         rest.within("the first ids", () -> new Workload(fleet, client, recipe.habits()));
     rest.awaitPlacement();
-    Nemesis nemesis = new Nemesis(fleet, client, recipe.mischief());
+    Nemesis nemesis =
+        new Nemesis(
+            fleet, client, manyRebuilds ? recipe.mischief().withManyRebuilds() : recipe.mischief());
     Promise<Boolean> export =
         fleet.dice().chance(EXPORT_SHARE) ? export(fleet, recipe) : Promise.of(true);
     workload.start();
     nemesis.start();
     Set<String> reached = new TreeSet<>();
+    List<Promise<Boolean>> previews = new ArrayList<>();
+    Runnable preview = () -> previews.add(client.loop().fork(() -> previewNowAndThen(client)));
     for (long ms = 0; ms < recipe.busyMs(); ms += 1_000) {
+      if (manyRebuilds) {
+        preview.run();
+      }
       world.runFor(1_000);
       fleet.nodes().forEach(node -> reached.addAll(node.countersAboveZero()));
     }
     workload.stop();
     nemesis.stop();
-    Promise<Boolean> previews = client.loop().fork(() -> previewNowAndThen(client));
+    preview.run();
 
     rest.await("the operator's answers", nemesis::isOver);
     rest.await("the export", export::isDone);
@@ -102,8 +115,8 @@ public final class Simulation {
       rest.checkNothingIsLate();
     }
     rest.check();
-    rest.await("the previews", previews::isDone);
-    previews.await();
+    rest.await("the previews", () -> previews.stream().allMatch(Promise::isDone));
+    Promise.awaitAll(previews);
     if (recipe.mischief().faults().contains(Fault.DAMAGE) && fleet.dice().chance(0.3)) {
       nemesis.replaceStoresInTurn(() -> rest.await("health", () -> client.status().healthy()));
       rest.check();
@@ -123,7 +136,7 @@ public final class Simulation {
     return new Result(world.fingerprint(), world.steps(), world.millis(), records, reached);
   }
 
-  /** Just after the last commits, while their orphans wait and go. The client has each judged. */
+  /** While orphans wait and go. The client has each judged. */
   private static boolean previewNowAndThen(Client client) {
     for (int left = PREVIEWS; left > 0; left--) {
       try {

@@ -11,9 +11,15 @@ import winnow.simulator.Dice;
  * @param meanGapMs between faults that strike at random
  * @param ambush the chance that a step of a sweep sets off a fault at once
  * @param longestMs the longest that a fault lasts
+ * @param manyRebuilds whether a rebuild of the index is ordered before three faults in ten
  */
 public record Mischief(
-    List<Fault> faults, List<Fault> climate, long meanGapMs, double ambush, long longestMs) {
+    List<Fault> faults,
+    List<Fault> climate,
+    long meanGapMs,
+    double ambush,
+    long longestMs,
+    boolean manyRebuilds) {
   public static Mischief draw(Dice dice) {
     double share = dice.oneOf(0.1, 0.2, 0.4, 0.8);
     return new Mischief(
@@ -28,7 +34,8 @@ public record Mischief(
             .toList(),
         dice.oneOf(200L, 600L, 2_000L),
         dice.oneOf(0.0, 0.05, 0.3),
-        dice.oneOf(300L, 1_500L, 4_000L, 12_000L));
+        dice.oneOf(300L, 1_500L, 4_000L, 12_000L),
+        false);
   }
 
   /** These take long to recover from, or leave little to sweep. */
@@ -41,6 +48,11 @@ public record Mischief(
   }
 
   public Mischief slower(int times) {
-    return new Mischief(faults, climate, meanGapMs * times, ambush, longestMs * times);
+    return new Mischief(
+        faults, climate, meanGapMs * times, ambush, longestMs * times, manyRebuilds);
+  }
+
+  public Mischief withManyRebuilds() {
+    return new Mischief(faults, climate, meanGapMs, ambush, longestMs, true);
   }
 }

@@ -123,6 +123,9 @@ public final class Nemesis {
 
   /** Returns what ends the fault. */
   private Runnable inflict(Fault fault, Node node, long lastsMs) {
+    if (mischief.manyRebuilds() && dice.chance(0.3)) {
+      operator.rebuild();
+    }
     Machine machine = node.machine();
     return switch (fault) {
       case CRASH -> crash(List.of(node));

@@ -2,13 +2,13 @@ package winnow.simulator.oracle;
 
 import static winnow.simulator.oracle.Violation.Kind.PAST_THE_LIMIT;
 
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import winnow.model.SweepLimit;
 import winnow.model.log.JudgeRecord.Size;
+import winnow.model.log.JudgeRecord.Verdict;
 import winnow.model.log.LedgerRecord;
 import winnow.world.JudgeOracle;
 
@@ -20,6 +20,7 @@ import winnow.world.JudgeOracle;
 final class LargeDetaches {
   private final Graph graph;
   private final JudgeOracle verdicts;
+  private final Set<Long> asked = new TreeSet<>();
   private final Set<Long> approved = new TreeSet<>();
 
   /** By commit: the tops that have not been reachable again. */
@@ -28,11 +29,16 @@ final class LargeDetaches {
   /** By commit: its true size, whatever is judged or pinned. */
   private final Map<Long, Size> sizes = new TreeMap<>();
 
-  /** Orphans that a new index has taken for its old garbage, and that waited before. */
-  private final Set<Long> waitedBeforeRebuild = new HashSet<>();
+  /**
+   * Orphans that a new index has taken for its old garbage, with the commit under which each waited
+   * before.
+   */
+  private final Map<Long, Long> waitedBeforeRebuild = new TreeMap<>();
 
   private SweepLimit limit = SweepLimit.DEFAULT;
   private long base;
+  private long everJudged;
+  private long judgedUnderEarlierLimits;
 
   LargeDetaches(Graph graph, JudgeOracle verdicts) {
     this.graph = graph;
@@ -43,11 +49,18 @@ final class LargeDetaches {
     Set<Long> tops = new TreeSet<>(candidates);
     tops.retainAll(graph.lastOrphaned());
     topsAway.values().forEach(earlier -> earlier.removeIf(graph::isReachable));
-    waitedBeforeRebuild.removeIf(graph::isReachable);
+    waitedBeforeRebuild.keySet().removeIf(graph::isReachable);
     if (!graph.lastOrphaned().isEmpty()) {
       topsAway.put(tid, tops);
       sizes.put(tid, new Size(tid, graph.lastOrphaned().size(), reachableBefore));
     }
+  }
+
+  void judged(Verdict verdict) {
+    everJudged = Math.max(everJudged, verdict.result().through());
+    verdict.sizes().stream()
+        .filter(size -> limit.isPassedBy(size.objects(), size.reachable()))
+        .forEach(size -> asked.add(size.commit()));
   }
 
   void apply(LedgerRecord record) {
@@ -57,28 +70,39 @@ final class LargeDetaches {
           waitedBeforeRebuild.clear();
         }
         limit = set.limit();
+        judgedUnderEarlierLimits = everJudged;
       }
+      case LedgerRecord.AskApproval ask -> asked.add(ask.commit());
       case LedgerRecord.ApproveOrphans(long commit) -> {
         approved.add(commit);
-        waitedBeforeRebuild.removeIf(
-            id -> verdicts.markOf(id) == commit || graph.get(id).orphanedAt == commit);
+        waitedBeforeRebuild.values().removeIf(under -> under == commit);
+        waitedBeforeRebuild
+            .keySet()
+            .removeIf(id -> verdicts.markOf(id) == commit || graph.get(id).orphanedAt == commit);
       }
       default -> {}
     }
   }
 
-  /** Comes before the verdicts are forgotten. */
+  /**
+   * Comes before the verdicts are forgotten. If the last attempt never marked its old garbage, that
+   * stays as it was noted then. A commit that passed under an earlier limit loses its size, unless
+   * it has been asked about since.
+   */
   void rebuild(long newBase) {
     graph.orphans().stream()
+        .filter(life -> life.orphanedAt > base || isJudged(life.id()))
         .filter(life -> life.orphanedAt <= newBase && waits(life.id()))
-        .forEach(life -> waitedBeforeRebuild.add(life.id()));
+        .map(Life::id)
+        .filter(id -> commitOf(id) > judgedUnderEarlierLimits || asked.contains(commitOf(id)))
+        .forEach(id -> waitedBeforeRebuild.put(id, commitOf(id)));
     base = newBase;
   }
 
   /** Comes before the members leave the graph. */
   void checkExecute(Set<Long> members) {
     for (long id : members) {
-      if (graph.find(id) != null && (waits(id) || waitedBeforeRebuild.contains(id))) {
+      if (graph.find(id) != null && (waits(id) || waitedBeforeRebuild.containsKey(id))) {
         throw new Violation(
             PAST_THE_LIMIT,
             "%d is reclaimed unasked, though commit %d orphaned it under a limit of %s"
@@ -87,10 +111,18 @@ final class LargeDetaches {
     }
   }
 
+  private boolean isJudged(long id) {
+    return graph.get(id).orphanedAt <= verdicts.judged().through();
+  }
+
+  private long commitOf(long id) {
+    return isJudged(id) ? verdicts.markOf(id) : graph.get(id).orphanedAt;
+  }
+
   /** A judged commit counts as the checked verdicts have it, since a move may have been pinned. */
   private boolean waits(long id) {
-    boolean judged = graph.get(id).orphanedAt <= verdicts.judged().through();
-    long commit = judged ? verdicts.markOf(id) : graph.get(id).orphanedAt;
+    boolean judged = isJudged(id);
+    long commit = commitOf(id);
     Size size = (judged ? verdicts.sizes() : sizes).get(commit);
     if (size == null || approved.contains(commit)) {
       return false;

@@ -272,10 +272,10 @@ public final class Oracle {
   /** A new index replays the commits after its base, each with its writes in the order of ids. */
   private void rebuild(long base) {
     openSweeps.clear();
+    detaches.rebuild(base);
     verdicts.rebuild(position, base);
     coverage.rebuild(position, base);
     ranks.rebuild(position);
-    detaches.rebuild(base);
     commits
         .tailMap(base, false)
         .forEach(
@@ -342,6 +342,8 @@ public final class Oracle {
       case JudgeRecord record -> {
         if (verdicts.apply(record) && record instanceof JudgeRecord.Verdict verdict) {
           ranks.follow(verdict);
+          undos.judged(verdict);
+          detaches.judged(verdict);
         }
       }
       case CollectorRecord.StartRanks _ -> {}

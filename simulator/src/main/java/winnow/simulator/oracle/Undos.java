@@ -12,10 +12,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import winnow.gateway.Refusal;
 import winnow.model.log.Commit;
+import winnow.model.log.JudgeRecord;
 import winnow.model.log.Notice;
 import winnow.model.log.Write;
 
@@ -23,9 +25,10 @@ import winnow.model.log.Write;
 public final class Undos {
   /**
    * What a commit must leave of an object. Unless {@code inOrder}, any order that keeps the present
-   * one will do.
+   * one will do. It is {@code optional} if the object had all those links at some time during the
+   * call.
    */
-  private record Wanted(List<Long> refs, byte[] body, boolean inOrder) {}
+  private record Wanted(List<Long> refs, byte[] body, boolean inOrder, boolean optional) {}
 
   /** One call, which may commit once and only while it undoes nothing after {@code since}. */
   private record Asked(long since, Supplier<Map<Long, Wanted>> wanted) {}
@@ -41,17 +44,19 @@ public final class Undos {
 
   private boolean paused;
   private long oldestSnapshot;
+  private long judgedThrough;
 
   Undos(Graph graph) {
     this.graph = graph;
   }
 
   public void undoAsked(long tid, boolean linksOnly, long since) {
-    asked.add(new Asked(since, () -> linksOnly ? linksBack(tid) : versionsBack(tid)));
+    asked.add(new Asked(since, () -> linksOnly ? linksBack(tid, since) : versionsBack(tid)));
   }
 
   public void relinkAsked(long id, long parent, long since) {
-    asked.add(new Asked(since, () -> Map.of(parent, withLinks(graph.get(parent), List.of(id)))));
+    asked.add(
+        new Asked(since, () -> Map.of(parent, withLinks(graph.get(parent), List.of(id), false))));
   }
 
   /** For the workload to aim at. */
@@ -92,6 +97,26 @@ public final class Undos {
     }
   }
 
+  /**
+   * What a commit leaves hanging from a folder that is between its cut and its paste moves with
+   * that folder. Such a commit has no orphans that could wait for a pause. Only its first verdict
+   * can show that.
+   */
+  void judged(JudgeRecord.Verdict verdict) {
+    long through = verdict.result().through();
+    List<JudgeRecord.Pin> pins = verdict.result().pins();
+    Predicate<Long> onlyMoved =
+        tid ->
+            judgedThrough < tid
+                && tid <= through
+                && pins.stream().anyMatch(pin -> pin.holdsAt(tid))
+                && pins.stream().noneMatch(pin -> pin.cut() == tid)
+                && verdict.sizes().stream().noneMatch(size -> size.commit() == tid);
+    detaches.removeIf(onlyMoved);
+    kept.removeIf(onlyMoved);
+    judgedThrough = Math.max(judgedThrough, through);
+  }
+
   void notice(Notice notice) {
     switch (notice) {
       case Notice.Pause _ -> paused = true;
@@ -112,7 +137,9 @@ public final class Undos {
   }
 
   private boolean matches(Commit commit, Map<Long, Wanted> wanted, long since) {
-    return commit.writes().size() == wanted.size()
+    List<Long> written = commit.writes().stream().map(Write::id).toList();
+    return wanted.entrySet().stream()
+            .allMatch(it -> it.getValue().optional() || written.contains(it.getKey()))
         && commit.writes().stream()
             .allMatch(
                 write ->
@@ -143,28 +170,33 @@ public final class Undos {
         return Map.of();
       }
       Life.Version before = life.at(tid - 1).orElseThrow();
-      wanted.put(life.id(), new Wanted(before.refs(), before.body(), true));
+      wanted.put(life.id(), new Wanted(before.refs(), before.body(), true, false));
     }
     return wanted;
   }
 
-  private Map<Long, Wanted> linksBack(long tid) {
+  private Map<Long, Wanted> linksBack(long tid, long since) {
     Map<Long, Wanted> wanted = new TreeMap<>();
     for (Life life : rewrittenAt(tid)) {
       List<Long> dropped = droppedAt(life, tid);
       if (!life.newest().refs().containsAll(dropped)) {
-        wanted.put(life.id(), withLinks(life, dropped));
+        long first = life.at(Math.max(tid, since)).orElseThrow().tid();
+        boolean hadThem =
+            life.versions().stream()
+                .anyMatch(it -> it.tid() >= first && it.refs().containsAll(dropped));
+        wanted.put(life.id(), withLinks(life, dropped, hadThem));
       }
     }
     return wanted;
   }
 
-  private static Wanted withLinks(Life life, List<Long> ids) {
+  private static Wanted withLinks(Life life, List<Long> ids, boolean optional) {
     List<Long> present = life.newest().refs();
     return new Wanted(
         Stream.concat(present.stream(), ids.stream().filter(id -> !present.contains(id))).toList(),
         life.newest().body(),
-        false);
+        false,
+        optional);
   }
 
   private List<Life> rewrittenAt(long tid) {
