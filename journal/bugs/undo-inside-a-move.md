@@ -20,3 +20,6 @@ My first fix let the new verdicts replace the old. That would lose the commit th
 | 30561 | A commit of 2 objects passed under the default limit. The limit became 40% while the index was being built, and the commit's window ended before the last attempt. Old garbage counts as its own size, here 2 of 10, as the manual says |
 
 The last is a real limit: a lower limit cannot be held against a size that a rebuild has forgotten. The ledger would have to keep sizes, or ask about all old garbage after any change of the limit.
+
+One of 2,500 later seeds said that no candidate led to an orphan. The index had queued another suspect twice, under a mark newer than its last use, and the oracle only once.
+With three entries a tick, the oracle's queue so ran one entry ahead. The orphan went a tick later.

@@ -40,11 +40,13 @@ final class Coverage {
     this.graph = graph;
   }
 
+  /** The index knows that a candidate waits already only if it does so under its last use. */
   void queue(long id, long due, long tid) {
     boolean waits = due > horizon();
     if (id != Ids.ROOT
         && !graph.get(id).isReclaimed()
         && !(waits
+            && due == graph.get(id).lastUse()
             && queue.stream().anyMatch(other -> other.id() == id && other.entry().due() == due))) {
       queue.add(new Candidate(new Entry(due, tid), id, waits ? NOT_DUE : tid));
     }
