@@ -121,6 +121,9 @@ final class StoreErasure {
     if (erasedMs == Upkeep.UNKNOWN) {
       return lastKnownMs(copy, unheardMs);
     }
+    if (erasedMs == Upkeep.NOTHING_TO_ERASE) {
+      return state.clockMs();
+    }
     return broughtForward.applyAsLong(progress.clockMs(), erasedMs);
   }
 

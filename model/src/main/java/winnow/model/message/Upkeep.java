@@ -18,6 +18,11 @@ public record Upkeep(
   /** For a copy that keeps no bodies, or is not open. */
   public static final Upkeep NONE = new Upkeep(UNKNOWN, false, 0, new long[0], 0);
 
+  public static final long NOTHING_TO_ERASE = Long.MAX_VALUE;
+
+  /** For a store that waits for room, and has no body of the partition in its files. */
+  public static final Upkeep EMPTY = new Upkeep(NOTHING_TO_ERASE, false, 0, new long[0], 0);
+
   /** A node's figure: the partitions that have moved away, and whose files it still has. */
   public static final String PARTITIONS_TO_DELETE = "partitions_to_delete";
 

@@ -61,6 +61,9 @@ final class ReplicaLifecycle<S> {
   /** Whether the generation that stopped last was the only one, and had nothing in it. */
   private boolean wasEmpty;
 
+  /** Whether a new copy was refused its room, and that empty generation is all that there is. */
+  private boolean waitsEmpty;
+
   private ReplicaLifecycle(Lane<S> lane, int partition) {
     this.lane = lane;
     this.loop = lane.loop();
@@ -270,6 +273,7 @@ final class ReplicaLifecycle<S> {
   }
 
   private Stop follow(Generation.Opened opened) {
+    waitsEmpty = false;
     LocalReplica<S> running;
     try {
       if (opened.bookmark().position() > 0
@@ -466,7 +470,9 @@ final class ReplicaLifecycle<S> {
     if (lane.role() == Role.STORE) {
       // The old generations go if both do not fit.
       long oldBytes = loop.offload(() -> Generation.allocatedBytes(disk, partition)).await();
+      waitsEmpty = wasEmpty && Generation.all(disk, partition).size() == 1;
       copyRoom.claim(peer.standing().bytes() - oldBytes);
+      waitsEmpty = false;
     }
     LOG.info("Partition {} ({}) is being copied, first from {}", partition, reason, peer.address());
     Generation.Opened copy =
@@ -548,6 +554,8 @@ final class ReplicaLifecycle<S> {
   }
 
   private void reportNotServing(long pinned) {
-    lane.membership().report(new Heartbeat.Progress(partition, false, position, pinned, 0, 0));
+    Upkeep upkeep = waitsEmpty ? Upkeep.EMPTY : Upkeep.NONE;
+    lane.membership()
+        .report(new Heartbeat.Progress(partition, false, position, pinned, 0, 0, 0, upkeep));
   }
 }

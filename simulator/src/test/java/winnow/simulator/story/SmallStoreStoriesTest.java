@@ -92,6 +92,22 @@ class SmallStoreStoriesTest {
     assertThat(story.status().blockers()).isEmpty();
   }
 
+  @Test
+  void aCopyThatItHasNoRoomToBeginHasNothingToErase() {
+    Node store = story.fleet.node("store-1");
+    store.machine().crash();
+    store.machine().disk().wipe();
+    store.machine().disk().setTotalBytes(COPY_BYTES * 7 / 2);
+    store.start();
+    story.world.runFor(90_000);
+
+    for (int look = 0; look < 300; look++) {
+      assertThat(story.status().erasureLagMs()).isLessThan(60_000);
+      story.world.runFor(100);
+    }
+    assertThat(story.status().blockers()).anyMatch(it -> it.matches(".*no room.*store-1"));
+  }
+
   private Node addStore(long bytes) {
     Node store = story.fleet.add(Role.STORE);
     store.machine().disk().setTotalBytes(bytes);
