@@ -6,7 +6,7 @@
  * @typedef {{id: string, objects: string, ageMs: string, sealed: boolean,
  *   awaitsApproval: boolean, dueInMs: string, top: string}} Sweep
  * @typedef {{commit: string, top: string, objects: string, counted: boolean, dueInMs: string,
- *   awaitsApproval: boolean}} Detach
+ *   awaitsApproval: boolean, foundByRebuild: boolean}} Detach
  * @typedef {{name: string, floor: string, remainingMs: string}} Hold
  * @typedef {{summary: string, promiseKept: boolean, healthy: boolean, blockers: string[],
  *   graceMs: string, analysisLagMs: string, reclaimLagMs: string, purgeLagMs: string,

@@ -86,7 +86,7 @@ function show({ nodes, ...status }) {
     node.up ? bytes(node.freeBytes) : "not known",
   ]);
   fill("detaches", ["commit", "top", "objects", "state"], status.detaches, (detach) => [
-    detach.commit,
+    detach.foundByRebuild ? "not known" : detach.commit,
     detach.top,
     count(detach.objects) + (detach.counted ? "" : " so far"),
     detachState(detach, status.pauseReason !== "" || status.holds.length > 0),

@@ -95,7 +95,7 @@ public final class StatusCommand extends ClusterCommand {
     for (StatusReply.Detach detach : detaches) {
       rows.add(
           List.of(
-              Long.toString(detach.getCommit()),
+              detach.getFoundByRebuild() ? "not known" : Long.toString(detach.getCommit()),
               Long.toString(detach.getTop()),
               PreviewCommand.soFar(Figures.count(detach.getObjects()), detach.getCounted()),
               PreviewCommand.due(detach.getAwaitsApproval(), detach.getDueInMs())));

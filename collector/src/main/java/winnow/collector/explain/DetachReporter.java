@@ -60,7 +60,7 @@ final class DetachReporter {
   private Summary withWalk(Judge.Progress walk) {
     List<Large> all = new ArrayList<>(marked.largest());
     long reachable = index.marks().judged().reachable();
-    all.addFirst(new Large(walk.commit(), walk.top(), walk.objects(), reachable, false));
+    all.addFirst(new Large(walk.commit(), walk.top(), walk.objects(), reachable, false, false));
     return new Summary(marked.objects() + walk.objects(), marked.bytes(), all, marked.inUse());
   }
 
@@ -108,11 +108,12 @@ final class DetachReporter {
         .sum();
   }
 
-  private static Optional<Large> describe(Size size, List<Share> shares) {
+  private Optional<Large> describe(Size size, List<Share> shares) {
     List<Share> own = shares.stream().filter(share -> share.commit() == size.commit()).toList();
     long objects = own.stream().mapToLong(Share::objects).sum();
+    boolean old = size.commit() == index.marks().base();
     return own.stream()
         .max(Comparator.comparingLong(Share::objects))
-        .map(most -> new Large(size.commit(), most.first(), objects, size.reachable(), true));
+        .map(most -> new Large(size.commit(), most.first(), objects, size.reachable(), true, old));
   }
 }

@@ -33,8 +33,15 @@ public final class DetachCalls {
    * @param top that of its largest subtree
    * @param reachable how many objects were reachable before it
    * @param counted false while the judge searches it
+   * @param foundByRebuild whether it is a new index's old garbage, whose TID is no commit's
    */
-  public record Large(long commit, long top, long objects, long reachable, boolean counted) {}
+  public record Large(
+      long commit,
+      long top,
+      long objects,
+      long reachable,
+      boolean counted,
+      boolean foundByRebuild) {}
 
   /**
    * A commit inside the window has used an object that an older one detached.

@@ -177,6 +177,7 @@ final class StatusReplies {
           .setObjects(large.objects())
           .setReachableBefore(large.reachable())
           .setCounted(large.counted())
+          .setFoundByRebuild(large.foundByRebuild())
           .setDueInMs(detached.leftMs()[i])
           .setAwaitsApproval(status.awaitsApproval(large.commit()));
     }

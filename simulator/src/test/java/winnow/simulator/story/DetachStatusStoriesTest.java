@@ -53,7 +53,7 @@ class DetachStatusStoriesTest {
         new Summary(
             DOCUMENTS + 1,
             3 * (DOCUMENTS + 1),
-            List.of(new Large(commit, top, DOCUMENTS + 1, DOCUMENTS + 2, true)),
+            List.of(new Large(commit, top, DOCUMENTS + 1, DOCUMENTS + 2, true, false)),
             List.of());
 
     story.world.runFor(SOON_MS);
@@ -87,6 +87,21 @@ class DetachStatusStoriesTest {
 
     story.world.runFor(WINDOW_MS + 3 * SOON_MS);
     assertThat(summary()).isEqualTo(Summary.NOTHING);
+  }
+
+  @Test
+  void whatARebuildFindsDetachedIsNotShownAsTheWorkOfACommit() {
+    long top = story.folder(DOCUMENTS, 3)[0];
+    story.order(new Order.Pause("a test"));
+    story.unlink(ROOT, top);
+    story.world.runFor(2 * WINDOW_MS);
+
+    story.order(new Order.Rebuild());
+    story.world.runFor(WINDOW_MS);
+
+    assertThat(summary().largest())
+        .extracting(Large::top, Large::foundByRebuild)
+        .containsExactly(tuple(top, true));
   }
 
   @Test
