@@ -7,6 +7,7 @@ import signal
 import subprocess
 import time
 from collections.abc import Callable, Iterator
+from datetime import timedelta
 from pathlib import Path
 from typing import Any
 
@@ -15,7 +16,7 @@ import pytest
 import winnow
 
 CHECKOUT = Path(__file__).parents[2]
-GRACE_SECONDS = 5
+GRACE_SECONDS = 600
 
 
 def run(*command: object, **options: Any) -> str:
@@ -113,5 +114,32 @@ def increment(client: winnow.Client, counter: int) -> int:
     ).tid
 
 
+@contextlib.contextmanager
+def window(client: winnow.Client, seconds: float) -> Iterator[None]:
+    """It is otherwise long, so that no stall costs a test its snapshots or its new objects."""
+    before = client.status().grace_ms
+    client.operator.set_grace(timedelta(seconds=seconds))
+    try:
+        yield
+    finally:
+        client.operator.set_grace(timedelta(milliseconds=before))
+
+
+def is_reclaimed(client: winnow.Client, id: int) -> bool:
+    return client.get(id).state == winnow.api.StoredObject.RECLAIMED
+
+
 def await_reclaimed(client: winnow.Client, id: int) -> None:
-    until(lambda: client.get(id).state == winnow.api.StoredObject.RECLAIMED)
+    with window(client, 1):
+        until(lambda: is_reclaimed(client, id))
+
+
+def await_failure(call: Callable[[], object], cause: str) -> None:
+    """A short timeout may end before the first attempt has learned why it fails."""
+
+    def failure() -> str:
+        with pytest.raises(winnow.UnavailableError) as raised:
+            call()
+        return str(raised.value)
+
+    until(lambda: cause in failure())

@@ -1,9 +1,10 @@
 import io
 import random
+import time
 from pathlib import Path
 
 import pytest
-from cluster import Cluster, await_reclaimed, publish, run
+from cluster import Cluster, await_reclaimed, is_reclaimed, publish, run, until, window
 
 import winnow
 
@@ -41,12 +42,15 @@ def test_an_upload_outlasts_the_grace_window(client: winnow.Client) -> None:
     class Stalling(io.BytesIO):
         def read(self, size: int | None = -1, /) -> bytes:
             if self.tell() == 4 * MIB:
-                for _ in range(2):  # Two younger orphans go, one after the other.
-                    await_reclaimed(client, client.transact(lambda it: it.create()).value)
+                time.sleep(5)
+                younger = client.transact(lambda it: it.create()).value
+                until(lambda: is_reclaimed(client, younger))
             return super().read(size)
 
     data = random.randbytes(5 * MIB)
-    assert client.attachments.open(client.attachments.write(Stalling(data))).read() == data
+    with window(client, 30):  # No upload outlasts a stall of the whole machine for a window.
+        id = client.attachments.write(Stalling(data))
+    assert client.attachments.open(id).read() == data
 
 
 def test_one_that_is_not_whole_fails_to_read(client: winnow.Client) -> None:

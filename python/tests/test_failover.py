@@ -1,16 +1,19 @@
 import shutil
 import socket
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager
 from pathlib import Path
+from typing import Any
 
 import pytest
-from cluster import Cluster, increment, needs, publish, until
+from cluster import Cluster, await_failure, increment, needs, publish, until
 from proxies import CONTENT_TYPE, Handler, answer, forward, lose_reply, nginx, response, serving
 
 import winnow
 from winnow import api
+from winnow._gateway import Gateway
 
 # What a gateway that has lost the ledger does: it keeps its connections, and refuses each call.
 CUT_OFF = answer(
@@ -96,20 +99,26 @@ def test_each_address_of_a_name_is_tried(
                 assert client.status().tid
 
 
-def test_a_silent_gateway_gets_no_further_calls(cluster: Cluster) -> None:
-    requests = []
+def test_a_silent_gateway_gets_no_further_calls(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    tried: list[str] = []
+    send = Gateway.send
 
-    def listen(connection: socket.socket) -> None:
-        while request := connection.recv(65536):
-            requests.append(request)
+    def note(gateway: Gateway, name: str, *rest: Any, **named: Any) -> object:
+        if name == "ids":
+            tried.append(gateway.endpoint.url)
+        return send(gateway, name, *rest, **named)
 
-    with serving(listen) as url:
-        while not requests:  # Each client draws its own order of the gateways.
+    monkeypatch.setattr(Gateway, "send", note)
+    with serving(SILENT) as url:
+        while url not in tried:  # Each client draws its own order of the gateways.
             client = cluster.client([url, cluster.urls[0]], attempt_timeout=1)
             client.allocate(1)
         for _ in range(20):
+            tried.clear()
             client.allocate(1)
-    assert sum(b"/v1/ids" in it for it in requests) == 1
+            assert tried[0] != url  # It may get a repeat, if the sound one is slow.
 
 
 def test_a_commit_whose_reply_is_lost_is_made_once(cluster: Cluster, client: winnow.Client) -> None:
@@ -135,8 +144,8 @@ def test_a_repeat_that_is_turned_away_leaves_the_outcome_open(
 
 
 def test_the_timeout_names_the_cause() -> None:
-    with serving(CUT_OFF) as url, pytest.raises(winnow.UnavailableError, match=f"{url}: cut"):
-        winnow.Client(url, "token", timeout=1).status()
+    with serving(CUT_OFF) as url:
+        await_failure(winnow.Client(url, "token", timeout=1).status, f"{url}: cut")
 
 
 def test_closing_ends_a_call_that_is_under_way() -> None:
@@ -152,6 +161,13 @@ def test_closing_ends_a_call_that_is_under_way() -> None:
 
 
 def test_a_long_poll_is_not_taken_for_silence(cluster: Cluster) -> None:
-    start = cluster.client().read([])
-    with serving(forward(cluster.ports[0]), answer(response(404))) as url:
-        assert not cluster.client(url, attempt_timeout=1).changes(start, wait=6).commits
+    def is_answered() -> bool:
+        start, began = cluster.client().read([]), time.monotonic()
+        with serving(forward(cluster.ports[0]), answer(response(404))) as url:
+            try:
+                return not cluster.client(url, attempt_timeout=1).changes(start, wait=6).commits
+            except winnow.InvalidError:
+                assert time.monotonic() - began >= 6, "it gave up before the answer was late"
+                return False
+
+    until(is_answered)

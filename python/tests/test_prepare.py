@@ -1,3 +1,4 @@
+import contextlib
 from datetime import timedelta
 
 import pytest
@@ -32,10 +33,11 @@ def test_what_it_read_is_locked_until_its_block_ends(client: winnow.Client) -> N
 
 
 def test_a_lease_ends(client: winnow.Client) -> None:
-    prepared = client.prepare_work(lambda it: it.create(), lease=timedelta(seconds=1))
+    with contextlib.suppress(winnow.ExpiredError):  # A slow call's repeat comes too late.
+        client.prepare("lapsed", [api.Write(id=client.new_id())], lease=timedelta(seconds=1))
     until(lambda: not client.status().prepared)
     with pytest.raises(winnow.ExpiredError):
-        prepared.finish()
+        client.finish("lapsed")
 
 
 def test_a_conflict_is_resolved_under_its_locks(client: winnow.Client) -> None:

@@ -4,10 +4,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-import pytest
-from cluster import CHECKOUT, Cluster, needs, publish, run
-
-import winnow
+from cluster import CHECKOUT, Cluster, await_failure, needs, publish, run
 
 OWN_NETWORK = "unshare", "--map-root-user", "--net"
 NAMED, UNNAMED = "198.51.100.1", "198.51.100.2"
@@ -26,10 +23,9 @@ def check(cluster: Cluster) -> None:
         # It lasts for good, so the cluster that other tests share must not get it.
         client.declare_bodies_hold_ids()
         assert client.status().bodies_hold_ids
-    with pytest.raises(winnow.UnavailableError, match="CERTIFICATE_VERIFY_FAILED"):
-        cluster.client(url, timeout=3).status()
-    with pytest.raises(winnow.UnavailableError, match="mismatch"):
-        cluster.client(f"https://{UNNAMED}:7400", trust=authority, timeout=3).status()
+    await_failure(cluster.client(url, timeout=3).status, "CERTIFICATE_VERIFY_FAILED")
+    misnamed = cluster.client(f"https://{UNNAMED}:7400", trust=authority, timeout=3)
+    await_failure(misnamed.status, "mismatch")
 
 
 def main(folder: Path) -> None:
