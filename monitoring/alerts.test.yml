@@ -162,6 +162,18 @@ tests:
         exp_samples:
           - { labels: '{alertname="WinnowWindowStopped"}', value: 1 }
 
+  - name: commits that stay slowed fire
+    interval: 1m
+    input_series:
+      - { series: 'winnow_write_limit{instance="a"}', values: 0 900 0 0 900 800 850 900 }
+      - { series: 'winnow_ledger_reachable{instance="a"}', values: 1x7 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 3m, exp_samples: [] }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 7m
+        exp_samples:
+          - { labels: '{alertname="WinnowCommitsSlowed"}', value: 1 }
+
   - name: a clock that keeps stopping fires though the delay has levelled off
     interval: 1m
     input_series:

@@ -150,6 +150,13 @@ groups:
         annotations:
           summary: The grace window's clock stands still or runs slow. 'winnow status' says why.
 
+      - alert: WinnowCommitsSlowed
+        expr: max by (job, cluster) (winnow_write_limit) > 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: Commits are slowed, since their garbage cannot be collected as fast. 'winnow status' says what is behind.
+
       - alert: WinnowLeftSuspended
         expr: max by (job, cluster) (winnow_paused) > 0 or max by (job, cluster) (winnow_holds) > 0
         for: 6h

@@ -22,6 +22,7 @@ import winnow.gate.OpenSet;
 import winnow.model.IdSet;
 import winnow.model.log.Notice;
 import winnow.model.message.IndexCalls;
+import winnow.model.message.Waits;
 import winnow.replica.PartitionState;
 import winnow.replica.Replica;
 
@@ -34,6 +35,7 @@ final class IndexPartition implements PartitionState<Share> {
   private final TrashWalkService trashWalks;
 
   private final Sweeper sweeper;
+  private final Judge judge;
   private final Purger purger;
 
   IndexPartition(Replica replica, CollectorTuning limits) {
@@ -52,7 +54,7 @@ final class IndexPartition implements PartitionState<Share> {
     IndexClient copies = new IndexClient(replica, limits);
     witness.serve(index, copies);
     sweeper = new Sweeper(replica, index, copies, limits);
-    Judge judge = Judge.start(replica, index, copies, sweeper.forOvertaking());
+    judge = Judge.start(replica, index, copies, sweeper.forOvertaking());
     ExplainService.serve(replica, index, history, judge);
     purger = new Purger(replica, index, copies, limits, sweeper::isBehind);
   }
@@ -109,6 +111,13 @@ final class IndexPartition implements PartitionState<Share> {
   @Override
   public long settledMs() {
     return Math.min(sweeper.settledMs(), purger.settledMs());
+  }
+
+  @Override
+  public Waits waits() {
+    return replica.leads()
+        ? new Waits(sweeper.quickWaitMs(), purger.waitMs(), judge.isOnALongWalk())
+        : Waits.NONE;
   }
 
   @Override

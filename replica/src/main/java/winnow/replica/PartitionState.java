@@ -4,6 +4,7 @@ import winnow.gate.OpenSet;
 import winnow.model.IdSet;
 import winnow.model.log.Notice;
 import winnow.model.message.Upkeep;
+import winnow.model.message.Waits;
 
 /**
  * What a role keeps for one partition: a deterministic function of the log, plus background work of
@@ -84,6 +85,11 @@ public interface PartitionState<S> {
   /** The condition of the bodies in its files, if it keeps any. */
   default Upkeep upkeep() {
     return Upkeep.NONE;
+  }
+
+  /** How long its ordinary work has waited, if it collects. */
+  default Waits waits() {
+    return Waits.NONE;
   }
 
   /** Closes its files. */

@@ -34,6 +34,8 @@ public final class Judge {
   /** Later commits wait for a large one, so its walk is due by then even if its window is long. */
   private static final long LONGEST_PATIENCE_MS = 30_000;
 
+  private static final long LONG_WALK_MS = 1_000;
+
   /**
    * A large commit that is being searched, with one object that it may have cut off, and about how
    * many orphans have been found.
@@ -56,7 +58,9 @@ public final class Judge {
   private final Index index;
   private final IndexClient copies;
   private final Reclaimer reclaimer;
+  private final BatchSpan span = new BatchSpan();
   private @Nullable LargeCommit large;
+  private long largeSinceMs;
 
   /** The newest use of the large commit's tops that has been tried as their paste. */
   private long triedAsPaste;
@@ -94,6 +98,10 @@ public final class Judge {
                 new Progress(commit.tid(), Math.max(0, commit.tops().next(0)), commit.progress()));
   }
 
+  public boolean isOnALongWalk() {
+    return large != null && replica.loop().millis() - largeSinceMs > LONG_WALK_MS;
+  }
+
   private void catchUp() {
     if (!replica.leads() || index.marks().awaitsOldGarbage()) {
       return;
@@ -120,9 +128,13 @@ public final class Judge {
   }
 
   private void judgeNext(Verdicts verdicts, long lastCommit) {
-    CommitBatch batch = new CommitBatch(context(verdicts, lastCommit, false, 0), verdicts.last());
+    long judged = verdicts.last().through();
+    long end = span.end(judged, lastCommit);
+    CommitBatch batch = new CommitBatch(context(verdicts, end, false, 0), verdicts.last());
     JudgeRecord.Verdict verdict = batch.judge(verdicts.newName());
-    if (verdict.result().through() > verdicts.last().through()) {
+    long through = verdict.result().through();
+    span.judged(through - judged, through < end && batch.large() == 0);
+    if (through > judged) {
       verdicts.add(verdict);
     }
     if (batch.large() != 0) {
@@ -193,6 +205,7 @@ public final class Judge {
     long dueMs = replica.time().clockMs() + Math.min(leftMs, LONGEST_PATIENCE_MS);
     LargeCommit commit = new LargeCommit(context(verdicts, tid, true, dueMs), verdicts);
     large = commit;
+    largeSinceMs = beganMs;
     JudgeRecord.Verdict verdict = commit.judge();
     verdicts.add(verdict);
     large = null;

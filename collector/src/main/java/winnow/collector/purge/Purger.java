@@ -35,6 +35,9 @@ public final class Purger {
   /** Leaves most of the promised ten minutes for the sweeps of what is released. */
   private static final long DEADLINE_MS = 180_000;
 
+  /** The same for a round of small sets, which must not wait for sweeps that are always behind. */
+  private static final long SMALL_DEADLINE_MS = 10_000;
+
   /** About as many releases as three copies apply in one slice, when their blocks are cold. */
   private static final int RELEASES_A_SLICE = 32;
 
@@ -70,16 +73,32 @@ public final class Purger {
         .orElse(nowMs);
   }
 
+  /** How long ago the oldest set was reclaimed, if it is small and waits only for its round. */
+  public long waitMs() {
+    return index.dead().batches().stream()
+        .findFirst()
+        .filter(batch -> isSmall(batch) && isReady(batch))
+        .map(batch -> replica.time().clockMs() - batch.clockMs())
+        .orElse(0L);
+  }
+
+  private boolean isSmall(DeadRows.Batch batch) {
+    return batch.size() <= index.limits().sweepCandidates();
+  }
+
+  /** The judge still counts the rows of a set that has overtaken it. */
+  private boolean isReady(DeadRows.Batch batch) {
+    long judged = index.marks().judged().through();
+    return batch.horizon() <= judged;
+  }
+
   private long dueMs(DeadRows.Batch batch) {
     return index.dueTimes().dueMs(batch.due(), batch.clockMs());
   }
 
   private void purge() {
     for (boolean more = true; more && replica.leads(); ) {
-      // The judge still counts the rows of a set that has overtaken it.
-      long judged = index.marks().judged().through();
-      List<DeadRows.Batch> ready =
-          index.dead().batches().stream().filter(batch -> batch.horizon() <= judged).toList();
+      List<DeadRows.Batch> ready = index.dead().batches().stream().filter(this::isReady).toList();
       if (ready.isEmpty()) {
         return;
       }
@@ -113,7 +132,8 @@ public final class Purger {
       this.batches = batches;
       long executedAt = batches.getLast().executedAt();
       due = batches.stream().mapToLong(DeadRows.Batch::due).min().orElseThrow();
-      view = new Viewpoint(executedAt, 0, true, dueMs(batches.getFirst()) + DEADLINE_MS);
+      long deadlineMs = isSmall(batches.getFirst()) ? SMALL_DEADLINE_MS : DEADLINE_MS;
+      view = new Viewpoint(executedAt, 0, true, dueMs(batches.getFirst()) + deadlineMs);
     }
 
     void run() {

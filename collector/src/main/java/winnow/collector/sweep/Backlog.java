@@ -19,6 +19,10 @@ final class Backlog {
     final long after;
 
     final long dueMs;
+
+    /** The log's clock when the queue first offered them. */
+    long listedMs;
+
     int jobs;
 
     /** No other candidates are queued through this position. */
@@ -34,7 +38,12 @@ final class Backlog {
   }
 
   /** A job and the ticket that waits for it. */
-  record Task(Job job, Ticket ticket) {}
+  record Task(Job job, Ticket ticket) {
+    /** Whether nothing but other sweeps of its kind can have made it wait. */
+    boolean isFirstTry() {
+      return job.failures() == 0 && !ticket.hasAwaited;
+    }
+  }
 
   /** All that fell due after one position and through another is settled. */
   record Stretch(long after, long through) {}
@@ -56,11 +65,13 @@ final class Backlog {
       if (dues.isEmpty()) {
         return List.of();
       }
+      long listedMs = queue.firstListedMs(taken);
       taken = dues.getLast().position();
       List<Job> jobs = jobs(dues);
       if (!jobs.isEmpty()) {
         long dueMs = dues.stream().mapToLong(CandidateQueue.Due::sinceMs).min().orElseThrow();
         Ticket ticket = new Ticket(dues.getFirst().position() - 1, taken, dueMs);
+        ticket.listedMs = listedMs;
         unsettled.add(ticket);
         return tasks(ticket, jobs);
       }

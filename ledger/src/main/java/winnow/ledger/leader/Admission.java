@@ -13,6 +13,7 @@ import winnow.ledger.CommitCalls.Propose;
 import winnow.ledger.CommitCalls.Verdict;
 import winnow.ledger.CommitMemory;
 import winnow.ledger.PrepareCalls.Prepare;
+import winnow.ledger.overload.Throttle;
 import winnow.ledger.state.LedgerState;
 import winnow.ledger.state.PreparedRecords;
 import winnow.ledger.state.RecentRequests;
@@ -45,6 +46,7 @@ final class Admission {
   private final RecentChanges recent;
   private final OpenSweeps sweeps;
   private final Backpressure backpressure;
+  private final Throttle throttle;
   private final LockHolders holders;
   private final WaitingRoom waitingRoom;
   private final LongSupplier clockMs;
@@ -65,9 +67,11 @@ final class Admission {
       RecentChanges recent,
       OpenSweeps sweeps,
       Backpressure backpressure,
+      Throttle throttle,
       LockHolders holders,
       LongSupplier clockMs) {
     this.holders = holders;
+    this.throttle = throttle;
     this.clockMs = clockMs;
     this.loop = loop;
     this.sequencer = sequencer;
@@ -120,7 +124,7 @@ final class Admission {
   }
 
   Verdict propose(Propose proposal) {
-    return backpressure.withinMemory(proposal, () -> decide(proposal, null, new IdSet()));
+    return backpressure.withinMemory(proposal, () -> decideInTurn(proposal, null));
   }
 
   Verdict relink(CommitCalls.Relink request, Supplier<IdSet> droppedInTheLog) {
@@ -135,8 +139,25 @@ final class Admission {
   Verdict prepare(Prepare request) {
     long weight =
         CommitMemory.weigh(request.proposal()) + (long) Long.BYTES * request.kept().length;
-    return backpressure.withinMemory(
-        weight, () -> decide(request.proposal(), request, new IdSet()));
+    return backpressure.withinMemory(weight, () -> decideInTurn(request.proposal(), request));
+  }
+
+  /**
+   * Overload slows no rescue, and no request that others wait for because it has its locks. One
+   * that is out of date writes nothing, and learns that at once.
+   */
+  private boolean needsNoTurn(Propose request) {
+    return request.byOperator()
+        || holders.hasLocks(request.commit().request())
+        || !stillValid(request);
+  }
+
+  private Verdict decideInTurn(Propose proposal, @Nullable Prepare prepare) {
+    return throttle.inTurn(
+        proposal.commit().writes().size(),
+        () -> needsNoTurn(proposal),
+        () -> LockAttempt.weightWhileWaiting(proposal, prepare),
+        () -> decide(proposal, prepare, new IdSet()));
   }
 
   /**

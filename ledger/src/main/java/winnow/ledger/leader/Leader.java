@@ -10,6 +10,7 @@ import winnow.ledger.CommitCalls;
 import winnow.ledger.Founding;
 import winnow.ledger.ImportCalls;
 import winnow.ledger.PrepareCalls;
+import winnow.ledger.overload.Throttle;
 import winnow.ledger.placement.NodeReports;
 import winnow.ledger.state.LedgerState;
 import winnow.model.IdSet;
@@ -19,6 +20,7 @@ import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.model.log.CollectorRecord;
 import winnow.model.log.Commit;
+import winnow.model.log.JudgeRecord;
 import winnow.model.log.LedgerRecord;
 import winnow.model.log.LedgerRecord.SkipIds;
 import winnow.model.log.Notice;
@@ -58,6 +60,7 @@ public final class Leader {
   private final NodeReports roster;
   private final IncarnationCheck incarnationCheck;
   private final OpenSweeps sweeps;
+  private final Throttle throttle;
   private final Admission admission;
   private final LockHolders holders;
   private final PreparedOutcomes prepared;
@@ -192,9 +195,20 @@ public final class Leader {
 
     relinks = new RelinkWatch(state, roster, backpressure);
     timekeeper = new Timekeeper(loop, sequencer, state, relinks, unledMs);
+    throttle =
+        new Throttle(
+            loop, state, roster, host.counters(), backpressure::heapBytes, sequencer::append);
     admission =
         new Admission(
-            loop, sequencer, state, recent, sweeps, backpressure, holders, timekeeper::nowMs);
+            loop,
+            sequencer,
+            state,
+            recent,
+            sweeps,
+            backpressure,
+            throttle,
+            holders,
+            timekeeper::nowMs);
     prepared =
         new PreparedOutcomes(
             loop,
@@ -237,6 +251,7 @@ public final class Leader {
         });
     every(Heartbeat.INTERVAL_MS, controller::place);
     every(CUT_EVERY_MS, controller::cut);
+    every(Throttle.STEP_MS, throttle::step);
 
     every(CUT_EVERY_MS, new LostIndexWatch(sequencer, state, roster)::check);
     every(CUT_EVERY_MS, wrongIndex::check);
@@ -331,6 +346,9 @@ public final class Leader {
     }
     if (request.record() instanceof Notice.Rebuild && !state.rebuild().wanted()) {
       return new Outcome.Refused(Outcome.Reason.NOT_WANTED);
+    }
+    if (request.record() instanceof JudgeRecord.Verdict verdict) {
+      throttle.hear(verdict);
     }
     Sequencer.Appended appended =
         switch (request.record()) {

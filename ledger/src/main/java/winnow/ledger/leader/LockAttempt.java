@@ -47,7 +47,7 @@ final class LockAttempt {
   }
 
   private boolean awaitInRoom(Locks.Claim own) {
-    long weight = weightWhileWaiting();
+    long weight = weightWhileWaiting(proposal, prepare);
     if (!room.enter(weight)) {
       crowdedOut = true;
       room.savePlace(proposal.commit().request(), own);
@@ -61,7 +61,7 @@ final class LockAttempt {
   }
 
   /** Here or on its gateway, which holds each replaced reference three times. */
-  private long weightWhileWaiting() {
+  static long weightWhileWaiting(Propose proposal, @Nullable Prepare prepare) {
     return CommitMemory.weigh(proposal)
         + 2 * CommitMemory.Size.of(proposal.commit()).replaced()
         + (prepare == null ? 0 : prepare.unsentBytes());

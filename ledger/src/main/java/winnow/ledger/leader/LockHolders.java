@@ -79,6 +79,10 @@ final class LockHolders {
     return holders.isEmpty();
   }
 
+  boolean hasLocks(RequestKey request) {
+    return holders.containsKey(request.withoutContent());
+  }
+
   /** What is prepared under this request's id, with any content. */
   Optional<Prepared> find(RequestKey request) {
     return holders.isEmpty()

@@ -13,6 +13,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import winnow.ledger.overload.Throttle;
 import winnow.ledger.placement.NodeReports;
 import winnow.ledger.placement.Planner;
 import winnow.ledger.state.LedgerState;
@@ -94,6 +95,15 @@ final class StatusReport {
         "some partitions lack a third copy or a third rack, until these stores have the room and the time to take them",
         Planner.storesStillNeeded(topology));
     findSettingsThatDiffer();
+    Status.Slowed slowed = Throttle.describe(state);
+    if (slowed.writeLimit() > 0) {
+      blockers.add(
+          "commits are slowed to "
+              + slowed.writeLimit()
+              + " written objects a second, because "
+              + slowed.stages()
+              + " cannot follow more");
+    }
     long lostBodies = findLostBodies();
 
     long now = state.clockMs();
@@ -136,7 +146,8 @@ final class StatusReport {
         state.bodiesHoldIdsAt() != 0,
         DetachWatch.describe(state),
         backup,
-        prepared);
+        prepared,
+        slowed);
   }
 
   private void findSettingsThatDiffer() {

@@ -82,7 +82,8 @@ public final class LedgerState {
       @Since(4) long bodiesHoldIdsAt,
       @Since(3) boolean gaveIds,
       @Since(4) Judged judged,
-      @Since(4) List<DetachCalls.Summary> detached) {
+      @Since(4) List<DetachCalls.Summary> detached,
+      @Since(4) LedgerRecord.Slowdown slowdown) {
     static final Saved START =
         new Saved(
             Rebuild.NONE,
@@ -112,7 +113,8 @@ public final class LedgerState {
             0,
             false,
             Judged.NOTHING,
-            List.of());
+            List.of(),
+            LedgerRecord.Slowdown.NONE);
   }
 
   private final RecentRequests requests;
@@ -150,6 +152,7 @@ public final class LedgerState {
   private IndexStanding index;
   private Judged judged;
   private DetachCalls.Summary detached;
+  private LedgerRecord.Slowdown slowdown;
 
   LedgerState(
       Saved saved,
@@ -191,6 +194,7 @@ public final class LedgerState {
     lastAudit = saved.lastAudit();
     index = saved.index();
     judged = saved.judged();
+    slowdown = saved.slowdown();
   }
 
   Saved save() {
@@ -222,7 +226,8 @@ public final class LedgerState {
         bodiesHoldIdsAt,
         gaveIds,
         judged,
-        List.of(detached));
+        List.of(detached),
+        slowdown);
   }
 
   /**
@@ -347,6 +352,7 @@ public final class LedgerState {
       case LedgerRecord.BodiesHoldIds _ -> bodiesHoldIdsAt = position;
       case LedgerRecord.BackedUp report -> backups.apply(report);
       case LedgerRecord.ForgetBackups _ -> backups.forget();
+      case LedgerRecord.Slowdown next -> slowdown = next;
       case Cut next -> cut = next;
       case LedgerRecord.EndPause end -> pauses.removeIf(pause -> pause.id() == end.id());
       case LedgerRecord.Ordered order -> orders.add(position, clockMs(), order);
@@ -539,6 +545,10 @@ public final class LedgerState {
 
   public DetachCalls.Summary detached() {
     return detached;
+  }
+
+  public LedgerRecord.Slowdown slowdown() {
+    return slowdown;
   }
 
   public Handovers handovers() {

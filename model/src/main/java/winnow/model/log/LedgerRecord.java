@@ -210,6 +210,18 @@ public sealed interface LedgerRecord extends LogRecord {
   record BodiesHoldIds() implements LedgerRecord {}
 
   /**
+   * Commits are slowed from here on, because their garbage cannot be collected as fast.
+   *
+   * @param limit how many objects they may write a second, or 0 once they are no longer slowed
+   * @param before how many they wrote a second when the slowing began, at {@code sinceMs}
+   * @param stages a bit for each stage of collecting that fell behind
+   */
+  @Tag(105)
+  record Slowdown(long limit, long before, long sinceMs, int stages) implements LedgerRecord {
+    public static final Slowdown NONE = new Slowdown(0, 0, 0, 0);
+  }
+
+  /**
    * A node was started with this window as a setting. If none was before, and the database's window
    * is shorter, it takes this one.
    */

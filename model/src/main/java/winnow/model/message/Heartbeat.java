@@ -119,13 +119,27 @@ public record Heartbeat(
       long clockMs,
       long settledMs,
       long durableMs,
-      Upkeep upkeep) {
+      Upkeep upkeep,
+      Waits waits) {
     /** A copy that has not saved so much of the log does not count, however far it has applied. */
     public static final long MOST_UNSAVED_MS = 20_000;
 
     public Progress(
         int partition, boolean serving, long position, long durable, long clockMs, long settledMs) {
       this(partition, serving, position, durable, clockMs, settledMs, clockMs, Upkeep.NONE);
+    }
+
+    public Progress(
+        int partition,
+        boolean serving,
+        long position,
+        long durable,
+        long clockMs,
+        long settledMs,
+        long durableMs,
+        Upkeep upkeep) {
+      this(
+          partition, serving, position, durable, clockMs, settledMs, durableMs, upkeep, Waits.NONE);
     }
   }
 

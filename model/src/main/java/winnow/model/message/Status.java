@@ -56,7 +56,8 @@ public record Status(
     boolean bodiesHoldIds,
     Detached detached,
     Backup backup,
-    Transactions prepared) {
+    Transactions prepared,
+    Slowed slowed) {
 
   /** The reasons of all pauses. Empty unless reclaiming is paused. */
   public String pauseReason() {
@@ -121,6 +122,16 @@ public record Status(
   /** One that is {@code resolving} is not prepared. It has kept its locks after a conflict. */
   public record Prepared(
       String requestId, int locks, long ageMs, long remainingMs, boolean resolving) {}
+
+  /**
+   * How commits are slowed for the collector's sake.
+   *
+   * @param writeLimit how many objects they may write a second, or 0 if they are not slowed
+   * @param stages in words, what cannot follow them
+   */
+  public record Slowed(long writeLimit, String stages) {
+    public static final Slowed NONE = new Slowed(0, "");
+  }
 
   /** One reason why reclaiming is paused. */
   public record Pause(long id, String reason) {}

@@ -12,6 +12,7 @@ import winnow.model.Position;
 import winnow.model.log.Notice;
 import winnow.model.log.SweepRecord;
 import winnow.model.message.Upkeep;
+import winnow.model.message.Waits;
 import winnow.replica.PartitionState;
 import winnow.replica.Reclaimed;
 import winnow.replica.ReplicaTuning;
@@ -121,6 +122,10 @@ final class Applier<S> implements BatchSplitter.Receiver<S> {
 
   long settledMs() {
     return Math.min(state().settledMs(), folder.oldestMs().orElse(Long.MAX_VALUE));
+  }
+
+  Waits waits() {
+    return state().waits();
   }
 
   Upkeep upkeep() {

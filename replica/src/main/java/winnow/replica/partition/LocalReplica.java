@@ -272,7 +272,8 @@ final class LocalReplica<S> implements Replica, Saver.Source, Applier.Parts {
                 time().clockMs(),
                 applier.settledMs(),
                 saver.durableMs(),
-                upkeep()));
+                upkeep(),
+                applier.waits()));
   }
 
   /** A copy that has not reached its caller's term is only behind. Past that, they must agree. */

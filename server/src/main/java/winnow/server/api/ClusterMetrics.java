@@ -50,6 +50,10 @@ final class ClusterMetrics {
         "window_stopped", "The window's clock stands still.", !status.getWindowStopped().isEmpty());
     gauge("window_delay_seconds", "How late windows end.", status.getWindowDelayMs() / 1e3);
     gauge(
+        "write_limit",
+        "Objects that commits may write a second, or 0 if they are not slowed.",
+        (double) status.getWriteLimit());
+    gauge(
         "sets_kept_by_use",
         "Detached sets in use for over two windows.",
         status.getSetsKeptByUse());

@@ -35,6 +35,8 @@ final class StatusReplies {
             .setPauseReason(status.pauseReason())
             .setWindowStopped(status.windowStopped())
             .setWindowDelayMs(status.windowDelayMs())
+            .setWriteLimit(status.slowed().writeLimit())
+            .setSlowedFor(status.slowed().stages())
             .setCommits(status.commits())
             .setPartitions(status.partitions())
             .setSweepLimit(status.sweepLimit().asObjects(status.reachable()))

@@ -144,7 +144,8 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
         false,
         Status.Detached.NONE,
         Status.Backup.NONE,
-        Status.Transactions.NONE);
+        Status.Transactions.NONE,
+        Status.Slowed.NONE);
   }
 
   /** Calls wait, until {@link #release}. */
