@@ -96,6 +96,22 @@ class PrepareTest {
   }
 
   @Test
+  void jsonStagesAPartThatRefersToWhatThePrepareCreates() {
+    long id = client.allocate(2);
+    String start = "{\"requestId\":\"j5\",\"leaseMs\":300000,";
+    String part =
+        cluster
+            .post("stage", start + "\"writes\":[{\"id\":%d,\"refs\":[%d]}]}".formatted(id, id + 1))
+            .replaceAll(".*\"part\":(\"\\d+\").*", "$1");
+
+    cluster.post(
+        "prepare", start + "\"parts\":[%s],\"writes\":[{\"id\":%d}]}".formatted(part, id + 1));
+
+    assertThat(client.finish("j5")).isEqualTo(client.read(id).getVersion());
+    assertThat(client.read(id).getRefsList()).containsExactly(id + 1);
+  }
+
+  @Test
   void aLeaseEnds() {
     long id = cluster.publish();
     PrepareRequest request = preparing(client.read(id), "lapsed").setLeaseMs(200).build();

@@ -30,7 +30,7 @@ public final class PreparedTransaction<T> implements AutoCloseable {
     T value = work.apply(transaction);
     return transaction.submit(
         content -> {
-          PrepareRequest request =
+          PrepareRequest whole =
               PrepareRequest.newBuilder()
                   .setRequestId(client.newRequestId())
                   .addAllWrites(content.getWritesList())
@@ -38,8 +38,7 @@ public final class PreparedTransaction<T> implements AutoCloseable {
                   .setMetadata(content.getMetadata())
                   .setLeaseMs((int) Math.min(lease.toMillis(), Integer.MAX_VALUE))
                   .build();
-          client.prepare(request);
-          return new PreparedTransaction<>(client, request, value);
+          return new PreparedTransaction<>(client, PartWriter.prepare(client, whole), value);
         });
   }
 

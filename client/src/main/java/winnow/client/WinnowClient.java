@@ -33,6 +33,8 @@ import winnow.v1.ReadReply;
 import winnow.v1.ReadRequest;
 import winnow.v1.ReferrersReply;
 import winnow.v1.ReferrersRequest;
+import winnow.v1.StageReply;
+import winnow.v1.StageRequest;
 import winnow.v1.StatusReply;
 import winnow.v1.StatusRequest;
 import winnow.v1.StoredObject;
@@ -185,15 +187,27 @@ public final class WinnowClient implements AutoCloseable {
 
   /** Checks a transaction and locks its objects, or renews its lease. It needs a request id. */
   public PrepareReply prepare(PrepareRequest request) {
-    return Gateways.await(gateways.call(WinnowGrpc.getPrepareMethod(), request));
+    // With parts it is a small request for much work, which a repeat would only start again.
+    return Gateways.await(
+        request.getPartsCount() == 0
+            ? gateways.call(WinnowGrpc.getPrepareMethod(), request)
+            : gateways.callSlow(
+                WinnowGrpc.getPrepareMethod(),
+                request,
+                gateways.attemptTimeout().multipliedBy(1L + request.getPartsCount())));
   }
 
   /**
    * Like {@link #transact}, but only prepares what the work wrote. Even if it wrote nothing, what
-   * it read stays locked against writers.
+   * it read stays locked against writers. What is too large for one request goes in parts.
    */
   public <T> PreparedTransaction<T> prepare(Duration lease, Function<Transaction, T> work) {
     return Conflicts.retry(gateways.timeout(), () -> PreparedTransaction.of(this, lease, work));
+  }
+
+  /** Keeps one part of a transaction that is too large for one request, until it is prepared. */
+  public StageReply stage(StageRequest request) {
+    return Gateways.await(gateways.call(WinnowGrpc.getStageMethod(), request));
   }
 
   /**

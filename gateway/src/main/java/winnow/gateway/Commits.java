@@ -52,7 +52,7 @@ final class Commits {
   }
 
   Api.Vote prepare(Api.Transaction transaction, Api.Lease lease) {
-    RequestChecks.atMost(lease.ms(), Api.MAX_LEASE_MS, "ms of lease");
+    RequestChecks.checkLease(lease.ms());
     return submit(transaction, new Purpose.Prepare(transaction, lease));
   }
 
@@ -80,7 +80,11 @@ final class Commits {
 
   private Api.Vote submit(Api.Transaction transaction, Purpose purpose) {
     RequestChecks.checkCommit(transaction);
-    RequestKey key = keyOf(transaction);
+    return submit(transaction, purpose, keyOf(transaction));
+  }
+
+  /** The transaction must have passed the checks that need no state. */
+  Api.Vote submit(Api.Transaction transaction, Purpose purpose, RequestKey key) {
     long deadline = loop.millis() + tuning.commitMs();
     Newest fresh = null;
     // Only a second validation can refuse, however long the first took.
@@ -101,15 +105,6 @@ final class Commits {
         case CommitCalls.Leased leased -> {
           return new Api.Prepared(leased.remainingMs());
         }
-        case CommitCalls.PreparedBefore _ ->
-            throw new Unavailable("the transaction is being prepared");
-        case CommitCalls.Aborted _ -> throw Refusal.expired();
-        case CommitCalls.Locked locked -> throw Refusal.locked(locked.ids());
-        case CommitCalls.DroppedSince dropped ->
-            throw Refusal.naming(
-                Refusal.Code.CONFLICT,
-                dropped.ids().toArray(),
-                "nothing was linked, since these objects may have been detached after the call's ticket was made, and need a new one");
         case CommitCalls.NotCommitted answer -> {
           // In another term, what the stores said may be of a history that the ledger has lost.
           if (refusal != null && answer.newest().term() == requireNonNull(fresh).term()) {
@@ -117,19 +112,36 @@ final class Commits {
           }
           fresh = answer.newest();
         }
-        case CommitCalls.IdReused reused ->
-            throw new Refusal(
-                Refusal.Code.INVALID,
-                "this requestId was committed or prepared at "
-                    + reused.tid()
-                    + " with other content; give each commit its own");
-        case CommitCalls.RefusedBefore before -> throw Refusal.repeated(before.ground());
-        case CommitCalls.Overloaded overloaded -> throw new Unavailable(overloaded.reason());
-        case CommitCalls.TooLarge large ->
-            throw new Refusal(Refusal.Code.TOO_LARGE, large.reason());
+        default -> throw failureFor(verdict);
       }
     }
     throw new Unavailable("the commit could not be validated in time");
+  }
+
+  /** What a client is told of a verdict that has not given it what it asked for. */
+  static RuntimeException failureFor(CommitCalls.Verdict verdict) {
+    return switch (verdict) {
+      case CommitCalls.PreparedBefore _ -> new Unavailable("the transaction is being prepared");
+      case CommitCalls.Aborted _ -> Refusal.expired();
+      case CommitCalls.Locked locked -> Refusal.locked(locked.ids());
+      case CommitCalls.DroppedSince dropped ->
+          Refusal.naming(
+              Refusal.Code.CONFLICT,
+              dropped.ids().toArray(),
+              "nothing was linked, since these objects may have been detached after the call's ticket was made, and need a new one");
+      case CommitCalls.IdReused reused ->
+          new Refusal(
+              Refusal.Code.INVALID,
+              "this requestId was committed or prepared at "
+                  + reused.tid()
+                  + " with other content; give each commit its own");
+      case CommitCalls.RefusedBefore before -> Refusal.repeated(before.ground());
+      case CommitCalls.Overloaded overloaded -> new Unavailable(overloaded.reason());
+      case CommitCalls.TooLarge large -> new Refusal(Refusal.Code.TOO_LARGE, large.reason());
+
+      case CommitCalls.Committed _, CommitCalls.Leased _, CommitCalls.NotCommitted _ ->
+          new Unavailable("the ledger has not decided the request");
+    };
   }
 
   /** The ledger's verdict, and the fault that a final validation found, if it found one. */
@@ -167,9 +179,12 @@ final class Commits {
     return replacedRefs.run(loop, transaction, cluster.topology().partitions(), pass);
   }
 
-  /** The commit that had the id will be forgotten, so a refusal for its reuse is logged too. */
   private CommitCalls.Verdict verdict(Request<CommitCalls.Verdict> request, RequestKey key) {
-    CommitCalls.Verdict verdict = cluster.askLedger(request);
+    return madeFinal(cluster.askLedger(request), key);
+  }
+
+  /** The commit that had the id will be forgotten, so a refusal for its reuse is logged too. */
+  CommitCalls.Verdict madeFinal(CommitCalls.Verdict verdict, RequestKey key) {
     return verdict instanceof CommitCalls.IdReused
         ? cluster.askLedger(new CommitCalls.Refuse(key, Ground.ID_REUSED, 0))
         : verdict;
@@ -256,7 +271,7 @@ final class Commits {
     return keyOf(new Api.Transaction(requestId, List.of(), List.of()));
   }
 
-  private static RequestKey keyOf(Api.Transaction transaction) {
+  static RequestKey keyOf(Api.Transaction transaction) {
     ByteBuffer id =
         ByteBuffer.wrap(
             Hashing.sha256().hashString(transaction.requestId(), StandardCharsets.UTF_8).asBytes());

@@ -8,6 +8,7 @@ import java.util.function.ToLongFunction;
 import winnow.ledger.feed.ChangePage;
 import winnow.model.HistoryId;
 import winnow.model.IdSet;
+import winnow.model.log.Amount;
 import winnow.model.message.Api;
 import winnow.model.message.AuditCalls;
 import winnow.model.message.ExplainCalls;
@@ -25,6 +26,11 @@ import winnow.runtime.Loop;
 public interface Database {
   /** An answer, and the history that its TID belongs to. */
   record Named<T>(T answer, HistoryId history) {}
+
+  /** Runs work on a transaction of this size, or throws if the node has no memory for it now. */
+  interface PartsMemory {
+    Api.Vote within(Amount amount, Supplier<Api.Vote> work);
+  }
 
   Loop loop();
 
@@ -83,6 +89,15 @@ public interface Database {
 
   /** Checks the transaction and locks its objects, or renews its lease. */
   Api.Vote prepare(Api.Transaction transaction, Api.Lease lease);
+
+  /**
+   * Prepares these staged parts, followed by {@code own}. Its writes and checks take the place of
+   * staged ones for the same objects.
+   */
+  Api.Vote prepare(Api.Transaction own, long[] parts, Api.Lease lease, PartsMemory room);
+
+  /** Keeps a part of a transaction, unchecked and unseen. */
+  Api.Staged stage(Api.Transaction part, long leaseMs);
 
   /** Commits a prepared transaction, and returns its TID. */
   long finish(String requestId);

@@ -32,6 +32,7 @@ public final class Gateway implements Database {
   private final SnapshotReads reads;
   private final Fetches fetches;
   private final Commits commits;
+  private final Parts parts;
   private final ChangeFeed feed;
   private final OrderForwarder orders;
   private final CollectorQuestions collectors;
@@ -52,6 +53,7 @@ public final class Gateway implements Database {
     reads = new SnapshotReads(loop, cluster, newestPosition, sightings, tuning);
     fetches = new Fetches(loop, cluster, newestPosition, reads);
     commits = new Commits(loop, cluster, newestPosition, sightings, replacedRefs, tuning);
+    parts = new Parts(cluster, commits);
     feed = new ChangeFeed(loop, cluster, newestPosition::ask, feedTuning);
     orders = new OrderForwarder(loop, cluster);
     past = new PastCommits(loop, cluster, newestPosition);
@@ -131,6 +133,16 @@ public final class Gateway implements Database {
   @Override
   public Api.Vote prepare(Api.Transaction transaction, Api.Lease lease) {
     return refusing(() -> commits.prepare(transaction, lease));
+  }
+
+  @Override
+  public Api.Vote prepare(Api.Transaction own, long[] names, Api.Lease lease, PartsMemory room) {
+    return refusing(() -> parts.prepare(own, names, lease, room));
+  }
+
+  @Override
+  public Api.Staged stage(Api.Transaction part, long leaseMs) {
+    return refusing(() -> parts.stage(part, leaseMs));
   }
 
   @Override

@@ -66,14 +66,19 @@ public final class Refusal extends RuntimeException {
   static Refusal repeated(CommitCalls.Ground ground) {
     return new Refusal(
         switch (ground) {
-          case ID_NOT_GIVEN, ID_REUSED -> Code.INVALID;
+          case ID_NOT_GIVEN, ID_REUSED, PART_MISSING -> Code.INVALID;
           case DANGLING_REFERENCE -> Code.DANGLING_REFERENCE;
           case FUTURE_VERSION, LOCKED -> Code.CONFLICT;
           case TOO_LARGE -> Code.TOO_LARGE;
         },
-        ground == CommitCalls.Ground.LOCKED
-            ? "this request was refused before, since an object stayed locked by another transaction; the status lists those. Send it with a new requestId or ticket"
-            : "this request was refused before, and a refusal is final; if its fault has been mended, send it with a new requestId");
+        switch (ground) {
+          case PART_MISSING ->
+              "a part was not staged under this requestId, or a recovery has lost it; stage all parts again under a new requestId";
+          case LOCKED ->
+              "this request was refused before, since an object stayed locked by another transaction; the status lists those. Send it with a new requestId or ticket";
+          default ->
+              "this request was refused before, and a refusal is final; if its fault has been mended, send it with a new requestId";
+        });
   }
 
   public Code code() {

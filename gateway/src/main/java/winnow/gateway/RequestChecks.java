@@ -1,6 +1,7 @@
 package winnow.gateway;
 
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.Arrays;
 import winnow.model.log.Write;
 import winnow.model.message.Api;
 
@@ -67,24 +68,41 @@ public final class RequestChecks {
     atMost(transaction.metadata().length, Api.MAX_METADATA_BYTES, "bytes of metadata");
     atMost(transaction.writes().size(), Api.MAX_WRITES, "writes in one commit");
     atMost(transaction.checks().size(), Api.MAX_WRITES, "checks in one commit");
-    LongOpenHashSet written = new LongOpenHashSet(transaction.writes().size());
     long bytes = 0;
     for (Api.Put put : transaction.writes()) {
       inRange(put.id(), "id");
       inRange(put.version(), "version");
-      if (!written.add(put.id())) {
-        throw invalid("object " + put.id() + " is written twice in one commit", put.id());
-      }
       atMost(put.refs().length, Api.MAX_REFS, "references in one object", put.id());
       for (long ref : put.refs()) {
         inRange(ref, "reference");
       }
       bytes += Write.bytes(put.refs(), put.body().length);
     }
+    checkWrittenOnce(transaction);
     atMost(bytes, Api.MAX_COMMIT_BYTES, "bytes in one commit, counting 8 for a reference");
     for (Api.Check check : transaction.checks()) {
       inRange(check.id(), "id");
       inRange(check.version(), "version");
+    }
+  }
+
+  static void checkWrittenOnce(Api.Transaction transaction) {
+    LongOpenHashSet written = new LongOpenHashSet(transaction.writes().size());
+    for (Api.Put put : transaction.writes()) {
+      if (!written.add(put.id())) {
+        throw invalid("object " + put.id() + " is written twice in one commit", put.id());
+      }
+    }
+  }
+
+  static void checkLease(long leaseMs) {
+    atMost(leaseMs, Api.MAX_LEASE_MS, "ms of lease");
+  }
+
+  static void checkParts(long[] parts) {
+    atMost(parts.length, Api.MAX_PARTS, "parts in one transaction");
+    if (parts.length == 0 || Arrays.stream(parts).distinct().count() < parts.length) {
+      throw invalid("parts must name at least one part, and none twice");
     }
   }
 

@@ -81,7 +81,8 @@ public final class CommitCalls {
     FUTURE_VERSION,
     TOO_LARGE,
     ID_REUSED,
-    LOCKED
+    LOCKED,
+    PART_MISSING
   }
 
   /** The ledger's answer about a request. */

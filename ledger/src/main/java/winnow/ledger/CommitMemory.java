@@ -1,6 +1,8 @@
 package winnow.ledger;
 
+import java.util.Optional;
 import java.util.function.Supplier;
+import winnow.model.log.Amount;
 import winnow.model.log.Commit;
 import winnow.model.log.Write;
 import winnow.model.message.Api;
@@ -67,7 +69,7 @@ public final class CommitMemory {
    * the heap takes all that the API allows.
    */
   public static String excess(Supplier<Size> size, String node, long heapBytes) {
-    long most = Math.max(LARGE_BYTES, (heapBytes - IDLE_HEAP_BYTES) / COPIES);
+    long most = largestCommit(heapBytes);
     if (most >= Api.MAX_COMMIT_BYTES) {
       return "";
     }
@@ -78,6 +80,40 @@ public final class CommitMemory {
     return ("%d bytes in one commit, counting %d for a write; %s has memory for %d. Split the"
             + " commit, or give every node a memory-mib of 1024 or more")
         .formatted(weight, BYTES_PER_WRITE, node, most);
+  }
+
+  /**
+   * The same for a transaction in parts, which nodes hold whole like a commit. It gets as much heap
+   * for each byte, write or check as the largest commit does.
+   */
+  public static Optional<String> excessInParts(Amount amount, String node, long heapBytes) {
+    long objects = Math.max(amount.writes(), amount.checks());
+    long bytes = Math.max(amount.bytes(), objects * Api.MAX_COMMIT_BYTES / Api.MAX_WRITES);
+    long limit = Api.COMMITS_IN_PARTS * Api.MAX_COMMIT_BYTES;
+    long most = Math.min(limit, largestCommit(heapBytes));
+    long mostRefs = Api.MAX_COMMIT_BYTES / Long.BYTES;
+    if (amount.refs() > mostRefs) {
+      return Optional.of(
+          "%d references in one transaction; the limit is %d".formatted(amount.refs(), mostRefs));
+    }
+    if (bytes <= most) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "%d bytes, %d writes and %d checks in one transaction; %s %d bytes, %d writes and as many checks"
+            .formatted(
+                amount.bytes(),
+                amount.writes(),
+                amount.checks(),
+                most == limit
+                    ? "the limit is"
+                    : "until its memory-mib is raised, " + node + " can take",
+                most,
+                most * Api.MAX_WRITES / Api.MAX_COMMIT_BYTES));
+  }
+
+  private static long largestCommit(long heapBytes) {
+    return Math.max(LARGE_BYTES, (heapBytes - IDLE_HEAP_BYTES) / COPIES);
   }
 
   /** Counts a commit until {@link #giveBack}, unless there is no room for it now. */

@@ -23,7 +23,10 @@ import winnow.runtime.Loop;
 import winnow.runtime.Network;
 import winnow.runtime.Unavailable;
 
-/** Answers the {@link UndoCalls}, relinks and {@link CommitLists}, which need a member's table. */
+/**
+ * Answers the {@link UndoCalls}, relinks, reads of parts and {@link CommitLists}, which need a
+ * member's table.
+ */
 final class UndoAnswers {
   private final Loop loop;
 
@@ -36,6 +39,7 @@ final class UndoAnswers {
     UndoAnswers answers = new UndoAnswers(loop);
     Router router = new Router(host.network(loop), host.addressing(), leader, current);
     router.serve(UndoCalls.GetWritten.class, UndoCalls.GetWritten::need, answers::written);
+    router.serve(PartCalls.GetPart.class, _ -> 0, (_, request) -> leader.get().readPart(request));
     CommitLists lists = new CommitLists(loop);
     router.serve(FeedCalls.ListCommits.class, FeedCalls.ListCommits::through, lists::list);
     router.serve(FeedCalls.GetMetadata.class, FeedCalls.GetMetadata::need, lists::metadata);

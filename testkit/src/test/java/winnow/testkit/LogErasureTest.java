@@ -15,7 +15,7 @@ import winnow.client.WinnowClient;
 import winnow.server.local.LocalCluster;
 
 class LogErasureTest {
-  private static final String SECRET = "a body that the ledger must not keep";
+  static final String SECRET = "a body that the ledger must not keep";
 
   @TempDir Path dir;
 
@@ -75,6 +75,10 @@ class LogErasureTest {
   }
 
   private boolean holdsTheBody(String folder) {
+    return holdsTheSecret(dir, folder);
+  }
+
+  static boolean holdsTheSecret(Path dir, String folder) {
     var search = new ProcessBuilder("grep", "-rqsF", SECRET, folder);
     try {
       return search.directory(dir.toFile()).start().onExit().join().exitValue() == 0;

@@ -232,13 +232,18 @@ final class Admission {
   }
 
   /** Whether nothing has been committed, prepared or aborted under this request's id. */
-  private boolean isNew(RequestKey key, RecentRequests.Lookup earlier) {
+  boolean isNew(RequestKey key, RecentRequests.Lookup earlier) {
     return isUnused(key, earlier) && holders.find(key).isEmpty();
   }
 
   /** Whether the log has no outcome under this key, nor is about to. */
   boolean isUnused(RequestKey key, RecentRequests.Lookup earlier) {
     return !inFlight.contains(idOf(key)) && earlier.known() == null;
+  }
+
+  /** Whether the request id is prepared, or an outcome for it is on its way into the log. */
+  boolean isBeingDecided(RequestKey key) {
+    return inFlight.contains(idOf(key)) || holders.find(key).isPresent();
   }
 
   private Verdict admitPrepared(Prepare request, Locks.Claim claim) {
@@ -285,7 +290,7 @@ final class Admission {
   }
 
   /** In a fiber. */
-  private Verdict refusing(RequestKey key, Ground ground, Verdict verdict) {
+  Verdict refusing(RequestKey key, Ground ground, Verdict verdict) {
     logRefusal(key, ground);
     sequencer.confirm();
     return verdict;

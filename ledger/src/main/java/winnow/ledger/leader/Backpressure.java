@@ -1,6 +1,7 @@
 package winnow.ledger.leader;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Optional;
 import java.util.function.Supplier;
 import winnow.ledger.CommitCalls;
 import winnow.ledger.CommitCalls.Propose;
@@ -10,6 +11,7 @@ import winnow.ledger.placement.NodeReports;
 import winnow.ledger.state.LedgerState;
 import winnow.model.Role;
 import winnow.model.Topology;
+import winnow.model.log.Amount;
 import winnow.model.log.Commit;
 import winnow.model.message.Heartbeat.Progress;
 import winnow.runtime.Loop;
@@ -22,6 +24,7 @@ final class Backpressure {
   private static final long REFUSE_AT_LAG_MS = 15_000;
 
   private static final long HEAP_PER_METADATA_BYTE = 32;
+  private static final long HEAP_PER_STAGED_BYTE = 16;
 
   private final Loop loop;
   private final Sequencer sequencer;
@@ -32,6 +35,7 @@ final class Backpressure {
   private final RequestPace pace = new RequestPace();
   private SmallestHeap heap = SmallestHeap.UNKNOWN;
   private SmallestHeap memberHeap = SmallestHeap.UNKNOWN;
+  private SmallestHeap anyHeap = SmallestHeap.UNKNOWN;
   private long storeLagMs;
 
   Backpressure(Loop loop, Sequencer sequencer, LedgerState state, NodeReports roster) {
@@ -46,6 +50,7 @@ final class Backpressure {
     storeLagMs = measureStoreLagMs();
     disks.observe(roster.up(), sequencer.newest());
     heap = heap.update(roster, role -> role != Role.GATEWAY);
+    anyHeap = anyHeap.update(roster, _ -> true);
     memberHeap = memberHeap.update(roster, role -> role == Role.LEDGER);
   }
 
@@ -74,6 +79,21 @@ final class Backpressure {
   String excess(Propose proposal) {
     return CommitMemory.excess(
         () -> CommitMemory.Size.of(proposal.commit()), heap.node(), heap.bytes());
+  }
+
+  /** The same for a transaction in parts, which any gateway may have to put together. */
+  Optional<String> excess(Amount amount) {
+    return CommitMemory.excessInParts(amount, anyHeap.node(), anyHeap.bytes());
+  }
+
+  /** Counts a part against the disks, or says why there is no room for it. */
+  Optional<String> admitPart(long bytes) {
+    long unsaved = state.staged().unsavedBytes();
+    if (sequencer.overloaded()
+        || (unsaved > 0 && unsaved + bytes > memberHeap.bytes() / HEAP_PER_STAGED_BYTE)) {
+      return Optional.of("the ledger has no memory for more parts until its next save");
+    }
+    return disks.admitPart(bytes);
   }
 
   /** Whether the stores are so far behind that no commit is taken. */

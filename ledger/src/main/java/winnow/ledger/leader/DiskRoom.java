@@ -97,8 +97,23 @@ final class DiskRoom {
               + fullNode
               + " is full; only commits that detach, re-link or empty objects are taken until space is reclaimed or added");
     }
-    long bytes = bytesOnDisk(proposal.commit());
-    Limit limit = limits.get(Kind.of(proposal));
+    return objectionTo(Kind.of(proposal), bytesOnDisk(proposal.commit()));
+  }
+
+  /**
+   * Counts a staged part, or says why there is no room. It may belong to a large delete, so a full
+   * disk takes it, but it leaves as much of the reserve as a commit that grows.
+   */
+  Optional<String> admitPart(long bytes) {
+    Optional<String> objection = objectionTo(Kind.GROWS, bytes);
+    if (objection.isEmpty()) {
+      admitted += bytes;
+    }
+    return objection;
+  }
+
+  private Optional<String> objectionTo(Kind kind, long bytes) {
+    Limit limit = limits.get(kind);
     return limit == null || admitted + reserved + 2 * bytes <= limit.until()
         ? Optional.empty()
         : Optional.of(

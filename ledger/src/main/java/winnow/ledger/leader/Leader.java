@@ -9,6 +9,7 @@ import winnow.ledger.BackupCalls;
 import winnow.ledger.CommitCalls;
 import winnow.ledger.Founding;
 import winnow.ledger.ImportCalls;
+import winnow.ledger.PartCalls;
 import winnow.ledger.PrepareCalls;
 import winnow.ledger.overload.Throttle;
 import winnow.ledger.placement.NodeReports;
@@ -64,6 +65,7 @@ public final class Leader {
   private final Admission admission;
   private final LockHolders holders;
   private final PreparedOutcomes prepared;
+  private final Staging staging;
   private final ReadAnswers reads;
   private final ClusterController controller;
   private final Lags lags;
@@ -90,6 +92,8 @@ public final class Leader {
     router.serve(PrepareCalls.Renew.class, (it, request) -> it.prepared.renew(request));
     router.serve(PrepareCalls.Finish.class, (it, call) -> it.prepared.finish(call.request()));
     router.serve(PrepareCalls.Abort.class, (it, call) -> it.prepared.abort(call.request()));
+    router.serve(PartCalls.Stage.class, (it, call) -> it.staging.stage(call));
+    router.serve(PartCalls.Gather.class, (it, call) -> it.staging.gather(call));
     router.serve(CommitCalls.GetChanges.class, (it, request) -> it.reads.changes(request.ids()));
     router.serve(CommitCalls.GetReclaimed.class, (it, request) -> it.reads.reclaimed(request));
     router.serve(LedgerCalls.GetNewest.class, (it, _) -> it.reads.newest());
@@ -219,6 +223,9 @@ public final class Leader {
             backpressure,
             timekeeper::nowMs,
             host.counters());
+    staging =
+        new Staging(
+            loop, sequencer, state, admission, backpressure, timekeeper::nowMs, host.counters());
     LeadershipCheck leadership = new LeadershipCheck(loop, host.network(loop), sequencer, peers);
     reads = new ReadAnswers(sequencer, state, recent, admission, leadership);
     lags = new Lags(state, roster);
@@ -240,6 +247,7 @@ public final class Leader {
         () -> {
           sweeps.gate().expire();
           prepared.expire();
+          staging.expire(state.clockMs());
         });
     every(RecentChanges.GENERATION_MS, () -> recent.age(sequencer.newest()));
     every(
@@ -264,6 +272,11 @@ public final class Leader {
   /** In a fiber. The supplier reads the history of dropped references. */
   public CommitCalls.Verdict relink(CommitCalls.Relink request, Supplier<IdSet> droppedInTheLog) {
     return admission.relink(request, droppedInTheLog);
+  }
+
+  /** In a fiber. It reads the member's table. */
+  public PartCalls.Content readPart(PartCalls.GetPart request) {
+    return staging.read(request);
   }
 
   /** Throws Unavailable unless the caller knows this leader's history. */

@@ -192,6 +192,7 @@ public final class Sequencer {
         + switch (record) {
           case Commit commit -> commit.bytes();
           case LedgerRecord.Prepared prepared -> prepared.bytes();
+          case LedgerRecord.Staged part -> part.content().length;
           case SweepRecord.Condemn condemn -> condemn.ids().bytes();
           case SweepRecord.Spare spare -> spare.ids().bytes();
           case JudgeRecord.Verdict verdict -> 32 * verdict.entries();

@@ -107,6 +107,9 @@ public final class LedgerFolder implements History {
         saving.state().metadata().erase(loop, saving.state().clockMs());
       }
       if (!copies.pinsLog()) {
+        saving.state().staged().erase(loop, saving.state().clockMs());
+      }
+      if (!copies.pinsLog()) {
         LedgerRecord.Cut cut = saving.state().cut();
         loop.awaitOffloaded(() -> saving.log().cut(cut));
       }

@@ -1,6 +1,7 @@
 package winnow.ledger.state;
 
 import com.google.common.collect.Maps;
+import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -121,6 +122,7 @@ public final class LedgerState {
   private final OpenSets openSets;
   private final PreparedRecords prepared;
   private final CommitMetadata metadata;
+  private final StagedParts staged;
   private final GraceClock clock;
   private final Questions questions;
   private final Handovers handovers;
@@ -159,7 +161,9 @@ public final class LedgerState {
       RecentRequests requests,
       OpenSets openSets,
       PreparedRecords prepared,
-      CommitMetadata metadata) {
+      CommitMetadata metadata,
+      StagedParts staged) {
+    this.staged = staged;
     this.metadata = metadata;
     this.prepared = prepared;
     this.openSets = openSets;
@@ -257,6 +261,7 @@ public final class LedgerState {
               new Totals(totals.commits() + 1, totals.objectsReclaimed(), totals.bytesReclaimed());
           requests.add(commit.request(), position);
           prepared.end(commit.request());
+          staged.end(commit.request());
           metadata.add(position, commit.metadata());
         }
         case SweepRecord record -> apply(record);
@@ -328,11 +333,19 @@ public final class LedgerState {
       }
       case LedgerRecord.Refused(RequestKey request, int ground) ->
           requests.addRefusal(request, ground, position);
-      case LedgerRecord.Prepared transaction -> prepared.add(position, transaction);
-      case LedgerRecord.Renewed lease -> prepared.renew(lease.request(), lease.untilMs());
+      case LedgerRecord.Staged part -> staged.add(position, part);
+      case LedgerRecord.Prepared transaction -> {
+        prepared.add(position, transaction);
+        staged.end(transaction.commit().request());
+      }
+      case LedgerRecord.Renewed lease -> {
+        prepared.renew(lease.request(), lease.untilMs());
+        staged.renew(lease.request(), lease.untilMs());
+      }
       case LedgerRecord.Aborted(RequestKey request) -> {
         requests.addAbort(request, position);
         prepared.end(request);
+        staged.end(request);
       }
       case LedgerRecord.SkipIds skip -> {
         lastSkip = skip;
@@ -488,13 +501,17 @@ public final class LedgerState {
     return prepared;
   }
 
+  public StagedParts staged() {
+    return staged;
+  }
+
   public CommitMetadata metadata() {
     return metadata;
   }
 
-  /** The TID of the last record with bodies, whether they were committed or only prepared. */
+  /** The TID of the last record with bodies, whether they were committed, prepared or staged. */
   public long lastBodies() {
-    return Math.max(lastCommit, prepared.newest());
+    return Longs.max(lastCommit, prepared.newest(), staged.newest());
   }
 
   public RecentRequests requests() {

@@ -84,7 +84,8 @@ public final class LedgerTable {
             new RecentRequests(table, damage),
             OpenSets.load(table),
             new PreparedRecords(table),
-            new CommitMetadata(table));
+            new CommitMetadata(table),
+            new StagedParts(table));
     changes =
         new ChangeHistory(table, head.state().position(), head.state().lastCommit(), feedTuning);
     drops = new DropHistory(table);
@@ -119,7 +120,8 @@ public final class LedgerTable {
         state.lastBodies() <= heldAfter ? nowMs : nowMs - state.history().ageMs(heldAfter, nowMs);
     // Metadata is removed a window after its commit.
     long metadataMs = Math.max(0, state.metadata().unerasedSinceMs() - state.clock().graceMs());
-    return Longs.min(inLogMs, state.prepared().unerasedSinceMs(), metadataMs);
+    return Longs.min(
+        inLogMs, state.prepared().unerasedSinceMs(), state.staged().unerasedSinceMs(), metadataMs);
   }
 
   public ChangeHistory changes() {
@@ -159,6 +161,7 @@ public final class LedgerTable {
     state.requests().save(state.clockMs(), rows::add);
     state.openSets().save(rows::add);
     state.prepared().save(state.clockMs(), rows::add);
+    state.staged().save(state.clockMs(), rows::add);
     state.metadata().save(expiredMetadata, state.clockMs(), rows::add);
     changes.save(rows::add);
     drops.save(rows::add);
@@ -183,6 +186,7 @@ public final class LedgerTable {
           table.write(rows);
         });
     state.metadata().madeDurable();
+    state.staged().madeDurable();
     RetainedLog.Mark first = head.log().marks().getFirst();
     consensus.release(head.place(), first.index() - 1);
     if (!first.equals(released.peekLast())) {

@@ -71,6 +71,7 @@ public record Batch(long previous, List<Entry> entries) {
                       case Commit commit -> new Entry(entry.tid(), commit.withoutBodies());
                       case LedgerRecord.Prepared prepared ->
                           new Entry(entry.tid(), prepared.withoutBodies());
+                      case LedgerRecord.Staged part -> new Entry(entry.tid(), part.withoutBodies());
                       default -> entry;
                     })
             .toList());

@@ -46,7 +46,20 @@ public sealed interface LedgerRecord extends LogRecord {
     }
   }
 
-  /** A prepared transaction's lease now ends at this reading of the log's clock. */
+  /**
+   * One part of a transaction, which the content of {@code request} names. Only gateways can read
+   * it. All parts under a request id share a lease, and go when it is prepared, committed or
+   * aborted.
+   */
+  @Tag(108)
+  record Staged(RequestKey request, Amount amount, byte[] content, long sinceMs, long untilMs)
+      implements LedgerRecord {
+    Staged withoutBodies() {
+      return new Staged(request, amount, new byte[0], sinceMs, untilMs);
+    }
+  }
+
+  /** A staged or prepared transaction's lease now ends at this reading of the log's clock. */
   @Tag(65)
   record Renewed(RequestKey request, long untilMs) implements LedgerRecord {}
 

@@ -4,7 +4,11 @@ package winnow.model.log;
 public record RequestKey(long high, long low, long content) {
   /** The same for every content that is sent under this request id. */
   public RequestKey withoutContent() {
-    return new RequestKey(high, low, 0);
+    return withContent(0);
+  }
+
+  public RequestKey withContent(long other) {
+    return new RequestKey(high, low, other);
   }
 
   /** The key under which a refusal is remembered. The same id with other content has another. */

@@ -22,6 +22,14 @@ public final class Api {
   /** The references in the versions that one commit replaces. */
   public static final long MAX_REPLACED_REFS = 4_000_000;
 
+  /**
+   * A transaction in parts may have the bytes, writes and checks of so many commits. It is still
+   * one record, behind which all others wait; see journal/transactions-in-parts.md.
+   */
+  public static final int COMMITS_IN_PARTS = 2;
+
+  public static final int MAX_PARTS = 256;
+
   public static final int MAX_REQUEST_ID_CHARS = 1_000;
   public static final int MAX_METADATA_BYTES = 64 << 10;
 
@@ -62,6 +70,9 @@ public final class Api {
 
   /** How long a transaction stays prepared, and whether its locks also outlast a conflict. */
   public record Lease(long ms, boolean keepLocks) {}
+
+  /** A part that is kept, and how long the lease of its transaction now lasts. */
+  public record Staged(long part, long remainingMs) {}
 
   /** The answer to a request to prepare. */
   public sealed interface Vote {}

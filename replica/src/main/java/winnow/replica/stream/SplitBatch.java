@@ -124,6 +124,7 @@ final class SplitBatch {
       }
       case LedgerRecord.Prepared prepared ->
           weight += prepared.bytes() + 120L * prepared.locked().length;
+      case LedgerRecord.Staged part -> weight += part.content().length;
       case CollectorRecord.Suspect suspect -> weight += suspect.ids().size();
       case CollectorRecord.Release release -> weight += 200L * release.references().size();
       case CollectorRecord.Rerank rerank -> weight += 100L * rerank.lines().size();

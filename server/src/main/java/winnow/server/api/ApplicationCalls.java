@@ -41,6 +41,8 @@ import winnow.v1.ReadReply;
 import winnow.v1.ReadRequest;
 import winnow.v1.ReferrersReply;
 import winnow.v1.ReferrersRequest;
+import winnow.v1.StageReply;
+import winnow.v1.StageRequest;
 import winnow.v1.StatusReply;
 import winnow.v1.StoredObject;
 import winnow.v1.WinnowGrpc;
@@ -78,6 +80,7 @@ final class ApplicationCalls {
         Call.holding(WinnowGrpc.getFetchMethod(), this::fetch),
         Call.of(WinnowGrpc.getCommitMethod(), this::commit),
         Call.holding(WinnowGrpc.getPrepareMethod(), this::prepare),
+        Call.of(WinnowGrpc.getStageMethod(), this::stage),
         Call.of(WinnowGrpc.getFinishMethod(), this::finish),
         Call.of(WinnowGrpc.getAbortMethod(), this::abort),
         Call.holding(WinnowGrpc.getReferrersMethod(), this::referrers),
@@ -210,9 +213,20 @@ final class ApplicationCalls {
             .addAllChecks(request.getChecksList())
             .setMetadata(request.getMetadata())
             .build();
-    long leaseMs = Integer.toUnsignedLong(request.getLeaseMs());
     var lease =
-        new Api.Lease(leaseMs == 0 ? Api.DEFAULT_LEASE_MS : leaseMs, request.getKeepLocks());
+        new Api.Lease(
+            orDefault(request.getLeaseMs(), Api.DEFAULT_LEASE_MS), request.getKeepLocks());
+    if (request.getPartsCount() > 0) {
+      long[] parts = array(request.getPartsCount(), request::getParts);
+      return largeCommits
+          .admitWithParts(
+              content,
+              room -> {
+                Api.Transaction own = transactionOf(content);
+                return lanes.run(database -> database.prepare(own, parts, lease, room));
+              })
+          .thenCompose(vote -> reply(vote, exchange));
+    }
     return largeCommits
         .admit(
             content,
@@ -221,6 +235,29 @@ final class ApplicationCalls {
               return lanes.run(database -> database.prepare(transaction, lease));
             })
         .thenCompose(vote -> reply(vote, exchange));
+  }
+
+  private CompletableFuture<StageReply> stage(StageRequest request) {
+    CommitRequest content =
+        CommitRequest.newBuilder()
+            .setRequestId(request.getRequestId())
+            .addAllWrites(request.getWritesList())
+            .addAllChecks(request.getChecksList())
+            .build();
+    long leaseMs = orDefault(request.getLeaseMs(), Api.DEFAULT_LEASE_MS);
+    return largeCommits
+        .admit(
+            content,
+            () -> {
+              Api.Transaction part = transactionOf(content);
+              return lanes.run(database -> database.stage(part, leaseMs));
+            })
+        .thenApply(
+            staged ->
+                StageReply.newBuilder()
+                    .setPart(staged.part())
+                    .setLeaseMs((int) staged.remainingMs())
+                    .build());
   }
 
   private CompletableFuture<HttpResponse> reply(Api.Vote vote, Call.Exchange exchange) {

@@ -1,6 +1,8 @@
 package winnow.server.api;
 
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import winnow.gateway.Database;
 import winnow.ledger.CommitMemory;
@@ -30,6 +32,12 @@ final class LargeCommits {
    * Does the commit's work if there is memory for it, and otherwise fails with a {@link Rejection}.
    */
   <T> CompletableFuture<T> admit(CommitRequest request, Supplier<CompletableFuture<T>> work) {
+    return admitWithParts(request, _ -> work.get());
+  }
+
+  /** The same for work that learns only later how large the whole transaction is. */
+  <T> CompletableFuture<T> admitWithParts(
+      CommitRequest request, Function<Database.PartsMemory, CompletableFuture<T>> work) {
     long bytes = 0;
     for (Write write : request.getWritesList()) {
       bytes += write.getData().size() + (long) Long.BYTES * write.getRefsCount();
@@ -38,7 +46,7 @@ final class LargeCommits {
     long weight =
         CommitMemory.weigh(size.weight() + request.getMetadata().size(), request.getChecksCount());
     if (weight < COUNTED_BYTES) {
-      return work.get();
+      return work.apply(roomInPlaceOf(0));
     }
     String excess = CommitMemory.excess(() -> size, "this gateway", heapBytes);
     if (!excess.isEmpty()) {
@@ -48,10 +56,27 @@ final class LargeCommits {
             throw refusal(database, requestId, size, excess);
           });
     }
-    take(weight);
-    return CompletableFuture.completedFuture(work)
-        .thenCompose(Supplier::get)
-        .whenComplete((_, _) -> giveBack(weight));
+    take(weight, 0);
+    return CompletableFuture.completedFuture(roomInPlaceOf(weight))
+        .thenCompose(work)
+        .whenComplete((_, _) -> giveBack(weight, 0));
+  }
+
+  /** The ledger refuses what is too large for any gateway, once it has heard of that one's heap. */
+  private Database.PartsMemory roomInPlaceOf(long held) {
+    return (amount, work) -> {
+      Optional<String> excess = CommitMemory.excessInParts(amount, "this gateway", heapBytes);
+      if (excess.isPresent()) {
+        throw Rejection.unavailable(excess.get());
+      }
+      long weight = CommitMemory.weigh(amount.bytes(), (int) (amount.writes() + amount.checks()));
+      take(weight, held);
+      try {
+        return work.get();
+      } finally {
+        giveBack(weight, held);
+      }
+    };
   }
 
   /**
@@ -82,13 +107,16 @@ final class LargeCommits {
             heap -> CommitMemory.excess(() -> size, node.member().name(), heap.value()).isEmpty());
   }
 
-  private synchronized void take(long weight) {
+  private synchronized void take(long weight, long inPlaceOf) {
+    memory.giveBack(inPlaceOf);
     if (!memory.take(weight, heapBytes)) {
+      memory.add(inPlaceOf);
       throw Rejection.unavailable("the gateway has no memory for more large commits");
     }
   }
 
-  private synchronized void giveBack(long weight) {
+  private synchronized void giveBack(long weight, long kept) {
     memory.giveBack(weight);
+    memory.add(kept);
   }
 }

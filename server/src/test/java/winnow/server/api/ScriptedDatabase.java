@@ -268,6 +268,16 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
   }
 
   @Override
+  public Api.Vote prepare(Api.Transaction own, long[] names, Api.Lease lease, PartsMemory room) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public Api.Staged stage(Api.Transaction part, long leaseMs) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public long finish(String requestId) {
     throw new UnsupportedOperationException("tested on a real cluster");
   }

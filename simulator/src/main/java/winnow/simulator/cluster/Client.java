@@ -92,12 +92,39 @@ public final class Client {
     }
   }
 
+  /** Returns the part's name. */
+  public long stage(Api.Transaction part, long leaseMs) {
+    Answers.Asked asked = answers.ask();
+    answers.sentPart(part.requestId());
+    fleet.trace().note(() -> "a client stages " + Trace.describe(part));
+    try {
+      Api.Staged staged = call(TIMEOUT_MS, database -> database.stage(part, leaseMs));
+      answers.staged(asked, part.requestId(), leaseMs);
+      return staged.part();
+    } catch (Refusal refusal) {
+      answers.partRefused(part.requestId(), refusal);
+      throw refusal;
+    }
+  }
+
   public Api.Vote prepare(Api.Transaction transaction, Api.Lease lease) {
+    return prepare(transaction, lease, database -> database.prepare(transaction, lease));
+  }
+
+  /** {@code whole} is what the staged parts and {@code own} must come to. */
+  public Api.Vote prepare(
+      Api.Transaction whole, Api.Transaction own, long[] parts, Api.Lease lease) {
+    return prepare(
+        whole, lease, database -> database.prepare(own, parts, lease, (_, work) -> work.get()));
+  }
+
+  private Api.Vote prepare(
+      Api.Transaction transaction, Api.Lease lease, Function<Database, Api.Vote> question) {
     Answers.Asked asked = answers.ask();
     answers.sentToPrepare(transaction);
     fleet.trace().note(() -> "a client prepares " + Trace.describe(transaction) + " " + lease);
     try {
-      Api.Vote vote = call(PREPARE_TIMEOUT_MS, database -> database.prepare(transaction, lease));
+      Api.Vote vote = call(PREPARE_TIMEOUT_MS, question);
       fleet
           .trace()
           .note(() -> transaction.requestId() + " is told " + vote.getClass().getSimpleName());

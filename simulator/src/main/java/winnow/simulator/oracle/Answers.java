@@ -79,6 +79,18 @@ public final class Answers {
     oracle.requests().sentToPrepare(transaction);
   }
 
+  public void sentPart(String requestId) {
+    oracle.twoSteps().parts().sent(requestId);
+  }
+
+  public void staged(Asked asked, String requestId, long leaseMs) {
+    oracle.twoSteps().parts().told(requestId, asked.clockMs(), leaseMs);
+  }
+
+  public void partRefused(String requestId, Refusal refusal) {
+    oracle.requests().partRefused(requestId, refusal);
+  }
+
   public void voted(Asked asked, Api.Transaction transaction, Api.Lease lease, Api.Vote vote) {
     switch (vote) {
       case Api.Prepared(long remainingMs) ->

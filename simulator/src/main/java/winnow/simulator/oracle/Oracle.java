@@ -208,6 +208,7 @@ public final class Oracle {
       case SweepRecord step -> judgeSweep(step);
       case CollectorRecord work -> judgeCollector(work);
       case LedgerRecord.Prepared prepared -> requests.prepared(position, prepared);
+      case LedgerRecord.Staged part -> twoSteps.staged(part);
       case LedgerRecord.Renewed renewed -> twoSteps.renewed(renewed);
       case LedgerRecord.Aborted aborted -> twoSteps.aborted(aborted);
       case LedgerRecord.Placement placement -> topology = placement.topology();

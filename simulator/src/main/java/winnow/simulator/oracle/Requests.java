@@ -71,6 +71,15 @@ final class Requests {
     anyLocks = true;
   }
 
+  void partRefused(String requestId, Refusal refusal) {
+    if (refusal.code() == Refusal.Code.EXPIRED) {
+      ended(requestId, 0);
+    } else if (!committedById.containsKey(requestId) && !twoSteps.wasPrepared(requestId)) {
+      throw new Violation(
+          WRONG_ANSWER, "a part of " + requestId + " is refused: " + refusal.getMessage());
+    }
+  }
+
   void prepared(long tid, LedgerRecord.Prepared record) {
     twoSteps.prepared(admitted(tid, record.commit()).transaction, record);
   }

@@ -50,6 +50,7 @@ final class TwoSteps {
   /** Those that the log or an answer has shown to be aborted. */
   private final Set<String> aborted = new HashSet<>();
 
+  private final StagedLeases parts = new StagedLeases();
   private long clockMs;
 
   TwoSteps(Graph graph) {
@@ -57,7 +58,20 @@ final class TwoSteps {
   }
 
   boolean isIdle() {
-    return open.isEmpty();
+    return open.isEmpty() && parts.isIdle();
+  }
+
+  StagedLeases parts() {
+    return parts;
+  }
+
+  void staged(LedgerRecord.Staged record) {
+    String id = parts.idOf(record.request()).orElseThrow();
+    if (aborted.contains(id) || wasPrepared(id)) {
+      throw new Violation(
+          CONFLICTING_COMMIT, id + " gains a part after it was aborted or prepared");
+    }
+    parts.staged(id, record);
   }
 
   boolean wasPrepared(String requestId) {
@@ -89,9 +103,11 @@ final class TwoSteps {
     Prepared prepared = new Prepared(transaction, record);
     open.put(record.commit().request().withoutContent(), prepared);
     ever.put(transaction.requestId(), prepared);
+    parts.end(transaction.requestId());
   }
 
   void committed(Api.Transaction transaction, RequestKey key) {
+    parts.end(transaction.requestId());
     Prepared finished = open.remove(key.withoutContent());
     if (finished == null) {
       requireFreeToPass(transaction);
@@ -103,6 +119,9 @@ final class TwoSteps {
   }
 
   void renewed(LedgerRecord.Renewed record) {
+    if (parts.renewed(record.request(), record.untilMs())) {
+      return;
+    }
     Prepared prepared = open.get(record.request().withoutContent());
     if (prepared == null
         || record.untilMs() < prepared.untilMs
@@ -115,16 +134,21 @@ final class TwoSteps {
   void aborted(LedgerRecord.Aborted record) {
     Prepared prepared = open.remove(record.request().withoutContent());
     if (prepared != null) {
-      String id = prepared.transaction.requestId();
-      if (clockMs < prepared.untilMs && !givenUp.contains(id)) {
-        throw new Violation(LOST_COMMIT, id + " is aborted unasked, inside its lease");
-      }
-      aborted.add(id);
+      aborted(prepared.transaction.requestId(), prepared.untilMs);
     }
+    parts.idOf(record.request()).ifPresent(id -> aborted(id, parts.end(id)));
+  }
+
+  private void aborted(String id, long leaseEndMs) {
+    if (clockMs < leaseEndMs && !givenUp.contains(id)) {
+      throw new Violation(LOST_COMMIT, id + " is aborted unasked, inside its lease");
+    }
+    aborted.add(id);
   }
 
   void tick(long nowMs) {
     clockMs = nowMs;
+    parts.requireNoneEndedBefore(nowMs - OVERDUE_MS);
     for (Prepared prepared : open.values()) {
       if (nowMs > prepared.untilMs + OVERDUE_MS) {
         throw new Violation(
@@ -161,7 +185,7 @@ final class TwoSteps {
 
   /** For a request id under which nothing has committed. */
   void toldAborted(String requestId) {
-    if (wasPrepared(requestId) ? !aborted.contains(requestId) : !givenUp.contains(requestId)) {
+    if (!aborted.contains(requestId) && (wasPrepared(requestId) || !givenUp.contains(requestId))) {
       throw new Violation(WRONG_ANSWER, requestId + " is said to be aborted, and is not");
     }
     aborted.add(requestId);

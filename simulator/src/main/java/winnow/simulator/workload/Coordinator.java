@@ -23,31 +23,37 @@ record Coordinator(Client client, Dice dice, Edits edits, Habits habits, Schedul
       later.after(
           dice.spread(50), dice.chance(0.7) ? () -> client.abort(id) : () -> client.finish(id));
     }
-    Api.Transaction transaction = first;
+    Submission transaction = inSomeForm(first, lease);
     for (int round = 0; prepare(transaction, lease) instanceof Api.Conflicts; round++) {
       if (round == RESOLUTIONS || dice.chance(0.2)) {
         later.after(dice.spread(2 * lease.ms()), () -> client.abort(id));
         return;
       }
-      transaction = edits.resolved(transaction);
+      transaction = inSomeForm(edits.resolved(transaction.whole()), lease);
     }
     conclude(transaction, lease);
   }
 
-  private Api.Vote prepare(Api.Transaction transaction, Api.Lease lease) {
-    if (dice.chance(habits.retries())) {
-      later.after(dice.spread(3_000), () -> client.prepare(transaction, lease));
-    }
-    return client.insist(() -> client.prepare(transaction, lease));
+  private Submission inSomeForm(Api.Transaction transaction, Api.Lease lease) {
+    return dice.chance(0.35)
+        ? Submission.staged(transaction, lease.ms(), client, dice, later)
+        : Submission.of(transaction);
   }
 
-  private void conclude(Api.Transaction transaction, Api.Lease lease) {
-    String id = transaction.requestId();
+  private Api.Vote prepare(Submission transaction, Api.Lease lease) {
+    if (dice.chance(habits.retries())) {
+      later.after(dice.spread(3_000), () -> transaction.prepare(client, lease));
+    }
+    return client.insist(() -> transaction.prepare(client, lease));
+  }
+
+  private void conclude(Submission transaction, Api.Lease lease) {
+    String id = transaction.whole().requestId();
     long pauseMs = dice.chance(0.5) ? dice.spread(50) : dice.below((int) lease.ms() * 5 / 4);
     if (dice.chance(0.2)) {
       later.after(
           pauseMs / 2,
-          () -> client.prepare(transaction, new Api.Lease(lease.ms() / dice.oneOf(1, 10), false)));
+          () -> transaction.prepare(client, new Api.Lease(lease.ms() / dice.oneOf(1, 10), false)));
     }
     if (dice.chance(habits.retries() / 2)) {
       later.after(pauseMs / 2, () -> client.commit(edits.impostor(id)));
@@ -55,9 +61,9 @@ record Coordinator(Client client, Dice dice, Edits edits, Habits habits, Schedul
     if (dice.chance(0.75)) {
       later.after(
           pauseMs,
-          dice.chance(0.9)
+          dice.chance(0.9) || !transaction.isWhole()
               ? () -> client.insist(() -> client.finish(id))
-              : () -> client.commit(transaction));
+              : () -> client.commit(transaction.whole()));
     }
     if (dice.chance(0.25)) {
       later.after(pauseMs + dice.spread(20), () -> client.insist(() -> client.abort(id)));

@@ -130,6 +130,22 @@ final class PrepareMutants {
               "aRequestThatIsTooLargeToWaitKeepsItsPlaceWhileItIsRepeated",
               "the late checker"),
           new Told(
+              new Mutant(
+                  "staged_saved",
+                  drop(
+                      "ledger/state/LedgerTable",
+                      "state.staged().save(state.clockMs(), rows::add);")),
+              "PartStoriesTest",
+              "partsReferToEachOtherAndOutliveLogCutsStateCopiesAndRestarts",
+              "was not staged"),
+          new Told(
+              new Mutant(
+                  "staged_lease_ends",
+                  drop("ledger/leader/Leader", "staging.expire(state.clockMs());")),
+              "PartStoriesTest",
+              "abandonedPartsAreAbortedWithTheirLeaseAndErasedAlsoAfterARestart",
+              "staged long past its lease"),
+          new Told(
               new Mutant("prepared_memory", drop(HOLDERS, "memory.add(holder.weight());")),
               STORIES,
               "preparedTransactionsTakeABoundedPartOfTheHeapAlsoAfterAnElection",

@@ -8,11 +8,9 @@ import java.util.List;
 import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 import winnow.model.Role;
-import winnow.model.log.LedgerRecord;
 import winnow.model.message.Api;
 import winnow.model.message.Order;
 import winnow.model.message.StoreCalls;
-import winnow.simulator.cluster.Node;
 
 /** Metadata, and the lists of the window's commits and versions. The oracle judges each page. */
 class ListStoriesTest {
@@ -26,14 +24,8 @@ class ListStoriesTest {
       tids.addFirst(describedCommit(i % 4 == 0 ? 0 : Api.MAX_METADATA_BYTES));
       story.world.runFor(300);
     }
-    story.runUntil(
-        record -> record instanceof LedgerRecord.Cut cut && cut.stores() > tids.getFirst());
-    for (Node member : story.fleet.nodes(Role.LEDGER)) {
-      member.wipe();
-      member.start();
-      story.world.runFor(5_000);
-      story.rest.await("health", () -> story.client.status().healthy());
-    }
+
+    story.replaceEveryLedgerMember();
     story.restart(story.fleet.nodes());
     tids.addFirst(describedCommit(10));
 

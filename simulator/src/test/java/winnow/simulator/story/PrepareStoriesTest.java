@@ -71,12 +71,7 @@ class PrepareStoriesTest {
     story.runUntil(record -> record instanceof LedgerRecord.Cut cut && cut.stores() > renewedBy);
     story.world.runFor(3_000);
 
-    for (Node member : story.fleet.nodes(Role.LEDGER)) {
-      member.wipe();
-      member.start();
-      story.world.runFor(5_000);
-      story.rest.await("health", () -> story.client.status().healthy());
-    }
+    story.replaceEveryLedgerMember();
     story.restart(story.fleet.nodes());
     story.world.runFor(10_000);
 

@@ -13,6 +13,7 @@ import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.model.log.CollectorRecord;
 import winnow.model.log.JudgeRecord;
+import winnow.model.log.LedgerRecord;
 import winnow.model.log.LogRecord;
 import winnow.model.log.Notice;
 import winnow.model.message.Api;
@@ -249,6 +250,20 @@ final class Story {
         .map(copy -> fleet.node(copy.member().name()))
         .findFirst()
         .orElseThrow();
+  }
+
+  /**
+   * Once the log so far has been cut, each member in turn loses its disk and copies a peer's state.
+   */
+  void replaceEveryLedgerMember() {
+    long position = oracle.position();
+    runUntil(record -> record instanceof LedgerRecord.Cut cut && cut.stores() > position);
+    for (Node member : fleet.nodes(Role.LEDGER)) {
+      member.wipe();
+      member.start();
+      world.runFor(5_000);
+      rest.await("health", () -> client.status().healthy());
+    }
   }
 
   void restart(List<Node> nodes) {

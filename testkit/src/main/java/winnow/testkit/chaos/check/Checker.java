@@ -56,9 +56,10 @@ public final class Checker {
 
   public static Verdict check(Source record) {
     var checker = new Checker();
-    Source commits = TwoStepCheck.asCommits(record);
+    Source joined = new JoinedParts(record);
+    Source commits = TwoStepCheck.asCommits(joined);
     commits.replay(checker::gather);
-    checker.compare(commits, new TwoStepCheck(record, checker.verdict));
+    checker.compare(commits, new TwoStepCheck(joined, checker.verdict));
     return checker.verdict;
   }
 

@@ -16,6 +16,7 @@ import winnow.v1.Failure;
 import winnow.v1.FinishRequest;
 import winnow.v1.PrepareReply;
 import winnow.v1.PrepareRequest;
+import winnow.v1.StageRequest;
 import winnow.v1.StoredObject;
 
 /**
@@ -106,6 +107,9 @@ final class TwoStepCheck {
   private void gather(Entry.Call call) {
     if (call.request() instanceof AbortRequest abort) {
       firstAborted.merge(abort.getRequestId(), call.sent(), Math::min);
+    } else if (call.request() instanceof StageRequest part && part.getLeaseMs() > 0) {
+      askedUntil.merge(
+          part.getRequestId(), call.sent() + (part.getLeaseMs() - 1) * 1_000L, Math::min);
     } else if (call.request() instanceof PrepareRequest prepare) {
       firstPrepared.merge(prepare.getRequestId(), call.sent(), Math::min);
       CommitCheck.versioned(contentOf(prepare)).forEach(everLocked::add);
@@ -139,6 +143,10 @@ final class TwoStepCheck {
                   Outcomes.leavesOpen(call.reply()) ? call : as(call, content, call.reply()));
         }
       }
+      case StageRequest part
+          when call.reply() instanceof Failure failure
+              && failure.getError() == Failure.Error.EXPIRED ->
+          each.accept(as(call, contentOf(part.getRequestId(), prepared), failure));
       case FinishRequest finish ->
           each.accept(as(call, contentOf(finish.getRequestId(), prepared), call.reply()));
       case AbortRequest abort

@@ -1,8 +1,10 @@
 package winnow.testkit.chaos.load;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import winnow.testkit.Parallel;
 import winnow.testkit.Time;
@@ -13,13 +15,15 @@ import winnow.v1.CommitRequest;
 import winnow.v1.FinishRequest;
 import winnow.v1.PrepareReply;
 import winnow.v1.PrepareRequest;
+import winnow.v1.StageReply;
+import winnow.v1.StageRequest;
 import winnow.v1.StoredObject;
 import winnow.v1.WinnowGrpc;
 import winnow.v1.Write;
 
 /**
- * Commits in two steps. Some transactions stay prepared past the window of what they link, some are
- * aborted as they finish, and some are left to their lease.
+ * Commits in two steps, whole or in parts. Some transactions stay prepared past the window of what
+ * they link, some are aborted as they finish, and some are left to their lease.
  */
 record Coordinator(Client client, Caller caller) {
   /** Returns whether it committed. */
@@ -35,9 +39,17 @@ record Coordinator(Client client, Caller caller) {
     if (doomed) {
       request.getWritesBuilderList().forEach(Coordinator::markAsAborted);
     }
+    List<Write> writes = request.build().getWritesList();
+    if (client.chance(40) && !stage(request)) {
+      abort(content);
+      return false;
+    }
+    if (doomed && request.getPartsCount() > 0 && client.chance(50)) {
+      return false;
+    }
     Message vote = prepare(request.build());
     if (vote instanceof PrepareReply reply && reply.getConflictsCount() > 0 && !doomed) {
-      reply.getConflictsList().forEach(current -> resolve(request, current));
+      reply.getConflictsList().forEach(current -> resolve(request, writes, current));
       vote = prepare(request.build());
     }
     if (!(vote instanceof PrepareReply reply) || reply.getLeaseMs() == 0) {
@@ -52,6 +64,24 @@ record Coordinator(Client client, Caller caller) {
       abort(content);
     }
     return !doomed && finish(content);
+  }
+
+  /** Moves the request's writes into two parts. Returns whether both are staged. */
+  private boolean stage(PrepareRequest.Builder request) {
+    List<Write> writes = request.build().getWritesList();
+    for (List<Write> half : Lists.partition(writes, Math.max(1, (writes.size() + 1) / 2))) {
+      var part =
+          StageRequest.newBuilder()
+              .setRequestId(request.getRequestId())
+              .addAllWrites(half)
+              .setLeaseMs(request.getLeaseMs());
+      if (!(caller.call(WinnowGrpc.getStageMethod(), part.build()) instanceof StageReply staged)) {
+        return false;
+      }
+      request.addParts(staged.getPart());
+    }
+    request.clearWrites();
+    return true;
   }
 
   private Message prepare(PrepareRequest request) {
@@ -79,7 +109,11 @@ record Coordinator(Client client, Caller caller) {
   }
 
   /** The last writer wins. */
-  private static void resolve(PrepareRequest.Builder request, StoredObject current) {
+  private static void resolve(
+      PrepareRequest.Builder request, List<Write> writes, StoredObject current) {
+    if (request.getPartsCount() > 0) {
+      writes.stream().filter(write -> write.getId() == current.getId()).forEach(request::addWrites);
+    }
     request.getWritesBuilderList().stream()
         .filter(write -> write.getId() == current.getId())
         .forEach(write -> write.setVersion(current.getVersion()));

@@ -15,6 +15,7 @@ import winnow.v1.IdsReply;
 import winnow.v1.IdsRequest;
 import winnow.v1.PrepareRequest;
 import winnow.v1.ReadRequest;
+import winnow.v1.StageRequest;
 
 /** The Java client. It hides its attempts, so each call is recorded as one. */
 record JavaClient(WinnowClient client, Recorder recorder) implements Caller {
@@ -31,6 +32,7 @@ record JavaClient(WinnowClient client, Recorder recorder) implements Caller {
     try {
       return switch (request) {
         case CommitRequest commit -> CommitReply.newBuilder().setTid(client.commit(commit)).build();
+        case StageRequest part -> client.stage(part);
         case PrepareRequest prepare -> client.prepare(prepare);
         case FinishRequest finish ->
             CommitReply.newBuilder().setTid(client.finish(finish.getRequestId())).build();

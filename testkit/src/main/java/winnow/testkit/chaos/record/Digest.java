@@ -8,6 +8,7 @@ import winnow.v1.CommitRequest;
 import winnow.v1.PrepareReply;
 import winnow.v1.PrepareRequest;
 import winnow.v1.ReadReply;
+import winnow.v1.StageRequest;
 import winnow.v1.StoredObject;
 
 /** Eight bytes that stand for a body in the record: 26 bits of length, then 38 of hash. */
@@ -38,6 +39,11 @@ public final class Digest {
     }
     if (message instanceof PrepareRequest prepare) {
       var copy = prepare.toBuilder();
+      copy.getWritesBuilderList().forEach(write -> write.setData(of(write.getData())));
+      return copy.build();
+    }
+    if (message instanceof StageRequest part) {
+      var copy = part.toBuilder();
       copy.getWritesBuilderList().forEach(write -> write.setData(of(write.getData())));
       return copy.build();
     }

@@ -44,6 +44,8 @@ import winnow.v1.ReferrersRequest;
 import winnow.v1.ReleaseHoldRequest;
 import winnow.v1.ResumeRequest;
 import winnow.v1.SetGraceRequest;
+import winnow.v1.StageReply;
+import winnow.v1.StageRequest;
 import winnow.v1.StatusReply;
 import winnow.v1.StatusRequest;
 import winnow.v1.TicketReply;
@@ -93,7 +95,9 @@ public final class RecordFile {
           PrepareReply.getDefaultInstance(),
           FinishRequest.getDefaultInstance(),
           AbortRequest.getDefaultInstance(),
-          AbortReply.getDefaultInstance());
+          AbortReply.getDefaultInstance(),
+          StageRequest.getDefaultInstance(),
+          StageReply.getDefaultInstance());
 
   private RecordFile() {}
 
