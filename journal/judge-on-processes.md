@@ -20,8 +20,9 @@ The sweep limit could bind in both.
 | --- | --- |
 | `bench tangle --size 5000 --objects 60000 --rate 500 --warm-up 60s --duration 80s`, by quarters | 7.4, 5.8, 4.0, 5.3 |
 | a scripted tangle of 1,500 live objects at 80 commits/s, in steps of 30 s | 1.7, 3.7, 3.9, 4.9, 4.5, 4.7, 5.8, 6.7 |
+| `bench tangle --size 5000 --objects 60000 --rate 400 --duration 14m`, 20 s window, by quarters | 4.8, 5.7, 6.6, 6.4 |
 
-The second is **not yet level** after four minutes, while its trash was still growing. No tangle has run for 40 minutes.
+In the last, orphans went at most 1.1 s after their window. The second is **not yet level** after four minutes, while its trash was still growing. No tangle has run for 40 minutes.
 
 In 30 s of the first tangle, the loop of the judge's node used 312 µs a commit, and the other two 233 and 237, by the threads' own CPU times. The difference, 77 µs, would fill a core at 13,000 commits/s.
 That sample probably overlapped the final audit, and batches were small, so it is only a warning: **nothing here shows that the judge keeps up with 40,000 commits/s.**

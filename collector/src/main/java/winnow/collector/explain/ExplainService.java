@@ -136,7 +136,7 @@ public final class ExplainService {
   private Questions.Unjudged unjudged(Row row) {
     long judged = index.marks().judged().through();
     List<Dates.Change> last = new ArrayList<>();
-    index.dates().forEachOf(row, Math.max(judged, row.used() - 1), last::add);
+    index.dates().forEachFrom(row.id(), row.used(), Math.max(judged, row.used() - 1), last::add);
     if (last.isEmpty() || last.getFirst().referrers().added().length > 0) {
       return Questions.Unjudged.since(row.used());
     }

@@ -94,6 +94,7 @@ public final class Dates {
 
   private final Rows stored;
   private final int pageChanges;
+  private final LaterChangesCache sums;
   private final List<Change> open = new ArrayList<>();
   private long openTid;
   private long openLast;
@@ -102,15 +103,16 @@ public final class Dates {
   /** A row's chain is often followed in the order of ids, through the same pages. */
   private @Nullable Page lastRead;
 
-  Dates(Rows stored, int pageChanges) {
+  Dates(Rows stored, int pageChanges, long cacheBytes) {
+    sums = new LaterChangesCache(this, cacheBytes);
     this.stored = stored;
     this.pageChanges = pageChanges;
   }
 
-  /** Visits the object's changes after a TID, newest first. */
-  public void forEachOf(Row row, long after, Consumer<Change> visitor) {
-    for (long tid = row.used(); tid > after; ) {
-      Change change = find(tid, row.id());
+  /** Visits the object's changes from one of its uses back to, but not including, a TID. */
+  public void forEachFrom(long id, long use, long after, Consumer<Change> visitor) {
+    for (long tid = use; tid > after; ) {
+      Change change = find(tid, id);
       if (change == null) {
         return;
       }
@@ -174,7 +176,12 @@ public final class Dates {
     }
   }
 
+  LaterChangesCache sums() {
+    return sums;
+  }
+
   void remove(Page page) {
+    page.changes().forEach(sums::forget);
     stored.delete(Keys.of(KIND, page.tid(), page.bound()));
     lastRead = null;
   }
@@ -190,7 +197,7 @@ public final class Dates {
     openCreated = 0;
   }
 
-  private @Nullable Change find(long tid, long id) {
+  @Nullable Change find(long tid, long id) {
     Page page = lastRead;
     if (page == null || page.tid() != tid || !covers(page, id)) {
       byte[] last = stored.get(Keys.of(KIND, tid, LAST));

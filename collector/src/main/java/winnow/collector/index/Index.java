@@ -80,7 +80,7 @@ public final class Index {
     referents = new LinkEditor(stored, LinkChunks.REFERENTS, limits);
     referrers = new LinkEditor(stored, LinkChunks.REFERRERS, limits);
     dueTimes = new DueTimes(stored);
-    dates = new Dates(stored, limits.paging().dateChanges());
+    dates = new Dates(stored, limits.paging().dateChanges(), 2L * limits.cacheBytes());
     marks = new Marks(replica, rows, referrers.chunks(), dates, limits);
     queue = new CandidateQueue(replica, limits, dueTimes, this::horizon);
     dead = new DeadRows(replica, DeadRows.UNRELEASED, limits.purgeIds());

@@ -2,9 +2,9 @@ package winnow.collector.index;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import winnow.model.IdSet;
 import winnow.model.Ids;
-import winnow.model.ReferenceDiff;
 import winnow.model.SortedIds;
 import winnow.runtime.Unavailable;
 
@@ -19,12 +19,8 @@ public final class PastLinks {
   private final Index index;
   private final long id;
   private final boolean pinned;
-
-  /** The references that it had then and has not now, or the other way round. */
-  private final IdSet otherReferrers = new IdSet();
-
-  private final IdSet otherReferents = new IdSet();
-  private long undoneThrough;
+  private final long tid;
+  private @Nullable LaterChanges later;
 
   /**
    * @param pinned whether the root counts as a referrer
@@ -33,12 +29,30 @@ public final class PastLinks {
     this.index = index;
     this.id = id;
     this.pinned = pinned;
-    undoneThrough = tid;
+    this.tid = tid;
+  }
+
+  public boolean isOf(long object, boolean isPinned) {
+    return id == object && pinned == isPinned;
+  }
+
+  /**
+   * Undoes about so many of the present row's changes at most, and says whether that was all. The
+   * other calls undo as many as it takes.
+   */
+  public boolean undoSome(Row present, long most) {
+    return undo(present, most).after() <= tid;
+  }
+
+  /** The object's last use through the commit, or 0 if that has been judged. */
+  public long lastUse(Row present) {
+    return undo(present, Long.MAX_VALUE).earlierUse();
   }
 
   /** The row with its references and hints as they were. A wide row keeps some of those inline. */
   public Row of(Row present) {
-    undo(present);
+    LaterChanges since = undo(present, Long.MAX_VALUE);
+    IdSet otherReferrers = since.referrers;
     Hints hints = present.hints();
     Links referrers = past(present.referrers(), otherReferrers);
     boolean holds =
@@ -49,7 +63,7 @@ public final class PastLinks {
       holds |= hints.support() == Ids.ROOT;
     }
     return present
-        .withLinks(past(present.referents(), otherReferents), referrers)
+        .withLinks(past(present.referents(), since.referents), referrers)
         .with(
             new Hints(hints.support(), holds, isLikely ? hints.likely() : Hints.ABSENT),
             present.rank());
@@ -61,12 +75,12 @@ public final class PastLinks {
     if (row == null) {
       throw new Unavailable("object " + id + " was purged while its references were read");
     }
-    undo(row);
+    LaterChanges since = undo(row, Long.MAX_VALUE);
     long[] present =
         ofReferrers
             ? index.referrers().list(id, row.referrers(), from, limit)
             : index.referents().list(id, row.referents(), from, limit);
-    IdSet other = ofReferrers ? otherReferrers : otherReferents;
+    IdSet other = ofReferrers ? since.referrers : since.referents;
     long last = present.length < limit ? Long.MAX_VALUE : present[limit - 1];
     LongArrayList differing = new LongArrayList();
     for (long at = other.next(from); at >= 0 && at <= last; at = other.next(at + 1)) {
@@ -81,27 +95,9 @@ public final class PastLinks {
         last == Long.MAX_VALUE ? -1 : last + 1);
   }
 
-  private void undo(Row row) {
-    index
-        .dates()
-        .forEachOf(
-            row,
-            undoneThrough,
-            change -> {
-              flip(otherReferents, change.referents());
-              flip(otherReferrers, change.referrers());
-            });
-    undoneThrough = Math.max(undoneThrough, row.used());
-  }
-
-  private static void flip(IdSet ids, ReferenceDiff diff) {
-    for (long[] changed : new long[][] {diff.added(), diff.dropped()}) {
-      for (long each : changed) {
-        if (!ids.add(each)) {
-          ids.remove(each);
-        }
-      }
-    }
+  private LaterChanges undo(Row row, long most) {
+    later = index.dates().sums().toward(row, tid, most, later);
+    return later;
   }
 
   /** A row that has lost very many references since counts as wide. */

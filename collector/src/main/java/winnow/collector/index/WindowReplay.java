@@ -1,7 +1,7 @@
 package winnow.collector.index;
 
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import winnow.collector.analyser.Share;
 import winnow.model.codec.Codec;
 import winnow.replica.Replica;
@@ -17,6 +17,7 @@ public final class WindowReplay {
   private static final char KIND = 'p';
   private static final Codec<Share> SHARES = Codec.of(Share.class);
   private static final int USES_A_SLICE = 512;
+  private static final int BYTES_A_READ = 1 << 14;
 
   /** One commit's encoded share. */
   public record Step(long tid, byte[] share) {
@@ -35,12 +36,14 @@ public final class WindowReplay {
   /** In a fiber, before the copy follows the log. */
   public static void run(Replica replica, Index index) {
     WindowReplay replay = new WindowReplay(replica);
-    for (Optional<Step> next = firstAfter(0, replica.rows()); next.isPresent(); ) {
-      long tid = next.get().tid();
-      index.replay(tid, (Share.Uses) SHARES.decode(next.get().share()), replay::pace);
-      replica.rows().delete(Keys.of(KIND, tid));
-      replica.counters().get("index_shares_replayed").increment();
-      next = firstAfter(tid, replica.rows());
+    for (List<Step> steps = after(0, replica.rows());
+        !steps.isEmpty();
+        steps = after(steps.getLast().tid(), replica.rows())) {
+      for (Step step : steps) {
+        index.replay(step.tid(), (Share.Uses) SHARES.decode(step.share()), replay::pace);
+        replica.rows().delete(Keys.of(KIND, step.tid()));
+        replica.counters().get("index_shares_replayed").increment();
+      }
     }
   }
 
@@ -49,15 +52,19 @@ public final class WindowReplay {
   }
 
   static boolean isUnfinished(KeyValueReader rows) {
-    return firstAfter(0, rows).isPresent();
+    return !after(0, rows).isEmpty();
   }
 
-  private static Optional<Step> firstAfter(long tid, KeyValueReader rows) {
+  /** The next few. */
+  private static List<Step> after(long tid, KeyValueReader rows) {
+    List<Step> steps = new ArrayList<>();
     try (KeyValueReader.Scan scan = rows.scan(Keys.of(KIND, tid + 1), Keys.after(KIND))) {
-      return scan.next()
-          ? Optional.of(new Step(Keys.number(scan.key(), 0), scan.value()))
-          : Optional.empty();
+      for (long bytes = 0; bytes < BYTES_A_READ && scan.next(); ) {
+        steps.add(new Step(Keys.number(scan.key(), 0), scan.value()));
+        bytes += steps.getLast().share().length;
+      }
     }
+    return steps;
   }
 
   /** The copy may be saved meanwhile, in the middle of a commit. Nobody reads it yet. */

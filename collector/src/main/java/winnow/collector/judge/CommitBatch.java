@@ -29,6 +29,7 @@ final class CommitBatch {
   private final Judged before;
   private final BatchRows rows;
   private final Agenda agenda;
+  private final List<JudgeRecord.Pin> pins;
   private final Pass real;
   private final List<JudgeRecord.Size> sizes = new ArrayList<>();
   private long reachable;
@@ -40,14 +41,25 @@ final class CommitBatch {
     loop = context.replica().loop();
     rows = new BatchRows(context, before.through());
     agenda = rows.listEvents(false);
-    before.standingPins().forEach(pin -> agenda.lookAt(pin.paste(), pin.id()));
-    real = new Pass(context, rows, agenda, before.standingPins());
+    pins = before.standingPins();
+    pins.forEach(pin -> agenda.lookAt(pin.paste(), pin.id()));
+    real = new Pass(context, rows, agenda, pins);
     reachable = before.reachable();
   }
 
   /** The commit after the batch if that must be judged by itself, or 0. */
   long large() {
     return agenda.large();
+  }
+
+  /** The last commit that it has listed, which may be a large one. */
+  long end() {
+    return Math.max(agenda.through(), agenda.large());
+  }
+
+  /** Its rows, as a share of those at which it stops rehearsing. */
+  double fullness() {
+    return (double) rows.weight() / context.limits().quickRows();
   }
 
   /** In a fiber. */
@@ -71,7 +83,7 @@ final class CommitBatch {
   private boolean rehearse(long tid, LongList ids) {
     Agenda own = new Agenda(agenda.through());
     ids.forEach(id -> own.lookAt(tid, id));
-    Pass pass = new Pass(context, rows, own, before.standingPins());
+    Pass pass = new Pass(context, rows, own, pins);
     for (long next; (next = pass.next(agenda.through())) != 0 && !holdsMoreThan(1); ) {
       try {
         pass.judgeNext();

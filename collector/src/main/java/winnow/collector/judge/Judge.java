@@ -58,7 +58,6 @@ public final class Judge {
   private final Index index;
   private final IndexClient copies;
   private final Reclaimer reclaimer;
-  private final BatchSpan span = new BatchSpan();
   private @Nullable LargeCommit large;
   private long largeSinceMs;
 
@@ -109,11 +108,12 @@ public final class Judge {
     LedgerCalls.Newest newest = replica.cluster().askLedger(new LedgerCalls.GetNewest());
     replica.awaitPosition(newest.lastCommit());
     Verdicts verdicts = new Verdicts(replica, index.marks());
+    Stride stride = new Stride();
     try {
       while (!newest.rebuilding()
           && replica.leads()
           && verdicts.last().through() < newest.lastCommit()) {
-        judgeNext(verdicts, newest.lastCommit());
+        judgeNext(verdicts, newest.lastCommit(), stride);
       }
     } catch (Unavailable e) {
       LOG.debug("the judge will try again: {}", e.getMessage());
@@ -127,18 +127,26 @@ public final class Judge {
     }
   }
 
-  private void judgeNext(Verdicts verdicts, long lastCommit) {
-    long judged = verdicts.last().through();
-    long end = span.end(judged, lastCommit);
+  /**
+   * Rows come with all their changes through the lens's commit, so that must be the batch's end.
+   */
+  private void judgeNext(Verdicts verdicts, long lastCommit, Stride stride) {
+    long after = verdicts.last().through();
+    long end = stride.end(after, lastCommit);
     CommitBatch batch = new CommitBatch(context(verdicts, end, false, 0), verdicts.last());
+    boolean wasTooLong = batch.end() < end;
+    if (wasTooLong) {
+      end = batch.end();
+      batch = new CommitBatch(context(verdicts, end, false, 0), verdicts.last());
+    }
     JudgeRecord.Verdict verdict = batch.judge(verdicts.newName());
-    long through = verdict.result().through();
-    span.judged(through - judged, through < end && batch.large() == 0);
-    if (through > judged) {
+    if (verdict.result().through() > after) {
       verdicts.add(verdict);
     }
     if (batch.large() != 0) {
       judgeLarge(verdicts, batch.large());
+    } else {
+      stride.took(end - after, wasTooLong, batch.fullness());
     }
   }
 

@@ -33,7 +33,7 @@ final class JudgeCalls {
    * @param large the next commit, if that has too many objects for a batch; otherwise 0
    * @param ids an object to look at, for each of {@code tids}
    * @param created how many objects were created here, for each of {@code creators}
-   * @param rows of those of the objects that are in this partition
+   * @param rows of those of the objects that are in this partition; none if it ends early
    */
   record Events(
       long through,

@@ -27,6 +27,9 @@ import winnow.runtime.Unavailable;
 
 /** Answers the judge from one partition's rows and dates. It changes nothing. */
 public final class JudgeService {
+  /** A scan also ends after so many pages for each event that would be enough. */
+  private static final int PAGES_AN_EVENT = 4;
+
   private final Replica replica;
   private final Index index;
 
@@ -70,13 +73,15 @@ public final class JudgeService {
       int most = request.enough();
       long tid = 0;
       int earlier = 0;
+      int passed = 0;
       for (List<Dates.Page> pages = index.dates().first(request.after(), through, most);
           !pages.isEmpty();
           pages = index.dates().next(pages.getLast(), through, most)) {
         for (Dates.Page page : pages) {
-          if (page.tid() != tid && Math.max(ids.size(), creators.size()) >= most) {
+          if (page.tid() != tid && Math.max(ids.size(), passed / PAGES_AN_EVENT) >= most) {
             return reply(page.tid() - 1, 0);
           }
+          passed++;
           earlier = page.tid() == tid ? earlier : ids.size();
           tid = page.tid();
           note(page);
@@ -125,7 +130,9 @@ public final class JudgeService {
 
     private JudgeCalls.Events reply(long through, long large) {
       IdSet own = new IdSet();
-      for (long id : ids.toLongArray()) {
+      // A batch that ends early may be listed again as of its own end, where rows cost less.
+      boolean isWhole = Math.max(through, large) == request.view().lens().asOf();
+      for (long id : isWhole ? ids.toLongArray() : LongArrays.EMPTY_ARRAY) {
         if (id != Ids.ROOT && Ids.partition(id, replica.partitions()) == replica.partition()) {
           own.add(id);
         }
@@ -147,9 +154,10 @@ public final class JudgeService {
     List<JudgeCalls.DatedRow> rows = new ArrayList<>();
     ids.forEach(
         id -> {
-          Row row = read.containsKey(id) ? reading.throughLens(read.get(id)) : reading.living(id);
+          boolean isKnown = read.containsKey(id) && read.get(id).used() <= view.lens().asOf();
+          Row row = isKnown ? reading.throughLens(read.get(id)) : reading.living(id);
           if (row != null) {
-            rows.add(dated(row, after, view.lens().asOf()));
+            rows.add(dated(row, after, reading.lastUse(row)));
           }
         });
     if (index.marks().judged().through() > after) {
@@ -158,17 +166,18 @@ public final class JudgeService {
     return new JudgeCalls.DatedRows(rows);
   }
 
-  private JudgeCalls.DatedRow dated(Row row, long after, long through) {
+  private JudgeCalls.DatedRow dated(Row row, long after, long lastUse) {
     List<Dates.Change> changes = new ArrayList<>();
     long most = index.limits().paging().linkIds();
     long[] references = {0};
     index
         .dates()
-        .forEachOf(
-            row,
+        .forEachFrom(
+            row.id(),
+            lastUse,
             after,
             change -> {
-              if (change.tid() <= through && change.references() > 0 && references[0] <= most) {
+              if (change.references() > 0 && references[0] <= most) {
                 references[0] += change.references();
                 changes.add(change);
               }

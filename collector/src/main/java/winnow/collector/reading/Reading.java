@@ -21,12 +21,14 @@ public final class Reading {
   private static final long SLICE_NANOS = 1_500_000;
 
   private static final int LINKS_AS_A_ROW = 8;
+  private static final int STEPS_TO_DOUBLE = 256;
 
   private final Replica replica;
   private final Index index;
   private final CollectorTuning.Paging paging;
   private final Viewpoint view;
   private final LongAdder rowsRead;
+  private @Nullable PastLinks lastPast;
   private long linksRead;
   private int work;
   private int checks;
@@ -68,7 +70,7 @@ public final class Reading {
    */
   public @Nullable Row findIfAnalysed(long id) {
     spend(1);
-    Row row = !view.judges() && isReclaimed(id) ? null : read(id);
+    Row row = !view.judges() && isReclaimed(id) ? null : readForLens(id);
     return row == null || !isShown(row) ? null : throughLens(row);
   }
 
@@ -102,8 +104,7 @@ public final class Reading {
   /** One page of the object's references as the lens shows them, which must be of the past. */
   public PastLinks.Page page(long id, boolean ofReferrers, long from, int limit) {
     spend(1 + limit / LINKS_AS_A_ROW);
-    requireDates();
-    rowsRead.increment();
+    readForLens(id);
     return past(id).page(ofReferrers, from, limit);
   }
 
@@ -124,7 +125,17 @@ public final class Reading {
     return replica.reclaimed().contains(id);
   }
 
-  /** A row that {@link #stored} has returned, with its mark and as the lens shows it. */
+  /**
+   * The last use through the lens's commit of a row that it has just read, or 0 if that is judged.
+   */
+  public long lastUse(Row row) {
+    return past(row.id()).lastUse(row);
+  }
+
+  /**
+   * A stored row with its mark, as the lens shows it. If it was used after the lens's commit, it
+   * must be the present one.
+   */
   public Row throughLens(Row stored) {
     Row row = stored.withMark(index.marks().of(stored));
     return view.judges() && (row.used() > view.lens().asOf() || isPinned(row.id()))
@@ -133,7 +144,10 @@ public final class Reading {
   }
 
   private PastLinks past(long id) {
-    return new PastLinks(index, id, view.lens().asOf(), isPinned(id));
+    if (lastPast == null || !lastPast.isOf(id, isPinned(id))) {
+      lastPast = new PastLinks(index, id, view.lens().asOf(), isPinned(id));
+    }
+    return lastPast;
   }
 
   /** Only a search of one commit sees pins. One of a batch applies them itself. */
@@ -152,7 +166,7 @@ public final class Reading {
   /** Like {@link #findIfAnalysed}, but null only if there is no row. */
   public @Nullable Row dead(long id) {
     spend(1);
-    Row row = read(id);
+    Row row = readForLens(id);
     return row == null ? null : throughLens(row);
   }
 
@@ -181,6 +195,25 @@ public final class Reading {
     requireDates();
     rowsRead.increment();
     return index.row(id);
+  }
+
+  /**
+   * A busy object may have a long backlog of changes to undo, so that gives way. The steps grow,
+   * since a reader of another commit may be moving the same sum the other way.
+   */
+  private @Nullable Row readForLens(long id) {
+    Row row = read(id);
+    for (long most = paging.dateChanges();
+        row != null
+            && view.judges()
+            && row.used() > view.lens().asOf()
+            && !past(id).undoSome(row, most);
+        most += 1 + most / STEPS_TO_DOUBLE) {
+      replica.loop().giveWay();
+      requireDates();
+      row = index.row(id);
+    }
+    return row;
   }
 
   private void visit(boolean ofReferrers, long owner, Links links, LongConsumer visitor) {

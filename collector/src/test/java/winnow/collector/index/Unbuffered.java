@@ -10,6 +10,7 @@ import winnow.world.World;
 /** Rows that go straight to a simulated table, and count what is asked of them. */
 final class Unbuffered implements Rows {
   final KeyValues table = new World(1).host("a").disk().openKeyValues("rows");
+  long gets;
   long scans;
   long bytesPut;
 
@@ -27,6 +28,7 @@ final class Unbuffered implements Rows {
 
   @Override
   public byte @Nullable [] get(byte[] key) {
+    gets++;
     return table.get(key);
   }
 
