@@ -96,13 +96,17 @@ final class ClusterController {
     }
   }
 
-  /** Until a build has queued the orphans that it finds, they are due with its base. */
+  /**
+   * Until a build has queued the old garbage, that may have waited as long as the oldest work did.
+   */
   private long settledMs(Progress copy) {
     Rebuild build = state.rebuild();
     return Longs.min(
         copy.settledMs(),
         state.handovers().oldestMsAfter(copy.position()),
-        build.wanted() ? state.handovers().dueMs(build.base()) : Long.MAX_VALUE);
+        build.wanted() && build.base() <= state.clock().time().floor()
+            ? state.analysed().settledMs()
+            : Long.MAX_VALUE);
   }
 
   private void propose(Set<String> drain) {

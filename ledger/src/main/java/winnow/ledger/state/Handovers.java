@@ -38,11 +38,6 @@ public final class Handovers {
     return oldest == null ? Long.MAX_VALUE : oldest.getValue();
   }
 
-  /** When a TID's window ended; the present if it has not, or 0 if that is not known. */
-  public long dueMs(long tid) {
-    return floors.dueMs(tid);
-  }
-
   /** Must see each record before the open sets do. */
   void apply(long tid, LogRecord record, OpenSets sets) {
     switch (record) {
@@ -52,7 +47,7 @@ public final class Handovers {
       case CollectorRecord.Release release when !release.references().isEmpty() ->
           add(tid, release.due());
       case CollectorRecord.Rerank rerank -> add(tid, rerank.horizon() + 1);
-      case LedgerRecord.Rebuilt built -> add(tid, built.base());
+      case LedgerRecord.Rebuilt _ -> add(tid, 0); // The age of old garbage is not known.
       case LedgerRecord.Analysed analysed -> {
         forgottenThrough = Math.max(forgottenThrough, analysed.position());
         dueMsByTid.headMap(forgottenThrough, true).clear();

@@ -33,8 +33,14 @@ final class JudgeMutants {
           new Mutant(
               "as_of",
               swap(GRAPH, "change.tid() > tid) { ReferenceDiff", "false) { ReferenceDiff")),
-          new Mutant("as_of_rows", never(READING, "row.used() > view.lens().asOf()")),
-          new Mutant("as_of_wide_rows", drop("collector/index/PastLinks", "undo(row);")),
+          new Mutant(
+              "as_of_rows", swap(READING, "(row.used() > view.lens().asOf() ||", "(false ||")),
+          new Mutant(
+              "as_of_wide_rows",
+              swap(
+                  "collector/index/PastLinks",
+                  "ofReferrers ? since.referrers : since.referents",
+                  "new IdSet()")),
           new Mutant("as_of_support", swap(GRAPH, "return !added;", "held = added;")),
           new Mutant(
               "harmless_until_changed", never(MARKS, "changedSinceUse.containsKey(change.id())")),
@@ -98,9 +104,7 @@ final class JudgeMutants {
               drop(PASS, "pasted.forEach(pin -> agenda.lookAt(pin.paste(), pin.id()));")),
           new Mutant(
               "pin_ends_later",
-              drop(
-                  BATCH,
-                  "before.standingPins().forEach(pin -> agenda.lookAt(pin.paste(), pin.id()));")));
+              drop(BATCH, "pins.forEach(pin -> agenda.lookAt(pin.paste(), pin.id()));")));
 
   private static final List<Mutant> BETWEEN_BATCHES =
       List.of(

@@ -42,6 +42,26 @@ class ReclaimLagStoriesTest {
     watchFor(40_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3, 6_000})
+  void aRebuildAndARestartUnderAPauseKeepTheLag(int objects) {
+    long[] folder = story.folder(objects, 1);
+    pause();
+    story.unlink(ROOT, folder[0]);
+    watchFor(60_000);
+    story.child(ROOT);
+    watchFor(20_000);
+    long lagMs = story.status().reclaimLagMs();
+
+    story.order(new Order.Rebuild());
+    story.world.runFor(30_000);
+    assertThat(story.status().reclaimLagMs()).isBetween(lagMs + 29_000, lagMs + 40_000);
+
+    story.restart(story.fleet.nodes());
+    story.world.runFor(30_000);
+    assertThat(story.status().reclaimLagMs()).isBetween(lagMs + 59_000, lagMs + 80_000);
+  }
+
   @Test
   void anOrphanThatIsLinkedAgainOrUsedNoLongerCountsFromItsDetach() {
     long rescued = story.child(ROOT);
