@@ -111,10 +111,14 @@ class Client:
         checks: Iterable[api.Check] = (),
         *,
         request_id: str = "",
+        metadata: bytes = b"",
     ) -> api.CommitReply:
         """Commits at most once. Without a request id, it gets a new one."""
         request = api.CommitRequest(
-            request_id=request_id or str(uuid.uuid4()), writes=writes, checks=checks
+            request_id=request_id or str(uuid.uuid4()),
+            writes=writes,
+            checks=checks,
+            metadata=metadata,
         )
         return self._calls.call("commit", request, api.CommitReply, writes=True)
 
@@ -138,6 +142,7 @@ class Client:
         *,
         lease: timedelta = _LEASE,
         keep_locks: bool = False,
+        metadata: bytes = b"",
     ) -> api.PrepareReply:
         """Checks a commit and locks its objects, but shows nothing. A repeat renews the lease.
 
@@ -152,6 +157,7 @@ class Client:
             checks=checks,
             lease_ms=milliseconds(lease),
             keep_locks=keep_locks,
+            metadata=metadata,
         )
         return self._calls.call("prepare", request, api.PrepareReply, writes=True)
 
@@ -207,6 +213,20 @@ class Client:
     def subscribe(self, after: HasSnapshot) -> Subscription:
         """Follows the change feed from the commit after this snapshot."""
         return Subscription(self._calls, after)
+
+    def list_commits(self, *, before: HasSnapshot = NEWEST, limit: int = 0) -> api.ListCommitsReply:
+        """One page of the grace window's commits, newest first. An empty page is the end."""
+        request = api.ListCommitsRequest(before=before.tid, history=before.history, limit=limit)
+        return self._calls.call("list-commits", request, api.ListCommitsReply)
+
+    def list_versions(
+        self, id: int, *, before: HasSnapshot = NEWEST, limit: int = 0
+    ) -> api.ListVersionsReply:
+        """One page of an object's versions that can still be read, newest first."""
+        request = api.ListVersionsRequest(
+            id=id, before=before.tid, history=before.history, limit=limit
+        )
+        return self._calls.call("list-versions", request, api.ListVersionsReply)
 
     def referrers(self, id: int, *, after: int | None = None, limit: int = 0) -> api.ReferrersReply:
         """One page of the objects that refer to this one. An empty page is the end."""

@@ -14,6 +14,7 @@ import winnow
 from winnow import api
 from winnow_zodb._database import Database
 from winnow_zodb._errors import UnfinishedCommitError
+from winnow_zodb._history import metadata_of
 from winnow_zodb._pickles import merge, references
 from winnow_zodb._reader import Reader
 from winnow_zodb._reads import IDS_A_READ, read_all
@@ -111,6 +112,7 @@ class Commit:
             self.checks.values(),
             lease=self._database.lease,
             keep_locks=True,
+            metadata=metadata_of(self.transaction),
         )
 
     def _try_to_prepare(self) -> list[int]:

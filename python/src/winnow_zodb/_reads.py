@@ -1,5 +1,6 @@
 """Reads of any size, and reads of the past."""
 
+import contextlib
 from collections.abc import Iterator, Sequence
 
 import winnow
@@ -25,12 +26,11 @@ def read_all(
 def read_as_of(client: winnow.Client, id: int, tid: int) -> tuple[api.StoredObject, int] | None:
     """The object as it was at a TID, and the TID that replaced it, or 0. The TID may be older than
     the window, so long as the version was not replaced before the window."""
-    newest = client.read([id])
-    found, replaced = newest.objects[0], 0
-    try:
-        while found.version > tid:
-            replaced = found.version
-            found = client.get(id, at=winnow.Snapshot(replaced - 1, newest.history))
-    except winnow.SnapshotTooOldError:
-        return None
-    return (found, replaced) if found.data else None
+    with contextlib.suppress(winnow.SnapshotTooOldError):
+        page = client.list_versions(id, before=winnow.Snapshot(tid + 1), limit=1)
+        if page.versions:
+            replaced = page.versions[0].replaced_at
+            at = winnow.Snapshot(replaced - 1 if replaced else page.tid, page.history)
+            if (found := client.get(id, at=at)).data:
+                return found, replaced
+    return None

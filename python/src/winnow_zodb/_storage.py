@@ -11,12 +11,14 @@ from typing import Any, BinaryIO
 
 from ZODB import POSException, interfaces
 from ZODB.blob import BlobFile
+from ZODB.UndoLogCompatible import UndoLogCompatible
 from zope.interface import implementer
 
 import winnow
 from winnow_zodb._commit import Commit
 from winnow_zodb._database import Database
 from winnow_zodb._errors import translated
+from winnow_zodb._history import Entry, part_of, revisions, transactions
 from winnow_zodb._reader import Reader
 from winnow_zodb._reads import read_as_of
 from winnow_zodb._serials import NO_SERIAL, id_of, oid_of, serial_of, tid_before, tid_of
@@ -27,9 +29,10 @@ from winnow_zodb._undo import undo
     interfaces.IMVCCPrefetchStorage,
     interfaces.IMultiCommitStorage,
     interfaces.IBlobStorage,
+    interfaces.IStorageUndoable,
     interfaces.ReadVerifyingStorage,
 )
-class WinnowStorage:
+class WinnowStorage(UndoLogCompatible):
     """Keeps a ZODB database in a Winnow cluster. ZODB makes an instance for each connection.
 
     gateways, token, timeout, trust: as for `winnow.Client`.
@@ -128,6 +131,14 @@ class WinnowStorage:
     def pack(self, pack_time: float, referencesf: object, gc: bool | None = None) -> None:
         """Has nothing to do: old versions and orphans go by themselves, after the grace window."""
         self._refuse_if_read_only()
+
+    def registerDB(self, wrapper: Any) -> None:
+        """Connections get their instances from this storage, so they would bypass a wrapper."""
+        sample = bytes(1000)
+        if wrapper.transform_record_data(sample) != sample:
+            raise POSException.Unsupported(
+                "a storage that compresses or encrypts records cannot wrap Winnow's"
+            )
 
     # Reading.
 
@@ -256,6 +267,19 @@ class WinnowStorage:
                 self._end_commit()
 
     # The past, as far back as the grace window.
+
+    @translated
+    def history(self, oid: bytes, size: int = 1) -> list[Entry]:
+        if entries := part_of(revisions(self._client, id_of(oid)), 0, max(size, 1)):
+            return entries[:size]
+        raise POSException.POSKeyError(oid)
+
+    @translated
+    def undoLog(
+        self, first: int = 0, last: int = -20, filter: Callable[[Entry], object] | None = None
+    ) -> list[Entry]:
+        wanted = (it for it in transactions(self._client) if filter is None or filter(it))
+        return part_of(wanted, first, last)
 
     @translated
     def undo(self, transaction_id: bytes, transaction: Any) -> tuple[None, list[bytes]]:

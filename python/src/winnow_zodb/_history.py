@@ -1,0 +1,68 @@
+"""Who made each transaction, and why. Winnow keeps that as the commit's metadata, for a window."""
+
+import itertools
+import struct
+from collections.abc import Iterator
+from typing import Any
+
+from ZODB.Connection import TransactionMetaData
+
+import winnow
+from winnow_zodb._serials import serial_of
+
+Entry = dict[str, Any]
+
+# The mark, and the lengths of the user and the description. Those two follow, then the extension.
+_HEAD = struct.Struct(">6sII")
+_MARK = b"zodb/1"
+
+
+def metadata_of(transaction: Any) -> bytes:
+    told = TransactionMetaData(transaction.user, transaction.description)  # It encodes text.
+    head = _HEAD.pack(_MARK, len(told.user), len(told.description))
+    return b"".join((head, told.user, told.description, transaction.extension_bytes))
+
+
+def transactions(client: winnow.Client) -> Iterator[Entry]:
+    """Newest first. Commits that ZODB did not make, such as a blob's upload, are left out."""
+    page = client.list_commits()
+    while page.commits:
+        for commit in page.commits:
+            if commit.metadata.startswith(_MARK):
+                yield {**_entry(commit.tid, commit.metadata), "id": b"%d" % commit.tid}
+        last = winnow.Snapshot(page.commits[-1].tid, page.history)
+        page = client.list_commits(before=last, limit=1000)
+
+
+def revisions(client: winnow.Client, id: int) -> Iterator[Entry]:
+    """Newest first."""
+    page = client.list_versions(id)
+    while page.versions:
+        for it in page.versions:
+            if not it.size:  # The root as Winnow made it.
+                return
+            serial = serial_of(it.version)
+            yield {
+                **_entry(it.version, it.metadata),
+                "tid": serial,
+                "serial": serial,
+                "size": it.size,
+            }
+        last = winnow.Snapshot(page.versions[-1].version, page.history)
+        page = client.list_versions(id, before=last, limit=1000)
+
+
+def part_of(entries: Iterator[Entry], first: int, last: int) -> list[Entry]:
+    """As everywhere in ZODB, a negative `last` is a number of entries."""
+    return list(itertools.islice(entries, first, first - last if last < 0 else last))
+
+
+def _entry(tid: int, metadata: bytes) -> Entry:
+    told = TransactionMetaData()
+    if metadata.startswith(_MARK):
+        _, user, description = _HEAD.unpack_from(metadata)
+        rest = metadata[_HEAD.size :]
+        end = user + description
+        told = TransactionMetaData(rest[:user], rest[user:end], rest[end:])
+    known = {"time": tid / 1e6, "user_name": told.user, "description": told.description}
+    return {**told.extension, **known}

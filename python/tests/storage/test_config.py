@@ -1,0 +1,38 @@
+import contextlib
+from pathlib import Path
+from typing import Any
+
+import pytest
+import ZODB.config
+from ZODB.POSException import ReadOnlyError, StorageError, Unsupported
+from ZODB.tests.hexstorage import HexStorage
+
+from storage.databases import Databases, Session
+
+
+def opened(*lines: str) -> Any:
+    text = "\n".join(["%import winnow_zodb", "<zodb>", "<winnow>", *lines, "</winnow>", "</zodb>"])
+    return contextlib.closing(ZODB.config.databaseFromString(text))
+
+
+def test_a_section_names_a_cluster_file_or_gateways(databases: Databases, tmp_path: Path) -> None:
+    cluster = databases.cluster
+    with opened(f"cluster {cluster.folder}/cluster.json", f"blob-dir {tmp_path}/new/blobs") as db:
+        Session(db).put(a=1)
+        assert db.storage.temporaryDirectory().startswith(f"{tmp_path}/new/blobs")
+
+    (tmp_path / "token").write_text(cluster.application_token + "\n")
+    gateways = [f"gateway {url}" for url in cluster.urls]
+    rest = "read-only true", "name main", "cache-size 1MB", "timeout 2m", "lease 45s"
+    with opened(*gateways, f"token-file {tmp_path}/token", *rest) as db:
+        assert (db.getName(), Session(db).root["a"]) == ("main", 1)
+        with pytest.raises(ReadOnlyError):
+            Session(db).put(a=2)
+
+    with pytest.raises(StorageError, match="token"):
+        opened(*gateways, "token wrong")
+
+
+def test_a_wrapper_that_changes_records_is_refused(databases: Databases) -> None:
+    with pytest.raises(Unsupported):
+        HexStorage(databases.storage())

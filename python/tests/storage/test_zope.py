@@ -1,0 +1,118 @@
+"""A real Zope site, configured as the manual says, and driven through its own web forms."""
+
+import base64
+import contextlib
+import html
+import http.client
+import random
+import re
+import subprocess
+import sys
+import urllib.parse
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from cluster import CHECKOUT, run, until
+
+from storage.databases import Databases
+
+PROGRAMS = Path(sys.executable).parent
+FILE_BYTES = 1 << 20
+FILES = 48
+PANEL = "/Control_Panel/Database/main"
+
+
+class Site:
+    def __init__(self, port: int) -> None:
+        self._port = port
+
+    def call(self, method: str, path: str, body: bytes = b"", kind: str = "") -> tuple[int, bytes]:
+        headers = {"Authorization": "Basic " + base64.b64encode(b"admin:secret").decode()}
+        if kind:
+            headers["Content-Type"] = kind
+        with contextlib.closing(http.client.HTTPConnection("127.0.0.1", self._port)) as connection:
+            connection.request(method, path, body, headers)
+            response = connection.getresponse()
+            return response.status, response.read()
+
+    def submit(self, path: str, fields: dict[str, str]) -> None:
+        body = urllib.parse.urlencode(fields).encode()
+        status, page = self.call("POST", path, body, "application/x-www-form-urlencoded")
+        assert status < 400, page
+
+    def upload(self, path: str, content: bytes) -> None:
+        assert self.call("PUT", path, content, "application/octet-stream")[0] == 201
+
+
+@contextlib.contextmanager
+def zope(home: Path, cluster_folder: Path) -> Iterator[Site]:
+    run(PROGRAMS / "mkwsgiinstance", "-d", home, "-u", "admin:secret")
+    manual = (CHECKOUT / "docs/zodb.md").read_text()
+    (section,) = re.findall(r"```\n(%import.*?)```", manual, re.DOTALL)
+    section = section.replace("/srv/winnow", str(cluster_folder))
+    (home / "etc/zope.conf").write_text(f"%define INSTANCE {home}\ninstancehome {home}\n{section}")
+    settings, log = home / "etc/zope.ini", home / "output"
+    settings.write_text(settings.read_text().replace("port = 8080", "port = 0"))
+    with (
+        log.open("w") as output,
+        subprocess.Popen(
+            [PROGRAMS / "runwsgi", "-v", settings], stdout=output, stderr=output
+        ) as it,
+    ):
+        try:
+            serving = re.compile(r"Serving on http://.*:(\d+)\n")
+            until(lambda: serving.search(log.read_text()) or it.poll() is not None)
+            yield Site(int(serving.findall(log.read_text())[0]))
+        finally:
+            it.kill()
+            print(log.read_text())
+
+
+def disk_bytes(folder: Path) -> int:
+    total = 0
+    for path in folder.rglob("*"):
+        with contextlib.suppress(FileNotFoundError):
+            total += path.stat().st_blocks * 512
+    return total
+
+
+@pytest.mark.timeout(900)
+def test_a_deleted_folder_is_undone_deleted_again_and_leaves_the_disk(
+    databases: Databases, tmp_path: Path
+) -> None:
+    cluster = databases.cluster
+    store = Path(cluster.node("store-1")["dir"])
+    files = {f"/archive/{number}.bin": random.randbytes(FILE_BYTES) for number in range(FILES)}
+    # What other tests have left must not count as space that came back.
+    size = databases.storage().getSize
+    databases.end_window(lambda: until(lambda: size() < FILE_BYTES))
+
+    with zope(tmp_path / "a", cluster.folder) as one, zope(tmp_path / "b", cluster.folder) as other:
+        one.upload("/kept.bin", b"kept")
+        one.submit("/manage_addFolder", {"id": "archive"})
+        for path, content in files.items():
+            one.upload(path, content)
+        assert other.call("GET", "/archive/0.bin")[0] == 200
+
+        one.submit("/manage_delObjects", {"ids:list": "archive"})
+        assert other.call("GET", "/archive/0.bin")[0] == 404
+
+        form = one.call("GET", f"{PANEL}/manage_UndoForm")[1].decode()
+        deletion = html.unescape(re.findall(r'value="([^"]*manage_delObjects[^"]*)"', form)[0])
+        one.submit(f"{PANEL}/manage_undo_transactions", {"transaction_info:list": deletion})
+        assert all(other.call("GET", path) == (200, content) for path, content in files.items())
+
+        one.submit("/manage_delObjects", {"ids:list": "archive"})
+        one.submit(f"{PANEL}/manage_pack", {"days:float": "0"})
+        assert b"Winnow at" in one.call("GET", f"{PANEL}/manage_main")[1]
+        until(lambda: size() > FILES * FILE_BYTES)
+        goal = disk_bytes(store) - 0.9 * FILES * FILE_BYTES
+        databases.end_window(
+            lambda: until(lambda: disk_bytes(store) < goal and size() < FILE_BYTES)
+        )
+
+        assert other.call("GET", "/archive/0.bin")[0] == 404
+        assert other.call("GET", "/kept.bin") == (200, b"kept")
+    audit = databases.client.operator.audit()
+    assert (audit.missed_orphans, audit.dangling_references, audit.index_mismatches) == (0, 0, 0)
