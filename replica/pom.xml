@@ -11,6 +11,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>com.google.guava</groupId>
+      <artifactId>guava</artifactId>
+    </dependency>
+    <dependency>
       <groupId>dev.winnow</groupId>
       <artifactId>winnow-gate</artifactId>
       <version>${project.version}</version>

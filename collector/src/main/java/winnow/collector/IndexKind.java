@@ -7,6 +7,7 @@ import winnow.collector.explain.ReclaimHistory;
 import winnow.collector.index.CollectorTuning;
 import winnow.collector.index.FrozenIndex;
 import winnow.collector.index.IndexBuilder;
+import winnow.collector.index.block.BlockForm;
 import winnow.model.Role;
 import winnow.model.log.LogRecord;
 import winnow.model.log.Notice;
@@ -14,6 +15,7 @@ import winnow.model.view.IndexView;
 import winnow.replica.PartitionState;
 import winnow.replica.Replica;
 import winnow.replica.ReplicaKind;
+import winnow.replica.RowForm;
 import winnow.replica.Rows;
 import winnow.runtime.DataFile;
 import winnow.runtime.KeyValueReader;
@@ -63,6 +65,11 @@ public final class IndexKind implements ReplicaKind<Share> {
   @Override
   public List<RowPage.Row> keptByABuild(KeyValueReader rows) {
     return ReclaimHistory.rowsIn(rows);
+  }
+
+  @Override
+  public RowForm rowForm() {
+    return new BlockForm();
   }
 
   @Override

@@ -46,6 +46,13 @@ public record Lineage(List<Term> terms) {
     return 0;
   }
 
+  /** Whether this history, which reaches the TID {@code end}, went through the position. */
+  public boolean passed(Position position, long end) {
+    return position.tid() <= end
+        && (position.term() == 0 || has(position.term()))
+        && !contradicts(position, end);
+  }
+
   /**
    * Whether the position is surely of another history.
    *

@@ -9,6 +9,7 @@ import winnow.model.log.Notice;
 import winnow.replica.PartitionState;
 import winnow.replica.Replica;
 import winnow.replica.ReplicaKind;
+import winnow.replica.RowForm;
 import winnow.replica.Rows;
 import winnow.runtime.DataFile;
 import winnow.runtime.KeyValueReader;
@@ -51,6 +52,16 @@ record Extended<S>(ReplicaKind<S> kind, Consumer<Replica> attach) implements Rep
   @Override
   public List<RowPage.Row> seedOfACopy(KeyValueReader rows) {
     return kind.seedOfACopy(rows);
+  }
+
+  @Override
+  public RowForm rowForm() {
+    return kind.rowForm();
+  }
+
+  @Override
+  public boolean canCatchUp(KeyValueReader rows, List<RowPage.Row> seed) {
+    return kind.canCatchUp(rows, seed);
   }
 
   @Override

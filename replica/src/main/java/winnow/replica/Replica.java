@@ -2,6 +2,7 @@ package winnow.replica;
 
 import java.util.Optional;
 import java.util.function.Supplier;
+import winnow.model.IdSet;
 import winnow.model.Position;
 import winnow.model.log.Notice;
 import winnow.runtime.Counters;
@@ -51,7 +52,7 @@ public interface Replica {
   /** Where the table is, for measuring it. */
   String rowsFolder();
 
-  /** Present while this is a new copy that lacks what the log held before it started. */
+  /** Present while this copy lacks some of what the log held before its start. */
   Optional<Filling> filling();
 
   Reclaimed reclaimed();
@@ -121,10 +122,26 @@ public interface Replica {
   /** Gives up a checkpoint now, instead of a minute after its last use. */
   void releaseCheckpoint(long markerTid);
 
-  /** The state's part in making a new copy. It applies the log meanwhile, and is asked nothing. */
+  /**
+   * The state's part in making a new copy, or in bringing an old one up to date. It applies the log
+   * meanwhile, and is asked nothing. An old copy's rows may yet be reverted, so the state must
+   * leave what its files held.
+   */
   interface Filling {
     /** The position at which the copy started. */
     long start();
+
+    /** The position through which the copy has everything already. It is 0 for a new copy. */
+    long since();
+
+    /** The log's clock at {@link #since}. */
+    long sinceMs();
+
+    /**
+     * Some of the ids that {@link PartitionState#reclaim} would have been given between {@link
+     * #since} and {@link #start}. Each comes once, and at the end none do.
+     */
+    IdSet takeMissedReclaims();
 
     /** In a fiber: waits until the disk, the memory and the background budget allow more. */
     void awaitRoom();

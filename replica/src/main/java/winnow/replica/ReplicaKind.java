@@ -59,6 +59,18 @@ public interface ReplicaKind<S> {
     return List.of();
   }
 
+  default RowForm rowForm() {
+    return RowForm.AS_STORED;
+  }
+
+  /**
+   * Blocks. Whether a copy with these rows can be brought up to the peer that gave this seed, by
+   * {@link Replica#filling filling} in what it missed.
+   */
+  default boolean canCatchUp(KeyValueReader rows, List<RowPage.Row> seed) {
+    return false;
+  }
+
   /** Whether no copy may apply this notice: it must come from a peer or be built afresh instead. */
   default boolean isOutdatedBy(Notice notice) {
     return false;

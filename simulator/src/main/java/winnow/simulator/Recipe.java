@@ -39,7 +39,8 @@ record Recipe(
             Tunings.store(dice),
             Tunings.copies(dice),
             Tunings.gateway(dice),
-            Tunings.feed(dice));
+            Tunings.feed(dice),
+            Tunings.patience(dice));
     long heapBytes = dice.chance(0.7) ? Long.MAX_VALUE : dice.oneOf(16L << 10, 256L << 10);
     if (dice.chance(0.01)) {
       // Long enough for leases to run out, and for the log to be cut past a node that is down.

@@ -79,6 +79,32 @@ public final class Rest {
   }
 
   /**
+   * Each store counts just the living objects and their bodies, so it has forgotten none that died.
+   */
+  public void checkTotals() {
+    await(
+        "the stores to hold only the living",
+        () ->
+            fleet.nodes(Role.STORE).stream().allMatch(it -> it.isRetired() || hasExactTotals(it)));
+  }
+
+  private boolean hasExactTotals(Node store) {
+    List<Life> living = livingOn(store).toList();
+    return store.counter("store_objects") == living.size()
+        && store.counter("store_live_bytes")
+            == living.stream().mapToLong(life -> life.newest().body().length).sum();
+  }
+
+  private Stream<Life> livingOn(Node store) {
+    Topology topology = oracle.topology().orElseThrow();
+    return oracle.graph().present().stream()
+        .filter(
+            life ->
+                topology.copies(Role.STORE, topology.partitionOf(life.id())).stream()
+                    .anyMatch(copy -> copy.member().name().equals(store.name())));
+  }
+
+  /**
    * No file of a store holds the last eight bytes, which are random, of a reclaimed body, and the
    * status shows that this work is done.
    */
@@ -206,17 +232,11 @@ public final class Rest {
   /** A living body may keep the pages that it touches, and a file its first and last page. */
   private boolean isLean(Node store) {
     MemoryDisk disk = store.machine().disk();
-    Topology topology = oracle.topology().orElseThrow();
-    long allowed = 2L * DataFile.PAGE_BYTES * disk.files("").size();
-    for (int partition = 0; partition < topology.partitions(); partition++) {
-      if (topology.copies(Role.STORE, partition).stream()
-          .anyMatch(copy -> copy.member().name().equals(store.name()))) {
-        allowed +=
-            share(oracle.graph().present(), partition)
+    long allowed =
+        2L * DataFile.PAGE_BYTES * disk.files("").size()
+            + livingOn(store)
                 .mapToLong(life -> life.newest().body().length + 2L * DataFile.PAGE_BYTES)
                 .sum();
-      }
-    }
     return disk.files("").stream().mapToLong(disk::allocatedBytes).sum() <= allowed;
   }
 

@@ -55,6 +55,7 @@ public final class Simulation {
   private static final int PREVIEW_CANDIDATES = 10_000;
   private static final long PREVIEW_GAP_MS = 150;
   private static final double EXPORT_SHARE = 0.3;
+  private static final double REBOOT_SHARE = 0.2;
 
   /** One seed in so many has many rebuilds, and previews while its faults go on. */
   private static final int REBUILDING_EVERY = 8;
@@ -96,11 +97,15 @@ public final class Simulation {
     workload.start();
     nemesis.start();
     Set<String> reached = new TreeSet<>();
+    long rebootMs = recipe.layout().stores() >= 3 && fleet.dice().chance(REBOOT_SHARE) ? 1_000 : -1;
     List<Promise<Boolean>> previews = new ArrayList<>();
     Runnable preview = () -> previews.add(client.loop().fork(() -> previewNowAndThen(client)));
     for (long ms = 0; ms < recipe.busyMs(); ms += 1_000) {
       if (manyRebuilds) {
         preview.run();
+      }
+      if (ms == rebootMs) {
+        nemesis.reboot();
       }
       world.runFor(1_000);
       fleet.nodes().forEach(node -> reached.addAll(node.countersAboveZero()));
@@ -120,6 +125,10 @@ public final class Simulation {
     if (recipe.mischief().faults().contains(Fault.DAMAGE) && fleet.dice().chance(0.3)) {
       nemesis.replaceStoresInTurn(() -> rest.await("health", () -> client.status().healthy()));
       rest.check();
+    }
+    if (rebootMs >= 0) {
+      rest.checkTotals();
+      rest.checkErasure();
     }
     if (recipe.thorough()) {
       rest.checkErasure();

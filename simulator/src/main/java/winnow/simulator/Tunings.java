@@ -4,6 +4,7 @@ import winnow.audit.AuditTuning;
 import winnow.collector.index.CollectorTuning;
 import winnow.gateway.GatewayTuning;
 import winnow.ledger.feed.FeedTuning;
+import winnow.ledger.placement.LogPatience;
 import winnow.replica.CopySizes;
 import winnow.replica.ReplicaTuning;
 import winnow.store.StoreTuning;
@@ -204,6 +205,14 @@ final class Tunings {
                 dice.oneOf(1L, 10_000L),
                 upTo(dice, 3),
                 2_000)));
+  }
+
+  /** With so little, a node that is away for seconds must catch up from its peers. */
+  static LogPatience patience(Dice dice) {
+    return either(
+        dice,
+        LogPatience.STANDARD,
+        new LogPatience(dice.oneOf(500L, 1_000L), dice.oneOf(500L, 60_000L)));
   }
 
   static CopySizes copies(Dice dice) {

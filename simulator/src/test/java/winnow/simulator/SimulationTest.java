@@ -18,7 +18,8 @@ class SimulationTest {
     assertThat(failures).isEmpty();
     assertThat(survey.records()).containsKeys("Commit", "Execute", "Spare", "Suspect", "Release");
     assertThat(survey.reached())
-        .containsKeys("store_punches", "store_rewritten_bytes", "replicas_copied");
+        .containsKeys(
+            "store_punches", "store_rewritten_bytes", "replicas_copied", "replicas_caught_up");
   }
 
   @Test

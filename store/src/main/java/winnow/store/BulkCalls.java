@@ -53,8 +53,12 @@ public final class BulkCalls {
   public record Stripe(int number, int count) {
     public static final Stripe ALL = new Stripe(0, 1);
 
+    public static Stripe of(long id, int count) {
+      return new Stripe(Math.floorMod(HashCommon.murmurHash3(Ids.block(id)), count), count);
+    }
+
     public boolean has(long id) {
-      return Math.floorMod(HashCommon.murmurHash3(Ids.block(id)), count) == number;
+      return of(id, count).number == number;
     }
   }
 
@@ -128,11 +132,13 @@ public final class BulkCalls {
    * Asks a copy that has reached {@code need} for the versions from up to a TID that have been
    * replaced and may still be wanted, ascending from a key.
    *
+   * @param since the caller has the versions that were replaced by this TID, and the bodies of all
+   *     that were written by it. Those bodies are given as empty
    * @param onlySmall as in {@link GetObjects}
    */
   @RequestId(0x51541ad910514467L)
   public record GetOldVersions(
-      int partition, long need, long at, Stripe stripe, byte[] from, boolean onlySmall)
+      int partition, long need, long since, long at, Stripe stripe, byte[] from, boolean onlySmall)
       implements Request<OldVersions> {}
 
   /** {@code refs} turns the references of the version that replaced it into its own. */

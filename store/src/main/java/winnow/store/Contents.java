@@ -10,6 +10,7 @@ import winnow.store.objects.Body;
 import winnow.store.objects.Header;
 import winnow.store.objects.Headers;
 import winnow.store.objects.OldVersions;
+import winnow.store.objects.Superseded;
 import winnow.store.repair.Damage;
 import winnow.store.segments.RegionMap;
 import winnow.store.segments.Segments;
@@ -21,6 +22,7 @@ public record Contents(
     Totals totals,
     Headers headers,
     OldVersions oldVersions,
+    Superseded superseded,
     Segments segments,
     RegionMap space,
     DeadRanges deaths,
@@ -40,6 +42,7 @@ public record Contents(
         totals,
         new Headers(replica.rows(), totals),
         new OldVersions(replica, totals, deaths, tuning.purging()),
+        new Superseded(replica.rows(), deaths),
         new Segments(replica, totals, space, damage, tuning.reading()),
         space,
         deaths,
@@ -66,6 +69,8 @@ public record Contents(
     Header previous = headers.write(write.id(), tid, body, write.refs());
     if (previous == null) {
       totals.objects++;
+    } else if (superseded.isInDoubt(previous)) {
+      superseded.add(previous);
     } else {
       oldVersions.keep(previous, tid, write);
     }

@@ -21,6 +21,9 @@ public final class Kinds {
   /** By stripe, while a new copy is being filled: how far that has got. */
   public static final char TO_FILL = 'f';
 
+  /** By id, while a copy catches up: a {@link Superseded} version. */
+  public static final char SUPERSEDED = 'g';
+
   /** By page of ids: the newest {@link Header} of each. */
   public static final char HEADERS = 'h';
 
@@ -39,6 +42,7 @@ public final class Kinds {
   public static final char TO_PURGE = 'p';
   public static final char TO_PURGE_IN_BULK = 'q';
   public static final char TO_PURGE_AT_LEISURE = 'l';
+  public static final char TO_PURGE_MISSED = 'x';
   public static final char TO_PRUNE = 'r';
   public static final char TO_CLEAN = 's';
   public static final char TO_REPACK = 'o';

@@ -1,5 +1,6 @@
 package winnow.store;
 
+import java.util.Optional;
 import winnow.gate.OpenSet;
 import winnow.model.IdSet;
 import winnow.model.log.Notice;
@@ -91,19 +92,32 @@ final class Store implements PartitionState<StoreKind.Writes> {
     network.serve(BulkCalls.GetReclaimed.class, replica.partition(), outlet::reclaimed);
 
     files.start();
+    Optional<ReplicaBackfill> backfill =
+        replica.filling().map(it -> new ReplicaBackfill(replica, it, contents, purge));
+    boolean catchesUp = backfill.filter(ReplicaBackfill::isCatchingUp).isPresent();
+    if (!catchesUp) {
+      startFreeing();
+    }
+    replica
+        .loop()
+        .spawn(
+            () -> {
+              backfill.ifPresent(ReplicaBackfill::run);
+              if (catchesUp) {
+                startFreeing();
+              }
+              new Scrub(replica, contents, bodies).start();
+              new Evacuation(replica, contents).start();
+            });
+  }
+
+  /** A copy that is catching up may go back to its earlier rows, and must keep their bodies. */
+  private void startFreeing() {
     planner.start();
     purge.start();
     contents.oldVersions().start();
     new Cleaner(replica, contents, planner).start(files::awaitCheckedOnce);
     compaction.start();
-    replica
-        .loop()
-        .spawn(
-            () -> {
-              replica.filling().ifPresent(it -> new ReplicaBackfill(replica, it, contents).run());
-              new Scrub(replica, contents, bodies).start();
-              new Evacuation(replica, contents).start();
-            });
   }
 
   @Override

@@ -62,6 +62,11 @@ public final class StoreKind implements ReplicaKind<StoreKind.Writes> {
   }
 
   @Override
+  public boolean canCatchUp(KeyValueReader rows, List<RowPage.Row> seed) {
+    return !new Totals(rows).missesAnImport(seed.getFirst());
+  }
+
+  @Override
   public boolean canBeFilledFrom(Source peers, int partition, long position) {
     return ReplicaBackfill.rehearse(peers, partition, position);
   }

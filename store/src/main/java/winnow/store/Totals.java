@@ -77,6 +77,16 @@ public final class Totals {
     return new RowPage.Row(KEY, empty.encode());
   }
 
+  /**
+   * Whether an import is under way here or in the store that gave the seed, or lies between them.
+   * Its objects do not arrive in the order of their versions.
+   */
+  boolean missesAnImport(RowPage.Row seed) {
+    Totals peer = new Totals();
+    peer.read(new Decoder(seed.value()).requireFormat(FORMAT, "that store"));
+    return loading != 0 || peer.loading != 0 || idAfterImport != peer.idAfterImport;
+  }
+
   private void read(Decoder in) {
     end = in.number();
     objects = in.number();

@@ -63,7 +63,8 @@ class MemoryTest {
 
     while (from[0].length > 0) {
       long at = log.position();
-      var request = new BulkCalls.GetOldVersions(0, at, at, BulkCalls.Stripe.ALL, from[0], false);
+      var request =
+          new BulkCalls.GetOldVersions(0, at, 0, at, BulkCalls.Stripe.ALL, from[0], false);
       long allocated =
           allocatedBy(
               () -> {

@@ -3,6 +3,7 @@ package winnow.ledger.leader;
 import com.google.common.primitives.Longs;
 import java.util.Set;
 import winnow.ledger.Founding;
+import winnow.ledger.placement.LogPatience;
 import winnow.ledger.placement.NodeReports;
 import winnow.ledger.placement.Planner;
 import winnow.ledger.placement.Truncation;
@@ -23,10 +24,17 @@ final class ClusterController {
   private final NodeReports roster;
   private final Lags lags;
   private final Planner planner;
+  private final LogPatience patience;
   private Promise<Boolean> placing = Promise.of(true);
 
   ClusterController(
-      Sequencer sequencer, LedgerState state, NodeReports roster, Lags lags, Founding founding) {
+      Sequencer sequencer,
+      LedgerState state,
+      NodeReports roster,
+      Lags lags,
+      Founding founding,
+      LogPatience patience) {
+    this.patience = patience;
     this.lags = lags;
     this.sequencer = sequencer;
     this.state = state;
@@ -65,7 +73,8 @@ final class ClusterController {
                 state.topology(),
                 roster,
                 position -> state.history().ageMs(position, state.clockMs()),
-                shortOfSpace)
+                shortOfSpace,
+                patience)
             .next(state.cut());
     if (!cut.equals(state.cut())) {
       sequencer.append(cut);

@@ -12,6 +12,7 @@ import winnow.ledger.ImportCalls;
 import winnow.ledger.PartCalls;
 import winnow.ledger.PrepareCalls;
 import winnow.ledger.overload.Throttle;
+import winnow.ledger.placement.LogPatience;
 import winnow.ledger.placement.NodeReports;
 import winnow.ledger.state.LedgerState;
 import winnow.model.IdSet;
@@ -229,7 +230,9 @@ public final class Leader {
     LeadershipCheck leadership = new LeadershipCheck(loop, host.network(loop), sequencer, peers);
     reads = new ReadAnswers(sequencer, state, recent, admission, leadership);
     lags = new Lags(state, roster);
-    controller = new ClusterController(sequencer, state, roster, lags, founding);
+    controller =
+        new ClusterController(
+            sequencer, state, roster, lags, founding, host.tuning(LogPatience.STANDARD));
     imports = new Imports(sequencer, state, admission, sweeps, controller);
     histories = new LostHistoryDetector(sequencer, state, controller, sweeps, term);
 

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,9 @@ public final class Planner {
 
   /** For each store, how often in this term a copy proved too large for it. */
   private final Map<String, Integer> movesCalledOff = new HashMap<>();
+
+  /** For each node, the partitions that got a newcomer in this term while it seemed dead. */
+  private final Map<String, Set<Integer>> replacements = new HashMap<>();
 
   public Planner(NodeReports roster, Founding founding) {
     this.roster = roster;
@@ -154,6 +158,7 @@ public final class Planner {
     Map<String, Integer> positions = new HashMap<>();
     kept.forEach(node -> positions.put(node.member().name(), positions.size()));
     movesCalledOff.keySet().retainAll(positions.keySet());
+    replacements.keySet().retainAll(positions.keySet());
     Topology next =
         new Topology(
             last.founded(),
@@ -211,7 +216,12 @@ public final class Planner {
         mayChangeUnseen |= room.full() || room.fearedLevelWith(largest) < Room.PLENTY;
         holders.put(
             node.member().name(),
-            new ReplicaAssignment.Holder(node.member(), node.up(), unwanted(node), room));
+            new ReplicaAssignment.Holder(
+                node.member(),
+                node.up(),
+                unwanted(node),
+                room,
+                replacements.computeIfAbsent(node.member().name(), _ -> new HashSet<>())));
       }
     }
     List<List<ReplicaAssignment.Holder>> partitions = new ArrayList<>();

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import winnow.model.Member;
 import winnow.model.Role;
 
@@ -69,6 +70,12 @@ final class ReplicaAssignment {
     /** Whether this round took back a copy that it was being given, for lack of room. */
     boolean calledOff;
 
+    /**
+     * The partitions in which it is being replaced, because it was taken for dead. It outlasts the
+     * round.
+     */
+    private final Set<Integer> replacedIn;
+
     private int load;
     private int leads;
     private int seconds;
@@ -76,7 +83,8 @@ final class ReplicaAssignment {
     private long arrivingBytes;
     private int departures;
 
-    Holder(Member member, boolean up, boolean unwanted, Room room) {
+    Holder(Member member, boolean up, boolean unwanted, Room room, Set<Integer> replacedIn) {
+      this.replacedIn = replacedIn;
       name = member.name();
       rack = rackOf(member);
       this.up = up;
@@ -175,6 +183,7 @@ final class ReplicaAssignment {
     for (int partition = 0; partition < partitions.size(); partition++) {
       followMove(partition, partitions.get(partition));
       setRoomAside(partition);
+      forgetEndedReplacement(partition);
     }
     // Lost copies come before evenness, and the partitions with the fewest left come first.
     for (int left = 0; left < COPIES; left++) {
@@ -239,8 +248,16 @@ final class ReplicaAssignment {
     if (copies.size() <= COPIES) {
       return;
     }
+    copies.stream()
+        .filter(holder -> holder.unwanted && !holder.up)
+        .forEach(holder -> holder.replacedIn.add(partition));
     List<Holder> newcomers = List.copyOf(copies.subList(COPIES, copies.size()));
     List<Holder> staying = wanted(partition);
+    if (isReplacementNeedless(partition, copies.subList(0, COPIES), staying)) {
+      newcomers.forEach(holder -> holder.load--);
+      copies.removeAll(newcomers);
+      return;
+    }
     while (staying.size() > COPIES) {
       Holder leaver = leastNeeded(staying, newcomers);
       startDeparture(leaver);
@@ -259,6 +276,19 @@ final class ReplicaAssignment {
           .filter(holder -> !caughtUp.test(holder.name, partition))
           .forEach(holder -> holder.expect(copyBytes[partition]));
     }
+  }
+
+  private void forgetEndedReplacement(int partition) {
+    if (partitions.get(partition).size() <= COPIES) {
+      partitions.get(partition).forEach(holder -> holder.replacedIn.remove(partition));
+    }
+  }
+
+  /** A holder has come back from the dead, and caught up before its replacement. */
+  private boolean isReplacementNeedless(int partition, List<Holder> first, List<Holder> wanted) {
+    return first.stream().anyMatch(holder -> holder.replacedIn.contains(partition))
+        && wanted.containsAll(first)
+        && allCaughtUp(partition, first);
   }
 
   /**

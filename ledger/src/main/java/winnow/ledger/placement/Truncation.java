@@ -17,11 +17,15 @@ import winnow.model.message.Heartbeat;
  *     the cut back, and an index that is far behind is given up, since it can be built again
  */
 public record Truncation(
-    Topology topology, NodeReports roster, LongUnaryOperator ageMs, boolean shortOfSpace) {
+    Topology topology,
+    NodeReports roster,
+    LongUnaryOperator ageMs,
+    boolean shortOfSpace,
+    LogPatience patience) {
   private static final int SAFE_COPIES = 2;
 
-  /** How long the log waits for a node that is down, and how much of it is kept for one. */
-  private static final long PATIENCE_MS = 60_000;
+  /** For an index that is this near the stores, the log is kept whole. */
+  private static final long NEAR_MS = 60_000;
 
   /** How far an index copy that is up, or being made, may hold the log back. */
   private static final long MAX_INDEX_PIN_MS = 3_600_000;
@@ -32,7 +36,7 @@ public record Truncation(
   public Cut next(Cut last) {
     long stores = advance(last.stores(), Role.STORE);
     long index = advance(last.index(), Role.COLLECTOR);
-    boolean indexIsNear = spanMs(index, stores) < PATIENCE_MS;
+    boolean indexIsNear = spanMs(index, stores) < NEAR_MS;
     if (indexIsNear && !shortOfSpace) {
       // Cutting past the index means archiving, which is wasted on an index that is nearly there.
       stores = Math.max(last.stores(), Math.min(stores, index));
@@ -72,8 +76,8 @@ public record Truncation(
         long needs = progress == null ? last : progress.durable();
         // When all are down, the cut would gain a second or two by leaving the slowest behind.
         boolean awaited =
-            roster.silentMs(copy.member().name()) < PATIENCE_MS
-                || (progress != null && spanMs(needs, safe) < PATIENCE_MS);
+            roster.silentMs(copy.member().name()) < patience.forRole(role)
+                || (progress != null && spanMs(needs, safe) < patience.forRole(role));
         if (!shortOfSpace && awaited && needs >= last && mayPin(role, needs, safe)) {
           cut = Math.min(cut, needs);
         }

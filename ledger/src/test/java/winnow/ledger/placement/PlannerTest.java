@@ -122,6 +122,30 @@ class PlannerTest {
   }
 
   @Test
+  void theCopiesThatWereToReplaceANodeAreCalledOffWhenItReturns() {
+    var nodes =
+        new PlacedNodes(1, Role.STORE, 32, "a1", "a2", "a3", "b1", "b2", "b3", "c1", "c2", "c3");
+    List<List<String>> before = nodes.partitions().mapToObj(nodes::holders).toList();
+    nodes.machines.values().forEach(machine -> machine.canCopy = false);
+    for (String name : nodes.machines.keySet()) {
+      nodes.stop(name);
+      nodes.waitUntilTheStoppedAreDead();
+      nodes.settle();
+      assertThat(nodes.partitions()).anyMatch(partition -> nodes.holders(partition).size() == 4);
+
+      nodes.start(name);
+      nodes.settle();
+
+      nodes
+          .partitions()
+          .forEach(
+              it ->
+                  assertThat(nodes.holders(it))
+                      .containsExactlyInAnyOrderElementsOf(before.get(it)));
+    }
+  }
+
+  @Test
   void theLogIsCutBelowTwoDurableCopiesAndWaitsAWhileForTheThird() {
     start(0, 8);
     running.keySet().forEach(name -> durable.put(name, 500_000_000L));
@@ -162,7 +186,7 @@ class PlannerTest {
 
   private long cut() {
     LedgerRecord.Cut cut =
-        new Truncation(topology, roster, position -> -position / 1_000, false)
+        new Truncation(topology, roster, position -> -position / 1_000, false, LogPatience.STANDARD)
             .next(new LedgerRecord.Cut(0, 0));
     assertThat(cut.index()).as("no collector has reported").isZero();
     return cut.stores();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -20,7 +21,10 @@ class ReplicaAssignmentTest {
     List<ReplicaAssignment.Holder> holders =
         IntStream.range(0, nodes)
             .mapToObj(i -> new Member("node-" + i, Role.COLLECTOR, "host-" + i, "rack-" + i % 8))
-            .map(member -> new ReplicaAssignment.Holder(member, true, false, Room.UNKNOWN))
+            .map(
+                member ->
+                    new ReplicaAssignment.Holder(
+                        member, true, false, Room.UNKNOWN, new HashSet<>()))
             .toList();
     List<List<ReplicaAssignment.Holder>> partitions =
         Stream.<List<ReplicaAssignment.Holder>>generate(ArrayList::new).limit(count).toList();

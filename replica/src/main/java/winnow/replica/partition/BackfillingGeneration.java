@@ -1,36 +1,72 @@
 package winnow.replica.partition;
 
+import java.util.Arrays;
 import java.util.Optional;
+import winnow.model.IdSet;
 import winnow.model.codec.Decoder;
 import winnow.model.codec.Encoder;
 import winnow.replica.Replica;
 import winnow.runtime.KeyValueReader;
 import winnow.runtime.KeyValues;
 import winnow.runtime.Keys;
+import winnow.runtime.RowPage;
 
 /**
- * A new generation whose state is still fetching what came before its start. It follows the log and
- * is saved like any other, with a row that marks it. It answers nobody and replaces no other copy.
+ * A generation whose state is still fetching what came before its start: all of it if the
+ * generation is new, and what it missed if it is catching up. It follows the log and is saved like
+ * any other, with a row that marks it. It answers nobody and replaces no other copy.
  */
 final class BackfillingGeneration implements Replica.Filling {
   private static final byte[] KEY = Keys.of('U');
+  private static final int RECLAIM_BYTES_A_STEP = 4_096;
   private static final long FULL_DISK_POLL_MS = 500;
+
+  /** By block: the ids that were reclaimed in the missed stretch, until the state takes them. */
+  private static final char MISSED_RECLAIMS = '>';
 
   private final Replica replica;
   private final Overlay rows;
   private final long start;
+  private final long since;
+  private final long sinceMs;
+  private long nextBlock;
   private long tookAtMs;
   private boolean finished;
 
-  private BackfillingGeneration(Replica replica, Overlay rows, long start) {
+  private BackfillingGeneration(Replica replica, Overlay rows, Decoder mark) {
     this.replica = replica;
     this.rows = rows;
-    this.start = start;
+    start = mark.number();
+    since = mark.remaining() > 0 ? mark.number() : 0;
+    sinceMs = mark.remaining() > 0 ? mark.number() : 0;
     tookAtMs = replica.loop().millis();
   }
 
   static KeyValues.Change mark(long start) {
     return new KeyValues.Change(KEY, new Encoder().number(start).toArray());
+  }
+
+  /** The mark of a generation that skips the log from {@code since} to {@code start}. */
+  static KeyValues.Change mark(long start, AppliedPosition since) {
+    return new KeyValues.Change(
+        KEY,
+        new Encoder()
+            .number(start)
+            .number(since.position())
+            .number(since.time().clockMs())
+            .toArray());
+  }
+
+  static KeyValues.Change unmark() {
+    return new KeyValues.Change(KEY, null);
+  }
+
+  static boolean unmarks(KeyValues.Change change) {
+    return change.value() == null && Arrays.equals(change.key(), KEY);
+  }
+
+  static KeyValues.Change missedReclaims(long block, IdSet ids) {
+    return new KeyValues.Change(Keys.of(MISSED_RECLAIMS, block), new Encoder().ids(ids).toArray());
   }
 
   static boolean marks(KeyValueReader table) {
@@ -39,7 +75,7 @@ final class BackfillingGeneration implements Replica.Filling {
 
   static Optional<BackfillingGeneration> in(Replica replica, Overlay rows) {
     return Optional.ofNullable(rows.get(KEY))
-        .map(row -> new BackfillingGeneration(replica, rows, new Decoder(row).number()));
+        .map(row -> new BackfillingGeneration(replica, rows, new Decoder(row)));
   }
 
   boolean isFinished() {
@@ -54,6 +90,33 @@ final class BackfillingGeneration implements Replica.Filling {
   @Override
   public long start() {
     return start;
+  }
+
+  @Override
+  public long since() {
+    return since;
+  }
+
+  @Override
+  public long sinceMs() {
+    return sinceMs;
+  }
+
+  @Override
+  public IdSet takeMissedReclaims() {
+    RowPage page =
+        RowPage.read(
+            rows,
+            Keys.of(MISSED_RECLAIMS, nextBlock),
+            Keys.after(MISSED_RECLAIMS),
+            RECLAIM_BYTES_A_STEP);
+    IdSet ids = new IdSet();
+    for (RowPage.Row row : page.rows()) {
+      ids.addAll(new Decoder(row.value()).ids());
+      rows.delete(row.key());
+      nextBlock = Keys.number(row.key(), 0) + 1;
+    }
+    return ids;
   }
 
   @Override

@@ -19,9 +19,21 @@ public final class CopyCalls {
   /** With a seed, the state's other rows are not sent, and it fetches what it needs later. */
   public record Offer(byte[] bookmark, List<RowPage.Row> seed) {}
 
-  /** Asks for some rows, from one key and below another. */
+  /** Asks for the keys and digests of the rows that {@link ReadRows} would give. */
+  @RequestId(0x7f9d78500d01f98cL)
+  public record ListRows(int partition, long copy, byte[] from, byte[] to)
+      implements Request<Listing> {}
+
+  /** {@link RowDigests} reads the entries. {@code next} is as in a page of rows. */
+  public record Listing(byte[] entries, byte[] next) {}
+
+  /**
+   * Asks for some rows, from one key and below another.
+   *
+   * @param had a bit for each row of the page, which is set if the answer can leave it out
+   */
   @RequestId(0x9a9ddc2d98a082d8L)
-  public record ReadRows(int partition, long copy, byte[] from, byte[] to)
+  public record ReadRows(int partition, long copy, byte[] from, byte[] to, byte[] had)
       implements Request<RowPage> {}
 
   @RequestId(0x2443d7406a186983L)

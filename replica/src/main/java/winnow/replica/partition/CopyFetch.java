@@ -2,37 +2,34 @@ package winnow.replica.partition;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
+import java.util.Optional;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
-import winnow.model.message.Request;
+import org.jspecify.annotations.Nullable;
 import winnow.replica.Rows;
 import winnow.runtime.Damaged;
 import winnow.runtime.Disk;
 import winnow.runtime.KeyValues;
 import winnow.runtime.Keys;
 import winnow.runtime.Loop;
-import winnow.runtime.Retries;
 import winnow.runtime.RowPage;
 import winnow.runtime.Unavailable;
 
 /**
- * One attempt to copy a partition's rows from a peer into a new generation. It runs in a fiber, at
- * the pace that the peer sets.
+ * One attempt to copy a partition's rows from a peer into a new generation, or to begin a {@link
+ * CatchUp}. It runs in a fiber, at the pace that the peer sets.
  */
 final class CopyFetch {
-  private static final long CALL_TIMEOUT_MS = 3_000;
-  private static final Retries RETRIES =
-      new Retries(3, attempt -> attempt * CALL_TIMEOUT_MS, _ -> 100);
 
   private final Lane<?> lane;
   private final Loop loop;
   private final Disk disk;
   private final int partition;
-  private final String peer;
+  private final PeerRows peer;
   private final Predicate<List<Generation>> canDoWithout;
-  private final long copy;
-  private final LongAdder bytesCopied;
+
+  /** The generation whose rows need not be sent again, while this attempt has it open. */
+  private Generation.@Nullable Opened old;
 
   /** {@code canDoWithout} waits, and says whether these generations may be deleted. */
   CopyFetch(Lane<?> lane, int partition, String peer, Predicate<List<Generation>> canDoWithout) {
@@ -41,27 +38,42 @@ final class CopyFetch {
     this.loop = lane.loop();
     this.disk = lane.host().disk();
     this.partition = partition;
-    this.peer = peer;
-    this.copy = loop.random().nextLong();
-    this.bytesCopied = lane.host().counters().get("replica_bytes_copied");
+    this.peer = new PeerRows(lane, partition, peer);
   }
 
   /**
    * Returns the new generation, or removes what there is of it and throws.
    *
+   * @param behind a sound generation that is only behind the log
    * @param pinLog is told the position from which the copy will need the log
    */
-  Generation.Opened run(long placedAt, LongConsumer pinLog) {
-    try {
-      CopyCalls.Offer offer = ask(new CopyCalls.Begin(partition, copy));
+  Generation.Opened run(long placedAt, Optional<Generation> behind, LongConsumer pinLog) {
+    try (peer) {
+      if (behind.isPresent()) {
+        old = loop.offload(behind.get()::openToRun).await().orElse(null);
+      }
+      CopyCalls.Offer offer = peer.begin();
       AppliedPosition theirs = AppliedPosition.decode(offer.bookmark());
       pinLog.accept(theirs.position());
-      return fill(
-          offer,
+      AppliedPosition bookmark =
           new AppliedPosition(
-              theirs.position(), theirs.time(), theirs.paused(), placedAt, theirs.lineage()));
+              theirs.position(), theirs.time(), theirs.paused(), placedAt, theirs.lineage());
+      CatchUp catchUp = old == null ? null : new CatchUp(lane, peer, old);
+      if (catchUp == null || !catchUp.isPossible(offer, bookmark)) {
+        return fill(offer, bookmark);
+      }
+      Generation.Opened moved = catchUp.run(bookmark);
+      old = null;
+      return moved;
     } finally {
-      lane.network().call(peer, new CopyCalls.End(partition, copy), CALL_TIMEOUT_MS);
+      closeOld();
+    }
+  }
+
+  private void closeOld() {
+    if (old != null) {
+      loop.awaitOffloaded(old.table()::close);
+      old = null;
     }
   }
 
@@ -86,12 +98,11 @@ final class CopyFetch {
   }
 
   private void copyRows(Generation folder, KeyValues table, byte[] to) {
-    byte[] from = {};
+    byte[] from = PeerRows.FIRST_KEY;
     do {
       ensureRoom(folder);
-      RowPage page = ask(new CopyCalls.ReadRows(partition, copy, from, to));
+      RowPage page = old == null ? peer.read(from, to) : peer.read(from, to, old.table());
       loop.awaitOffloaded(() -> table.write(page.changesExcept(AppliedPosition.key())));
-      bytesCopied.add(page.bytes());
       from = page.next();
     } while (from.length > 0);
   }
@@ -102,14 +113,11 @@ final class CopyFetch {
    */
   private void ensureRoom(Generation folder) {
     if (disk.isFull() && canDoWithout.test(folder.others())) {
+      closeOld();
       loop.awaitOffloaded(folder::deleteOthers);
     }
     if (disk.isFull()) {
       throw new Unavailable("this node's disk is full; free some space, or drain the node");
     }
-  }
-
-  private <R> R ask(Request<R> request) {
-    return RETRIES.ask(lane.network(), peer, request);
   }
 }

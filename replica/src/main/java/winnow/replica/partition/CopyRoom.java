@@ -1,5 +1,6 @@
 package winnow.replica.partition;
 
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.LongAdder;
 import winnow.model.message.Heartbeat;
 import winnow.runtime.Counters;
@@ -18,6 +19,10 @@ final class CopyRoom {
   private final LongAdder claimedByAll;
   private final Gauge claimed;
   private final Gauge withoutRoom;
+  private boolean filledUp;
+
+  /** The free space with which catching up filled the disk, measured once that was reverted. */
+  private OptionalLong tooLittleBytes = OptionalLong.empty();
 
   CopyRoom(Disk disk, Counters counters) {
     this.disk = disk;
@@ -42,6 +47,23 @@ final class CopyRoom {
     }
   }
 
+  void noteFullWhileCatchingUp() {
+    filledUp = true;
+  }
+
+  /**
+   * False if what the partition missed did not fit beside its old data, and the disk has gained no
+   * room since. A new copy can do without the old data.
+   */
+  boolean mayCatchUp() {
+    if (filledUp) {
+      filledUp = false;
+      tooLittleBytes = OptionalLong.of(disk.freeBytes());
+    }
+    return tooLittleBytes.isEmpty()
+        || disk.freeBytes() - disk.reserveBytes() > tooLittleBytes.getAsLong();
+  }
+
   /** The copy has ended, one way or the other. */
   void release() {
     claimed.show(0);
@@ -51,5 +73,6 @@ final class CopyRoom {
   void end() {
     release();
     withoutRoom.show(0);
+    tooLittleBytes = OptionalLong.empty();
   }
 }

@@ -1,7 +1,9 @@
 package winnow.replica.partition;
 
+import java.util.BitSet;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import winnow.model.message.Request;
 import winnow.replica.CopySizes;
 import winnow.replica.Replica;
@@ -16,12 +18,14 @@ final class CopySource {
   private final Replica replica;
   private final Saver saver;
   private final Leases leases;
+  private final int pageBytes;
   private final ReplicaKind<?> kind;
 
   CopySource(Replica replica, Saver saver, ReplicaKind<?> kind) {
     this.kind = kind;
     this.replica = replica;
     this.saver = saver;
+    this.pageBytes = replica.tuning(CopySizes.STANDARD).rowBytes();
     this.leases = new Leases(replica.loop(), CopyCalls.LEASE_MS);
   }
 
@@ -29,6 +33,7 @@ final class CopySource {
     Network network = replica.network();
     int partition = replica.partition();
     network.serve(CopyCalls.Begin.class, partition, this::begin);
+    network.serve(CopyCalls.ListRows.class, partition, this::listRows);
     network.serve(CopyCalls.ReadRows.class, partition, this::readRows);
 
     network.serve(
@@ -53,10 +58,30 @@ final class CopySource {
                 Objects.requireNonNull(rows.get(AppliedPosition.key())), kind.seedOfACopy(rows)));
   }
 
-  private RowPage readRows(CopyCalls.ReadRows request) {
-    int bytes = replica.tuning(CopySizes.STANDARD).rowBytes();
+  private CopyCalls.Listing listRows(CopyCalls.ListRows request) {
     return whileLeased(
-        request.copy(), rows -> RowPage.read(rows, request.from(), request.to(), bytes));
+        request.copy(),
+        rows -> {
+          RowPage page = page(rows, request.from(), request.to());
+          return new CopyCalls.Listing(
+              new RowDigests(request.copy()).encode(page.rows()), page.next());
+        });
+  }
+
+  private RowPage readRows(CopyCalls.ReadRows request) {
+    RowPage page = whileLeased(request.copy(), rows -> page(rows, request.from(), request.to()));
+    BitSet had = BitSet.valueOf(request.had());
+    return new RowPage(
+        IntStream.range(0, page.rows().size())
+            .filter(i -> !had.get(i))
+            .mapToObj(page.rows()::get)
+            .toList(),
+        page.next());
+  }
+
+  private RowPage page(KeyValueReader rows, byte[] from, byte[] to) {
+    RowPage stored = RowPage.read(rows, from, to, pageBytes);
+    return new RowPage(kind.rowForm().toSend(rows, stored.rows()), stored.next());
   }
 
   private <T> T whileLeased(long copy, Function<KeyValueReader, T> read) {

@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import winnow.runtime.Damaged;
 import winnow.runtime.Disk;
 import winnow.runtime.KeyValues;
@@ -16,8 +18,9 @@ import winnow.runtime.KeyValues;
  * One generation of a partition's data: {@code partitions/PARTITION/GENERATION/{rows,files}}.
  *
  * <p>A copy from a peer goes into a new generation, which counts only once its table has a {@link
- * AppliedPosition} and is not {@link BackfillingGeneration}. Until then the old one stays. All
- * methods that touch the disk block.
+ * AppliedPosition} and is not {@link BackfillingGeneration}. Until then the old one stays. A store
+ * that is only behind the log keeps its generation, with a {@link RevertibleTable}. All methods
+ * that touch the disk block.
  */
 record Generation(Disk disk, int partition, long generation) {
   private static final String ROOT = "partitions";
@@ -39,6 +42,15 @@ record Generation(Disk disk, int partition, long generation) {
           bookmark,
           !BackfillingGeneration.marks(table),
           StandIn.is(table, bookmark));
+    }
+
+    boolean isCatchingUp() {
+      return table instanceof RevertibleTable;
+    }
+
+    /** Whether it is whole, or can still be read as it was when it last was whole. */
+    boolean hasWholeRows() {
+      return whole || RevertibleTable.isUnderWay(table);
     }
   }
 
@@ -64,12 +76,13 @@ record Generation(Disk disk, int partition, long generation) {
    * ones without a bookmark are removed, unless they have files.
    */
   static Optional<Opened> openNewest(Disk disk, int partition, Consumer<Damaged> onDamage) {
-    return openNewest(disk, partition, onDamage, Generation::deleteIfBare, _ -> true);
+    return openNewest(disk, partition, onDamage, Generation::deleteIfBare, Generation::openToRun);
   }
 
   /** The newest that is whole. It changes nothing. */
   static Optional<Opened> openNewestWhole(Disk disk, int partition, Consumer<Damaged> onDamage) {
-    return openNewest(disk, partition, onDamage, _ -> {}, Opened::whole);
+    return openNewest(
+        disk, partition, onDamage, _ -> {}, folder -> folder.open(Opened::hasWholeRows));
   }
 
   private static Optional<Opened> openNewest(
@@ -77,13 +90,13 @@ record Generation(Disk disk, int partition, long generation) {
       int partition,
       Consumer<Damaged> onDamage,
       Consumer<Generation> onUnwanted,
-      Predicate<Opened> wanted) {
+      Function<Generation, Optional<Opened>> open) {
     List<Generation> left = new ArrayList<>(all(disk, partition));
     Set<Generation> passedOver = new HashSet<>();
     while (!left.isEmpty()) {
       Generation folder = left.removeFirst();
       try {
-        Optional<Opened> opened = folder.open(wanted);
+        Optional<Opened> opened = open.apply(folder);
         if (opened.isEmpty()) {
           onUnwanted.accept(folder);
         } else if (opened.get().standIn() && !left.isEmpty() && passedOver.add(folder)) {
@@ -160,6 +173,31 @@ record Generation(Disk disk, int partition, long generation) {
     return open(_ -> true);
   }
 
+  /** A catching up that had got its new bookmark goes on. One that had not is reverted. */
+  Optional<Opened> openToRun() {
+    return open(
+        table -> {
+          if (!RevertibleTable.isUnderWay(table)) {
+            return table;
+          }
+          if (BackfillingGeneration.marks(table)) {
+            return new RevertibleTable(table);
+          }
+          RevertibleTable.revert(table);
+          return table;
+        },
+        _ -> true);
+  }
+
+  /** Has the next start revert its catching up. A table that is too damaged for that stays. */
+  void giveUpCatchingUp() {
+    try (KeyValues table = openTable()) {
+      table.write(List.of(BackfillingGeneration.unmark()));
+    } catch (Damaged e) {
+      markDamaged();
+    }
+  }
+
   /** Does nothing if the table has no bookmark. */
   void whileOpen(Consumer<Opened> read) {
     open()
@@ -181,7 +219,8 @@ record Generation(Disk disk, int partition, long generation) {
   /** The bookmark goes first, since a crash may leave any part of the rest. */
   void delete() {
     try (KeyValues table = openTable()) {
-      table.write(List.of(new KeyValues.Change(AppliedPosition.key(), null)));
+      table.write(
+          List.of(new KeyValues.Change(AppliedPosition.key(), null), RevertibleTable.finish()));
     } catch (Damaged e) {
       // A table that cannot be opened does not count either.
     }
@@ -189,9 +228,14 @@ record Generation(Disk disk, int partition, long generation) {
   }
 
   private Optional<Opened> open(Predicate<Opened> wanted) {
-    KeyValues table = openTable();
+    return open(table -> table, wanted);
+  }
+
+  private Optional<Opened> open(UnaryOperator<KeyValues> prepare, Predicate<Opened> wanted) {
+    KeyValues stored = openTable();
     Optional<Opened> opened = Optional.empty();
     try {
+      KeyValues table = prepare.apply(stored);
       opened =
           Optional.ofNullable(table.get(AppliedPosition.key()))
               .map(row -> new Opened(this, table, AppliedPosition.decode(row)))
@@ -199,7 +243,7 @@ record Generation(Disk disk, int partition, long generation) {
       return opened;
     } finally {
       if (opened.isEmpty()) {
-        table.close();
+        stored.close();
       }
     }
   }

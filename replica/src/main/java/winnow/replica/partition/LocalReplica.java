@@ -314,6 +314,13 @@ final class LocalReplica<S> implements Replica, Saver.Source, Applier.Parts {
     onlyGeneration = true;
   }
 
+  /** In a fiber: removes what a catching up has left in the table. */
+  void dropEarlierRows() {
+    if (RevertibleTable.isFinished(table)) {
+      scope.awaitOffloaded(() -> RevertibleTable.dropEarlierRows(table));
+    }
+  }
+
   boolean isOnlyGeneration() {
     return onlyGeneration;
   }

@@ -9,6 +9,7 @@ import winnow.runtime.KeyValueReader;
 /** A scan with one layer of changes on top. */
 final class MergedScan implements KeyValueReader.Scan {
   private final KeyValueReader.Scan below;
+  private final Runnable onClose;
   private final Iterator<Map.Entry<byte[], byte[]>> changes;
   private Map.@Nullable Entry<byte[], byte[]> change;
   private byte @Nullable [] belowKey;
@@ -18,10 +19,12 @@ final class MergedScan implements KeyValueReader.Scan {
   /** Null when the row comes from below. */
   private byte @Nullable [] changedValue;
 
-  MergedScan(KeyValueReader.Scan below, Iterator<Map.Entry<byte[], byte[]>> changes) {
+  MergedScan(
+      KeyValueReader.Scan below, Iterator<Map.Entry<byte[], byte[]>> changes, Runnable onClose) {
+    this.onClose = onClose;
     this.below = below;
     this.changes = changes;
-    this.change = changes.next();
+    this.change = changes.hasNext() ? changes.next() : null;
   }
 
   @Override
@@ -64,5 +67,6 @@ final class MergedScan implements KeyValueReader.Scan {
   @Override
   public void close() {
     below.close();
+    onClose.run();
   }
 }

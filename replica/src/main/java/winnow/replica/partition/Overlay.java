@@ -59,6 +59,11 @@ final class Overlay implements Rows {
     return value == REMOVED;
   }
 
+  /** The change, as a layer would hold it. */
+  static Map.Entry<byte[], byte[]> entry(KeyValues.Change change) {
+    return Map.entry(change.key(), Objects.requireNonNullElse(change.value(), REMOVED));
+  }
+
   @Override
   public byte @Nullable [] get(byte[] key) {
     byte[] value = cache.get(key);
@@ -86,7 +91,7 @@ final class Overlay implements Rows {
       for (Layer layer : layers.reversed()) {
         Iterator<Map.Entry<byte[], byte[]>> changes =
             layer.rows.subMap(from, to).entrySet().iterator();
-        scan = changes.hasNext() ? new MergedScan(scan, changes) : scan;
+        scan = changes.hasNext() ? new MergedScan(scan, changes, () -> {}) : scan;
       }
     }
     return scan;

@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import winnow.gate.OpenSet;
 import winnow.gate.OpenSets;
 import winnow.model.IdSet;
@@ -14,6 +15,7 @@ import winnow.replica.Reclaimed;
 import winnow.replica.Rows;
 import winnow.runtime.KeyValueReader;
 import winnow.runtime.Keys;
+import winnow.runtime.RowPage;
 
 /**
  * The permanent record of a partition's reclaimed ids: a row of bits for each block that has any.
@@ -109,6 +111,17 @@ final class ReclaimedIds implements Reclaimed {
                 .set(offset(first), offset(first) + length));
     changed.forEach((block, bits) -> out.put(Keys.of(KIND, block), bits.toByteArray()));
     changed.keySet().forEach(window::forget);
+  }
+
+  /** The ids that a block's row marks, and that an earlier value of it did not. */
+  static IdSet added(RowPage.Row row, byte @Nullable [] earlier) {
+    BitSet bits = BitSet.valueOf(row.value());
+    if (earlier != null) {
+      bits.andNot(BitSet.valueOf(earlier));
+    }
+    IdSet ids = new IdSet();
+    collect(bits, Keys.number(row.key(), 0) << Ids.BLOCK_BITS, IN_BLOCK + 1, ids);
+    return ids;
   }
 
   private BitSet bits(long block) {

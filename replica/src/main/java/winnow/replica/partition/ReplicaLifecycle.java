@@ -163,7 +163,7 @@ final class ReplicaLifecycle<S> {
       copyRoom.release();
       reportNotServing(0);
       if (reason == Stop.GIVEN_UP) {
-        loop.awaitOffloaded(opened.folder()::delete);
+        giveUp(opened);
         loop.sleep(RETRY_MS);
         return;
       }
@@ -177,7 +177,7 @@ final class ReplicaLifecycle<S> {
       if (reason == Stop.BEHIND_THE_LOG) {
         offerBodies();
       }
-      opened = reason == Stop.TAKEN_AWAY ? null : replace(reason);
+      opened = reason == Stop.TAKEN_AWAY ? null : replace(reason, opened);
       if (opened != null) {
         shortage.end();
       }
@@ -185,6 +185,18 @@ final class ReplicaLifecycle<S> {
     if (lane.topology().contradicts(place())) {
       keepUntilGivenUp();
     }
+  }
+
+  /** A generation that was catching up goes back to what it was, and a new one is deleted. */
+  private void giveUp(Generation.Opened opened) {
+    if (!opened.isCatchingUp()) {
+      loop.awaitOffloaded(opened.folder()::delete);
+      return;
+    }
+    if (damaged) {
+      loop.awaitOffloaded(opened.folder()::markDamaged);
+    }
+    loop.awaitOffloaded(opened.folder()::giveUpCatchingUp);
   }
 
   /**
@@ -319,11 +331,20 @@ final class ReplicaLifecycle<S> {
           !running.isOnlyGeneration()
               && filling.stalledMs() >= STALLED_MS
               && siblings.serving().isEmpty();
+      if (disk.isFull() && filling.since() > 0) {
+        copyRoom.noteFullWhileCatchingUp();
+      }
       if (forsaken || disk.isFull()) {
         running.stop(Stop.GIVEN_UP);
       }
     }
-    noteCopied(false);
+    if (filling.since() == 0) {
+      noteCopied(false);
+    } else {
+      copyRoom.end();
+      lane.host().counters().get("replicas_caught_up").increment();
+      LOG.info("Partition {} has fetched what it missed", partition);
+    }
   }
 
   /**
@@ -339,6 +360,7 @@ final class ReplicaLifecycle<S> {
 
   private void noteCopied(boolean withDamage) {
     damaged = withDamage;
+
     copyRoom.end();
     lane.host().counters().get("replicas_copied").increment();
     LOG.info("Partition {} has been copied", partition);
@@ -347,6 +369,9 @@ final class ReplicaLifecycle<S> {
   /** Once the copy is checked, older generations can go, and known damage is due for repair. */
   private void tidyUp(LocalReplica<S> running, Generation.Opened opened) {
     running.unfinished().ifPresent(filling -> watchFilling(running, opened.folder(), filling));
+    if (lane.role() == Role.STORE && !damaged) {
+      running.dropEarlierRows();
+    }
     while (!running.isServing() || !replacesOthers(running, opened.folder())) {
       loop.sleep(RETRY_MS);
     }
@@ -373,15 +398,15 @@ final class ReplicaLifecycle<S> {
         && !running.isUnchecked();
   }
 
-  /** A new generation from a peer, or null if there is none to be had for now. */
-  private Generation.@Nullable Opened replace(Stop reason) {
+  /** A generation at a peer's position, or null if there is none to be had for now. */
+  private Generation.@Nullable Opened replace(Stop reason, Generation.Opened stopped) {
     for (int look = 0; look < LOOKS_FOR_A_PEER && belongsHere(); look++) {
       Generation.Opened refilled = runRefill();
       if (refilled != null) {
         return refilled;
       }
       try {
-        return lane.inCopyTurn(() -> copyFromPeer(reason));
+        return lane.inCopyTurn(() -> copyFromPeer(reason, stopped));
       } catch (Unavailable e) {
         if (look == LOOKS_FOR_A_PEER - 1) {
           LOG.warn("Partition {} ({}) cannot be copied yet: {}", partition, reason, e.getMessage());
@@ -464,7 +489,9 @@ final class ReplicaLifecycle<S> {
     return built;
   }
 
-  private Generation.Opened copyFromPeer(Stop reason) {
+  private Generation.Opened copyFromPeer(Stop reason, Generation.Opened stopped) {
+    boolean onlyBehind =
+        reason == Stop.BEHIND_THE_LOG && position > 0 && !damaged && copyRoom.mayCatchUp();
     Sibling peer =
         choosePeer(reason).orElseThrow(() -> new Unavailable("no other copy is serving it"));
     if (lane.role() == Role.STORE) {
@@ -474,10 +501,15 @@ final class ReplicaLifecycle<S> {
       copyRoom.claim(peer.standing().bytes() - oldBytes);
       waitsEmpty = false;
     }
-    LOG.info("Partition {} ({}) is being copied, first from {}", partition, reason, peer.address());
+    LOG.info(
+        "Partition {} ({}) is being fetched, first from {}", partition, reason, peer.address());
+
     Generation.Opened copy =
         new CopyFetch(lane, partition, peer.address(), old -> isSafeElsewhere(loop, old))
-            .run(placedAt, this::reportNotServing);
+            .run(
+                placedAt,
+                Optional.of(stopped.folder()).filter(_ -> onlyBehind),
+                this::reportNotServing);
     if (copy.whole()) {
       noteCopied(peer.standing().damaged());
     } else if (wasEmpty) {

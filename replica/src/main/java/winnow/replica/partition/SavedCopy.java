@@ -2,6 +2,7 @@ package winnow.replica.partition;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import winnow.model.Lineage;
@@ -13,6 +14,7 @@ import winnow.runtime.KeyValueReader;
 
 /**
  * A copy of a partition as a stopped node last saved it. It can be read until the disk is closed.
+ * One that was catching up is read as it was before that began.
  *
  * @param oldestSnapshot with {@code position}, the range of snapshots that it holds
  * @param lineage the terms through which it came to {@code position}
@@ -70,21 +72,24 @@ public record SavedCopy(
 
   /** Whether the log that this copy followed passed through the other's position. */
   public boolean continues(SavedCopy other) {
-    Position theirs = new Position(other.position, other.lineage.newest().id());
-    return theirs.tid() <= position
-        && (theirs.term() == 0 || lineage.has(theirs.term()))
-        && !lineage.contradicts(theirs, position);
+    return lineage.passed(new Position(other.position, other.lineage.newest().id()), position);
   }
 
   static SavedCopy of(Generation.Opened opened) {
     Generation folder = opened.folder();
+    KeyValueReader rows =
+        RevertibleTable.isUnderWay(opened.table())
+            ? new EarlierRows(opened.table())
+            : opened.table();
+    AppliedPosition bookmark =
+        AppliedPosition.decode(Objects.requireNonNull(rows.get(AppliedPosition.key())));
     return new SavedCopy(
         folder.partition(),
-        opened.bookmark().time().oldestSnapshot(),
-        opened.bookmark().position(),
-        opened.bookmark().lineage(),
-        opened.table(),
-        new ReclaimedIds(opened.table()),
+        bookmark.time().oldestSnapshot(),
+        bookmark.position(),
+        bookmark.lineage(),
+        rows,
+        new ReclaimedIds(rows),
         folder.disk(),
         folder.files());
   }

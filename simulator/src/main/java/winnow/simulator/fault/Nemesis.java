@@ -14,6 +14,11 @@ import winnow.world.World;
 
 /** Brings faults on, at random and between the steps of sweeps, and ends each after a while. */
 public final class Nemesis {
+  private static final long TURN_MS = 100;
+
+  /** Longer than the ledger keeps records in memory. */
+  private static final long REBOOT_MS = 13_000;
+
   private final Fleet fleet;
   private final World world;
   private final Dice dice;
@@ -60,6 +65,18 @@ public final class Nemesis {
     List.copyOf(remedies).forEach(Runnable::run);
     remedies.clear();
     supervise();
+  }
+
+  /** Keeps a store or collector down until the log is cut past it, while all else goes on. */
+  public void reboot() {
+    Node node = dice.among(fleet.nodes(dice.oneOf(Role.STORE, Role.STORE, Role.COLLECTOR)));
+    fleet.trace().note(() -> node + " reboots");
+    for (long ms = 0; ms < REBOOT_MS; ms += TURN_MS) {
+      // The remedy of another fault may have started it.
+      node.machine().crash();
+      world.runFor(TURN_MS);
+    }
+    node.start();
   }
 
   /** Once all is at rest, in a run whose faults include damage. */

@@ -47,6 +47,7 @@ class MutantTest {
             JudgeMutants.TOLD,
             PrepareMutants.TOLD,
             UndoMutants.TOLD,
+            CatchUpMutants.TOLD,
             FetchMutants.TOLD)
         .flatMap(List::stream)
         .filter(told -> isWanted(told.mutant()));

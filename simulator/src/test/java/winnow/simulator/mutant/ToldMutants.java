@@ -391,7 +391,7 @@ final class ToldMutants {
           new Told(
               new Mutant(
                   "copy_keeps_the_newer",
-                  swap(FILLER, "&& contents.headers().get(item.id()) == null", "")),
+                  swap(FILLER, "&& (had == null || had.version() < version.version())", "")),
               COPIES,
               "itHasEveryVersionInsideTheWindowAndLosesThemOnTime",
               "WRONG_ANSWER"),
@@ -430,7 +430,7 @@ final class ToldMutants {
           new Told(
               new Mutant(
                   "unfinished_is_not_salvaged",
-                  swap("replica/partition/Generation", "Opened::whole", "_ -> true")),
+                  swap("replica/partition/Generation", "Opened::hasWholeRows", "_ -> true")),
               COPIES,
               "theOldCopyIsWhatSalvageSeesAndComesBackIfThePeersGo",
               "the salvaged position"),

@@ -185,6 +185,8 @@ class CopyStoriesTest {
   @Test
   void theOldCopyIsWhatSalvageSeesAndComesBackIfThePeersGo() {
     copy.machine().crash();
+    // A sound copy would catch up in place.
+    copy.machine().disk().openFile("partitions/0/1/damaged").close();
     story.world.runFor(3 * LOG_IS_CUT_MS);
     long missed = story.child(ROOT);
     long missedAt = story.oracle.graph().get(missed).newest().tid();

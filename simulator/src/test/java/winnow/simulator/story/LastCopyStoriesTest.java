@@ -3,6 +3,7 @@ package winnow.simulator.story;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import winnow.collector.index.CollectorTuning;
 import winnow.model.Role;
@@ -25,12 +26,20 @@ class LastCopyStoriesTest {
 
   @Test
   void aStoreThatIsBehindTheLogBringsBackTheLastSoundBody() {
-    returnWithTheLastSoundBody(3, LOG_IS_CUT_MS);
+    assertThat(returnWithTheLastSoundBody(3, LOG_IS_CUT_MS, _ -> {})).containsExactly("1");
+  }
+
+  @Test
+  void aStoreThatMustTakeANewCopyBringsBackTheLastSoundBody() {
+    assertThat(
+            returnWithTheLastSoundBody(
+                3, LOG_IS_CUT_MS, disk -> disk.openFile("partitions/0/1/damaged").close()))
+        .doesNotContain("1");
   }
 
   @Test
   void aStoreWhosePartitionHasMovedBringsBackTheLastSoundBody() {
-    returnWithTheLastSoundBody(4, NODE_IS_REPLACED_MS);
+    assertThat(returnWithTheLastSoundBody(4, NODE_IS_REPLACED_MS, _ -> {})).doesNotContain("1");
   }
 
   @Test
@@ -133,17 +142,20 @@ class LastCopyStoriesTest {
     assertThat(disks).allSatisfy(disk -> assertThat(disk.list("partitions/0")).hasSize(1));
   }
 
-  private static void returnWithTheLastSoundBody(int stores, long awayMs) {
+  /** Returns the generations that the store ends with. */
+  private static List<String> returnWithTheLastSoundBody(
+      int stores, long awayMs, Consumer<MemoryDisk> whileAway) {
     Story story = story(stores);
     long[] folder = story.folder(20, BODY_BYTES);
     Node away = leaveWithTheLastSoundBody(story, awayMs);
 
+    whileAway.accept(away.machine().disk());
     away.start();
     story.world.runFor(60_000);
 
-    assertThat(away.machine().disk().list("partitions/0")).doesNotContain("1");
     assertReadable(story, folder);
     assertThat(story.counted("store_lost_bodies")).isZero();
+    return away.machine().disk().list("partitions/0");
   }
 
   private static List<Node> holders(Story story) {

@@ -171,6 +171,23 @@ class TransferStoriesTest {
   }
 
   @Test
+  void aStoreThatLeavesDuringAnImportAndReturnsAfterTheCutGetsAllOfIt() {
+    Node away = story.fleet.node("store-1");
+    Loading loading = begin();
+    send(loading, items.subList(0, 20));
+    away.machine().crash();
+    send(loading, items.subList(20, 40));
+    run(() -> loading.finish(transferClient, 40, NEXT_ID, new IdSet(), "imported"));
+    story.world.runFor(120_000);
+
+    away.start();
+    story.settle();
+
+    story.rest.checkTotals();
+    assertThat(away.counter("replicas_caught_up")).isZero();
+  }
+
+  @Test
   void anImportWaitsForTwoStoresThatAreAwayForHalfAMinute() {
     Loading loading = begin();
     List<Node> away = story.fleet.nodes(Role.STORE).subList(0, 2);

@@ -156,6 +156,7 @@ public final class ObjectStreamSource {
     Answer<OldRow> answer = new Answer<>(request.onlySmall());
     for (OldRow old : page.rows()) {
       if (old.header().version() <= request.at()
+          && old.replacedAt() > request.since()
           && replica.time().mayWantReplacedAt(old.replacedAt())
           && !replica.reclaimed().contains(old.header().id())
           && !answer.add(old, old.decodedBytes())) {
@@ -164,14 +165,16 @@ public final class ObjectStreamSource {
     }
     byte[] next = answer.leftOut == null ? page.next().orElse(new byte[0]) : answer.leftOut.key();
     return new Job<>(
-        answer.bytes, () -> new BulkCalls.OldVersions(read(answer.items), next, position));
+        answer.bytes,
+        () -> new BulkCalls.OldVersions(read(answer.items, request.since()), next, position));
   }
 
-  private List<BulkCalls.OldVersion> read(List<OldRow> rows) {
-    byte[][] bytes = bodies.readAsIs(rows.stream().map(OldRow::header).toList());
+  private List<BulkCalls.OldVersion> read(List<OldRow> rows, long since) {
+    List<Header> lacking =
+        rows.stream().map(OldRow::header).filter(it -> it.version() > since).toList();
+    Iterator<byte[]> bytes = Arrays.asList(bodies.readAsIs(lacking)).iterator();
     List<BulkCalls.OldVersion> versions = new ArrayList<>();
-    for (int i = 0; i < bytes.length; i++) {
-      OldRow old = rows.get(i);
+    for (OldRow old : rows) {
       Header header = old.header();
       versions.add(
           new BulkCalls.OldVersion(
@@ -181,7 +184,7 @@ public final class ObjectStreamSource {
               old.splice(),
               old.dropped(),
               header.body().checksum(),
-              bytes[i]));
+              header.version() > since ? bytes.next() : new byte[0]));
     }
     return versions;
   }

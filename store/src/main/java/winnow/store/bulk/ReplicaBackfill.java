@@ -1,7 +1,10 @@
 package winnow.store.bulk;
 
 import java.util.Arrays;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.IntStream;
+import winnow.model.IdSet;
 import winnow.model.Position;
 import winnow.model.Role;
 import winnow.model.message.Api;
@@ -16,6 +19,7 @@ import winnow.store.BulkCalls;
 import winnow.store.Contents;
 import winnow.store.Kinds;
 import winnow.store.Metering;
+import winnow.store.freeing.Purge;
 import winnow.store.objects.Body;
 import winnow.store.objects.Header;
 import winnow.store.objects.OldVersions;
@@ -28,6 +32,9 @@ import winnow.store.objects.OldVersions;
  * for later ones itself. How far each stripe has got is saved with what it brought, so a restart
  * goes on from there. At the end every body is read back from the disk, and repaired like any if it
  * is damaged.
+ *
+ * <p>A copy that has only fallen behind the log catches up in the same way, and asks just for what
+ * was written since its old position.
  */
 public final class ReplicaBackfill {
   private static final int STRIPES = 4;
@@ -38,11 +45,20 @@ public final class ReplicaBackfill {
   private final Replica replica;
   private final Replica.Filling filling;
   private final Contents contents;
+  private final Purge purge;
 
-  public ReplicaBackfill(Replica replica, Replica.Filling filling, Contents contents) {
+  /** It must be made before any of the log is applied. */
+  public ReplicaBackfill(Replica replica, Replica.Filling filling, Contents contents, Purge purge) {
     this.replica = replica;
     this.filling = filling;
     this.contents = contents;
+    this.purge = purge;
+    if (isCatchingUp()) {
+      contents.superseded().doubt(this::mayBeOutdated);
+      contents
+          .deaths()
+          .comeFrom(nowMs -> replica.filling().isPresent() ? filling.sinceMs() : nowMs);
+    }
   }
 
   /** In a fiber: returns once the copy is whole. */
@@ -51,9 +67,14 @@ public final class ReplicaBackfill {
         IntStream.range(0, STRIPES)
             .mapToObj(i -> replica.loop().fork(() -> fill(new BulkCalls.Stripe(i, STRIPES))))
             .toList());
-    replica.awaitSaved();
-    replica.loop().awaitOffloaded(this::dropFromPageCache);
-    contents.damage().checkNewCopy();
+    if (isCatchingUp()) {
+      freeWhatDied();
+    } else {
+      replica.awaitSaved();
+      replica.loop().awaitOffloaded(this::dropFromPageCache);
+      contents.damage().checkNewCopy();
+    }
+    contents.superseded().doubt(_ -> false);
     IntStream.range(0, STRIPES).forEach(stripe -> replica.rows().delete(key(stripe)));
     filling.finish();
   }
@@ -69,11 +90,38 @@ public final class ReplicaBackfill {
             peers.ask(new BulkCalls.GetObjects(partition, 0, at, all, from, false, false)).next();
       }
       for (byte[] from = Keys.of(Kinds.OLD_VERSIONS, 0, 0); from.length > 0; ) {
-        from = peers.ask(new BulkCalls.GetOldVersions(partition, at, at, all, from, false)).next();
+        from =
+            peers.ask(new BulkCalls.GetOldVersions(partition, at, 0, at, all, from, false)).next();
       }
       return true;
     } catch (Unavailable e) {
       return false;
+    }
+  }
+
+  public boolean isCatchingUp() {
+    return filling.since() > 0;
+  }
+
+  /** Once its stripe has all the newest versions, an old header is known to be one of them. */
+  private boolean mayBeOutdated(Header header) {
+    byte[] next = next(BulkCalls.Stripe.of(header.id(), STRIPES));
+    return header.version() <= filling.since() && next.length > 0 && next[0] == Kinds.HEADERS;
+  }
+
+  private byte[] next(BulkCalls.Stripe stripe) {
+    return Objects.requireNonNullElse(replica.rows().get(key(stripe.number())), FIRST);
+  }
+
+  private void freeWhatDied() {
+    for (IdSet ids = filling.takeMissedReclaims();
+        !ids.isEmpty();
+        ids = filling.takeMissedReclaims()) {
+      purge.addMissed(ids, filling.sinceMs());
+      filling.awaitRoom();
+    }
+    while (contents.superseded().freeSome(filling.sinceMs())) {
+      filling.awaitRoom();
     }
   }
 
@@ -84,8 +132,7 @@ public final class ReplicaBackfill {
 
   /** Its row holds the key of the header or old version that comes next, and at the end nothing. */
   private boolean fill(BulkCalls.Stripe stripe) {
-    byte[] saved = replica.rows().get(key(stripe.number()));
-    for (byte[] from = saved == null ? FIRST : saved; from.length > 0; ) {
+    for (byte[] from = next(stripe); from.length > 0; ) {
       try {
         from = takeNext(stripe, from);
         replica.rows().put(key(stripe.number()), from);
@@ -119,16 +166,28 @@ public final class ReplicaBackfill {
     BulkCalls.Objects answer =
         ask(
             new BulkCalls.GetObjects(
-                replica.partition(), 0, filling.start(), stripe, from, false, onlySmall));
+                replica.partition(),
+                filling.since(),
+                filling.start(),
+                stripe,
+                from,
+                false,
+                onlySmall));
     catchUpWith(answer.position());
     long bytes = 0;
     for (BulkCalls.Version version : answer.versions()) {
       BulkCalls.Item item = version.item();
       bytes += item.bytes();
-      if (!replica.reclaimed().contains(item.id()) && contents.headers().get(item.id()) == null) {
-        Body body = append(item.body(), version.checksum());
+      Header had = contents.headers().get(item.id());
+      if (!replica.reclaimed().contains(item.id())
+          && (had == null || had.version() < version.version())) {
+        Body body = append(item.id(), version.version(), item.body(), version.checksum());
         contents.headers().write(item.id(), version.version(), body, item.refs());
-        contents.totals().objects++;
+        if (had == null) {
+          contents.totals().objects++;
+        } else {
+          contents.superseded().add(had);
+        }
       }
     }
     filling.took(bytes);
@@ -143,7 +202,13 @@ public final class ReplicaBackfill {
     BulkCalls.OldVersions answer =
         ask(
             new BulkCalls.GetOldVersions(
-                replica.partition(), need, filling.start(), stripe, from, onlySmall));
+                replica.partition(),
+                need,
+                filling.since(),
+                filling.start(),
+                stripe,
+                from,
+                onlySmall));
     catchUpWith(answer.position());
     OldVersions kept = contents.oldVersions();
     long bytes = 0;
@@ -152,14 +217,23 @@ public final class ReplicaBackfill {
       if (replica.time().mayWantReplacedAt(old.replacedAt())
           && !replica.reclaimed().contains(old.id())
           && !kept.has(old.id(), old.replacedAt())) {
-        Body body = append(old.body(), old.checksum());
-        var header = new Header(old.id(), old.version(), body, null);
-        kept.keepCopied(
-            new OldVersions.Listed(header, old.replacedAt(), old.refs(), old.dropped()));
+        bodyOf(old)
+            .map(body -> new Header(old.id(), old.version(), body, null))
+            .map(
+                header ->
+                    new OldVersions.Listed(header, old.replacedAt(), old.refs(), old.dropped()))
+            .ifPresent(kept::keepCopied);
       }
     }
     filling.took(bytes);
     return answer.next();
+  }
+
+  /** Empty if this copy had the version, and has pruned it sooner than its peer. */
+  private Optional<Body> bodyOf(BulkCalls.OldVersion old) {
+    return old.version() > filling.since()
+        ? Optional.of(append(old.id(), old.version(), old.body(), old.checksum()))
+        : contents.superseded().take(old.id(), old.version());
   }
 
   private <R> R ask(Request<R> request) {
@@ -173,10 +247,17 @@ public final class ReplicaBackfill {
     }
   }
 
-  /** The body keeps the checksum that it was committed with. */
-  private Body append(byte[] bytes, int checksum) {
+  /**
+   * The body keeps the checksum that it was committed with. No check of all bodies follows a
+   * catching up, so one that came damaged is noted now.
+   */
+  private Body append(long id, long version, byte[] bytes, int checksum) {
     Body stored = contents.segments().append(bytes);
-    return new Body(stored.address(), stored.size(), checksum);
+    Body body = new Body(stored.address(), stored.size(), checksum);
+    if (isCatchingUp() && !body.matches(bytes)) {
+      contents.damage().add(new Header(id, version, body, null));
+    }
+    return body;
   }
 
   private static byte[] key(int stripe) {

@@ -42,6 +42,7 @@ public final class Purge {
   private final Backlog<IdSet> everyday;
   private final Backlog<IdSet> bulk;
   private final Backlog<IdSet> atLeisure;
+  private final Backlog<IdSet> missed;
   private final LongAdder purged;
 
   /** Counted once the last has gone, so that they call for one compaction and not for many. */
@@ -55,21 +56,32 @@ public final class Purge {
     everyday = new Backlog<>(replica.rows(), Kinds.TO_PURGE, IdSet.class);
     bulk = new Backlog<>(replica.rows(), Kinds.TO_PURGE_IN_BULK, IdSet.class);
     atLeisure = new Backlog<>(replica.rows(), Kinds.TO_PURGE_AT_LEISURE, IdSet.class);
+    missed = new Backlog<>(replica.rows(), Kinds.TO_PURGE_MISSED, IdSet.class);
     purged = replica.counters().get("store_purged_objects");
     contents.deaths().comeFrom(everyday::settledMs);
     contents.deaths().comeFrom(bulk::settledMs);
+    contents.deaths().comeFrom(missed::settledMs);
   }
 
   public void start() {
     everyday.workOff(replica.loop(), () -> turn(everyday, 0));
     bulk.workOff(replica.loop(), this::bulkTurn);
+    missed.workOff(replica.loop(), () -> turn(missed, 0));
     atLeisure.workOff(replica.loop(), this::leisureTurn);
   }
 
   public void add(IdSet reclaimed) {
-    Backlog<IdSet> backlog = reclaimed.size() < tuning.bulkIds() ? everyday : bulk;
+    add(reclaimed.size() < tuning.bulkIds() ? everyday : bulk, reclaimed, replica.time().clockMs());
+  }
+
+  /** Takes ids that were reclaimed while this copy was away, at some time after {@code sinceMs}. */
+  public void addMissed(IdSet reclaimed, long sinceMs) {
+    add(missed, reclaimed, sinceMs);
+  }
+
+  private void add(Backlog<IdSet> backlog, IdSet reclaimed, long dueMs) {
     for (IdSet rest = reclaimed.copy(); !rest.isEmpty(); ) {
-      backlog.add(replica.time().clockMs(), rest.take(tuning.idsAnItem()));
+      backlog.add(dueMs, rest.take(tuning.idsAnItem()));
     }
   }
 

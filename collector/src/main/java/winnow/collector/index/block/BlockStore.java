@@ -24,8 +24,8 @@ public final class BlockStore {
   public static final long LAST = Long.MAX_VALUE;
 
   private static final char BOUND = 'l';
-  private static final char BASE = 'm';
-  private static final char DELTA = 'n';
+  static final char BASE = 'm';
+  static final char DELTA = 'n';
 
   /** A block of longer rows than this has fewer. */
   private static final int BYTES_A_ROW = 48;
@@ -49,11 +49,16 @@ public final class BlockStore {
   public static void scan(KeyValueReader stored, long from, Predicate<PackedRows> visitor) {
     try (KeyValueReader.Scan scan = stored.scan(Keys.of(BASE, from), Keys.after(BASE))) {
       for (boolean more = true; more && scan.next(); ) {
-        PackedRows base = new PackedRows(scan.value());
-        byte[] delta = stored.get(Keys.of(DELTA, Keys.number(scan.key(), 0)));
-        more = visitor.test(delta == null ? base : PackedRows.present(base, new PackedRows(delta)));
+        more = visitor.test(withDelta(stored, scan.key(), scan.value()));
       }
     }
+  }
+
+  /** The rows of the block whose base has this key and value. */
+  static PackedRows withDelta(KeyValueReader stored, byte[] key, byte[] value) {
+    PackedRows base = new PackedRows(value);
+    byte[] delta = stored.get(Keys.of(DELTA, Keys.number(key, 0)));
+    return delta == null ? base : PackedRows.present(base, new PackedRows(delta));
   }
 
   /** What stores a block that is new. */
