@@ -350,9 +350,9 @@ final class ToldMutants {
               "damaged reads"),
           new Told(
               new Mutant("check_new_copy", drop(FILLER, "contents.damage().checkNewCopy();")),
-              "DamageStoriesTest",
-              "aNewCopyRepairsWhatArrivedDamagedBeforeItCounts",
-              "every body is read"),
+              COPIES,
+              "aBodyThatDidNotReachItsDiskWholeIsMendedBeforeItCounts",
+              "repairs"),
           new Told(
               new Mutant("seal_unlinks", never(SWEEPS, "anySealed(write.undo().middle())")),
               "SealStoriesTest",
