@@ -2,6 +2,7 @@ package winnow.simulator.oracle;
 
 import static winnow.simulator.oracle.Violation.Kind.WRONG_ANSWER;
 
+import com.google.common.collect.Maps;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -40,12 +41,11 @@ public final class Previewed {
       throw new Violation(
           WRONG_ANSWER, "a preview is complete without commit " + known + ": " + pending);
     }
-    if (pending.judged() < lastCommit) {
-      return; // It rightly lacks a commit that is in the log, and that no client has heard of.
-    }
+    // It may lack a commit that is in the log, and that no client has heard of.
+    long through = Math.min(pending.judged(), lastCommit);
     List<Long> throughout =
         oracle.graph().orphans().stream()
-            .filter(life -> life.orphanedAt <= lastCommit)
+            .filter(life -> life.orphanedAt <= through)
             .map(Life::id)
             .toList();
     List<Long> atSomeTime =
@@ -58,13 +58,13 @@ public final class Previewed {
             .map(Life::id)
             .toList();
     long counted = pending.totals().objects();
-    if (counted < throughout.size() || counted > atSomeTime.size()) {
+    if (counted < throughout.size() || (through == lastCommit && counted > atSomeTime.size())) {
       throw new Violation(
           WRONG_ANSWER,
           "%s were orphans throughout and %s at some time, and a preview gave %s"
               .formatted(throughout, atSomeTime, pending));
     }
-    if (oracle.lastCommit() == lastCommit
+    if (oracle.lastCommit() == through
         && oracle.graph().all().stream().noneMatch(this::isNewlyReclaimed)
         && oracle.verdicts().judged().through() >= lastCommit) {
       checkExactly(
@@ -96,6 +96,14 @@ public final class Previewed {
                   && Answers.dropped(graph.get(how.parent()), how.top(), how.commit()));
       require(isSound && oracle.verdicts().markOf(how.top()) == row.mark(), row, truth);
     }
+    Map<Long, Long> trueCounts = Maps.transformValues(truth, Totals::objects);
+    Map<Long, Long> counts = Maps.transformValues(shown, Totals::objects);
+    require(
+        isOnePage
+            ? counts.equals(trueCounts)
+            : trueCounts.entrySet().containsAll(counts.entrySet()),
+        pending,
+        truth);
     if (pending.subtrees().stream().allMatch(Subtree::weighed)) {
       long bytes = truth.values().stream().mapToLong(Totals::bytes).sum();
       require(
