@@ -12,6 +12,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import winnow.backup.DirectClient;
 import winnow.client.WinnowClient;
+import winnow.model.message.LedgerCalls;
 import winnow.server.local.ClusterFile;
 import winnow.server.local.LocalCluster;
 
@@ -84,8 +85,11 @@ public final class TestCluster implements AutoCloseable {
   }
 
   /** A way to the nodes themselves, for an import. The caller closes it. */
+  /** Returns once the ledger has answered, which a crowded machine may take long to do. */
   public DirectClient visit() {
-    return visits.get();
+    DirectClient visit = visits.get();
+    visit.askLedger(new LedgerCalls.GetNewest());
+    return visit;
   }
 
   public Access access() {

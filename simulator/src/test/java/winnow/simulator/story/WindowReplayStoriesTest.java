@@ -228,19 +228,27 @@ class WindowReplayStoriesTest {
     MemoryDisk disk = victim.machine().disk();
     long[] documents = story.folder(10_000, 1);
     story.runUntilFloorPasses(story.oracle.lastCommit());
+    String hold = "so that each build replays it";
+    story.order(new Order.Hold(hold, 3_600_000, 0, false));
     long other = story.child(ROOT);
     story.commit(draft -> Arrays.stream(documents).forEach(id -> draft.link(other, id)));
     story.world.runFor(10_000);
     victim.machine().setHeapBytes(4 << 20);
     story.fleet.dismissOracle();
-    story.order(new Order.Rebuild());
-    story.world.runUntil(() -> victim.counter("index_shares_replayed") > 0);
 
-    disk.crashAfter(8);
-    story.world.runUntil(() -> !victim.machine().isUp());
-    assertThat(disk.tables("partitions")).anyMatch(path -> hasHalfACommit(disk, path));
-    victim.start();
-    story.world.runFor(60_000);
+    boolean wasInTheMiddle = false;
+    for (int writes = 1; !wasInTheMiddle; writes++) {
+      assertThat(writes).as("power cuts until one is in the middle").isLessThan(20);
+      long replayed = victim.counter("index_shares_replayed");
+      story.order(new Order.Rebuild());
+      story.world.runUntil(() -> victim.counter("index_shares_replayed") > replayed);
+      disk.crashAfter(2 * writes);
+      story.world.runUntil(() -> !victim.machine().isUp());
+      wasInTheMiddle = disk.tables("partitions").stream().anyMatch(it -> hasHalfACommit(disk, it));
+      victim.start();
+      story.world.runFor(60_000);
+    }
+    story.order(new Order.ReleaseHold(hold));
 
     assertThat(victim.counter("index_shares_replayed")).isPositive();
     assertThat(victim.counter("safety_alarms")).as("alarms").isZero();
