@@ -100,6 +100,29 @@ class Client:
         request = api.ReadRequest(ids=ids, at=at.tid, history=at.history)
         return self._calls.call("read", request, api.ReadReply)
 
+    def fetch(
+        self,
+        ids: Iterable[int],
+        at: HasSnapshot,
+        *,
+        referents: int = 0,
+        referent_bytes: int = 0,
+        largest_referent: int = 0,
+        skip: Iterable[int] = (),
+    ) -> api.ReadReply:
+        """A cheaper `read` at an earlier reply's snapshot, followed by up to so many referents.
+        An object that was reclaimed since may still be present."""
+        request = api.FetchRequest(
+            ids=ids,
+            at=at.tid,
+            history=at.history,
+            referents=referents,
+            referent_bytes=referent_bytes,
+            largest_referent=largest_referent,
+            skip=skip,
+        )
+        return self._calls.call("fetch", request, api.ReadReply)
+
     def versions(self, ids: Iterable[int], *, at: HasSnapshot = NEWEST) -> api.ReadReply:
         """Like `read`, with no references and no bodies."""
         request = api.ReadRequest(ids=ids, at=at.tid, history=at.history)

@@ -7,8 +7,9 @@ snapshot at or before the position, with the ids that have been written between 
 
 import threading
 import weakref
+from array import array
 from collections import OrderedDict
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 
 import winnow
@@ -16,7 +17,7 @@ from winnow import api
 from winnow._per_process import PerProcess
 
 _NEVER = 1 << 63
-_BYTES_A_RECORD = 300
+_BYTES_A_RECORD = 350
 
 # Whoever is further behind than so many ids forgets everything, which is cheaper than catching up.
 _MOST_CHANGES = 250_000
@@ -30,13 +31,16 @@ _PAGE_IDS = 10_000
 class Record:
     version: int
     data: bytes
-    first_reference: int
-    """That of a blob is the attachment with its content."""
+    refs: Sequence[int]
+    """A blob's first is the attachment with its content."""
     replaced: int = _NEVER
 
     @staticmethod
     def of(source: api.StoredObject | api.Write, version: int) -> "Record":
-        return Record(version, source.data, source.refs[0] if source.refs else 0)
+        return Record(version, source.data, array("q", source.refs))
+
+    def size(self) -> int:
+        return len(self.data) + 8 * len(self.refs) + _BYTES_A_RECORD
 
 
 class View:
@@ -57,6 +61,8 @@ class Cache:
         self._bytes = 0
         self._views: weakref.WeakSet[View] = weakref.WeakSet()
         self._restarts = 0
+        self.reclaimed: set[int] = set()
+        """The ids that votes were refused for. A fetch may still bring such an object."""
         self._position = self._last_commit = winnow.Snapshot(start.tid, start.history)
 
     def catch_up(self) -> winnow.Snapshot:
@@ -103,6 +109,10 @@ class Cache:
             self._records.move_to_end(id)
             return record
 
+    def those_current(self, ids: Iterable[int]) -> list[int]:
+        with self._lock.get():
+            return [id for id in ids if (it := self._records.get(id)) and it.replaced == _NEVER]
+
     def put(self, records: Iterable[tuple[int, Record]], view: View) -> None:
         """Takes what was read at the view's snapshot."""
         with self._lock.get():
@@ -112,13 +122,14 @@ class Cache:
                 if id not in view.changed:
                     self._drop(id)
                     self._records[id] = record
-                    self._bytes += len(record.data) + _BYTES_A_RECORD
+                    self._bytes += record.size()
             while self._bytes > self._capacity and self._records:
                 self._drop(next(iter(self._records)))
 
     def forget_reclaimed(self, ids: list[int]) -> None:
         """The feed does not tell of these."""
         with self._lock.get():
+            self.reclaimed.update(ids)
             for id in ids:
                 self._drop(id)
             self._tell_views(dict.fromkeys(ids, _NEVER))
@@ -153,6 +164,7 @@ class Cache:
             if restarts == self._restarts:
                 self._restarts += 1
                 self._records.clear()
+                self.reclaimed.clear()
                 self._bytes = 0
                 for view in self._views:
                     view.changed = None
@@ -160,4 +172,4 @@ class Cache:
 
     def _drop(self, id: int) -> None:
         if record := self._records.pop(id, None):
-            self._bytes -= len(record.data) + _BYTES_A_RECORD
+            self._bytes -= record.size()

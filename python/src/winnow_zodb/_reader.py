@@ -1,7 +1,8 @@
 """What one ZODB connection sees: a snapshot that moves on between its transactions."""
 
 import logging
-from collections.abc import Iterable
+from collections import deque
+from collections.abc import Iterable, Sequence
 
 import winnow
 from winnow import api
@@ -9,6 +10,10 @@ from winnow_zodb._cache import Cache, Record, View
 from winnow_zodb._reads import read_all, read_as_of
 
 _log = logging.getLogger("winnow_zodb")
+
+_RECENT_PARENTS = 16
+_REFERENTS = 32
+_LARGEST_REFERENT = 16 << 10
 
 
 class Reader:
@@ -21,6 +26,7 @@ class Reader:
         self._view_is_due = False
         # The connection keeps the objects of its own commit, which are newer than its view.
         self._own: dict[int, Record] = {}
+        self._recent_parents: deque[tuple[int, Sequence[int]]] = deque(maxlen=_RECENT_PARENTS)
 
     def advance(self) -> list[int] | None:
         """Moves to the present. Returns the ids whose state is now stale, or None for all.
@@ -48,7 +54,10 @@ class Reader:
         view = self._current_view()
         if view is None:
             return _record(self._client.get(id))
-        return self._own.get(id) or self._cache.get(id, view) or self._fetch([id], view).get(id)
+        record = self._own.get(id) or self._cache.get(id, view) or self._fetch(id, view)
+        if record and len(record.refs) > 1 and record.size() <= _LARGEST_REFERENT:
+            self._recent_parents.appendleft((id, record.refs))
+        return record
 
     def load_version(self, id: int, version: int) -> Record | None:
         record = self._cache.get(id, self._view) if self._view else None
@@ -59,7 +68,8 @@ class Reader:
 
     def prefetch(self, ids: Iterable[int]) -> None:
         if view := self._current_view():
-            self._fetch([id for id in set(ids) if not self._cache.get(id, view)], view)
+            lacking = [id for id in set(ids) if not self._cache.get(id, view)]
+            self._keep(read_all(self._client, lacking, view.snapshot), view)
 
     def committed(self, writes: dict[int, api.Write], tid: int) -> None:
         if self._view:
@@ -73,8 +83,21 @@ class Reader:
             self._view, self._view_is_due = self._cache.next_view(None), False
         return self._view
 
-    def _fetch(self, ids: list[int], view: View) -> dict[int, Record]:
-        found = read_all(self._client, ids, view.snapshot)
+    def _fetch(self, id: int, view: View) -> Record | None:
+        """ZODB loads one object at a time, and mostly goes on to its referents or its siblings.
+        Asking for its parent again brings the siblings, within the same bounds."""
+        ids, skip = [id], []
+        for parent, refs in self._recent_parents:
+            if id in refs:
+                ids, skip = [id, parent], self._cache.those_current(refs)
+                break
+        reply = self._client.fetch(
+            ids, view.snapshot, skip=skip, referents=_REFERENTS, largest_referent=_LARGEST_REFERENT
+        )
+        return self._keep(reply.objects, view).get(id)
+
+    def _keep(self, found: Iterable[api.StoredObject], view: View) -> dict[int, Record]:
+        found = (it for it in found if it.id not in self._cache.reclaimed)
         records = {it.id: record for it in found if (record := _record(it))}
         self._cache.put(records.items(), view)
         return records

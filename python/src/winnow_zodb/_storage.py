@@ -187,9 +187,9 @@ class WinnowStorage(UndoLogCompatible):
         if path := files.find(id, version):
             return str(path)
         record = self._reader.load_version(id, version)
-        if record is None or not record.first_reference:
+        if record is None or not record.refs:
             raise POSException.POSKeyError(oid, serial)
-        with self._client.attachments.open(record.first_reference) as content:
+        with self._client.attachments.open(record.refs[0]) as content:
             return str(files.download(content, id, version))
 
     def openCommittedBlobFile(self, oid: bytes, serial: bytes, blob: Any = None) -> BinaryIO:

@@ -2,18 +2,14 @@
 
 import contextlib
 from collections.abc import Callable
-from datetime import timedelta
 from typing import Any
 
 import transaction
 import ZODB
-from cluster import Cluster
+from cluster import Cluster, until, window
 
 import winnow
 from winnow_zodb import WinnowStorage
-
-# No stall outlasts it. A test that wants something reclaimed shortens it when it is ready.
-LONG_WINDOW = timedelta(hours=1)
 
 
 class Databases(contextlib.ExitStack[None]):
@@ -24,7 +20,6 @@ class Databases(contextlib.ExitStack[None]):
         super().__init__()
         self.cluster = cluster
         self.client = self.enter_context(cluster.client())
-        self.client.operator.set_grace(LONG_WINDOW)
         self.emptied_at = self.client.transact(lambda it: it.write(winnow.ROOT, b"", [])).tid
 
     def storage(self, urls: str | None = None, **settings: Any) -> WinnowStorage:
@@ -40,10 +35,9 @@ class Databases(contextlib.ExitStack[None]):
     def session(self, urls: str | None = None, **settings: Any) -> "Session":
         return Session(self.db(urls, **settings))
 
-    def end_window(self, wait: Callable[[], None]) -> None:
-        self.client.operator.set_grace(timedelta(milliseconds=200))
-        wait()
-        self.client.operator.set_grace(LONG_WINDOW)
+    def end_window_until(self, condition: Callable[[], object]) -> None:
+        with window(self.client, 1):
+            until(condition)
 
 
 class Session:

@@ -40,7 +40,7 @@ def test_a_snapshot_keeps_the_old_content_until_it_is_reclaimed(databases: Datab
         rewrite(writer.root["a"], b"new")
 
     assert content(reader.root["a"]) == b"old"
-    databases.end_window(lambda: await_reclaimed(client, chunk))
+    await_reclaimed(client, chunk)
     with reader.manager:
         assert content(reader.root["a"]) == b"new"
 

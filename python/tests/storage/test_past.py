@@ -2,7 +2,7 @@
 
 import pytest
 from BTrees.Length import Length
-from cluster import await_reclaimed, until
+from cluster import await_reclaimed
 from persistent.mapping import PersistentMapping
 from ZODB.blob import Blob
 from ZODB.POSException import POSKeyError, UndoError
@@ -23,7 +23,7 @@ def test_the_past_ends_with_the_window_but_an_old_version_in_use_does_not(
     first = session.root._p_serial
     session.put(a=None)
     deletion = session.db.undoLog()[0]["id"]
-    databases.end_window(lambda: until(lambda: not session.db.undoLog()))
+    databases.end_window_until(lambda: not session.db.undoLog())
 
     with pytest.raises(UndoError, match="older than the grace window"):
         undo(session, deletion)
@@ -57,7 +57,7 @@ def test_an_undone_creation_is_reclaimed_unless_it_was_linked_since(databases: D
 
     undo(session, session.db.undoLog()[1]["id"])
 
-    databases.end_window(lambda: await_reclaimed(databases.client, id_of(alone)))
+    await_reclaimed(databases.client, id_of(alone))
     root = databases.session().root
     assert (list(root), root["folder"]["linked"]()) == (["folder"], 1)
 

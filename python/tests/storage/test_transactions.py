@@ -250,7 +250,7 @@ def test_a_reclaimed_object_leaves_the_caches_with_a_conflict(
     session, kept = databases.session(), PersistentMapping(n=1)
     session.put(a=kept, weak=WeakRef(kept))
     session.put(a=None)
-    databases.end_window(lambda: await_reclaimed(databases.client, id_of(kept)))
+    await_reclaimed(databases.client, id_of(kept))
     assert kept["n"] == 1
 
     (session.root if use == "link" else kept)["a"] = kept
@@ -260,6 +260,7 @@ def test_a_reclaimed_object_leaves_the_caches_with_a_conflict(
     session.manager.abort()
     with pytest.raises(POSException.POSKeyError):
         kept._p_activate()
+    session.put(later=True)  # A fetch from before the reclaiming may still find the object.
     assert databases.session().root["weak"]() is None
 
 
@@ -270,10 +271,14 @@ def test_a_transaction_that_outlasts_the_window_gets_a_conflict(databases: Datab
     reader = databases.session(cache_size=0)
     ghost = reader.root["a"]
     writer.put(a=Length(1))
-    databases.end_window(lambda: await_reclaimed(databases.client, old))
+    await_reclaimed(databases.client, old)
+
+    def load_again() -> None:
+        ghost._p_invalidate()
+        assert ghost() == 0
 
     with pytest.raises(POSException.ReadConflictError):
-        ghost._p_activate()
+        until(load_again)
     with reader.manager:
         assert reader.root["a"]() == 1
 
@@ -317,6 +322,23 @@ def test_prefetched_objects_take_one_read(databases: Databases) -> None:
         assert [connection.get(oid)() for oid in oids] == list(range(300))
 
     assert reads.call_count == 1
+
+
+def test_a_load_brings_siblings_and_referents_from_its_own_snapshot(databases: Databases) -> None:
+    writer = databases.session()
+    writer.put(all=[PersistentMapping(child=Length(n)) for n in range(200)])
+    reader = databases.session()
+    with writer.manager:
+        for it in writer.root["all"]:
+            it["child"].set(-1)
+
+    with spy("fetch") as fetches:
+        children = [it["child"] for it in reader.root["all"]]
+
+    assert 0 < fetches.call_count < 100
+    assert [it() for it in children] == list(range(200))
+    with reader.manager:
+        assert [it() for it in children] == [-1] * 200
 
 
 def test_the_size_the_count_and_the_times_are_those_of_the_cluster(databases: Databases) -> None:

@@ -86,7 +86,7 @@ def test_a_deleted_folder_is_undone_deleted_again_and_leaves_the_disk(
     files = {f"/archive/{number}.bin": random.randbytes(FILE_BYTES) for number in range(FILES)}
     # What other tests have left must not count as space that came back.
     size = databases.storage().getSize
-    databases.end_window(lambda: until(lambda: size() < FILE_BYTES))
+    databases.end_window_until(lambda: size() < FILE_BYTES)
 
     with zope(tmp_path / "a", cluster.folder) as one, zope(tmp_path / "b", cluster.folder) as other:
         one.upload("/kept.bin", b"kept")
@@ -108,9 +108,7 @@ def test_a_deleted_folder_is_undone_deleted_again_and_leaves_the_disk(
         assert b"Winnow at" in one.call("GET", f"{PANEL}/manage_main")[1]
         until(lambda: size() > FILES * FILE_BYTES)
         goal = disk_bytes(store) - 0.9 * FILES * FILE_BYTES
-        databases.end_window(
-            lambda: until(lambda: disk_bytes(store) < goal and size() < FILE_BYTES)
-        )
+        databases.end_window_until(lambda: disk_bytes(store) < goal and size() < FILE_BYTES)
 
         assert other.call("GET", "/archive/0.bin")[0] == 404
         assert other.call("GET", "/kept.bin") == (200, b"kept")
