@@ -84,8 +84,10 @@ public final class TestCluster implements AutoCloseable {
     return new TestCluster(access, null, null, visits);
   }
 
-  /** A way to the nodes themselves, for an import. The caller closes it. */
-  /** Returns once the ledger has answered, which a crowded machine may take long to do. */
+  /**
+   * A way to the nodes themselves, for an import. The caller closes it. Returns once the ledger has
+   * answered, which a crowded machine may take long to do.
+   */
   public DirectClient visit() {
     DirectClient visit = visits.get();
     visit.askLedger(new LedgerCalls.GetNewest());
