@@ -28,6 +28,9 @@ ROOT = 0
 
 _LEASE = timedelta(seconds=30)
 
+# How long a sound gateway may take to check and log a transaction in parts.
+_JOINING_SECONDS = 60
+
 # Well inside the 10 minutes for which the cluster recognises a repeated commit.
 _MAX_TIMEOUT = 8 * 60
 
@@ -165,6 +168,7 @@ class Client:
         *,
         lease: timedelta = _LEASE,
         keep_locks: bool = False,
+        parts: Iterable[int] = (),
         metadata: bytes = b"",
     ) -> api.PrepareReply:
         """Checks a commit and locks its objects, but shows nothing. A repeat renews the lease.
@@ -172,17 +176,33 @@ class Client:
         With `keep_locks`, stale versions raise nothing: it is not prepared if the reply has
         `conflicts`. Resolve those and prepare again under the same request id, or abort.
         """
-        if not 0 < milliseconds(lease) < 2**32:
-            raise ValueError("a lease must be from 1 ms to 5 minutes")
         request = api.PrepareRequest(
             request_id=request_id,
             writes=writes,
             checks=checks,
-            lease_ms=milliseconds(lease),
+            lease_ms=_lease_ms(lease),
+            parts=parts,
             keep_locks=keep_locks,
             metadata=metadata,
         )
-        return self._calls.call("prepare", request, api.PrepareReply, writes=True)
+        may_take = _JOINING_SECONDS if request.parts else 0
+        return self._calls.call(
+            "prepare", request, api.PrepareReply, writes=True, may_take=may_take
+        )
+
+    def stage(
+        self,
+        request_id: str,
+        writes: Iterable[api.Write],
+        checks: Iterable[api.Check] = (),
+        *,
+        lease: timedelta = _LEASE,
+    ) -> int:
+        """Sends one part of a large transaction. Give `prepare` the results as its `parts`."""
+        request = api.StageRequest(
+            request_id=request_id, writes=writes, checks=checks, lease_ms=_lease_ms(lease)
+        )
+        return self._calls.call("stage", request, api.StageReply, writes=True).part
 
     def finish(self, request_id: str) -> api.CommitReply:
         """Commits a prepared transaction, or raises `ExpiredError`. It may be repeated."""
@@ -272,3 +292,9 @@ class Client:
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+
+def _lease_ms(lease: timedelta) -> int:
+    if not 0 < milliseconds(lease) < 2**32:
+        raise ValueError("a lease must be from 1 ms to 5 minutes")
+    return milliseconds(lease)

@@ -15,6 +15,7 @@ from winnow import api
 from winnow_zodb._database import Database
 from winnow_zodb._errors import UnfinishedCommitError
 from winnow_zodb._history import metadata_of
+from winnow_zodb._parts import needs_parts, split
 from winnow_zodb._pickles import merge, references
 from winnow_zodb._reader import Reader
 from winnow_zodb._reads import IDS_A_READ, read_all
@@ -46,6 +47,8 @@ class Commit:
         self._uploads: list[int] = []
         self._vote = Vote(self.writes.keys(), self.checks.keys(), self._prepare)
         self._request_id = ""
+        self._parts: list[int] = []
+        self._rebased: set[int] = set()
         self._cleanup = contextlib.ExitStack()
         self.voted = False
 
@@ -105,11 +108,26 @@ class Commit:
             self._cleanup.enter_context(attachments.keeping(self._uploads))
         return self._uploads[-1]
 
+    def _content(self) -> tuple[list[api.Write], list[api.Check]]:
+        return [*self.writes.values(), *self._blob_writes], list(self.checks.values())
+
+    def _begin_request(self) -> None:
+        self._request_id, self._parts = str(uuid.uuid4()), []
+        if needs_parts(*self._content()):
+            self._parts = [
+                self._client.stage(self._request_id, *part, lease=self._database.lease)
+                for part in split(*self._content())
+            ]
+
     def _prepare(self) -> api.PrepareReply:
+        writes, checks = self._content()
+        if self._parts:  # These take the place of the staged writes to the same objects.
+            writes, checks = [self.writes[id] for id in self._rebased], []
         return self._client.prepare(
             self._request_id,
-            [*self.writes.values(), *self._blob_writes],
-            self.checks.values(),
+            writes,
+            checks,
+            parts=self._parts,
             lease=self._database.lease,
             keep_locks=True,
             metadata=metadata_of(self.transaction),
@@ -117,8 +135,9 @@ class Commit:
 
     def _try_to_prepare(self) -> list[int]:
         """Returns the objects that stood in the way. After a conflict their locks are ours."""
-        self._request_id = self._request_id or str(uuid.uuid4())
         try:
+            if not self._request_id:
+                self._begin_request()
             conflicts = self._prepare().conflicts
         except (winnow.ReclaimedError, winnow.DanglingReferenceError) as error:
             self._refuse_missing(error)
@@ -138,6 +157,7 @@ class Commit:
                 raise POSException.ReadConflictError(oid=oid_of(theirs.id), serials=serials)
             if write and write.version != theirs.version:
                 self._rebase(write, theirs)
+                self._rebased.add(write.id)
 
     def _rebase(self, ours: api.Write, theirs: api.StoredObject) -> None:
         def base() -> bytes:

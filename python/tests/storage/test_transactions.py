@@ -16,7 +16,7 @@ from ZODB import POSException
 
 import winnow
 from storage.databases import Databases, Partner, Session, id_of
-from winnow_zodb import DisconnectedError, UnfinishedCommitError, _cache
+from winnow_zodb import DisconnectedError, UnfinishedCommitError, _cache, _parts
 
 
 def spy(method: str, effect: object = None) -> Any:
@@ -310,6 +310,35 @@ def test_a_transaction_past_the_limits_is_refused_before_a_partner_votes(
     with pytest.raises(POSException.StorageError, match="too large"):
         session.manager.commit()
     partner.assert_not_called()
+
+
+@pytest.mark.parametrize(("limit", "value"), [("_COMMIT_OBJECTS", 40), ("_COMMIT_BYTES", 4000)])
+def test_a_transaction_in_parts_resolves_conflicts_and_has_one_tid(
+    databases: Databases, monkeypatch: pytest.MonkeyPatch, limit: str, value: int
+) -> None:
+    rival = databases.session()
+    rival.put(count=Length(0), checked=Length(0))
+    session = databases.session()
+    monkeypatch.setattr(_parts, limit, value)
+
+    def commit_after_a_rival_changed(name: str) -> None:
+        session.root["all"] = [Length(n) for n in range(100)]
+        session.root["count"].change(100)
+        session.root["checked"]._p_activate()
+        session.connection.readCurrent(session.root["checked"])
+        with rival.manager:
+            rival.root[name].change(1)
+        session.manager.commit()
+
+    with spy("stage") as stages:
+        commit_after_a_rival_changed("count")
+    assert stages.call_count > 4
+    with pytest.raises(POSException.ReadConflictError):
+        commit_after_a_rival_changed("checked")
+
+    root = databases.session().root
+    assert ([it() for it in root["all"]], root["count"]()) == (list(range(100)), 101)
+    assert {it._p_serial for it in root["all"]} == {root["count"]._p_serial}
 
 
 def test_prefetched_objects_take_one_read(databases: Databases) -> None:
