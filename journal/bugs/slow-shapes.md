@@ -44,3 +44,9 @@ The tester's script for the history expects 441 orphans too few, since it takes 
 ## Since the judge
 
 See [the judge](../judge.md). It cured four of these: the live list that got new ranks, the chain in use under a limit, the tangle beside a live tree, and survivors that were queued for want of supports. The last now cost the judge a climb each instead.
+
+## The judge climbed again from what a sift had left
+
+A change elsewhere moved the order of replies, and one random history in `SlowShapesTest` went from 0.6 of its bound to 2.4 times it. A sift had found all but 91 of the dead. Seven more climbs then each
+followed a live referent to below the lowest rank of the whole set, at up to 1,300 round trips each. The judge checks all survivors afterwards anyway, against their own ranks, which took about 110 round trips for all 2,879.
+So after a sift it now climbs no more, and that history takes 0.75 of the bound.

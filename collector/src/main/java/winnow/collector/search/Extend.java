@@ -168,7 +168,6 @@ final class Extend {
   /** Released one by one, the members of a component would each start a search of all of it. */
   private void climb(long id) {
     if (vainClimbs >= PATIENCE || findings.members.contains(id) || findings.anchored.contains(id)) {
-
       return;
     }
     UnboundedConfirm.Verdict verdict =
@@ -180,6 +179,10 @@ final class Extend {
     }
 
     vainClimbs = findings.members.contains(id) ? 0 : vainClimbs + 1;
+    if (verdict == UnboundedConfirm.Verdict.TANGLED && context.view().judges()) {
+      // The rest mostly live. The judge climbs from them anyway, and only to below their own ranks.
+      vainClimbs = PATIENCE;
+    }
   }
 
   /** A chain whose links have several referrers would take a round for every link or two. */

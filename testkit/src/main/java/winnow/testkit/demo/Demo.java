@@ -31,6 +31,7 @@ public final class Demo {
   private final Session documents;
   private final Session photos;
   private final Site site;
+  private long peakDisk;
 
   public Demo(TestCluster cluster, Report out, long seed) {
     this.cluster = cluster;
@@ -50,6 +51,7 @@ public final class Demo {
         "A site has %d objects in documents, and two folders of photos: campaign (%s) and recipes (%s)."
             .formatted(library.census().live(), size(campaign), size(recipes)));
     var random = new SplittableRandom(documents.bodies().seed());
+    long doomed = campaign.census().liveBytes();
     try (var editors = new Editors(documents, library, EDITORS, Pace.everyday(RATE), random)) {
       out.progress("%d editors now create, edit, move and detach documents.".formatted(EDITORS));
       editors.runFor(Duration.ofSeconds(3));
@@ -58,6 +60,7 @@ public final class Demo {
           "The editors stop, after %d commits."
               .formatted(editors.meter().read().latency().getTotalCount()));
     }
+    awaitSpace(doomed);
     Census census = site.check();
     out.progress(
         "All %d live objects read back intact, and all %d orphans are gone."
@@ -68,7 +71,7 @@ public final class Demo {
   }
 
   private void detachAndUndo(Known shelf, Album campaign, Album recipes, Editors editors) {
-    long doomed = campaign.census().liveBytes();
+    measureDisk();
     long windowEnd = photos.windowEnd(photos.edit().write(shelf).commit());
     campaign.abandon();
     out.progress(
@@ -79,7 +82,7 @@ public final class Demo {
     out.progress("Undo, inside the window: recipes is linked again.");
 
     Time.sleepUntil(windowEnd - Duration.ofSeconds(1).toNanos());
-    long before = storesDisk();
+    measureDisk();
     photos.expectDead(new long[] {campaign.id()});
     Session.expectWindowOver(campaign.id(), windowEnd);
     campaign.check();
@@ -89,14 +92,6 @@ public final class Demo {
     recipes.check();
     out.progress("recipes is whole.");
 
-    Time.await(
-        Time.PROMISE,
-        () -> "the stores have not given campaign's space back",
-        () -> before - storesDisk() >= 0.8 * cluster.nodes("store").size() * doomed);
-    out.progress(
-        "Disk use on the three stores falls from %d MB to %d MB."
-            .formatted(before / 1_000_000, storesDisk() / 1_000_000));
-
     Edit late = photos.edit().write(shelf, recipes.id(), campaign.id());
     if (Session.relink(late, campaign.id(), windowEnd).isPresent()) {
       throw new Violation("a link to the reclaimed folder was accepted");
@@ -104,8 +99,22 @@ public final class Demo {
     out.progress("A late link to campaign is refused, as a dangling reference.");
   }
 
-  private long storesDisk() {
-    return Footprint.disk(cluster).getOrDefault("store", 0L);
+  /** The editors have stopped, so that what they add cannot hide the fall. */
+  private void awaitSpace(long doomed) {
+    double enough = 0.8 * cluster.nodes("store").size() * doomed;
+    Time.await(
+        Time.PROMISE,
+        () -> "the stores have not given campaign's space back: " + cluster.standing(),
+        () -> measureDisk() + enough <= peakDisk);
+    out.progress(
+        "Disk use on the three stores falls from %d MB to %d MB."
+            .formatted(peakDisk / 1_000_000, measureDisk() / 1_000_000));
+  }
+
+  private long measureDisk() {
+    long bytes = Footprint.disk(cluster).getOrDefault("store", 0L);
+    peakDisk = Math.max(peakDisk, bytes);
+    return bytes;
   }
 
   private static String size(Album album) {
