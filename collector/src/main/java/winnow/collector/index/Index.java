@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import winnow.collector.analyser.Share;
 import winnow.collector.analyser.Use;
@@ -147,7 +148,7 @@ public final class Index {
     switch (share) {
       case Share.Uses commit ->
           analyse(tid, new OpenCommit(replica.rows(), commit.uses()), maySave);
-      case Share.Suspects suspects -> suspect(tid, suspects.ids());
+      case Share.Suspects suspects -> suspect(tid, suspects.ids(), _ -> false);
       case Share.Releases releases -> {
         release(tid, releases.references(), releases.due());
         Arrays.stream(releases.purged()).forEach(batch -> dead.moveTo(released, batch));
@@ -343,9 +344,8 @@ public final class Index {
       }
       if (marks.drafts().revive(line.id())) {
         // The judge may have checked its rank already. Until the verdict it stays a candidate.
-        if (!row.isSupported()) {
-          unsupported.add(line.id());
-        }
+        // Copies may know of different supports, and must all queue the same.
+        unsupported.add(line.id());
       } else if (row.used() <= reranks.horizon() && isReferrer(line.support(), row)) {
         rows.put(row.with(row.hints().supportedBy(line.support(), true), line.rank()));
       } else if (line.rank().isBelow(row.rank())) {
@@ -353,11 +353,11 @@ public final class Index {
         unsupported.add(line.id());
       }
     }
-    suspect(tid, unsupported);
+    suspect(tid, unsupported, marks.drafts()::revive);
   }
 
   /** Those that are marked lose their supports, so that their sweeps look afresh. */
-  private void suspect(long tid, IdSet ids) {
+  private void suspect(long tid, IdSet ids, LongPredicate keepsSupport) {
     long horizon = horizon();
     NavigableMap<Long, IdSet> byDue = new TreeMap<>();
     LongSummaryStatistics dues = new LongSummaryStatistics();
@@ -370,7 +370,10 @@ public final class Index {
           long due = Math.max(row.used(), marks.of(row).commit());
           dues.accept(Math.max(due, row.due()));
           boolean alreadyWaiting = due > horizon && due == row.lost();
-          Hints hints = marks.of(row).isNone() ? row.hints() : row.hints().withoutSupport();
+          Hints hints =
+              marks.of(row).isNone() || (row.isSupported() && keepsSupport.test(id))
+                  ? row.hints()
+                  : row.hints().withoutSupport();
           rows.put(row.withLost(row.used()).with(hints, row.rank()));
           if (!alreadyWaiting) {
             byDue.computeIfAbsent(due, _ -> new IdSet()).add(id);

@@ -52,11 +52,15 @@ final class Ranks {
     List<Long> unsupported = new ArrayList<>();
     for (CollectorRecord.Lowered line : record.lines()) {
       long mark = verdicts.markOf(line.id());
-      if (record.position() >= builtAt
-          && mark != 0
-          && mark <= record.horizon()
-          && !verdicts.isBeingRevived(line.id())
-          && line.rank().isBelow(rankOf(line.id()))) {
+      if (record.position() < builtAt
+          || mark == 0
+          || mark > record.horizon()
+          || rankOf(line.id()).isBelow(line.rank())) {
+        continue;
+      }
+      if (verdicts.isBeingRevived(line.id())) {
+        unsupported.add(line.id());
+      } else if (line.rank().isBelow(rankOf(line.id()))) {
         ranks.put(line.id(), line.rank());
         if (line.support() == CollectorRecord.Lowered.NO_SUPPORT
             || graph.get(line.id()).lastUse() > record.horizon()
