@@ -84,7 +84,8 @@ public final class CommitMemory {
 
   /**
    * The same for a transaction in parts, which nodes hold whole like a commit. It gets as much heap
-   * for each byte, write or check as the largest commit does.
+   * for each byte, write or check as the largest commit does. It must pass {@link #excess} too, as
+   * it has to when it is prepared.
    */
   public static Optional<String> excessInParts(Amount amount, String node, long heapBytes) {
     long objects = Math.max(amount.writes(), amount.checks());
@@ -96,11 +97,12 @@ public final class CommitMemory {
       return Optional.of(
           "%d references in one transaction; the limit is %d".formatted(amount.refs(), mostRefs));
     }
-    if (bytes <= most) {
+    Size size = new Size(amount.bytes(), 0, Math.toIntExact(amount.writes()));
+    if (bytes <= most && excess(() -> size, node, heapBytes).isEmpty()) {
       return Optional.empty();
     }
     return Optional.of(
-        "%d bytes, %d writes and %d checks in one transaction; %s %d bytes, %d writes and as many checks"
+        "%d bytes, %d writes and %d checks in one transaction; %s %d bytes%s, %d writes and as many checks"
             .formatted(
                 amount.bytes(),
                 amount.writes(),
@@ -109,6 +111,9 @@ public final class CommitMemory {
                     ? "the limit is"
                     : "until its memory-mib is raised, " + node + " can take",
                 most,
+                most < Api.MAX_COMMIT_BYTES
+                    ? " (counting " + BYTES_PER_WRITE + " more for each write)"
+                    : "",
                 most * Api.MAX_WRITES / Api.MAX_COMMIT_BYTES));
   }
 

@@ -142,6 +142,21 @@ class PartStoriesTest {
         .hasMessageContaining("gateway-2 can take");
   }
 
+  /** The three bodies fit in 2 MiB, but not with what such a node counts for each write. */
+  @Test
+  void aPartIsRefusedIfASmallNodeWouldRefuseTheWhole() {
+    story.world.host("store-1").counters().get(CommitMemory.HEAP_COUNTER).add(116 << 20);
+    story.world.runFor(1_000);
+    Api.Transaction whole = story.transaction(699_000, draft -> draft.create(story.newIds(3)));
+    Api.Transaction two = writing(whole, whole.writes().get(0), whole.writes().get(1));
+    long[] parts = stageEachWrite(two, LEASE.ms());
+    Api.Transaction third = writing(whole, whole.writes().get(2));
+
+    assertThatThrownBy(() -> new Rewind(story).ask(it -> it.stage(third, LEASE.ms())))
+        .hasMessageContainingAll("store-1 can take 2097152 bytes", "200 more for each write");
+    assertThat(prepare(two, parts)).isInstanceOf(Api.Prepared.class);
+  }
+
   @Test
   void partsLeaveTheLedgersDisksTheirReserve() {
     for (Node member : story.fleet.nodes(Role.LEDGER)) {
