@@ -67,6 +67,10 @@ final class Calls {
    */
   record Ranks(List<Rank> ranks, IdSet gone) {}
 
+  /** Asks for the releases that a copy has taken from the log, and has yet to write. */
+  @RequestId(0x6d1f83b7a42ce905L)
+  record GetParked(int partition, long marker) implements Request<Unreleased> {}
+
   /** Reclaimed objects that may still refer to some of a partition's ids. */
   record Unreleased(int partition, IdSet referrers, IdSet targets) {}
 

@@ -15,8 +15,8 @@ import winnow.runtime.Promise;
  * Compares store copies with each other, and every index copy with the stores, by sums of hashes.
  *
  * <p>The index must hold the stores' graph plus the unreleased references of reclaimed objects. A
- * reclaimed referrer is excused only while its own row still lists the reference, since nothing
- * else would ever release it.
+ * reclaimed referrer is excused only while its own row still lists the reference, or the copy has
+ * parked its release, since nothing else would ever release it.
  */
 final class Comparison {
   private record StoreTotals(long objects, long contents, long rows) {}
@@ -202,16 +202,20 @@ final class Comparison {
     int partition = copy.partition();
     long edges = totals.edges();
     IdSet willVisit = copy.ask(new Calls.GetQueued(partition, panel.marker())).ids().copy();
-    for (IdSet targets = unreleased.get(partition).targets().copy(); !targets.isEmpty(); ) {
+    IdSet toBeReleased = unreleased.get(partition).targets();
+    Calls.Unreleased parked = copy.ask(new Calls.GetParked(partition, panel.marker()));
+    IdSet excused = unreleased.get(partition).referrers().copy();
+    excused.addAll(parked.referrers());
+    IdSet targets = toBeReleased.copy();
+    targets.addAll(parked.targets());
+    while (!targets.isEmpty()) {
       Calls.FoundUnreleased found =
           copy.ask(
               new Calls.FindUnreleased(
-                  partition,
-                  panel.marker(),
-                  unreleased.get(partition).referrers(),
-                  targets.take(panel.tuning().requestIds())));
+                  partition, panel.marker(), excused, targets.take(panel.tuning().requestIds())));
       edges -= found.edges();
-      willVisit.addAll(found.targets());
+      // A parked release will queue nothing, so it covers no orphan.
+      willVisit.addAll(found.targets().and(toBeReleased));
     }
     covered.addAll(willVisit);
     if (totals.rows() != expectedRows[partition]) {

@@ -31,6 +31,7 @@ public final class IndexWitness {
     IndexWitness witness = new IndexWitness(replica, new Slices<>(replica, view));
     replica.network().serve(Calls.SumIndex.class, replica.partition(), witness::sum);
     replica.network().serve(Calls.GetVerdicts.class, replica.partition(), witness::verdicts);
+    replica.network().serve(Calls.GetParked.class, replica.partition(), witness::parked);
     replica.network().serve(Calls.GetRanks.class, replica.partition(), witness::ranks);
     replica
         .network()
@@ -110,6 +111,20 @@ public final class IndexWitness {
           IdSet pinned = new IdSet();
           view.judged().pins().forEach(pin -> pinned.add(pin.id()));
           return new Calls.Verdicts(pinned, view.largeDetaches());
+        });
+  }
+
+  private Calls.Unreleased parked(Calls.GetParked request) {
+    return slices.step(
+        request.marker(),
+        view -> {
+          var parked = new Calls.Unreleased(request.partition(), new IdSet(), new IdSet());
+          view.forEachParked(
+              release -> {
+                parked.referrers().addAll(release.referrers());
+                parked.targets().add(release.survivor());
+              });
+          return parked;
         });
   }
 

@@ -8,6 +8,7 @@ import winnow.collector.index.CollectorTuning;
 import winnow.collector.index.FrozenIndex;
 import winnow.collector.index.IndexBuilder;
 import winnow.collector.index.block.BlockForm;
+import winnow.collector.index.SpareMemory;
 import winnow.model.Role;
 import winnow.model.log.LogRecord;
 import winnow.model.log.Notice;
@@ -18,18 +19,25 @@ import winnow.replica.ReplicaKind;
 import winnow.replica.RowForm;
 import winnow.replica.Rows;
 import winnow.runtime.DataFile;
+import winnow.runtime.Heap;
 import winnow.runtime.KeyValueReader;
 import winnow.runtime.RowPage;
 
 /** The collector, as the replicas that hold its index see it. */
 public final class IndexKind implements ReplicaKind<Share> {
-  private final CollectorTuning limits;
+  /** One part in so many of the heap is the copies' {@link SpareMemory}. */
+  private static final int SPARE_PARTS = 8;
 
+  private final CollectorTuning limits;
+  private final SpareMemory spare;
+
+  /** For a node that only splits the log. */
   public IndexKind() {
-    this(CollectorTuning.STANDARD);
+    this(CollectorTuning.STANDARD, new Heap(0));
   }
 
-  public IndexKind(CollectorTuning limits) {
+  public IndexKind(CollectorTuning limits, Heap heap) {
+    spare = new SpareMemory(heap.part(SPARE_PARTS));
     this.limits = limits;
   }
 
@@ -54,7 +62,7 @@ public final class IndexKind implements ReplicaKind<Share> {
 
   @Override
   public PartitionState<Share> open(Replica replica) {
-    return new IndexPartition(replica, limits);
+    return new IndexPartition(replica, limits, spare);
   }
 
   @Override

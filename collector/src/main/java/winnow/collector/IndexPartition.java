@@ -7,12 +7,13 @@ import winnow.collector.explain.TrashService;
 import winnow.collector.index.CollectorTuning;
 import winnow.collector.index.Index;
 import winnow.collector.index.Row;
+import winnow.collector.index.SpareMemory;
 import winnow.collector.index.WindowReplay;
 import winnow.collector.judge.Judge;
 import winnow.collector.judge.JudgeService;
 import winnow.collector.purge.Purger;
+import winnow.collector.purge.SurvivorLookup;
 import winnow.collector.reading.IndexClient;
-import winnow.collector.reading.ReclaimedLookup;
 import winnow.collector.reading.TrashWalkService;
 import winnow.collector.rebuild.HintSetter;
 import winnow.collector.safety.Witness;
@@ -38,15 +39,15 @@ final class IndexPartition implements PartitionState<Share> {
   private final Judge judge;
   private final Purger purger;
 
-  IndexPartition(Replica replica, CollectorTuning limits) {
+  IndexPartition(Replica replica, CollectorTuning limits, SpareMemory spare) {
     this.replica = replica;
     witness = new Witness(replica);
     ReclaimHistory history = new ReclaimHistory(replica, limits.paging().historyBytes());
-    index = new Index(replica, limits, this::beforeUse, history);
+    index = new Index(replica, limits, spare, this::beforeUse, history);
     trash = new TrashService(replica, index);
     trashWalks = new TrashWalkService(replica, index);
 
-    ReclaimedLookup.serve(replica);
+    SurvivorLookup.serve(replica, index);
     HintSetter.serve(replica, index);
     JudgeService.serve(replica, index);
     SearchService.serve(replica, index);

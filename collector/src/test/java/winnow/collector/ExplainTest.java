@@ -151,8 +151,8 @@ class ExplainTest {
     scene.settle();
 
     assertThat(explain(scattered[0]).detachedBy()).isEqualTo(detach);
-    assertThat(explain(scattered[99_999]).reclaimedAt()).isGreaterThan(detach);
-    assertThat(explain(scattered[99_999]).detachedBy()).isZero();
+    assertThat(explain(scattered[9_999]).reclaimedAt()).isGreaterThan(detach);
+    assertThat(explain(scattered[9_999]).detachedBy()).isZero();
   }
 
   @Test

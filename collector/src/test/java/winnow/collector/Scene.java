@@ -1,6 +1,7 @@
 package winnow.collector;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -14,6 +15,7 @@ import java.util.TreeSet;
 import java.util.stream.IntStream;
 import winnow.collector.analyser.Share;
 import winnow.collector.index.CollectorTuning;
+import winnow.collector.index.FrozenIndex;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.Member;
@@ -163,12 +165,22 @@ final class Scene {
       world.runFor(1_000);
       boolean worked =
           ledger.log.stream().skip(seen).anyMatch(entry -> !(entry.record() instanceof Notice));
-      if (worked || (down.isEmpty() && ledger.lagMs() > 0) || !graph.garbage().isEmpty()) {
+      if (worked
+          || (down.isEmpty() && (ledger.lagMs() > 0 || isPurging()))
+          || !graph.garbage().isEmpty()) {
         busyAt = world.millis();
       }
       assertThat(world.millis()).as("still at work on %s", graph.garbage()).isLessThan(deadline);
     }
     assertThat(counter("safety_alarms") + counter("index_rows_missing")).isZero();
+  }
+
+  private boolean isPurging() {
+    return replicas.values().stream()
+        .flatMap(copies -> copies.values().stream())
+        .map(Replica::counters)
+        .anyMatch(
+            own -> own.get("index_dead_rows").sum() + own.get("index_parked_releases").sum() > 0);
   }
 
   /** Compares every copy of the settled index with the true graph. */
@@ -179,8 +191,8 @@ final class Scene {
       IdSet rows = new IdSet();
       for (Replica replica : replicas.get(node).values()) {
         IndexView view =
-            world.call(
-                replica.loop(), () -> new IndexKind(limits).view(replica.checkpoint(marker)));
+            world.call(replica.loop(), () -> new FrozenIndex(replica.checkpoint(marker), limits));
+        view.forEachParked(release -> fail("%s is still parked", release));
         assertThat(view.queued()).isEqualTo(IdSet.of());
         for (IndexView.Row row : view.scan(0, Integer.MAX_VALUE)) {
           assertThat(graph.has(row.id())).as("%d is purged", row.id()).isTrue();
@@ -214,7 +226,7 @@ final class Scene {
     Host host = world.host(node);
     counters.add(host.counters());
     replicas.put(node, new TreeMap<>());
-    IndexKind real = new IndexKind(limits);
+    IndexKind real = new IndexKind(limits, host.heap());
     ReplicaKind<Share> watched =
         new ReplicaKind<>() {
           @Override

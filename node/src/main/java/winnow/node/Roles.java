@@ -81,7 +81,7 @@ public final class Roles {
 
   public static void startCollector(Host host, Peers peers) {
     CollectorTuning limits = host.tuning(CollectorTuning.STANDARD);
-    IndexKind kind = new IndexKind(limits);
+    IndexKind kind = new IndexKind(limits, host.heap());
     Membership membership = new Membership(host, peers);
     Replicas.start(
         host,

@@ -41,6 +41,7 @@ public final class DeadRows {
   private final char kind;
   private final int batchSize;
   private final Long2ObjectLinkedOpenHashMap<Batch> batches = new Long2ObjectLinkedOpenHashMap<>();
+  private long rows;
 
   DeadRows(Replica replica, char kind, int batchSize) {
     this.kind = kind;
@@ -60,6 +61,10 @@ public final class DeadRows {
   /** Oldest first. */
   public Collection<Batch> batches() {
     return Collections.unmodifiableCollection(batches.values());
+  }
+
+  long rows() {
+    return rows;
   }
 
   /** Empty once the batch has left this queue. */
@@ -85,7 +90,8 @@ public final class DeadRows {
   }
 
   void remove(long name) {
-    gauge.add(-batches.remove(name).size());
+    rows -= batches.remove(name).size();
+    gauge.show(rows);
     stored.delete(Keys.of(kind, name));
   }
 
@@ -95,7 +101,8 @@ public final class DeadRows {
 
   private void hold(Batch batch) {
     batches.put(batch.name(), batch);
-    gauge.add(batch.size());
+    rows += batch.size();
+    gauge.show(rows);
   }
 
   private void put(Batch batch, IdSet ids) {

@@ -2,10 +2,12 @@ package winnow.collector.index;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import winnow.collector.index.trash.Trash;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.Rank;
+import winnow.model.log.CollectorRecord;
 import winnow.model.log.JudgeRecord.Judged;
 import winnow.model.view.IndexView;
 import winnow.replica.Reclaimed;
@@ -63,6 +65,11 @@ public final class FrozenIndex implements IndexView {
   @Override
   public IdSet queued() {
     return CandidateQueue.queued(stored);
+  }
+
+  @Override
+  public void forEachParked(Consumer<CollectorRecord.Released> visitor) {
+    ParkedReleases.forEachIn(stored, (releases, _) -> releases.forEach(visitor));
   }
 
   @Override

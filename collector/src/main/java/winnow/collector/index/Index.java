@@ -58,6 +58,8 @@ public final class Index {
   private final CandidateQueue queue;
   private final DeadRows dead;
   private final DeadRows released;
+  private final ParkedReleases parked;
+  private final ReleaseParking parking;
   private final Consumer<Row> beforeUse;
   private final Departures departures;
   private @Nullable OpenCommit open;
@@ -68,7 +70,11 @@ public final class Index {
    * @param beforeUse is shown the old row of each object that a commit uses
    */
   public Index(
-      Replica replica, CollectorTuning limits, Consumer<Row> beforeUse, Departures departures) {
+      Replica replica,
+      CollectorTuning limits,
+      SpareMemory spare,
+      Consumer<Row> beforeUse,
+      Departures departures) {
     this.departures = departures;
     this.replica = replica;
     this.limits = limits;
@@ -77,16 +83,21 @@ public final class Index {
     alarm = new Alarm(replica);
     census = new IndexHeader(stored);
 
-    rows = new RowTable(stored, limits);
+    parked = new ParkedReleases(stored, replica.counters(), spare);
+    rows = new RowTable(stored, limits, replica.counters(), this::afterParkedReleases);
     referents = new LinkEditor(stored, LinkChunks.REFERENTS, limits);
     referrers = new LinkEditor(stored, LinkChunks.REFERRERS, limits);
     dueTimes = new DueTimes(stored);
     dates = new Dates(stored, limits.paging().dateChanges(), 2L * limits.cacheBytes());
-    marks = new Marks(replica, rows, referrers.chunks(), dates, limits);
+    marks = new Marks(replica, rows, referrers.chunks(), dates, limits, spare);
     queue = new CandidateQueue(replica, limits, dueTimes, this::horizon);
     dead = new DeadRows(replica, DeadRows.UNRELEASED, limits.purgeIds());
     released = new DeadRows(replica, DeadRows.RELEASED, limits.purgeIds());
-    new RowRemoval(replica, dead, released, census, this::purge, departures::batchEnded).start();
+    parking =
+        new ReleaseParking(
+            replica, parked, rows, marks, List.of(dead, released), limits.purgeIds());
+    new RowRemoval(replica, dead, released, parking, census, this::purge, departures::batchEnded)
+        .start();
   }
 
   /** Null if the object was never created, or is purged. */
@@ -143,6 +154,10 @@ public final class Index {
     return dead;
   }
 
+  public ReleaseParking parking() {
+    return parking;
+  }
+
   /** Applies a record. Between the uses of a commit it runs {@code maySave}. */
   public void apply(long tid, Share share, Runnable maySave) {
     switch (share) {
@@ -190,6 +205,7 @@ public final class Index {
             .orElseThrow();
     dead.add(tid, clockMs, set, ids);
     marks.reclaimed(ids);
+    parking.deadRowsChanged();
     departures.reclaimed(tid, ids);
   }
 
@@ -204,6 +220,8 @@ public final class Index {
   public void close() {
     dead.close();
     released.close();
+    parked.close();
+    marks.filter().stop();
   }
 
   public void flush() {
@@ -319,6 +337,12 @@ public final class Index {
         use.via() == id ? hints : hints.offered(use.via(), use.viaIsNewborn()), row.rank());
   }
 
+  /** Null if none is parked for the row. */
+  private @Nullable Row afterParkedReleases(Row row) {
+    long[] dropped = parked.take(row.id());
+    return dropped.length == 0 ? null : withoutReferrers(row, dropped);
+  }
+
   private Row withoutReferrers(Row row, long[] dropped) {
     return row.withLinks(row.referents(), referrers.remove(row.id(), row.referrers(), dropped))
         .with(row.hints().after(new ReferenceDiff(LongArrays.EMPTY_ARRAY, dropped)), row.rank());
@@ -386,7 +410,7 @@ public final class Index {
     long floor = replica.time().floor();
     LongSummaryStatistics dues = new LongSummaryStatistics();
     IdSet queued = new IdSet();
-    for (CollectorRecord.Released released : references) {
+    for (CollectorRecord.Released released : parking.park(tid, references, due)) {
       Row row = rows.get(released.survivor());
       if (row != null) {
         boolean isMarked = !marks.of(row).isNone();

@@ -46,6 +46,7 @@ public final class Marks {
   private final LinkChunks referrers;
   private final Dates dates;
   private final Trash trash;
+  private final MarkFilter filter;
   private final Drafts drafts;
   private final RowTotals totals;
   private final Replica replica;
@@ -62,7 +63,13 @@ public final class Marks {
 
   private Judged judged;
 
-  Marks(Replica replica, RowTable rows, LinkChunks referrers, Dates dates, CollectorTuning limits) {
+  Marks(
+      Replica replica,
+      RowTable rows,
+      LinkChunks referrers,
+      Dates dates,
+      CollectorTuning limits,
+      SpareMemory spare) {
     stored = replica.rows();
     allInDoubtThrough = replica.position();
     largeObjects = limits.early().objects();
@@ -70,6 +77,7 @@ public final class Marks {
     this.referrers = referrers;
     this.dates = dates;
     trash = new Trash(stored);
+    filter = new MarkFilter(replica.loop(), trash, spare);
     drafts = new Drafts(stored);
     totals = new RowTotals(stored, largeObjects);
     this.replica = replica;
@@ -125,6 +133,10 @@ public final class Marks {
 
   public Trash trash() {
     return trash;
+  }
+
+  MarkFilter filter() {
+    return filter;
   }
 
   public Drafts drafts() {
@@ -273,6 +285,7 @@ public final class Marks {
     boolean isLarge = mayBeLarge && (ids.size() > mostInRows || leadsALargeSet);
     for (Detach.Group group : isLarge ? List.<Detach.Group>of() : groups) {
       Mark mark = new Mark(size, group.top());
+      filter.note(group.ids());
       group
           .ids()
           .forEach(

@@ -1,6 +1,9 @@
 package winnow.collector.index;
 
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import winnow.model.IdSet;
 import winnow.model.message.Heartbeat;
@@ -10,7 +13,8 @@ import winnow.replica.pacing.Slice;
 
 /**
  * Removes the rows of dead objects whose references are released. Nothing waits for that, so each
- * copy does it in its own time, and a slow one still keeps up with the log.
+ * copy does it in its own time, and a slow one still keeps up with the log. The same pass writes
+ * the {@link ParkedReleases}, so each block is read and written once.
  */
 final class RowRemoval {
   private static final long CHECK_MS = 1_000;
@@ -25,6 +29,7 @@ final class RowRemoval {
   private final Replica replica;
   private final DeadRows unreleased;
   private final DeadRows released;
+  private final ReleaseParking parking;
   private final IndexHeader census;
   private final Compaction compaction;
   private final LongConsumer removeRow;
@@ -34,12 +39,14 @@ final class RowRemoval {
       Replica replica,
       DeadRows unreleased,
       DeadRows released,
+      ReleaseParking parking,
       IndexHeader census,
       LongConsumer removeRow,
       Runnable afterBatch) {
     this.replica = replica;
     this.unreleased = unreleased;
     this.released = released;
+    this.parking = parking;
     this.census = census;
     this.removeRow = removeRow;
     this.afterBatch = afterBatch;
@@ -51,9 +58,13 @@ final class RowRemoval {
   }
 
   private void turn() {
+    parking.deadRowsChanged();
+    if (parking.expectsMore()) {
+      return;
+    }
     List<DeadRows.Batch> batches = ofWhollyReleasedSets();
     long rows = batches.stream().mapToLong(DeadRows.Batch::size).sum();
-    if (rows > 0 && RowRoom.forRewriting(replica) <= 0) {
+    if ((rows > 0 || !parking.parked().isEmpty()) && RowRoom.forRewriting(replica) <= 0) {
       compaction.runIfWorthIt();
     } else if (rows > LARGE_ROWS && rows * LARGE_SHARE > census.rows()) {
       replica.rewriteAlone(
@@ -79,20 +90,59 @@ final class RowRemoval {
 
   /** It ends early if the disk has no room. A batch that was cut short is done again. */
   private void remove(List<DeadRows.Batch> batches) {
+    ParkedReleases.Backlog backlog = parking.parked().backlog();
+    IdSet survivors = backlog.survivors();
+    long largest = survivors.isEmpty() ? 0 : largestSetOf(batches);
     for (DeadRows.Batch batch : batches) {
-      for (IdSet rest = released.ids(batch.name()); !rest.isEmpty(); ) {
-        Slice slice = Slice.await(replica, batch.clockMs() + Replica.LAZY_MS, STEPS_A_SLICE);
-        boolean cramped = replica.disk().space() != Heartbeat.Space.AMPLE;
-        if (cramped && !awaitRoom()) {
-          return;
+      IdSet dead = released.ids(batch.name());
+      IdSet among = new IdSet();
+      // The batches of one set lie side by side. A small set may have one id at each end.
+      if (batch.executedAt() == largest) {
+        long last = dead.last();
+        for (long id = survivors.next(batch.name());
+            id >= 0 && id <= last;
+            id = survivors.next(id)) {
+          among.add(id);
+          survivors.remove(id);
         }
-        do {
-          rest.take(ROWS_A_STEP).forEach(removeRow);
-        } while (!rest.isEmpty() && !cramped && slice.hasRoom());
+      }
+      if (!rewrite(dead, among, batch.clockMs())) {
+        return;
       }
       released.remove(batch.name());
       afterBatch.run();
     }
+    if (rewrite(new IdSet(), survivors, replica.time().clockMs())) {
+      parking.parked().forget(backlog);
+    }
+  }
+
+  /** The TID of the Execute that reclaimed the most of these rows, or 0. */
+  private static long largestSetOf(List<DeadRows.Batch> batches) {
+    Map<Long, Long> rows = new TreeMap<>();
+    batches.forEach(batch -> rows.merge(batch.executedAt(), (long) batch.size(), Long::sum));
+    return rows.isEmpty()
+        ? 0
+        : Collections.max(rows.entrySet(), Map.Entry.comparingByValue()).getKey();
+  }
+
+  /** In a fiber: goes through both sets in the order of ids. False if the disk has no room. */
+  private boolean rewrite(IdSet dead, IdSet survivors, long sinceMs) {
+    IdSet rest = dead.copy();
+    rest.addAll(survivors);
+    while (!rest.isEmpty()) {
+      Slice slice = Slice.await(replica, sinceMs + Replica.LAZY_MS, STEPS_A_SLICE);
+      boolean cramped = replica.disk().space() != Heartbeat.Space.AMPLE;
+      if (cramped && !awaitRoom()) {
+        return false;
+      }
+      do {
+        IdSet step = rest.take(ROWS_A_STEP);
+        step.and(survivors).forEach(parking::write);
+        step.and(dead).forEach(removeRow);
+      } while (!rest.isEmpty() && !cramped && slice.hasRoom());
+    }
+    return true;
   }
 
   /** In a fiber: false if the disk has no room even once all is saved. */

@@ -3,11 +3,14 @@ package winnow.collector.index;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import winnow.collector.index.block.BlockStore;
 import winnow.collector.index.block.PackedRows;
 import winnow.replica.Rows;
+import winnow.runtime.Counters;
 import winnow.runtime.KeyValueReader;
 
 /**
@@ -21,11 +24,21 @@ final class RowTable {
   private final BlockStore store;
   private final CollectorTuning.Storage limits;
   private final int cacheBytes;
+  private final Function<Row, @Nullable Row> update;
   private final Long2ObjectLinkedOpenHashMap<Block> cache = new Long2ObjectLinkedOpenHashMap<>();
+  private final LongAdder blocksRead;
+  private final LongAdder blocksWritten;
   private long cachedBytes;
   private @Nullable Block open;
 
-  RowTable(Rows stored, CollectorTuning limits) {
+  /**
+   * @param update gets each row that is read. If it returns another, that takes its place
+   */
+  RowTable(
+      Rows stored, CollectorTuning limits, Counters counters, Function<Row, @Nullable Row> update) {
+    this.update = update;
+    blocksRead = counters.get("index_blocks_read");
+    blocksWritten = counters.get("index_blocks_written");
     this.limits = limits.storage();
     store = new BlockStore(stored, this.limits.blockRows());
     cacheBytes = limits.cacheBytes();
@@ -50,7 +63,13 @@ final class RowTable {
   }
 
   @Nullable Row get(long id) {
-    return id < 0 ? null : blockOf(id).row(id);
+    Row row = id < 0 ? null : blockOf(id).row(id);
+    Row newer = row == null ? null : update.apply(row);
+    if (newer == null) {
+      return row;
+    }
+    put(newer);
+    return newer;
   }
 
   long idsOfBlock(long from, LongConsumer visitor) {
@@ -97,6 +116,7 @@ final class RowTable {
     Block block = cache.getAndMoveToLast(bound);
     if (block == null) {
       block = new Block(store, bound);
+      blocksRead.increment();
       cache.put(bound, block);
       cachedBytes += block.weight();
     }
@@ -117,6 +137,7 @@ final class RowTable {
     cachedBytes -= block.weight();
     block.packChanges();
     cachedBytes += block.weight();
+    blocksWritten.increment();
     if (block.hasChangedBy(limits.deltaShare())) {
       rewrite(block);
     } else {

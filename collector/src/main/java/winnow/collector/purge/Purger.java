@@ -1,10 +1,12 @@
 package winnow.collector.purge;
 
+import com.google.common.collect.Iterables;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import winnow.collector.index.CollectorTuning;
@@ -13,7 +15,6 @@ import winnow.collector.index.Index;
 import winnow.collector.index.Row;
 import winnow.collector.reading.IndexClient;
 import winnow.collector.reading.Reading;
-import winnow.collector.reading.ReclaimedLookup;
 import winnow.collector.reading.Records;
 import winnow.collector.reading.Viewpoint;
 import winnow.model.IdSet;
@@ -40,6 +41,12 @@ public final class Purger {
 
   /** About as many releases as three copies apply in one slice, when their blocks are cold. */
   private static final int RELEASES_A_SLICE = 32;
+
+  /** About as many as they park in one slice. */
+  private static final int PARKED_A_SLICE = 1_024;
+
+  /** A round takes on no further batch after so long, since newer small ones may be waiting. */
+  private static final long ROUND_MS = 500;
 
   private final Replica replica;
   private final Index index;
@@ -103,8 +110,7 @@ public final class Purger {
         return;
       }
       List<DeadRows.Batch> batches = nextRound(ready);
-      more = batches.size() < ready.size();
-      new Round(batches).run();
+      more = new Round(batches).run(restOfFirstSet(ready, batches)) < ready.size();
     }
   }
 
@@ -121,12 +127,22 @@ public final class Purger {
     return chosen;
   }
 
+  private static List<DeadRows.Batch> restOfFirstSet(
+      List<DeadRows.Batch> ready, List<DeadRows.Batch> chosen) {
+    Set<DeadRows.Batch> taken = Set.copyOf(chosen);
+    return ready.stream()
+        .takeWhile(batch -> batch.executedAt() == ready.getFirst().executedAt())
+        .filter(batch -> !taken.contains(batch))
+        .toList();
+  }
+
   private final class Round {
     private final List<DeadRows.Batch> batches;
     private final long due;
     private final Viewpoint view;
     private final LongArrayList referrers = new LongArrayList();
     private final LongArrayList referents = new LongArrayList();
+    private long collected;
 
     Round(List<DeadRows.Batch> batches) {
       this.batches = batches;
@@ -136,13 +152,27 @@ public final class Purger {
       view = new Viewpoint(executedAt, 0, true, dueMs(batches.getFirst()) + deadlineMs);
     }
 
-    void run() {
+    /**
+     * Each round asks the partitions of its referents, which for a large set are all. So it goes on
+     * through the set's further batches while it has room. Returns how many batches it released.
+     */
+    int run(List<DeadRows.Batch> further) {
       Reading reading = new Reading(replica, index, view, "purge_rows_read");
-      for (DeadRows.Batch batch : batches) {
+      long endMs = replica.loop().millis() + ROUND_MS;
+      LongArrayList names = new LongArrayList();
+      for (DeadRows.Batch batch : Iterables.concat(batches, further)) {
+        if (names.size() >= batches.size() && (isNearlyFull() || replica.loop().millis() > endMs)) {
+          break;
+        }
         index.dead().ids(batch.name()).forEach(id -> collect(reading, id));
+        names.add(batch.name());
       }
-      long[] names = batches.stream().mapToLong(DeadRows.Batch::name).toArray();
-      replica.awaitPosition(release(names));
+      replica.awaitPosition(release(names.toLongArray()));
+      return names.size();
+    }
+
+    private boolean isNearlyFull() {
+      return collected >= (REFERENCES_A_ROW - 1L) * batchSize;
     }
 
     /**
@@ -150,8 +180,8 @@ public final class Purger {
      * as it receives, so charging the sender comes to the same. The sweeps of what is released
      * share a queue with ordinary orphans, so until its deadline a large release waits for them.
      */
-    private void payFor(int releases) {
-      for (int slice = 0; slice < releases / RELEASES_A_SLICE; slice++) {
+    private void payFor(long slices) {
+      for (long slice = 0; slice < slices; slice++) {
         while (overdueMs() < 0 && sweepsAreBehind.getAsBoolean()) {
           replica.loop().sleep(Records.gatherMs(replica));
         }
@@ -166,7 +196,15 @@ public final class Purger {
     private void collect(Reading reading, long id) {
       Row row = reading.dead(id);
       if (row != null) {
-        reading.referents(row, referent -> collect(id, referent));
+        // By the safety rule, every referrer of a reclaimed object is reclaimed.
+        long[] dead = row.referrers().inline();
+        reading.referents(
+            row,
+            referent -> {
+              if (Arrays.binarySearch(dead, referent) < 0) {
+                collect(id, referent);
+              }
+            });
       }
     }
 
@@ -175,6 +213,7 @@ public final class Purger {
       if (!local || !replica.reclaimed().contains(referent)) {
         referrers.add(referrer);
         referents.add(referent);
+        collected++;
         if (referents.size() >= REFERENCES_A_ROW * batchSize) {
           release(new long[0]);
         }
@@ -183,7 +222,15 @@ public final class Purger {
 
     /** Puts the collected references in the log, and returns a TID that covers them. */
     private long release(long[] purged) {
-      List<CollectorRecord.Released> released = toSurvivors();
+      long[] targets = referents.toLongArray();
+      long[] sources = referrers.toLongArray();
+      referrers.clear();
+      referents.clear();
+      LongArrays.radixSort(targets, sources);
+      SurvivorLookup.Survivors survivors =
+          SurvivorLookup.among(IdSet.of(targets), due, copies, view.inBackground(false));
+      List<CollectorRecord.Released> released = ofSurvivors(survivors.ids(), targets, sources);
+      long slices = survivors.rowsToRead() / RELEASES_A_SLICE + released.size() / PARKED_A_SLICE;
       replica.counters().get("survivors_released").add(released.size());
       long tid = 0;
       int from = 0;
@@ -193,7 +240,7 @@ public final class Purger {
         if (to > from || finished.length > 0) {
           var record =
               new CollectorRecord.Release(List.copyOf(released.subList(from, to)), finished, due);
-          payFor(to - from);
+          payFor(slices * (to - from) / Math.max(1, released.size()));
           tid = replica.cluster().submit(record);
         }
         from = to;
@@ -201,16 +248,9 @@ public final class Purger {
       return tid;
     }
 
-    private List<CollectorRecord.Released> toSurvivors() {
-      long[] to = referents.toLongArray();
-      long[] from = referrers.toLongArray();
-      referrers.clear();
-      referents.clear();
-      LongArrays.radixSort(to, from);
-      IdSet targets = IdSet.of(to);
-      IdSet survivors =
-          targets.without(ReclaimedLookup.among(targets, copies, view.inBackground(false)));
-
+    /** The references go from {@code from} to {@code to}, and are sorted by the latter. */
+    private static List<CollectorRecord.Released> ofSurvivors(
+        IdSet survivors, long[] to, long[] from) {
       List<CollectorRecord.Released> released = new ArrayList<>();
       int first = 0;
       for (long survivor : survivors.toArray()) {

@@ -12,6 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import winnow.collector.index.trash.Mark;
 import winnow.model.Rank;
+import winnow.runtime.Counters;
 
 class RowTableTest {
   private static final int IDS = 20_000;
@@ -23,7 +24,7 @@ class RowTableTest {
   @CsvSource({"0, 1", "60000, 1", "10000000, 1", "0, 9000000000000", "60000, 9000000000000"})
   void itReadsLikeOneMapAndAFlushStoresAllOfIt(int cacheBytes, long stride) {
     var limits = new CollectorTuning(1, 1, 1, 1, 1, 1, 1, 1, cacheBytes);
-    var table = new RowTable(stored, limits);
+    var table = new RowTable(stored, limits, new Counters(), _ -> null);
     var random = new SplittableRandom(cacheBytes);
     NavigableMap<Long, Long> uses = new TreeMap<>();
 
@@ -47,7 +48,8 @@ class RowTableTest {
         table.flush();
         assertThat(flushed(0)).isEqualTo(uses);
         assertThat(flushed(first * stride)).isEqualTo(uses.tailMap(first * stride));
-        table = random.nextBoolean() ? table : new RowTable(stored, limits);
+        table =
+            random.nextBoolean() ? table : new RowTable(stored, limits, new Counters(), _ -> null);
       }
     }
   }
@@ -77,7 +79,7 @@ class RowTableTest {
   }
 
   private RowTable filled() {
-    var table = new RowTable(stored, CollectorTuning.STANDARD);
+    var table = new RowTable(stored, CollectorTuning.STANDARD, new Counters(), _ -> null);
     LongStream.range(0, IDS).forEach(i -> table.put(row(i * FAR, 1, 1)));
     table.flush();
     return table;

@@ -1,8 +1,10 @@
 package winnow.model.view;
 
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import winnow.model.IdSet;
 import winnow.model.Rank;
+import winnow.model.log.CollectorRecord;
 import winnow.model.log.JudgeRecord.Judged;
 
 /** One index partition's rows that are not purged. */
@@ -36,6 +38,11 @@ public interface IndexView extends View<IndexView.Row> {
 
   /** Every id with a queue entry that no saved cursor has passed, due or not. */
   IdSet queued();
+
+  /**
+   * Visits the releases that this copy has taken from the log, and may not have in its rows yet.
+   */
+  void forEachParked(Consumer<CollectorRecord.Released> visitor);
 
   Judged judged();
 

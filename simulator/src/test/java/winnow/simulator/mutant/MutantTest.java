@@ -45,6 +45,7 @@ class MutantTest {
     return Stream.of(
             ToldMutants.ALL,
             JudgeMutants.TOLD,
+            PurgeMutants.TOLD,
             PrepareMutants.TOLD,
             UndoMutants.TOLD,
             CatchUpMutants.TOLD,

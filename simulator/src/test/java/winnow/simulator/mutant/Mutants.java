@@ -142,7 +142,8 @@ final class Mutants {
               "chunk_range_forgotten",
               drop("collector/index/LinkEditor", "ranges.remove(new ChunkName(owner, bound));")),
           new Mutant(
-              "coverage_wording", drop("audit/Comparison", "willVisit.addAll(found.targets());")),
+              "coverage_wording",
+              drop("audit/Comparison", "willVisit.addAll(found.targets().and(toBeReleased));")),
           new Mutant(
               "cursor_waits",
               swap("collector/sweep/Backlog", "unsettled.isEmpty() ? taken", "true ? taken")),

@@ -1,0 +1,59 @@
+package winnow.simulator.mutant;
+
+import static winnow.simulator.mutant.Edits.INDEX;
+import static winnow.simulator.mutant.Edits.drop;
+import static winnow.simulator.mutant.Edits.swap;
+
+import java.util.List;
+import winnow.simulator.mutant.ToldMutants.Told;
+
+/** The rules of parked releases. */
+final class PurgeMutants {
+  private static final String PARKED = "collector/index/ParkedReleases";
+  private static final String UNSEEN = "noReaderAndNoAuditSeesThatTheyAreParked";
+  private static final String MARKED = "aMarkedSurvivorIsQueuedAtOnce";
+
+  static final List<Told> TOLD =
+      List.of(
+          told(
+              "park_large_sets",
+              swap(INDEX, "parking.park(tid, references, due)", "references"),
+              "eachBlockIsWrittenAboutOnce",
+              "blocks written"),
+          told(
+              "parked_on_read",
+              swap(INDEX, "this::afterParkedReleases", "_ -> null"),
+              UNSEEN,
+              "referrers"),
+          told(
+              "parked_audited",
+              drop("audit/Comparison", "excused.addAll(parked.referrers());"),
+              "theyOutlastTheRowsOfTheirReferrers",
+              "findings"),
+          told(
+              "parked_durable",
+              drop(PARKED, "forEachIn(stored, this::hold);"),
+              "theyOutlastARestart",
+              "referrers"),
+          told(
+              "parked_bounded",
+              drop(PARKED, " || !memory.tryResize(total * BYTES_A_REFERENCE)"),
+              "aCopyParksNoMoreThanItsMemoryAllows",
+              "parked"),
+          told(
+              "park_only_unmarked",
+              swap("collector/index/ReleaseParking", "marks.of(row).isNone()", "true"),
+              MARKED,
+              "survivors queued"),
+          told(
+              "filter_has_row_marks",
+              drop("collector/index/MarkFilter", "note(detach.ids());"),
+              MARKED,
+              "survivors queued"));
+
+  private PurgeMutants() {}
+
+  private static Told told(String rule, Mutant.Edit edit, String story, String symptom) {
+    return new Told(new Mutant(rule, edit), "ParkedReleaseStoriesTest", story, symptom);
+  }
+}
