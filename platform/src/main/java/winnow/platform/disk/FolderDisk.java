@@ -80,6 +80,11 @@ public final class FolderDisk implements Disk, AutoCloseable {
     var _ = flusher.scheduleWithFixedDelay(this::flushSome, 1, 1, TimeUnit.SECONDS);
   }
 
+  /** Makes all compactions in this process give way to its other threads, and to other processes. */
+  public static void lowerCompactionPriority() {
+    Rocks.lowerCompactionPriority();
+  }
+
   /** Where the node with this folder keeps its tables and files. */
   public static Path dataFolder(Path folder) {
     return folder.toAbsolutePath().normalize().resolve("data");

@@ -31,8 +31,6 @@ final class Rocks implements AutoCloseable {
 
   static {
     loadLibrary();
-    // Compactions give way to the loops that answer reads.
-    Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);
   }
 
   private final Cache cache;
@@ -57,6 +55,10 @@ final class Rocks implements AutoCloseable {
         .setMaxFileOpeningThreads(2);
     boundMemory();
     boundSpace();
+  }
+
+  static void lowerCompactionPriority() {
+    Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);
   }
 
   Options options() {

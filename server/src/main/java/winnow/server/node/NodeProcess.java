@@ -137,6 +137,10 @@ public final class NodeProcess {
                 node.share().lanes(),
                 (long) node.share().tablesMib(node.role()) << 20,
                 NodeProcess::halt));
+    // No commit waits for a collector's loops, and its purge waits for its compactions.
+    if (node.role() == Role.STORE || node.role() == Role.LEDGER) {
+      FolderDisk.lowerCompactionPriority();
+    }
     Usage.report(host, node.dir());
     reportSettings(host);
     if (holdsData()) {
