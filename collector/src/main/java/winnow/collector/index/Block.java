@@ -32,11 +32,11 @@ final class Block {
   private final List<@Nullable Row> changedRows = new ArrayList<>();
   private int changedBytes;
 
-  Block(BlockStore store, long bound) {
-    this.bound = bound;
+  Block(BlockStore store, BlockStore.Stored stored) {
+    bound = stored.bound();
     boundBefore = store.boundBefore(bound);
-    base = store.base(bound);
-    delta = store.delta(bound);
+    base = stored.base();
+    delta = stored.delta();
     deltaIsStored = delta.count() > 0;
     this.store = store;
   }

@@ -52,6 +52,7 @@ public final class Index {
   private final Dates dates;
   private final Marks marks;
   private final RowTable rows;
+  private final SearchCache searchCache;
   private final LinkEditor referents;
   private final LinkEditor referrers;
   private final DueTimes dueTimes;
@@ -85,6 +86,7 @@ public final class Index {
 
     parked = new ParkedReleases(stored, replica.counters(), spare);
     rows = new RowTable(stored, limits, replica.counters(), this::afterParkedReleases);
+    searchCache = new SearchCache(replica.loop(), rows, spare, limits.cacheBytes());
     referents = new LinkEditor(stored, LinkChunks.REFERENTS, limits);
     referrers = new LinkEditor(stored, LinkChunks.REFERRERS, limits);
     dueTimes = new DueTimes(stored);
@@ -111,6 +113,10 @@ public final class Index {
    */
   public long idsOfBlock(long from, LongConsumer visitor) {
     return rows.idsOfBlock(from, visitor);
+  }
+
+  public SearchCache searchCache() {
+    return searchCache;
   }
 
   public Alarm alarm() {
@@ -221,6 +227,7 @@ public final class Index {
     dead.close();
     released.close();
     parked.close();
+    searchCache.close();
     marks.filter().stop();
   }
 
@@ -435,14 +442,13 @@ public final class Index {
   }
 
   private void purge(long id) {
-    Row row = rows.get(id);
+    Row row = rows.remove(id);
     if (row != null) {
       Mark mark = marks.of(row);
       departures.purged(id, marks.knownCommit(mark.commit()), mark.top() == id);
       marks.purged(row);
       referents.clear(id, row.referents());
       referrers.clear(id, row.referrers());
-      rows.remove(id);
       census.rowRemoved();
     }
   }

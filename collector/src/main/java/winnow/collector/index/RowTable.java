@@ -21,14 +21,29 @@ import winnow.runtime.KeyValueReader;
  * saved in the block's delta, and the block is rewritten only when that has grown.
  */
 final class RowTable {
+  /** Reading ahead starts once so many blocks in a row have been missed. */
+  private static final int LEAST_STREAK = 4;
+
+  private static final int MOST_READ_AHEAD = 64;
+
+  /** The cache has this much for each block that is read ahead, which is over twice the largest. */
+  private static final int BYTES_A_ROW_AHEAD = 128;
+
   private final BlockStore store;
   private final CollectorTuning.Storage limits;
   private final int cacheBytes;
+  private final int mostAhead;
   private final Function<Row, @Nullable Row> update;
   private final Long2ObjectLinkedOpenHashMap<Block> cache = new Long2ObjectLinkedOpenHashMap<>();
   private final LongAdder blocksRead;
   private final LongAdder blocksWritten;
   private long cachedBytes;
+  private long extraBytes;
+
+  /** The bound of the last block that was read for a row, and how many were read in a row. */
+  private long lastRead = -1;
+
+  private int streak;
   private @Nullable Block open;
 
   /**
@@ -42,6 +57,7 @@ final class RowTable {
     this.limits = limits.storage();
     store = new BlockStore(stored, this.limits.blockRows());
     cacheBytes = limits.cacheBytes();
+    mostAhead = Math.min(MOST_READ_AHEAD, cacheBytes / BYTES_A_ROW_AHEAD / this.limits.blockRows());
   }
 
   /** Up to {@code limit} flushed rows, ascending from {@code from}. */
@@ -82,8 +98,19 @@ final class RowTable {
     set(row.id(), row);
   }
 
-  void remove(long id) {
-    set(id, null);
+  /** Returns the row as it was stored, or null if there was none. */
+  @Nullable Row remove(long id) {
+    Row row = blockOf(id).row(id);
+    if (row != null) {
+      set(id, null);
+    }
+    return row;
+  }
+
+  /** Lets the cache be larger than usual by so much. */
+  void setExtraBytes(long bytes) {
+    extraBytes = bytes;
+    shrink();
   }
 
   void flush() {
@@ -102,24 +129,53 @@ final class RowTable {
 
   private Block blockOf(long id) {
     if (open == null || !open.covers(id)) {
-      while (cachedBytes > cacheBytes) {
-        Block oldest = cache.get(cache.firstLongKey());
-        save(oldest);
-        forget(oldest);
+      shrink();
+      long bound = store.boundOf(id);
+      if (!cache.containsKey(bound)) {
+        readAheadIfInOrder(bound);
       }
-      open = load(store.boundOf(id));
+      open = load(bound);
     }
     return open;
   }
 
+  private void shrink() {
+    while (cachedBytes > cacheBytes + extraBytes) {
+      Block oldest = cache.get(cache.firstLongKey());
+      save(oldest);
+      forget(oldest);
+    }
+  }
+
   private Block load(long bound) {
     Block block = cache.getAndMoveToLast(bound);
-    if (block == null) {
-      block = new Block(store, bound);
-      blocksRead.increment();
-      cache.put(bound, block);
-      cachedBytes += block.weight();
+    return block == null ? hold(store.read(bound)) : block;
+  }
+
+  /** It reads as many blocks ahead as it has read in order, so it wastes half at most. */
+  private void readAheadIfInOrder(long bound) {
+    long before = store.boundBefore(bound);
+    for (int skipped = 0; before > lastRead && skipped < streak && cache.containsKey(before); skipped++) {
+      before = store.boundBefore(before);
     }
+    streak = before <= lastRead && lastRead < bound ? Math.min(streak + 1, mostAhead) : 0;
+    lastRead = bound;
+    if (streak >= LEAST_STREAK) {
+      for (BlockStore.Stored stored : store.readFrom(bound, streak)) {
+        lastRead = stored.bound();
+        if (cache.getAndMoveToLast(lastRead) == null) {
+          hold(stored);
+        }
+      }
+      streak *= 2;
+    }
+  }
+
+  private Block hold(BlockStore.Stored stored) {
+    Block block = new Block(store, stored);
+    blocksRead.increment();
+    cache.put(block.bound(), block);
+    cachedBytes += block.weight();
     return block;
   }
 

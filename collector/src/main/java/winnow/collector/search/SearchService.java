@@ -142,6 +142,9 @@ public final class SearchService {
   private SearchCalls.Followed follow(SearchCalls.Follow request) {
     Reading reading = new Reading(replica, index, request.view());
     int orderedIds = index.limits().spreading().orderedIds();
+    if (request.view().background() && request.ids().size() >= orderedIds) {
+      index.searchCache().grow();
+    }
     return new LocalWalk(replica, reading, request, trails.open(request), orderedIds).run(trails);
   }
 

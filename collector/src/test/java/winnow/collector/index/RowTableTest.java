@@ -1,5 +1,6 @@
 package winnow.collector.index;
 
+import java.util.concurrent.atomic.LongAdder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -21,7 +22,7 @@ class RowTableTest {
   private final Unbuffered stored = new Unbuffered();
 
   @ParameterizedTest
-  @CsvSource({"0, 1", "60000, 1", "10000000, 1", "0, 9000000000000", "60000, 9000000000000"})
+  @CsvSource({"0, 1", "60000, 1", "200000, 1", "10000000, 1", "0, 9000000000000", "60000, 9000000000000"})
   void itReadsLikeOneMapAndAFlushStoresAllOfIt(int cacheBytes, long stride) {
     var limits = new CollectorTuning(1, 1, 1, 1, 1, 1, 1, 1, cacheBytes);
     var table = new RowTable(stored, limits, new Counters(), _ -> null);
@@ -64,6 +65,23 @@ class RowTableTest {
 
     assertThat(flushed(0)).hasSize(IDS / 100);
     assertThat(stored.keys('m', 'm')).isLessThanOrEqualTo(4);
+  }
+
+  @Test
+  void onlyReadsInTheOrderOfIdsReadAhead() {
+    filled();
+    Counters counters = new Counters();
+    LongAdder read = counters.get("index_blocks_read");
+    var table = new RowTable(stored, CollectorTuning.STANDARD, counters, _ -> null);
+
+    LongStream.of(9_000, 7_000, 8_000, 5_000, 6_000).forEach(i -> table.get(i * FAR));
+    assertThat(read.sumThenReset()).isEqualTo(5);
+
+    long from = 0;
+    for (int block = 0; block < 6; block++) {
+      from = table.idsOfBlock(from, _ -> {});
+    }
+    assertThat(read.sum()).isBetween(7L, 12L);
   }
 
   @Test

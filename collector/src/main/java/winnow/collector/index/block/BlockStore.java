@@ -1,5 +1,8 @@
 package winnow.collector.index.block;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -20,6 +23,9 @@ import winnow.runtime.Keys;
  * memory, and so a block is found by a lookup, which costs much less than a seek.
  */
 public final class BlockStore {
+  /** One block, as it is stored. */
+  public record Stored(long bound, PackedRows base, PackedRows delta) {}
+
   /** The bound of the last block, which exists even if nothing is stored. */
   public static final long LAST = Long.MAX_VALUE;
 
@@ -79,12 +85,33 @@ public final class BlockStore {
     return index == 0 ? -1 : bounds.getLong(index - 1);
   }
 
-  public PackedRows base(long bound) {
-    return open(stored.get(Keys.of(BASE, bound)));
+  public Stored read(long bound) {
+    return new Stored(
+        bound, open(stored.get(Keys.of(BASE, bound))), open(stored.get(Keys.of(DELTA, bound))));
   }
 
-  public PackedRows delta(long bound) {
-    return open(stored.get(Keys.of(DELTA, bound)));
+  /** Up to so many blocks from this one on. A scan reads the disk in long pieces. */
+  public List<Stored> readFrom(long bound, int most) {
+    int first = indexOf(bound);
+    LongList wanted = bounds.subList(first, Math.min(first + most, bounds.size()));
+    Long2ObjectMap<byte[]> bases = readAll(BASE, wanted);
+    Long2ObjectMap<byte[]> deltas = readAll(DELTA, wanted);
+    return wanted
+        .longStream()
+        .mapToObj(each -> new Stored(each, open(bases.get(each)), open(deltas.get(each))))
+        .toList();
+  }
+
+  private Long2ObjectMap<byte[]> readAll(char kind, LongList wanted) {
+    Long2ObjectMap<byte[]> found = new Long2ObjectOpenHashMap<>();
+    long last = wanted.getLong(wanted.size() - 1);
+    byte[] end = last == LAST ? Keys.after(kind) : Keys.of(kind, last + 1);
+    try (KeyValueReader.Scan scan = stored.scan(Keys.of(kind, wanted.getLong(0)), end)) {
+      while (scan.next()) {
+        found.put(Keys.number(scan.key(), 0), scan.value());
+      }
+    }
+    return found;
   }
 
   public void putDelta(long bound, PackedRows delta) {
