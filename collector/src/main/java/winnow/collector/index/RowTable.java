@@ -155,7 +155,9 @@ final class RowTable {
   /** It reads as many blocks ahead as it has read in order, so it wastes half at most. */
   private void readAheadIfInOrder(long bound) {
     long before = store.boundBefore(bound);
-    for (int skipped = 0; before > lastRead && skipped < streak && cache.containsKey(before); skipped++) {
+    for (int skipped = 0;
+        before > lastRead && skipped < streak && cache.containsKey(before);
+        skipped++) {
       before = store.boundBefore(before);
     }
     streak = before <= lastRead && lastRead < bound ? Math.min(streak + 1, mostAhead) : 0;

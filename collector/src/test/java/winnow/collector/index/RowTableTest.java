@@ -1,12 +1,12 @@
 package winnow.collector.index;
 
-import java.util.concurrent.atomic.LongAdder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,7 +22,14 @@ class RowTableTest {
   private final Unbuffered stored = new Unbuffered();
 
   @ParameterizedTest
-  @CsvSource({"0, 1", "60000, 1", "200000, 1", "10000000, 1", "0, 9000000000000", "60000, 9000000000000"})
+  @CsvSource({
+    "0, 1",
+    "60000, 1",
+    "200000, 1",
+    "10000000, 1",
+    "0, 9000000000000",
+    "60000, 9000000000000"
+  })
   void itReadsLikeOneMapAndAFlushStoresAllOfIt(int cacheBytes, long stride) {
     var limits = new CollectorTuning(1, 1, 1, 1, 1, 1, 1, 1, cacheBytes);
     var table = new RowTable(stored, limits, new Counters(), _ -> null);

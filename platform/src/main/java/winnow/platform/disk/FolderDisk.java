@@ -80,7 +80,9 @@ public final class FolderDisk implements Disk, AutoCloseable {
     var _ = flusher.scheduleWithFixedDelay(this::flushSome, 1, 1, TimeUnit.SECONDS);
   }
 
-  /** Makes all compactions in this process give way to its other threads, and to other processes. */
+  /**
+   * Makes all compactions in this process give way to its other threads, and to other processes.
+   */
   public static void lowerCompactionPriority() {
     Rocks.lowerCompactionPriority();
   }

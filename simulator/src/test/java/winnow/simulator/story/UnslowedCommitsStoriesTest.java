@@ -42,7 +42,7 @@ class UnslowedCommitsStoriesTest {
 
   @Test
   void aBurstFromOneCommit() {
-    long folder = load.newHomeOf(6_000, 50);
+    long folder = load.newHomeOf(12_000, 50);
     startLoad(Bottleneck.RELEASES);
     load.empty(folder);
     assertALagAndNoSlowing();
