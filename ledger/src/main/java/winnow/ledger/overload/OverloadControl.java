@@ -184,6 +184,10 @@ final class OverloadControl {
       return slowdown.limit();
     }
     double lateness = (double) front.lagMs() / stage.patienceMs;
+    if (stage == Stage.PURGING) {
+      // A store frees the ripest space first, not the oldest, so its front's speed says little.
+      return slowdown.before() / lateness;
+    }
     double share = Math.max(LEAST_SHARE, Math.pow(2, (1 - lateness) / 3));
     return managed(stage, front).map(rate -> rate * share).orElse((double) slowdown.limit());
   }
