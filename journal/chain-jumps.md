@@ -25,3 +25,18 @@ In the first, the lanes used 2.3 s of CPU and the JIT compiler 7 s, and the benc
 The walks read 1.5 rows for each link, or 3 in a list that is linked both ways. It has not run on separate machines, or in a database much larger than the chain.
 
 **The audit had the same problem.** It took a turn of the pacer for each link, and a build over 600,000 links had not ended after eight minutes. Small steps now skip the pacer, and it took 474 s, until it got [shortcuts](sifts.md).
+
+## When to scan
+
+"It wastes at most what the slow way was taking" was true of the time, and not of the work: every collector scans while one walks. A chain of 30,000 links had the whole index scanned.
+
+| option | why, or why not |
+| --- | --- |
+| Scan once the walk has taken as long as one worker's share of the scan | The work is still that of the walk times the workers |
+| Scan once the walk has cost as much processor time as the whole scan | At 14 billion objects that is hours of walking, so a chain that met the ten minutes would miss them |
+| **The same, but after 100 s at most, and at once for work that is 100 s overdue** | A chain is at most 100 s later than it was. The second clause is for many short chains in a row, of which none would scan by itself |
+
+`ScanPermit` takes a hop for 256 scanned objects. That is an estimate, which counts the walks from the samples too. A sift that runs out of rows on a chain also scans, since it would otherwise be given up.
+In `ScanCostTest`, 400 links beside 320,000 live objects went from about 46,000 rows read by surveys to none, and so did a sift of 200.
+On real processes on four shared cores, 30,000 links beside 12 million objects went 8 s after the drop, with 2 rows read for each link and no scan.
+A scan at 14 billion objects has never run. Its sample of all the live chains may not fit the coordinator, so the manual's deepest chain counts on the walk alone: 600 s at 2,600 links a second.

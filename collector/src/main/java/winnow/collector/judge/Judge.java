@@ -234,6 +234,7 @@ public final class Judge {
         index.alarm(),
         copies.forOneSweep(),
         index.limits(),
+        index.marks().judged().reachable(),
         new Viewpoint(position, position, paced, dueMs, new Lens(Lens.Side.PAST, tid, 0)),
         verdicts.newName(),
         position,

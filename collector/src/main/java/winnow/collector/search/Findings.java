@@ -21,6 +21,8 @@ final class Findings {
   /** The partitions where long climbs have left claims. */
   final Set<Integer> claimedIn = new TreeSet<>();
 
+  final ScanPermit scan = new ScanPermit();
+
   /** The floods whose marks workers hold. */
   final List<DistributedWalk> spread = new ArrayList<>();
 

@@ -139,6 +139,7 @@ final class PartitionedWalk {
       SearchCalls.Followed reply = arrival.reply().await();
       busy.remove(arrival.partition());
       inbox(arrival.partition()).answered(reply);
+      findings.scan.count(Math.max(0, arrival.depth() - depth));
       depth = Math.max(depth, arrival.depth());
       asked += reply.visited().size() + reply.pairs().length / 2;
       if (!absorb(reply, course)) {
@@ -154,7 +155,8 @@ final class PartitionedWalk {
 
   /** The way from an anchor is found among what was visited, so that must have no gaps. */
   private boolean spread(IdSet seeds, Course course, boolean mayJump) {
-    DistributedWalk flood = new DistributedWalk(context, along, seeds, findings.members, mayJump);
+    DistributedWalk flood =
+        new DistributedWalk(context, along, seeds, findings.members, findings.scan, mayJump);
     findings.spread.add(flood);
     IntStream.range(0, context.replica().partitions()).forEach(findings.claimedIn::add);
     SearchCalls.Followed all = flood.run(objects -> findings.walked = objects);
@@ -162,6 +164,7 @@ final class PartitionedWalk {
       return spread(seeds, course, false);
     }
     depth += flood.depth();
+    findings.scan.count(flood.depth());
     return absorb(all, course);
   }
 

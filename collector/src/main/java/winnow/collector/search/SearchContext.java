@@ -15,6 +15,7 @@ import winnow.runtime.Unavailable;
 /**
  * One sweep's view of the index, or the judge's: what all parts of its search share.
  *
+ * @param objects about how many the database has
  * @param startedAt its age at the ledger, which it keeps from one attempt to the next
  * @param ceiling a flood toward the root ends at an object that ranks lower
  * @param wanted turns false once the sweep can find nothing. It may not wait
@@ -25,6 +26,7 @@ public record SearchContext(
     Alarm alarm,
     IndexClient copies,
     CollectorTuning limits,
+    long objects,
     Viewpoint view,
     long sweep,
     long startedAt,
@@ -34,17 +36,17 @@ public record SearchContext(
 
   public SearchContext with(Viewpoint other) {
     return new SearchContext(
-        replica, alarm, copies, limits, other, sweep, startedAt, ceiling, wanted, ranks);
+        replica, alarm, copies, limits, objects, other, sweep, startedAt, ceiling, wanted, ranks);
   }
 
   public SearchContext loggingTo(RankLog other) {
     return new SearchContext(
-        replica, alarm, copies, limits, view, sweep, startedAt, ceiling, wanted, other);
+        replica, alarm, copies, limits, objects, view, sweep, startedAt, ceiling, wanted, other);
   }
 
   SearchContext below(Rank other) {
     return new SearchContext(
-        replica, alarm, copies, limits, view, sweep, startedAt, other, wanted, ranks);
+        replica, alarm, copies, limits, objects, view, sweep, startedAt, other, wanted, ranks);
   }
 
   /** Whether the sweep's horizon is still inside the grace window. */

@@ -201,7 +201,12 @@ final class SharedReferentSearch {
         reply -> {
           halt = reply.halt();
           listener.accept(reply);
-          if (!surveying && isOnAChain(flood, limits)) {
+          // Without shortcuts it would now be given up, though it may only be long.
+          boolean isSpent = flood.rowsVisited() > mostRows[0];
+          if (!surveying
+              && isOnAChain(flood, limits)
+              && (isSpent || findings.scan.isGiven(context, 0))) {
+            mostRows[0] += flood.rowsVisited();
             surveying = true;
             context.replica().counters().get("searches_surveyed").increment();
             context.replica().loop().fork(this::survey);

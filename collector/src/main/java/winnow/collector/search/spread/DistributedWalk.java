@@ -9,6 +9,7 @@ import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.collector.index.CollectorTuning;
+import winnow.collector.search.ScanPermit;
 import winnow.collector.search.SearchCalls.Along;
 import winnow.collector.search.SearchCalls.Followed;
 import winnow.collector.search.SearchCalls.Halt;
@@ -49,6 +50,7 @@ public final class DistributedWalk {
   private final IdSet dead;
   private final Outbox seeds;
   private final boolean adopted;
+  private final ScanPermit scan;
   private final boolean mayJump;
   private final Joiner joiner;
   private boolean surveys;
@@ -67,9 +69,15 @@ public final class DistributedWalk {
    * @param mayJump false to begin anew, and to visit each link of a chain only after the one before
    */
   public DistributedWalk(
-      SearchContext context, Along along, IdSet from, IdSet dead, boolean mayJump) {
+      SearchContext context,
+      Along along,
+      IdSet from,
+      IdSet dead,
+      ScanPermit scan,
+      boolean mayJump) {
     this.context = context;
     this.dead = dead;
+    this.scan = scan;
     this.mayJump = mayJump;
     joiner = new Joiner(context.limits().mostShared());
     loop = context.replica().loop();
@@ -207,7 +215,11 @@ public final class DistributedWalk {
     CollectorTuning.Spreading limits = context.limits().spreading();
     long visited = reports.stream().mapToLong(Report::visited).sum();
     boolean narrow = visited / NARROW / limits.sampleEvery() < depth;
-    if (mayJump && !surveys && narrow && depth > limits.roundTrips()) {
+    if (mayJump
+        && !surveys
+        && narrow
+        && depth > limits.roundTrips()
+        && scan.isGiven(context, depth)) {
       surveys = true;
       context.replica().counters().get("searches_surveyed").increment();
     }
