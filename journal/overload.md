@@ -14,8 +14,8 @@ The guess was the pacer. It was wrong: once reclaiming had stopped, hardly any p
 | the same | 350,000 | about 2,100, never slowed | 34 s at worst, then 7 to 12 s |
 
 In the first two runs, one detach of a few thousand objects was judged alone for a minute, probably because it had just under 256 tops, which are searched one after another. That is not mended, and the larger libraries do not meet it, so the rows are not a clean comparison.
-The judge never recovered from that minute, even with commits nearly stopped. Each row came with its changes through the newest commit, so a batch was full after a few commits. `BatchSpan` looks only about as far as the last full batch got.
-Reading a row still walks all its unjudged changes, so a backlog of many minutes on hot objects may have the same effect.
+The judge never recovered from that minute, even with commits nearly stopped. Each row came with its changes through the newest commit, so a batch was full after a few commits. `BatchSpan` looked only about as far as the last full batch got.
+[A fuller repair](judge-catching-up.md) has since replaced it.
 
 Also, every round of 32 releases or more waited up to three minutes for sweeps that were behind, which under overload they always are. That was read in the code. A round of small sets now waits 10 s.
 
@@ -37,3 +37,9 @@ In the simulator, with commits about three times as fast as one stage:
 A new leader first took the commits before its term to have come at its own current limit. That fed the limit into itself, and it sank to its floor. It now takes the limit that it inherited.
 
 The purge lag rose to over 160 s in the last two runs, and fell only in a few steps. A limit from that front's speed would have cut commits to a tenth, so purging's limit follows the lag alone.
+That limit has not yet bound in any run.
+
+## On real processes
+
+One run was slowed, for the judge, while a test run shared its four cores. Within 15 s the limit fell to 1,579, and commits from 1,470 a second to about 350. The limit then rose evenly to 7,900 over 100 s.
+The reclaim lag was about 16 s at worst, and 523 attempts of 900 clients were turned away. The cut was deeper than needed: a stage that shares its cores with commits manages far more once they slow.
