@@ -41,7 +41,7 @@ final class Findings {
   /** Whether a bounded Extend has stopped at referents that it could not decide. */
   boolean tangled;
 
-  /** Whether a sift has found nothing dead, or given up. Another would only waste as much. */
+  /** Whether a sift has spent much on nothing dead, or given up. Another would do the same. */
   boolean siftedInVain;
 
   /**

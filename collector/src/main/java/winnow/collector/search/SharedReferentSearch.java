@@ -88,12 +88,20 @@ final class SharedReferentSearch {
   static boolean run(SearchContext context, Findings findings, IdSet from) {
     context.replica().counters().get("searches_sifted").increment();
     long before = findings.members.size();
+    long anchoredBefore = findings.anchored.size();
     Outcome outcome = new SharedReferentSearch(context.below(Rank.BOTTOM), findings).decide(from);
     if (outcome == Outcome.GIVEN_UP) {
       outcome = new SharedReferentSearch(context.below(findings.lowest), findings).decide(from);
     }
 
-    findings.siftedInVain = outcome != Outcome.CLAIMED && findings.members.size() == before;
+    // One referent that turns out alive says nothing of the next, unless that was costly to learn.
+    long anchored = findings.anchored.size();
+    boolean keptCheaply =
+        outcome == Outcome.DECIDED
+            && anchored > anchoredBefore
+            && anchored < context.limits().quickRows();
+    findings.siftedInVain =
+        outcome != Outcome.CLAIMED && findings.members.size() == before && !keptCheaply;
     return outcome != Outcome.GIVEN_UP;
   }
 
@@ -162,9 +170,10 @@ final class SharedReferentSearch {
             Along.ABOVE,
             from,
             shortcuts.along(),
-            ids -> ids.without(findings.members),
+            this::undecided,
             reply -> {
               anchors.addAll(IdSet.of(reply.pairs()));
+              anchors.addAll(reply.next().and(findings.anchored).without(findings.members));
               referents.addAll(reply.aside());
               dues.accept(reply.due());
             });
