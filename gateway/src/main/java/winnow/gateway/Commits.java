@@ -25,12 +25,18 @@ import winnow.runtime.Unavailable;
 
 /** Takes a commit through validation and the ledger, validating again as often as it must. */
 final class Commits {
+  /** A larger commit gains little by one round trip, and would lose much by a second attempt. */
+  private static final int MAX_WRITES_PRESUMED = 1_000;
+
   private final Loop loop;
   private final Cluster cluster;
   private final NewestPosition newestPosition;
   private final RecentReadCache sightings;
   private final ReplacedRefs replacedRefs;
   private final GatewayTuning tuning;
+
+  /** The leader last said that it cannot tell whether a lower id is unused. */
+  private long idsKnownFrom;
 
   Commits(
       Loop loop,
@@ -106,6 +112,7 @@ final class Commits {
           return new Api.Prepared(leased.remainingMs());
         }
         case CommitCalls.NotCommitted answer -> {
+          idsKnownFrom = answer.idsKnownFrom();
           // In another term, what the stores said may be of a history that the ledger has lost.
           if (refusal != null && answer.newest().term() == requireNonNull(fresh).term()) {
             return purpose.ifRefused(refusal);
@@ -230,6 +237,7 @@ final class Commits {
   /**
    * It takes whatever answers come soonest, so its refusal is not final. It waits only for a store
    * that is behind a version that the client has seen there, which would report a false conflict.
+   * It leaves new ids to the leader, which knows those that it gave out.
    */
   private Validation firstValidation(
       Api.Transaction transaction, long maxRefs, Runnable whileSlow) {
@@ -243,7 +251,11 @@ final class Commits {
             version -> Math.min(version, newestPosition.known()),
             id -> sightings.find(id, newestPosition.known(), cluster.topology().term()),
             whileSlow);
-    return new Validation(inspector, transaction, Long.MAX_VALUE, tuning);
+    boolean presumesCreates =
+        transaction.writes().size() <= MAX_WRITES_PRESUMED
+            && transaction.writes().stream()
+                .allMatch(put -> put.version() != 0 || put.id() >= idsKnownFrom);
+    return new Validation(inspector, transaction, Long.MAX_VALUE, presumesCreates, tuning);
   }
 
   private Validation finalValidation(
@@ -251,7 +263,7 @@ final class Commits {
     HeadLookup inspector =
         new HeadLookup(
             loop, cluster, sightings, maxRefs, tuning, _ -> fresh.position(), _ -> null, whileSlow);
-    return new Validation(inspector, transaction, fresh.nextId(), tuning);
+    return new Validation(inspector, transaction, fresh.nextId(), false, tuning);
   }
 
   /** A client often links or rewrites at once what it has written, before any store has it. */

@@ -49,7 +49,8 @@ public final class Gateway implements Database {
       FeedTuning feedTuning) {
     this.loop = loop;
     this.cluster = cluster;
-    NewestPosition newestPosition = new NewestPosition(loop, cluster, tuning);
+    NewestPosition newestPosition =
+        new NewestPosition(loop, new TermPoll(loop, network, cluster), tuning);
     reads = new SnapshotReads(loop, cluster, newestPosition, sightings, tuning);
     fetches = new Fetches(loop, cluster, newestPosition, reads);
     commits = new Commits(loop, cluster, newestPosition, sightings, replacedRefs, tuning);

@@ -20,6 +20,8 @@ final class HeadLookup {
   /** With one more answer of a store, it is still within the leader's memory. */
   private static final long SLOW_MS = 2_000;
 
+  private static final Head ABSENT = new Head(StoreCalls.State.ABSENT, 0, 0, new long[0]);
+
   private final Loop loop;
   private final Cluster cluster;
   private final RecentReadCache sightings;
@@ -69,15 +71,18 @@ final class HeadLookup {
 
   /**
    * In a fiber. The first {@code withRefs} heads come with their references, if they have the
-   * expected version. A sighting is used only if it has the version given here, where one is.
+   * expected version. A sighting is used only if it has the version given here, where one is. With
+   * {@code presumesCreates}, those of the first that expect no version are taken to be absent.
    */
-  Head[] inspect(long[] ids, long[] versions, int withRefs) {
+  Head[] inspect(long[] ids, long[] versions, int withRefs, boolean presumesCreates) {
     Head[] heads = new Head[ids.length];
     IntArrayList unseen = new IntArrayList();
     int unseenWithRefs = 0;
     for (int i = 0; i < ids.length; i++) {
       Sighting seen = recent.apply(ids[i]);
-      if (seen != null
+      if (presumesCreates && i < withRefs && versions[i] == 0) {
+        heads[i] = ABSENT;
+      } else if (seen != null
           && (i >= withRefs || seen.withRefs())
           && (i >= versions.length || seen.head().version() == versions[i])) {
         heads[i] = seen.head();

@@ -8,7 +8,6 @@ import winnow.ledger.CoalescedCall;
 import winnow.ledger.CommitCalls;
 import winnow.ledger.state.LedgerState;
 import winnow.model.message.LedgerCalls.Newest;
-import winnow.replica.Cluster;
 import winnow.runtime.Loop;
 
 /**
@@ -22,16 +21,16 @@ final class NewestPosition {
    */
   record Located(Newest newest, IntToLongFunction settled, LedgerState.Import lastImport) {}
 
-  private final Cluster cluster;
+  private final TermPoll terms;
   private final int maxIds;
   private final CoalescedCall<CommitCalls.Changes> rounds;
   private final LongArrayList unsentIds = new LongArrayList();
   private long known;
   private CommitCalls.@Nullable Changes lastAnswer;
 
-  NewestPosition(Loop loop, Cluster cluster, GatewayTuning tuning) {
+  NewestPosition(Loop loop, TermPoll terms, GatewayTuning tuning) {
     maxIds = tuning.locatedIds();
-    this.cluster = cluster;
+    this.terms = terms;
     rounds = new CoalescedCall<>(loop, this::send);
   }
 
@@ -66,9 +65,9 @@ final class NewestPosition {
   }
 
   private CommitCalls.Changes send() {
-    var question = new CommitCalls.GetChanges(unsentIds.toLongArray());
+    long[] ids = unsentIds.toLongArray();
     unsentIds.clear();
-    CommitCalls.Changes changes = cluster.askLedger(question);
+    CommitCalls.Changes changes = terms.changes(ids);
     heardOf(changes.newest().position());
     lastAnswer = changes;
     return changes;

@@ -1,14 +1,19 @@
 package winnow.gateway;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import winnow.ledger.CommitCalls;
 import winnow.ledger.state.LedgerState;
 import winnow.model.HistoryId;
 import winnow.model.Position;
 import winnow.model.Role;
+import winnow.model.log.Write;
 import winnow.model.message.Api;
 import winnow.model.message.LedgerCalls.Newest;
 import winnow.model.message.StoreCalls;
@@ -54,6 +59,10 @@ final class SnapshotReads {
   }
 
   private Api.Snapshot read(long[] ids, long at, HistoryId history, long maxBytes, boolean whole) {
+    EarlyRead early =
+        at == 0 && ids.length > 0 && ids.length <= tuning.locatedIds()
+            ? new EarlyRead(loop, cluster, ids, Math.min(maxBytes, tuning.pieceBytes()), whole)
+            : null;
     NewestPosition.Located located = newestPosition.locate(ids);
     Newest newest = located.newest();
     if (cluster.topology().lacks(at, history)) {
@@ -76,10 +85,14 @@ final class SnapshotReads {
       if (at < newest.oldestSnapshot()) {
         throw tooOld(at, newest.oldestSnapshot());
       }
-      return read(ids, at, located, maxBytes, whole);
+      return snapshotOf(ids, at, located, askStores(ids, at, located.settled(), maxBytes, whole));
     }
     try {
-      Api.Snapshot snapshot = read(ids, newest.lastCommit(), located, maxBytes, whole);
+      @Nullable Stored[] known =
+          early == null ? new Stored[ids.length] : early.confirmedBy(located);
+      Api.Snapshot snapshot =
+          snapshotOf(
+              ids, newest.lastCommit(), located, readTheRest(ids, known, located, maxBytes, whole));
       if (whole) {
         snapshot.objects().forEach(object -> note(object, newest.end()));
       }
@@ -90,6 +103,33 @@ final class SnapshotReads {
       }
       throw refusal;
     }
+  }
+
+  /** The objects in the newest snapshot. Stores are asked for those that are not yet known. */
+  private List<Stored> readTheRest(
+      long[] ids,
+      @Nullable Stored[] known,
+      NewestPosition.Located located,
+      long maxBytes,
+      boolean whole) {
+    int[] missing = IntStream.range(0, ids.length).filter(i -> known[i] == null).toArray();
+    long left = maxBytes;
+    for (Stored object : known) {
+      left -= object == null ? 0 : Write.bytes(object.refs(), object.body().length);
+    }
+    Iterator<Stored> rest =
+        askStores(
+                Arrays.stream(missing).mapToLong(i -> ids[i]).toArray(),
+                located.newest().lastCommit(),
+                i -> located.settled().applyAsLong(missing[i]),
+                left,
+                whole)
+            .iterator();
+    List<Stored> objects = new ArrayList<>(ids.length);
+    for (Stored object : known) {
+      objects.add(object == null ? rest.next() : object);
+    }
+    return objects;
   }
 
   private void note(Stored object, Position position) {
@@ -103,9 +143,8 @@ final class SnapshotReads {
    * Each copy says what is reclaimed at its own position, so they may be on either side of an
    * Execute. If one shows a reclaimed object, the leader says which of the others have gone too.
    */
-  private Api.Snapshot read(
-      long[] ids, long at, NewestPosition.Located located, long maxBytes, boolean whole) {
-    List<Stored> objects = askStores(ids, at, located.settled(), maxBytes, whole);
+  private Api.Snapshot snapshotOf(
+      long[] ids, long at, NewestPosition.Located located, List<Stored> objects) {
     long gone = objects.stream().filter(object -> object.state() == State.RECLAIMED).count();
     if (gone > 0 && gone < ids.length) {
       CommitCalls.Reclaimed since =

@@ -29,12 +29,19 @@ final class Validation {
   private final HeadLookup inspector;
   private final Api.Transaction transaction;
   private final long nextId;
+  private final boolean presumesCreates;
   private final GatewayTuning tuning;
 
   /** No IdSet: that is slow for ids far apart, and these are still whatever the client sent. */
   private final Map<Code, LongArrayList> faults = new EnumMap<>(Code.class);
 
-  Validation(HeadLookup inspector, Api.Transaction transaction, long nextId, GatewayTuning tuning) {
+  Validation(
+      HeadLookup inspector,
+      Api.Transaction transaction,
+      long nextId,
+      boolean presumesCreates,
+      GatewayTuning tuning) {
+    this.presumesCreates = presumesCreates;
     this.inspector = inspector;
     this.transaction = transaction;
     this.nextId = nextId;
@@ -52,7 +59,8 @@ final class Validation {
         i -> i < puts.size() ? puts.get(i).version() : checks.get(i - puts.size()).version());
 
     Head[] heads =
-        inspector.inspect(Longs.concat(expected, certainLinks(expected)), versions, puts.size());
+        inspector.inspect(
+            Longs.concat(expected, certainLinks(expected)), versions, puts.size(), presumesCreates);
     for (int i = 0; i < expected.length; i++) {
       compare(expected[i], versions[i], heads[i], i < puts.size());
     }
@@ -88,7 +96,7 @@ final class Validation {
     long[] linked =
         SortedIds.minus(
             SortedIds.of(added.toLongArray()), SortedIds.of(Arrays.copyOf(expected, puts.size())));
-    Head[] targets = inspector.inspect(linked, new long[0], 0);
+    Head[] targets = inspector.inspect(linked, new long[0], 0, false);
     for (int i = 0; i < linked.length; i++) {
       if (targets[i].state() != State.PRESENT) {
         fault(Code.DANGLING_REFERENCE, linked[i]);
@@ -108,7 +116,8 @@ final class Validation {
         linked,
         !shrinks && !relinks,
         relinks && byOperator,
-        byOperator);
+        byOperator,
+        presumesCreates);
   }
 
   /** The written ids, and then the checked. */

@@ -1,5 +1,6 @@
 package winnow.ledger;
 
+import java.util.List;
 import winnow.ledger.state.LedgerState;
 import winnow.model.IdSet;
 import winnow.model.codec.Tag;
@@ -24,6 +25,7 @@ public final class CommitCalls {
    *     disk
    * @param rescues whether it is an operator's re-link, for which a full disk keeps room
    * @param byOperator whether it is any undo or re-link. A lock only puts those off
+   * @param presumesCreates whether no store was asked about the ids that it creates
    */
   @RequestId(0xff470730eb8e7b4cL)
   public record Propose(
@@ -35,7 +37,8 @@ public final class CommitCalls {
       long[] linked,
       boolean grows,
       boolean rescues,
-      boolean byOperator)
+      boolean byOperator,
+      boolean presumesCreates)
       implements Request<Verdict> {
     public Propose(
         Commit commit,
@@ -45,7 +48,7 @@ public final class CommitCalls {
         long[] versions,
         long[] linked,
         boolean grows) {
-      this(commit, validatedAt, term, expected, versions, linked, grows, false, false);
+      this(commit, validatedAt, term, expected, versions, linked, grows, false, false, false);
     }
   }
 
@@ -91,9 +94,13 @@ public final class CommitCalls {
   @Tag(0)
   public record Committed(long tid) implements Verdict {}
 
-  /** It has not committed. Whatever was validated before {@code newest} must be validated again. */
+  /**
+   * It has not committed. Whatever was validated before {@code newest} must be validated again.
+   *
+   * @param idsKnownFrom this leader cannot tell whether a lower id is unused
+   */
   @Tag(1)
-  public record NotCommitted(LedgerCalls.Newest newest) implements Verdict {}
+  public record NotCommitted(LedgerCalls.Newest newest, long idsKnownFrom) implements Verdict {}
 
   /** Its request id has committed, or is prepared, with other content. */
   @Tag(2)
@@ -134,6 +141,16 @@ public final class CommitCalls {
   /** Asks where the log ends, as {@link LedgerCalls.GetNewest} does, and about these objects. */
   @RequestId(0x9bf9175567dcf6d0L)
   public record GetChanges(long[] ids) implements Request<Changes> {}
+
+  /** The same, for a caller that proves for itself that the member which answers still leads. */
+  @RequestId(0x0a314dad37f32d49L)
+  public record GetUnproven(long[] ids) implements Request<Unproven> {}
+
+  /**
+   * An answer that counts once enough {@code followers} to make a majority with its sender have
+   * told of no later term of the consensus than {@code term}.
+   */
+  public record Unproven(Changes changes, long term, List<String> followers) {}
 
   /**
    * The end of the log.

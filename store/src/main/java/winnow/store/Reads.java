@@ -36,6 +36,11 @@ final class Reads {
     return contents.metering().run(MemoryUse.ANSWERS, () -> lookUp(request));
   }
 
+  StoreCalls.NewestRead readNewest(StoreCalls.ReadNewest request) {
+    long before = replica.position();
+    return new StoreCalls.NewestRead(before, read(request.read()));
+  }
+
   StoreCalls.ReadResult readWhatFits(StoreCalls.ReadWhatFits request) {
     replica.awaitPosition(request.read().need());
     return contents

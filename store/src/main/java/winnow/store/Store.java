@@ -70,6 +70,7 @@ final class Store implements PartitionState<StoreKind.Writes> {
     Reads reads = new Reads(replica, contents, bodies);
     Network network = replica.network();
     network.serve(StoreCalls.Read.class, replica.partition(), reads::read);
+    network.serve(StoreCalls.ReadNewest.class, replica.partition(), reads::readNewest);
     network.serve(StoreCalls.ReadWhatFits.class, replica.partition(), reads::readWhatFits);
     network.serve(StoreCalls.Inspect.class, replica.partition(), reads::inspect);
     network.serve(

@@ -51,6 +51,7 @@ final class Admission {
   private final WaitingRoom waitingRoom;
   private final LongSupplier clockMs;
   private final DropWatches drops;
+  private final UnusedIds unusedIds = new UnusedIds();
   private final Set<RequestId> inFlight = new HashSet<>();
   private final Set<RequestKey> justRefused = new HashSet<>();
   private long justRefusedSinceMs;
@@ -114,6 +115,7 @@ final class Admission {
     refuseWhileImporting();
     long first = Math.max(nextId, state.nextId());
     nextId = first + request.count();
+    unusedIds.given(first, request.count());
     sequencer.append(new LedgerRecord.Allocate(nextId)).await();
     return new CommitCalls.Allocated(first);
   }
@@ -327,7 +329,10 @@ final class Admission {
           .prepared()
           .find(key)
           .map(open -> asPrepared(key, open))
-          .orElseGet(() -> new CommitCalls.NotCommitted(state.newest()));
+          .orElseGet(
+              () ->
+                  new CommitCalls.NotCommitted(
+                      state.newest(), unusedIds.knownFrom(state.nextId())));
     }
     if (known.aborted()) {
       return new CommitCalls.Aborted();
@@ -352,6 +357,7 @@ final class Admission {
 
     return proposal.term() == state.topology().term()
         && proposal.validatedAt() > staleThrough
+        && (!proposal.presumesCreates() || unusedIds.hasAllCreatedBy(proposal.commit()))
         && recent.stillValid(proposal);
   }
 
@@ -360,6 +366,7 @@ final class Admission {
     Sequencer.Appended appended = appendInFlight(commit.request(), commit);
     backpressure.admitted(commit);
     drops.admitted(appended.tid(), commit);
+    unusedIds.admitted(commit);
     for (Write write : commit.writes()) {
       recent.written(write.id(), appended.tid());
     }

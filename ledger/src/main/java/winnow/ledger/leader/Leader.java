@@ -96,6 +96,7 @@ public final class Leader {
     router.serve(PartCalls.Stage.class, (it, call) -> it.staging.stage(call));
     router.serve(PartCalls.Gather.class, (it, call) -> it.staging.gather(call));
     router.serve(CommitCalls.GetChanges.class, (it, request) -> it.reads.changes(request.ids()));
+    router.serve(CommitCalls.GetUnproven.class, (it, request) -> it.reads.unproven(request.ids()));
     router.serve(CommitCalls.GetReclaimed.class, (it, request) -> it.reads.reclaimed(request));
     router.serve(LedgerCalls.GetNewest.class, (it, _) -> it.reads.newest());
     router.serve(LedgerCalls.GetWindows.class, Leader::windows);

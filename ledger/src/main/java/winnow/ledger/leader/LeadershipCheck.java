@@ -47,8 +47,7 @@ public final class LeadershipCheck {
   /** In a fiber: whether the ledger has other members, and all of them answer as proven. */
   public static boolean othersAreProven(Network network, Peers peers) {
     List<Promise<Term>> answers =
-        peers.ledgers().stream()
-            .filter(member -> !member.equals(peers.self().address()))
+        othersThanSelf(peers).stream()
             .map(member -> network.call(member, new GetTerm(member), 5 * PATIENCE_MS))
             .toList();
     try {
@@ -68,6 +67,21 @@ public final class LeadershipCheck {
   /** In a fiber: waits for proof that this member led after the call. */
   void confirm() {
     rounds.await();
+  }
+
+  /** In a fiber: this member's part of a proof for which the caller asks the others. */
+  void confirmOwnVote() {
+    if (sequencer.mayHaveVotedSince()) {
+      confirm();
+    }
+  }
+
+  List<String> followers() {
+    return othersThanSelf(peers);
+  }
+
+  private static List<String> othersThanSelf(Peers peers) {
+    return peers.ledgers().stream().filter(it -> !it.equals(peers.self().address())).toList();
   }
 
   private boolean prove() {

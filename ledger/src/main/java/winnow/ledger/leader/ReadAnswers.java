@@ -32,12 +32,20 @@ final class ReadAnswers {
   }
 
   CommitCalls.Changes changes(long[] ids) {
+    return confirmed(lookUp(ids));
+  }
+
+  CommitCalls.Unproven unproven(long[] ids) {
+    leadership.confirmOwnVote();
+    return new CommitCalls.Unproven(lookUp(ids), sequencer.term(), leadership.followers());
+  }
+
+  private CommitCalls.Changes lookUp(long[] ids) {
     long end = state.position();
     long least = admission.importedBy(end);
     long[] settled = new long[ids.length];
     Arrays.setAll(settled, i -> Math.max(least, recent.settled(ids[i], end, sequencer.newest())));
-    return confirmed(
-        new CommitCalls.Changes(state.newest(), settled, sequencer.newest(), state.lastImport()));
+    return new CommitCalls.Changes(state.newest(), settled, sequencer.newest(), state.lastImport());
   }
 
   /** The memory includes what is only appended, so it waits for that to commit. */

@@ -86,6 +86,15 @@ public final class Sequencer {
     send();
   }
 
+  /** Whether this member may have voted in a later term. */
+  boolean mayHaveVotedSince() {
+    try {
+      return consensus.term() > term;
+    } catch (Unavailable unproven) {
+      return true;
+    }
+  }
+
   long epochAbove() {
     return consensus.epochAbove();
   }

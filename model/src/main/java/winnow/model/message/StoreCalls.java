@@ -68,6 +68,28 @@ public final class StoreCalls {
     }
   }
 
+  /** Reads whatever the copy has by now, and asks how far it has come. */
+  @RequestId(0xfa4787e5f223b2fbL)
+  public record ReadNewest(Read read) implements Request<NewestRead> {
+    @Override
+    public int partition() {
+      return read.partition();
+    }
+
+    @Override
+    public boolean brief() {
+      return read.brief();
+    }
+
+    @Override
+    public boolean needsSameTerm() {
+      return true;
+    }
+  }
+
+  /** The result has every change through {@code position}, and perhaps later ones. */
+  public record NewestRead(long position, ReadResult result) {}
+
   /** The answer to a {@link Read}. */
   public sealed interface ReadResult {}
 

@@ -49,6 +49,7 @@ class MutantTest {
             PrepareMutants.TOLD,
             UndoMutants.TOLD,
             CatchUpMutants.TOLD,
+            OneTripMutants.TOLD,
             FetchMutants.TOLD)
         .flatMap(List::stream)
         .filter(told -> isWanted(told.mutant()));

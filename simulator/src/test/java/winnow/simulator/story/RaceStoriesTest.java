@@ -81,7 +81,7 @@ class RaceStoriesTest {
         .wires()
         .delay(
             message ->
-                message.request() instanceof StoreCalls.Read read
+                message.request() instanceof StoreCalls.ReadNewest read
                         && message.reply() == null
                         && read.partition() % 2 == 0
                     ? 200
