@@ -138,6 +138,7 @@ class Client:
         *,
         request_id: str = "",
         metadata: bytes = b"",
+        edits: Iterable[api.Edit] = (),
     ) -> api.CommitReply:
         """Commits at most once. Without a request id, it gets a new one."""
         request = api.CommitRequest(
@@ -145,6 +146,7 @@ class Client:
             writes=writes,
             checks=checks,
             metadata=metadata,
+            edits=edits,
         )
         return self._calls.call("commit", request, api.CommitReply, writes=True)
 
@@ -170,6 +172,7 @@ class Client:
         keep_locks: bool = False,
         parts: Iterable[int] = (),
         metadata: bytes = b"",
+        edits: Iterable[api.Edit] = (),
     ) -> api.PrepareReply:
         """Checks a commit and locks its objects, but shows nothing. A repeat renews the lease.
 
@@ -184,6 +187,7 @@ class Client:
             parts=parts,
             keep_locks=keep_locks,
             metadata=metadata,
+            edits=edits,
         )
         may_take = _JOINING_SECONDS if request.parts else 0
         return self._calls.call(

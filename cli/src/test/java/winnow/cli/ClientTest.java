@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -179,6 +180,50 @@ class ClientTest {
     assertThatThrownBy(() -> cluster.client.update(it -> it.unlink(parent, child)))
         .hasMessageContaining("never created");
     assertThat(cluster.client.read(parent).getState()).isEqualTo(StoredObject.State.ABSENT);
+  }
+
+  @Test
+  void linksToAParentThatWasNotReadDoNotConflict() {
+    WinnowClient client = cluster.client;
+    long folder = cluster.publish();
+    long old = cluster.publish();
+    client.update(it -> it.write(folder, List.of(old, folder, old), body(7)));
+    List<Long> created = new ArrayList<>();
+
+    client.update(
+        it -> {
+          created.add(it.create(List.of(), body(1)));
+          it.link(folder, created.getLast());
+          it.unlink(folder, old);
+          if (created.size() == 1) {
+            client.update(other -> other.link(folder, folder));
+          }
+        });
+
+    assertThat(created).as("one for each run").hasSize(1);
+    assertThat(client.read(folder).getRefsList())
+        .containsExactly(folder, folder, created.getFirst());
+    assertThat(value(client.read(folder))).isEqualTo(7);
+  }
+
+  @Test
+  void aTransactionSeesItsOwnLinksInOrder() {
+    WinnowClient client = cluster.client;
+    long folder = cluster.publish();
+    long old = cluster.publish();
+    client.update(it -> it.write(folder, List.of(old, folder), body(7)));
+
+    client.update(
+        it -> {
+          long id = it.create(List.of(), body(1));
+          it.unlink(folder, old);
+          it.link(folder, id);
+          it.link(folder, id);
+          it.link(folder, old);
+          assertThat(it.read(folder).getRefsList()).containsExactly(folder, id, id, old);
+        });
+
+    assertThat(client.read(folder).getRefsList()).hasSize(4);
   }
 
   private static long count(WinnowClient client, long counter, AtomicBoolean going) {

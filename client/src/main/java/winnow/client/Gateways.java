@@ -87,9 +87,16 @@ final class Gateways {
 
   /**
    * Tries first where the objects were read or written: that gateway can validate without asking a
-   * store.
+   * store. Edits of one object go to one gateway, where they take turns.
    */
   CompletableFuture<CommitReply> commit(CommitRequest request) {
+    if (request.getEditsCount() > 0) {
+      return call(
+          Gateway::commit,
+          WinnowGrpc.getCommitMethod(),
+          request,
+          slot(request.getEdits(0).getId()));
+    }
     int first =
         request.getWritesList().stream()
             .filter(write -> write.getVersion() != 0)

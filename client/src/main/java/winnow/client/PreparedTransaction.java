@@ -34,6 +34,7 @@ public final class PreparedTransaction<T> implements AutoCloseable {
               PrepareRequest.newBuilder()
                   .setRequestId(client.newRequestId())
                   .addAllWrites(content.getWritesList())
+                  .addAllEdits(content.getEditsList())
                   .addAllChecks(content.getChecksList())
                   .setMetadata(content.getMetadata())
                   .setLeaseMs((int) Math.min(lease.toMillis(), Integer.MAX_VALUE))

@@ -2,12 +2,15 @@ package winnow.client;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import winnow.v1.CommitRequest;
+import winnow.v1.Edit;
 import winnow.v1.Failure;
 import winnow.v1.ReadReply;
 import winnow.v1.ReadRequest;
@@ -19,9 +22,21 @@ import winnow.v1.Write;
  * writes, and commits only if nothing that it read has changed. For one thread.
  */
 public final class Transaction {
+  /** Edits cannot go in parts, so only a transaction that is far from needing those has any. */
+  private static final int MOST_EDITS = 2;
+
+  private static final int MOST_BYTES_BESIDE_EDITS = 256 << 10;
+
   private final WinnowClient client;
   private final Map<Long, StoredObject> seen = new LinkedHashMap<>();
   private final Map<Long, Write> writes = new LinkedHashMap<>();
+
+  /** Of objects that are neither seen nor written, so nothing that the work did depends on them. */
+  private final Map<Long, Edit.Builder> edits = new LinkedHashMap<>();
+
+  /** Objects created here, and not yet added by an edit. No stored list can have them. */
+  private final Set<Long> unlinked = new HashSet<>();
+
   private long snapshot;
   private String history = "";
   private ByteString metadata = ByteString.EMPTY;
@@ -48,7 +63,9 @@ public final class Transaction {
                   .build());
       snapshot = reply.getTid();
       history = reply.getHistory();
+      client.noteRelease(reply);
       reply.getObjectsList().forEach(object -> seen.put(object.getId(), object));
+      reply.getObjectsList().forEach(this::turnEditIntoWrite);
     }
     return ids.stream().map(this::current).toList();
   }
@@ -56,6 +73,7 @@ public final class Transaction {
   /** Creates an object and returns its id. It is reclaimed unless something links it in time. */
   public long create(List<Long> refs, ByteString data) {
     long id = client.newId();
+    unlinked.add(id);
     writes.put(id, Write.newBuilder().setId(id).addAllRefs(refs).setData(data).build());
     return id;
   }
@@ -66,16 +84,32 @@ public final class Transaction {
     writes.put(id, write.addAllRefs(refs).setData(data).build());
   }
 
-  /** Appends a reference to {@code child}. The parent must exist. */
+  /**
+   * Appends a reference to {@code child}. The parent must exist. If the child is new and the work
+   * does not read the parent, others' changes to the parent cause no conflict.
+   */
   public void link(long parent, long child) {
+    // An edit adds no repeat, and drops after it has added.
+    if (mayEdit(parent) && unlinked.remove(child)) {
+      editOf(parent).addAdd(child);
+      return;
+    }
     StoredObject object = readParent(parent);
     List<Long> refs = new ArrayList<>(object.getRefsList());
     refs.add(child);
     write(parent, refs, object.getData());
   }
 
-  /** Drops every reference to {@code child}. */
+  /**
+   * Drops every reference to {@code child}. If the work does not read the parent, others' changes
+   * to it cause no conflict.
+   */
   public void unlink(long parent, long child) {
+    if (mayEdit(parent)) {
+      unlinked.remove(child);
+      editOf(parent).addDrop(child);
+      return;
+    }
     StoredObject object = readParent(parent);
     write(
         parent,
@@ -93,20 +127,18 @@ public final class Transaction {
 
   /** Returns the commit's TID, or the snapshot's if nothing was written. */
   long commit() {
-    return writes.isEmpty() ? snapshot : submit(client::commit);
+    return writes.isEmpty() && edits.isEmpty() ? snapshot : submit(client::commit);
   }
 
   /** Gives {@code call} what was written and read, as a request that has no id yet. */
   <R> R submit(Function<CommitRequest, R> call) {
-    CommitRequest.Builder request =
-        CommitRequest.newBuilder().addAllWrites(writes.values()).setMetadata(metadata);
-    for (StoredObject object : seen.values()) {
-      if (isChecked(object.getId())) {
-        request.addChecksBuilder().setId(object.getId()).setVersion(object.getVersion());
-      }
+    CommitRequest request = request();
+    if (!edits.isEmpty() && request.getSerializedSize() > MOST_BYTES_BESIDE_EDITS) {
+      read(List.copyOf(edits.keySet()));
+      request = request();
     }
     try {
-      return call.apply(request.build());
+      return call.apply(request);
     } catch (WinnowException e) {
       if (e.error() == Failure.Error.RECLAIMED
           && e.failure().getIdsList().stream().anyMatch(this::isChecked)) {
@@ -114,6 +146,40 @@ public final class Transaction {
         throw new WinnowException(e.failure().toBuilder().setError(Failure.Error.CONFLICT).build());
       }
       throw e;
+    }
+  }
+
+  private CommitRequest request() {
+    CommitRequest.Builder request =
+        CommitRequest.newBuilder().addAllWrites(writes.values()).setMetadata(metadata);
+    edits.values().forEach(request::addEdits);
+    for (StoredObject object : seen.values()) {
+      if (isChecked(object.getId())) {
+        request.addChecksBuilder().setId(object.getId()).setVersion(object.getVersion());
+      }
+    }
+    return request.build();
+  }
+
+  private boolean mayEdit(long id) {
+    return edits.containsKey(id)
+        || (client.gatewaysTakeEdits()
+            && edits.size() < MOST_EDITS
+            && !seen.containsKey(id)
+            && !writes.containsKey(id));
+  }
+
+  private Edit.Builder editOf(long id) {
+    return edits.computeIfAbsent(id, key -> Edit.newBuilder().setId(key));
+  }
+
+  private void turnEditIntoWrite(StoredObject object) {
+    Edit.Builder edit = edits.remove(object.getId());
+    if (edit != null) {
+      List<Long> refs = new ArrayList<>(readParent(object.getId()).getRefsList());
+      refs.addAll(edit.getAddList());
+      refs.removeAll(new HashSet<>(edit.getDropList()));
+      write(object.getId(), refs, object.getData());
     }
   }
 

@@ -60,6 +60,7 @@ public final class WinnowClient implements AutoCloseable {
   private final IdSupply ids;
   private final String requestPrefix = UUID.randomUUID() + "/";
   private final AtomicLong requests = new AtomicLong();
+  private volatile boolean gatewaysTakeEdits;
 
   private WinnowClient(Builder settings) {
     this.gateways = new Gateways(settings);
@@ -106,6 +107,15 @@ public final class WinnowClient implements AutoCloseable {
   /** A cheaper read at a TID that a reply has given, which can bring referents along. */
   public ReadReply fetch(FetchRequest request) {
     return Gateways.await(gateways.call(WinnowGrpc.getFetchMethod(), request));
+  }
+
+  /** Releases before 0.3.0 would ignore a commit's edits. Their replies name no history. */
+  void noteRelease(ReadReply reply) {
+    gatewaysTakeEdits = !reply.getHistory().isEmpty();
+  }
+
+  boolean gatewaysTakeEdits() {
+    return gatewaysTakeEdits;
   }
 
   /** For objects that are known to be too large for a pipe. */

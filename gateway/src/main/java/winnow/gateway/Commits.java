@@ -6,6 +6,7 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -33,6 +34,8 @@ final class Commits {
   private final NewestPosition newestPosition;
   private final RecentReadCache sightings;
   private final ReplacedRefs replacedRefs;
+  private final SnapshotReads reads;
+  private final EditQueues editQueues;
   private final GatewayTuning tuning;
 
   /** The leader last said that it cannot tell whether a lower id is unused. */
@@ -44,7 +47,11 @@ final class Commits {
       NewestPosition newestPosition,
       RecentReadCache sightings,
       ReplacedRefs replacedRefs,
+      SnapshotReads reads,
+      EditQueues editQueues,
       GatewayTuning tuning) {
+    this.reads = reads;
+    this.editQueues = editQueues;
     this.replacedRefs = replacedRefs;
     this.loop = loop;
     this.cluster = cluster;
@@ -54,7 +61,15 @@ final class Commits {
   }
 
   long commit(Api.Transaction transaction, Purpose purpose) {
-    return ((Api.Finished) submit(transaction, purpose)).tid();
+    Api.Vote vote =
+        transaction.edits().isEmpty()
+            ? submit(transaction, purpose)
+            : editQueues.inTurn(
+                loop,
+                transaction.edits().getFirst().id(),
+                Cluster.DEFAULT_TIMEOUT_MS,
+                () -> submit(transaction, purpose));
+    return ((Api.Finished) vote).tid();
   }
 
   Api.Vote prepare(Api.Transaction transaction, Api.Lease lease) {
@@ -161,15 +176,21 @@ final class Commits {
         () -> cluster.askLedger(new CommitCalls.Watch(key, Validation.expectedIds(transaction)));
     ReplacedRefs.Pass<Answer> pass =
         (maxRefs, keepOnly) -> {
-          Validation validation =
-              fresh == null
-                  ? firstValidation(transaction, maxRefs, watch)
-                  : finalValidation(transaction, fresh, maxRefs, watch);
           Refusal refusal = null;
           Request<CommitCalls.Verdict> request;
           try {
+            EditedObjects edited = reads.readEdited(transaction, ReplacedRefs.editedBytes(maxRefs));
+            Api.Transaction resolved = edited.asWrites(transaction);
+            Validation validation =
+                fresh == null
+                    ? firstValidation(resolved, edited, maxRefs, watch)
+                    : finalValidation(resolved, edited, fresh, maxRefs, watch);
             CommitCalls.Propose proposal = validation.run(key);
-            keepOnly.accept(CommitMemory.Size.of(proposal.commit()).replaced() / Long.BYTES);
+            if (!edited.areOfTerm(proposal.term())) {
+              throw new Unavailable("the ledger's leader changed");
+            }
+            long held = CommitMemory.Size.of(proposal.commit()).replaced() + edited.bytes();
+            keepOnly.accept(Math.min(maxRefs, held / Long.BYTES));
             request = purpose.ifValid(proposal);
           } catch (Refusal e) {
             if (e.code() == Refusal.Code.TOO_LARGE && maxRefs < Api.MAX_REPLACED_REFS) {
@@ -209,7 +230,9 @@ final class Commits {
           case DANGLING_REFERENCE -> Ground.DANGLING_REFERENCE;
           case CONFLICT ->
               expectsVersionAfter(transaction, fresh.position()) ? Ground.FUTURE_VERSION : null;
-          case RECLAIMED, SNAPSHOT_TOO_OLD, TOO_LARGE, UNAVAILABLE, EXPIRED -> null;
+          // An edited object may shrink.
+          case TOO_LARGE -> transaction.edits().isEmpty() ? null : Ground.TOO_LARGE;
+          case RECLAIMED, SNAPSHOT_TOO_OLD, UNAVAILABLE, EXPIRED -> null;
         };
     return ground == null
         ? new CommitCalls.Recall(key)
@@ -240,7 +263,7 @@ final class Commits {
    * It leaves new ids to the leader, which knows those that it gave out.
    */
   private Validation firstValidation(
-      Api.Transaction transaction, long maxRefs, Runnable whileSlow) {
+      Api.Transaction transaction, EditedObjects edited, long maxRefs, Runnable whileSlow) {
     HeadLookup inspector =
         new HeadLookup(
             loop,
@@ -249,7 +272,9 @@ final class Commits {
             maxRefs,
             tuning,
             version -> Math.min(version, newestPosition.known()),
-            id -> sightings.find(id, newestPosition.known(), cluster.topology().term()),
+            id ->
+                edited.sightingOr(
+                    id, sightings.find(id, newestPosition.known(), cluster.topology().term())),
             whileSlow);
     boolean presumesCreates =
         transaction.writes().size() <= MAX_WRITES_PRESUMED
@@ -259,10 +284,21 @@ final class Commits {
   }
 
   private Validation finalValidation(
-      Api.Transaction transaction, Newest fresh, long maxRefs, Runnable whileSlow) {
+      Api.Transaction transaction,
+      EditedObjects edited,
+      Newest fresh,
+      long maxRefs,
+      Runnable whileSlow) {
     HeadLookup inspector =
         new HeadLookup(
-            loop, cluster, sightings, maxRefs, tuning, _ -> fresh.position(), _ -> null, whileSlow);
+            loop,
+            cluster,
+            sightings,
+            maxRefs,
+            tuning,
+            _ -> fresh.position(),
+            id -> edited.sightingOr(id, null),
+            whileSlow);
     return new Validation(inspector, transaction, fresh.nextId(), false, tuning);
   }
 
@@ -303,6 +339,12 @@ final class Commits {
     // With none, a request that an earlier release took keeps its key.
     if (transaction.metadata().length > 0) {
       content.putBytes(transaction.metadata()).putInt(transaction.metadata().length);
+    }
+    for (Api.Edit edit : transaction.edits()) {
+      // No id is negative, so this cannot be taken for a check.
+      content.putLong(~edit.id()).putInt(edit.add().length).putInt(edit.drop().length);
+      Arrays.stream(edit.add()).forEach(content::putLong);
+      Arrays.stream(edit.drop()).forEach(content::putLong);
     }
     return new RequestKey(id.getLong(), id.getLong(), content.hash().asLong());
   }

@@ -45,6 +45,7 @@ public final class Gateway implements Database {
       Cluster cluster,
       RecentReadCache sightings,
       ReplacedRefs replacedRefs,
+      EditQueues editQueues,
       GatewayTuning tuning,
       FeedTuning feedTuning) {
     this.loop = loop;
@@ -53,7 +54,9 @@ public final class Gateway implements Database {
         new NewestPosition(loop, new TermPoll(loop, network, cluster), tuning);
     reads = new SnapshotReads(loop, cluster, newestPosition, sightings, tuning);
     fetches = new Fetches(loop, cluster, newestPosition, reads);
-    commits = new Commits(loop, cluster, newestPosition, sightings, replacedRefs, tuning);
+    commits =
+        new Commits(
+            loop, cluster, newestPosition, sightings, replacedRefs, reads, editQueues, tuning);
     parts = new Parts(cluster, commits);
     feed = new ChangeFeed(loop, cluster, newestPosition::ask, feedTuning);
     orders = new OrderForwarder(loop, cluster);

@@ -100,6 +100,7 @@ record Parts(Cluster cluster, Commits commits) {
     return new Api.Transaction(
         own.requestId(),
         overlay(writes, own.writes(), Api.Put::id),
+        own.edits(),
         overlay(checks, own.checks(), Api.Check::id),
         own.metadata());
   }

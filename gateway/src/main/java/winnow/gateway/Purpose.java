@@ -59,7 +59,7 @@ sealed interface Purpose {
           transaction.requestId(),
           lease,
           proposal,
-          transaction.writes().size(),
+          proposal.commit().writes().size(),
           SortedIds.of(kept.toLongArray()),
           0);
     }
@@ -73,7 +73,7 @@ sealed interface Purpose {
               lease,
               key,
               Validation.expectedIds(transaction),
-              transaction.writes().size(),
+              transaction.writes().size() + transaction.edits().size(),
               transaction.writes().stream()
                   .mapToLong(put -> Write.bytes(put.refs(), put.body().length))
                   .sum())

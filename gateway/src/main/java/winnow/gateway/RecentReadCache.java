@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
+import winnow.model.Position;
 import winnow.model.message.StoreCalls;
 import winnow.model.message.StoreCalls.Head;
 
@@ -16,7 +17,12 @@ import winnow.model.message.StoreCalls.Head;
  */
 public final class RecentReadCache {
   /** An object as it was at {@code position}, asked for while {@code term} was the newest. */
-  record Sighting(long id, long position, long term, Head head, boolean withRefs) {}
+  record Sighting(long id, long position, long term, Head head, boolean withRefs) {
+    static Sighting of(StoreCalls.Stored object, Position position) {
+      var head = new Head(object.state(), object.version(), object.body().length, object.refs());
+      return new Sighting(object.id(), position.tid(), position.term(), head, true);
+    }
+  }
 
   private final GatewayTuning.Cache size;
   private final AtomicReferenceArray<Sighting> slots;

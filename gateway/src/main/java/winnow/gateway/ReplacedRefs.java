@@ -65,7 +65,12 @@ public final class ReplacedRefs {
     }
   }
 
-  /** An edit mostly leaves a list about as long as it was. */
+  /** What a pass may read of the objects that it edits. Their bodies count like references. */
+  static long editedBytes(long maxRefs) {
+    return maxRefs < Api.MAX_REPLACED_REFS ? Long.BYTES * maxRefs : Api.MAX_COMMIT_BYTES;
+  }
+
+  /** A write mostly leaves a list about as long as it was. */
   private static long guess(Api.Transaction transaction, int partitions) {
     long refs = REFS_A_PARTITION * Math.clamp(transaction.writes().size(), 1, partitions);
     for (Api.Put put : transaction.writes()) {

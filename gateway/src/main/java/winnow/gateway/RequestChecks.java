@@ -66,17 +66,23 @@ public final class RequestChecks {
   static void checkCommit(Api.Transaction transaction) {
     checkRequestId(transaction.requestId());
     atMost(transaction.metadata().length, Api.MAX_METADATA_BYTES, "bytes of metadata");
-    atMost(transaction.writes().size(), Api.MAX_WRITES, "writes in one commit");
+    atMost(
+        (long) transaction.writes().size() + transaction.edits().size(),
+        Api.MAX_WRITES,
+        "writes in one commit");
     atMost(transaction.checks().size(), Api.MAX_WRITES, "checks in one commit");
     long bytes = 0;
     for (Api.Put put : transaction.writes()) {
       inRange(put.id(), "id");
       inRange(put.version(), "version");
-      atMost(put.refs().length, Api.MAX_REFS, "references in one object", put.id());
-      for (long ref : put.refs()) {
-        inRange(ref, "reference");
-      }
+      checkRefs(put.id(), put.refs());
       bytes += Write.bytes(put.refs(), put.body().length);
+    }
+    for (Api.Edit edit : transaction.edits()) {
+      inRange(edit.id(), "id");
+      checkRefs(edit.id(), edit.add());
+      checkRefs(edit.id(), edit.drop());
+      bytes += Write.bytes(edit.add(), 0) + Write.bytes(edit.drop(), 0);
     }
     checkWrittenOnce(transaction);
     atMost(bytes, Api.MAX_COMMIT_BYTES, "bytes in one commit, counting 8 for a reference");
@@ -86,11 +92,27 @@ public final class RequestChecks {
     }
   }
 
+  private static void checkRefs(long id, long[] refs) {
+    atMost(refs.length, Api.MAX_REFS, "references in one object", id);
+    for (long ref : refs) {
+      inRange(ref, "reference");
+    }
+  }
+
   static void checkWrittenOnce(Api.Transaction transaction) {
     LongOpenHashSet written = new LongOpenHashSet(transaction.writes().size());
     for (Api.Put put : transaction.writes()) {
       if (!written.add(put.id())) {
         throw invalid("object " + put.id() + " is written twice in one commit", put.id());
+      }
+    }
+    for (Api.Edit edit : transaction.edits()) {
+      if (!written.add(edit.id())) {
+        throw invalid(
+            "object "
+                + edit.id()
+                + " has two edits, or an edit and a write, in one commit; make them one",
+            edit.id());
       }
     }
   }

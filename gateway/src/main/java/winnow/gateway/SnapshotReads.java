@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 import winnow.ledger.CommitCalls;
 import winnow.ledger.state.LedgerState;
 import winnow.model.HistoryId;
-import winnow.model.Position;
 import winnow.model.Role;
 import winnow.model.log.Write;
 import winnow.model.message.Api;
@@ -71,7 +70,7 @@ final class SnapshotReads {
     // An import makes objects without commits, so there is no snapshot of it, nor from before it.
     LedgerState.Import load = located.lastImport();
     if (load.open() && at >= load.tid()) {
-      throw new Unavailable("an import is under way; if it has failed, run it again");
+      throw importUnderWay();
     }
     if (!load.open() && at != 0 && at < load.tid()) {
       throw Refusal.ofLostHistory(at);
@@ -94,12 +93,14 @@ final class SnapshotReads {
           snapshotOf(
               ids, newest.lastCommit(), located, readTheRest(ids, known, located, maxBytes, whole));
       if (whole) {
-        snapshot.objects().forEach(object -> note(object, newest.end()));
+        snapshot
+            .objects()
+            .forEach(object -> sightings.note(RecentReadCache.Sighting.of(object, newest.end())));
       }
       return snapshot;
     } catch (Refusal refusal) {
       if (refusal.code() == Refusal.Code.SNAPSHOT_TOO_OLD) {
-        throw new Unavailable("the read took longer than the grace window");
+        throw outlastedTheWindow();
       }
       throw refusal;
     }
@@ -132,11 +133,35 @@ final class SnapshotReads {
     return objects;
   }
 
-  private void note(Stored object, Position position) {
-    var head =
-        new StoreCalls.Head(object.state(), object.version(), object.body().length, object.refs());
-    sightings.note(
-        new RecentReadCache.Sighting(object.id(), position.tid(), position.term(), head, true));
+  /** The newest state of what the transaction edits. */
+  EditedObjects readEdited(Api.Transaction transaction, long maxBytes) {
+    if (transaction.edits().isEmpty()) {
+      return EditedObjects.NONE;
+    }
+    long[] ids = transaction.edits().stream().mapToLong(Api.Edit::id).toArray();
+    NewestPosition.Located located = newestPosition.locate(ids);
+    Newest newest = located.newest();
+    if (located.lastImport().open()) {
+      throw importUnderWay();
+    }
+    try {
+      return new EditedObjects(
+          askStores(ids, newest.lastCommit(), located.settled(), maxBytes, true), newest.end());
+    } catch (Refusal refusal) {
+      throw refusal.code() == Refusal.Code.TOO_LARGE
+          ? new Refusal(
+              Refusal.Code.TOO_LARGE,
+              "the edited objects hold more than " + maxBytes + " bytes; edit fewer at a time")
+          : outlastedTheWindow();
+    }
+  }
+
+  private static Unavailable importUnderWay() {
+    return new Unavailable("an import is under way; if it has failed, run it again");
+  }
+
+  private static Unavailable outlastedTheWindow() {
+    return new Unavailable("the read took longer than the grace window");
   }
 
   /**

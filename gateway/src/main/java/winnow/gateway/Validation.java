@@ -120,13 +120,13 @@ final class Validation {
         presumesCreates);
   }
 
-  /** The written ids, and then the checked. */
+  /** The written ids, then the edited, and then the checked. */
   static long[] expectedIds(Api.Transaction transaction) {
-    List<Api.Put> puts = transaction.writes();
-    List<Api.Check> checks = transaction.checks();
-    long[] ids = new long[puts.size() + checks.size()];
-    Arrays.setAll(ids, i -> i < puts.size() ? puts.get(i).id() : checks.get(i - puts.size()).id());
-    return ids;
+    LongArrayList ids = new LongArrayList();
+    transaction.writes().forEach(put -> ids.add(put.id()));
+    transaction.edits().forEach(edit -> ids.add(edit.id()));
+    transaction.checks().forEach(check -> ids.add(check.id()));
+    return ids.toLongArray();
   }
 
   /**

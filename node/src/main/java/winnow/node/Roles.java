@@ -12,6 +12,7 @@ import winnow.collector.index.CollectorTuning;
 import winnow.collector.rebuild.GraphSender;
 import winnow.collector.rebuild.IndexRebuild;
 import winnow.gateway.Database;
+import winnow.gateway.EditQueues;
 import winnow.gateway.Gateway;
 import winnow.gateway.GatewayTuning;
 import winnow.gateway.ReachCheck;
@@ -112,6 +113,7 @@ public final class Roles {
     GatewayTuning tuning = host.tuning(GatewayTuning.STANDARD);
     RecentReadCache sightings = new RecentReadCache(tuning.cache());
     ReplacedRefs replacedRefs = new ReplacedRefs(host.heap());
+    EditQueues editQueues = new EditQueues();
     return IntStream.range(0, host.lanes())
         .<Database>mapToObj(
             lane -> {
@@ -122,6 +124,7 @@ public final class Roles {
                   membership.cluster(loop),
                   sightings,
                   replacedRefs,
+                  editQueues,
                   tuning,
                   host.tuning(FeedTuning.STANDARD));
             })

@@ -58,6 +58,10 @@ public final class Trace {
             .map(put -> put.id() + "@" + put.version() + "->" + Arrays.toString(put.refs()))
             .toList()
         + " "
+        + transaction.edits().stream()
+            .map(it -> it.id() + "+" + Arrays.toString(it.add()) + "-" + Arrays.toString(it.drop()))
+            .toList()
+        + " "
         + transaction.checks();
   }
 

@@ -55,6 +55,9 @@ public final class Api {
   /** Replaces the object that has this version; version 0 creates it. */
   public record Put(long id, long version, long[] refs, byte[] body) {}
 
+  /** Appends each of {@code add} that the object lacks, then removes each of {@code drop}. */
+  public record Edit(long id, long[] add, long[] drop) {}
+
   /** An object that must still have this version; version 0 means that it must not exist yet. */
   public record Check(long id, long version) {}
 
@@ -62,7 +65,11 @@ public final class Api {
   public static final String RELINK_PREFIX = "relink/";
 
   public record Transaction(
-      String requestId, List<Put> writes, List<Check> checks, byte[] metadata) {
+      String requestId, List<Put> writes, List<Edit> edits, List<Check> checks, byte[] metadata) {
+    public Transaction(String requestId, List<Put> writes, List<Check> checks, byte[] metadata) {
+      this(requestId, writes, List.of(), checks, metadata);
+    }
+
     public Transaction(String requestId, List<Put> writes, List<Check> checks) {
       this(requestId, writes, checks, new byte[0]);
     }

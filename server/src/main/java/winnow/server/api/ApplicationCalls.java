@@ -28,6 +28,7 @@ import winnow.v1.Check;
 import winnow.v1.CommitReply;
 import winnow.v1.CommitRequest;
 import winnow.v1.Done;
+import winnow.v1.Edit;
 import winnow.v1.ExplainReply;
 import winnow.v1.ExplainRequest;
 import winnow.v1.Failure;
@@ -211,6 +212,7 @@ final class ApplicationCalls {
             .setRequestId(request.getRequestId())
             .addAllWrites(request.getWritesList())
             .addAllChecks(request.getChecksList())
+            .addAllEdits(request.getEditsList())
             .setMetadata(request.getMetadata())
             .build();
     var lease =
@@ -314,8 +316,16 @@ final class ApplicationCalls {
     for (Check check : request.getChecksList()) {
       checks.add(new Api.Check(check.getId(), check.getVersion()));
     }
+    List<Api.Edit> edits = new ArrayList<>(request.getEditsCount());
+    for (Edit edit : request.getEditsList()) {
+      edits.add(
+          new Api.Edit(
+              edit.getId(),
+              array(edit.getAddCount(), edit::getAdd),
+              array(edit.getDropCount(), edit::getDrop)));
+    }
     return new Api.Transaction(
-        request.getRequestId(), puts, checks, request.getMetadata().toByteArray());
+        request.getRequestId(), puts, edits, checks, request.getMetadata().toByteArray());
   }
 
   /** In a fiber. {@code commit} gives a TID, and commits once however often it is called. */

@@ -9,6 +9,7 @@ import winnow.ledger.CommitMemory;
 import winnow.model.Role;
 import winnow.model.message.Status;
 import winnow.v1.CommitRequest;
+import winnow.v1.Edit;
 import winnow.v1.Write;
 
 /**
@@ -42,7 +43,11 @@ final class LargeCommits {
     for (Write write : request.getWritesList()) {
       bytes += write.getData().size() + (long) Long.BYTES * write.getRefsCount();
     }
-    CommitMemory.Size size = new CommitMemory.Size(bytes, 0, request.getWritesCount());
+    for (Edit edit : request.getEditsList()) {
+      bytes += (long) Long.BYTES * (edit.getAddCount() + edit.getDropCount());
+    }
+    CommitMemory.Size size =
+        new CommitMemory.Size(bytes, 0, request.getWritesCount() + request.getEditsCount());
     long weight =
         CommitMemory.weigh(size.weight() + request.getMetadata().size(), request.getChecksCount());
     if (weight < COUNTED_BYTES) {

@@ -6,6 +6,7 @@ import static winnow.simulator.oracle.Violation.Kind.REPEATED_COMMIT;
 import static winnow.simulator.oracle.Violation.Kind.WRONG_ANSWER;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -24,7 +25,8 @@ import winnow.model.message.Api;
 
 /**
  * Matches what clients sent, and were told, with what the log holds. A commit is recognised by the
- * objects and bodies that it writes, so no two transactions may write the same.
+ * objects and bodies that it writes, so no two transactions may write the same. One with edits is
+ * recognised by its metadata.
  */
 final class Requests {
   private record Written(long id, List<Long> refs, ByteBuffer body) {}
@@ -106,11 +108,10 @@ final class Requests {
 
   /** What holds for a commit also holds for a transaction when it is prepared. */
   private Fate admitted(long tid, Commit commit) {
-    Fate fate =
-        byContent.get(
-            content(
-                commit.writes().stream()
-                    .map(write -> written(write.id(), write.refs(), write.body()))));
+    Set<Written> logged =
+        content(
+            commit.writes().stream().map(write -> written(write.id(), write.refs(), write.body())));
+    Fate fate = byContent.getOrDefault(describedAs(commit.metadata()), byContent.get(logged));
     if (fate == null || !Arrays.equals(fate.transaction.metadata(), commit.metadata())) {
       throw new Violation(CONFLICTING_COMMIT, "no client sent commit " + tid);
     }
@@ -120,6 +121,10 @@ final class Requests {
     }
     if (!fate.refusals.isEmpty()) {
       throw new Violation(WRONG_ANSWER, "request " + id + " was refused, and commits at " + tid);
+    }
+    if (!logged.equals(effectOf(fate.transaction))) {
+      throw new Violation(
+          CONFLICTING_COMMIT, "request " + id + " has not the effect of its edits at " + tid);
     }
     for (Api.Check check : expectations(fate.transaction)) {
       if (isReclaimed(check.id()) || isStale(check)) {
@@ -166,7 +171,8 @@ final class Requests {
         switch (refusal.code()) {
           case INVALID ->
               committedById.containsKey(transaction.requestId())
-                  || twoSteps.wasPrepared(transaction.requestId());
+                  || twoSteps.wasPrepared(transaction.requestId())
+                  || transaction.edits().stream().anyMatch(edit -> graph.find(edit.id()) == null);
           case TOO_LARGE -> referencesReplacedBy(transaction) > Api.MAX_REPLACED_REFS;
           default ->
               refusal.ids().length > 0
@@ -204,10 +210,9 @@ final class Requests {
     Stream<Api.Check> expected = expectations(transaction).stream();
     return switch (code) {
       case CONFLICT -> expected.filter(this::isStale).map(Api.Check::id).toList();
-      case RECLAIMED -> expected.map(Api.Check::id).filter(this::isReclaimed).toList();
+      case RECLAIMED -> TwoSteps.locked(transaction).stream().filter(this::isReclaimed).toList();
       case DANGLING_REFERENCE ->
-          transaction.writes().stream()
-              .flatMap(put -> Graph.list(put.refs()).stream())
+          TwoSteps.referents(transaction).stream()
               .filter(id -> graph.find(id) == null || isReclaimed(id))
               .toList();
       default -> List.of();
@@ -234,9 +239,35 @@ final class Requests {
 
   private Fate fate(Api.Transaction transaction) {
     return byContent.computeIfAbsent(
-        content(
-            transaction.writes().stream().map(put -> written(put.id(), put.refs(), put.body()))),
+        transaction.edits().isEmpty() ? effectOf(transaction) : describedAs(transaction.metadata()),
         _ -> new Fate(transaction));
+  }
+
+  private static Set<Written> describedAs(byte[] metadata) {
+    return Set.of(written(-1, new long[0], metadata));
+  }
+
+  /** What the transaction would write if it committed now. */
+  private Set<Written> effectOf(Api.Transaction transaction) {
+    return content(
+        Stream.concat(
+            transaction.writes().stream().map(put -> written(put.id(), put.refs(), put.body())),
+            transaction.edits().stream().map(this::effectOf)));
+  }
+
+  private Written effectOf(Api.Edit edit) {
+    Life life = graph.find(edit.id());
+    if (life == null || life.isReclaimed()) {
+      throw new Violation(CONFLICTING_COMMIT, "the missing object " + edit.id() + " is edited");
+    }
+    List<Long> refs = new ArrayList<>(life.newest().refs());
+    for (long id : edit.add()) {
+      if (!refs.contains(id)) {
+        refs.add(id);
+      }
+    }
+    refs.removeAll(Graph.list(edit.drop()));
+    return new Written(edit.id(), refs, ByteBuffer.wrap(life.newest().body()));
   }
 
   private static List<Api.Check> expectations(Api.Transaction transaction) {

@@ -207,7 +207,9 @@ final class TwoSteps {
   }
 
   private static Set<Long> written(Api.Transaction transaction) {
-    return new TreeSet<>(transaction.writes().stream().map(Api.Put::id).toList());
+    Set<Long> ids = new TreeSet<>(transaction.writes().stream().map(Api.Put::id).toList());
+    transaction.edits().forEach(edit -> ids.add(edit.id()));
+    return ids;
   }
 
   static Set<Long> locked(Api.Transaction transaction) {
@@ -218,7 +220,18 @@ final class TwoSteps {
 
   private static List<Long> named(Api.Transaction transaction) {
     Set<Long> ids = locked(transaction);
-    transaction.writes().forEach(put -> ids.addAll(Graph.list(put.refs())));
+    ids.addAll(referents(transaction));
     return List.copyOf(ids);
+  }
+
+  static Set<Long> referents(Api.Transaction transaction) {
+    Set<Long> ids = new TreeSet<>();
+    transaction.writes().forEach(put -> ids.addAll(Graph.list(put.refs())));
+    for (Api.Edit edit : transaction.edits()) {
+      Graph.list(edit.add()).stream()
+          .filter(id -> !Graph.list(edit.drop()).contains(id))
+          .forEach(ids::add);
+    }
+    return ids;
   }
 }

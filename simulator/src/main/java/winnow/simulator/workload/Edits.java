@@ -80,7 +80,8 @@ final class Edits {
       Arrays.stream(put.refs()).forEach(ref -> draft.link(put.id(), ref));
     }
     stale.checks().stream().filter(_ -> dice.chance(0.8)).forEach(check -> draft.check(check.id()));
-    return draft.finish(stale.requestId(), this::body);
+    Api.Transaction fresh = draft.finish(stale.requestId(), this::body);
+    return stale.edits().isEmpty() ? fresh : withEdits(fresh, new ArrayList<>(stale.edits()));
   }
 
   private void edit(Draft draft) {
@@ -198,7 +199,35 @@ final class Edits {
     if (requests % 3 == 0) {
       draft.describe(Longs.toByteArray(requests));
     }
-    return draft.finish("request-" + ++requests, this::body);
+    Api.Transaction transaction = draft.finish("request-" + ++requests, this::body);
+    return dice.chance(0.25) ? withEdits(transaction, new ArrayList<>()) : transaction;
+  }
+
+  /** Adds to these edits, in place of most writes of older objects. */
+  private Api.Transaction withEdits(Api.Transaction plain, List<Api.Edit> edits) {
+    List<Api.Put> writes = new ArrayList<>();
+    for (Api.Put put : plain.writes()) {
+      if (put.version() != 0 && dice.chance(0.8)) {
+        edits.add(asEdit(put));
+      } else {
+        writes.add(put);
+      }
+    }
+    byte[] unique = Longs.toByteArray(- ++bodies);
+    return new Api.Transaction(plain.requestId(), writes, edits, plain.checks(), unique);
+  }
+
+  /** It also adds some that are there already, or that it drops. */
+  private Api.Edit asEdit(Api.Put put) {
+    List<Long> before = graph.get(put.id()).newest().refs();
+    List<Long> after = Longs.asList(put.refs());
+    List<Long> add = new ArrayList<>(after);
+    add.removeAll(before);
+    before.stream().filter(_ -> dice.chance(0.1)).forEach(add::add);
+    return new Api.Edit(
+        put.id(),
+        Longs.toArray(add),
+        Longs.toArray(before.stream().filter(id -> !after.contains(id)).toList()));
   }
 
   private byte[] body() {

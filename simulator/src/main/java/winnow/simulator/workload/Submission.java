@@ -28,6 +28,7 @@ record Submission(Api.Transaction whole, Api.Transaction own, long[] parts) {
     List<Api.Transaction> parts =
         Stream.generate(() -> empty(whole, new byte[0])).limit(dice.oneOf(1, 2, 3)).toList();
     Api.Transaction own = empty(whole, whole.metadata());
+    own.edits().addAll(whole.edits());
     for (Api.Put put : whole.writes()) {
       boolean isOwn = dice.chance(0.3);
       (isOwn ? own : dice.among(parts)).writes().add(put);
@@ -60,6 +61,7 @@ record Submission(Api.Transaction whole, Api.Transaction own, long[] parts) {
   }
 
   private static Api.Transaction empty(Api.Transaction whole, byte[] metadata) {
-    return new Api.Transaction(whole.requestId(), new ArrayList<>(), new ArrayList<>(), metadata);
+    return new Api.Transaction(
+        whole.requestId(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), metadata);
   }
 }

@@ -50,6 +50,7 @@ class MutantTest {
             UndoMutants.TOLD,
             CatchUpMutants.TOLD,
             OneTripMutants.TOLD,
+            ListEditMutants.TOLD,
             FetchMutants.TOLD)
         .flatMap(List::stream)
         .filter(told -> isWanted(told.mutant()));

@@ -1,0 +1,137 @@
+package winnow.simulator.story;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static winnow.simulator.story.Story.ROOT;
+
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import winnow.gateway.Refusal;
+import winnow.gateway.Refusal.Code;
+import winnow.model.message.Api;
+import winnow.model.message.Order;
+
+/** Commits that add and drop references without naming a version. */
+class ListEditStoriesTest {
+  private static final long[] NONE = {};
+  private static final Api.Lease LEASE = new Api.Lease(60_000, false);
+
+  private final Story story = new Story();
+  private final long folder = story.child(ROOT);
+
+  @Test
+  void editsOfOneFolderThroughEveryGatewayAllCommit() {
+    long[] documents = story.folder(59, 16);
+    List<Long> tids = new ArrayList<>();
+    for (long id : documents) {
+      story.client.loop().spawn(() -> tids.add(story.client.commit(adding(id))));
+    }
+    story.world.runUntil(() -> tids.size() == documents.length);
+
+    assertThat(refs()).containsExactlyInAnyOrder(documents);
+    story.settle();
+  }
+
+  @Test
+  void aDropOrphansAndARepeatChangesNothing() {
+    long document = story.child(folder);
+    story.link(folder, document);
+    Api.Transaction add = adding(document);
+    long added = story.tryOnce(add);
+    assertThat(refs()).containsExactly(document, document);
+
+    story.tryOnce(editing("drop", new Api.Edit(folder, NONE, new long[] {document})));
+    assertThat(story.tryOnce(add)).isEqualTo(added);
+    story.settle();
+
+    assertThat(refs()).isEmpty();
+    assertThat(story.tryOnce(add)).isEqualTo(added);
+    isRefused(editing("late", add.edits().getFirst()), Code.DANGLING_REFERENCE);
+    isRefused(editing("gone", new Api.Edit(document, NONE, NONE)), Code.RECLAIMED);
+  }
+
+  @Test
+  void anEditOfAnObjectNotYetCreatedStaysRefused() {
+    long id = story.newId();
+    Api.Transaction early = editing("early", new Api.Edit(id, new long[] {ROOT}, NONE));
+    isRefused(early, Code.INVALID);
+    story.commit(draft -> draft.create(id).link(ROOT, id));
+
+    isRefused(early, Code.INVALID);
+  }
+
+  @Test
+  void aPreparedEditKeepsOutAnother() {
+    Api.Transaction first = adding(ROOT);
+    Api.Transaction second = adding(folder);
+    story.ask(() -> story.client.prepare(first, LEASE));
+    story.world.after(
+        1_000, () -> story.client.loop().spawn(() -> story.client.finish(first.requestId())));
+
+    story.ask(() -> story.client.prepare(second, LEASE));
+    story.ask(() -> story.client.finish(second.requestId()));
+
+    assertThat(refs()).containsExactly(ROOT, folder);
+  }
+
+  @Test
+  void aWriteThatMissedAnEditConflicts() {
+    Api.Transaction write = story.transaction(16, draft -> draft.write(folder));
+    story.tryOnce(editing("empty", new Api.Edit(folder, NONE, NONE)));
+
+    isRefused(write, Code.CONFLICT);
+  }
+
+  @Test
+  void otherEditsUnderAUsedRequestIdAndTwoEditsOfAnObjectAreInvalid() {
+    Api.Edit add = new Api.Edit(folder, new long[] {ROOT}, NONE);
+    Api.Edit drop = new Api.Edit(folder, NONE, new long[] {ROOT});
+    story.tryOnce(editing("used", add));
+
+    isRefusedUnjudged(editing("used", drop), Code.INVALID);
+    isRefusedUnjudged(editing("two", add, drop), Code.INVALID);
+  }
+
+  @Test
+  void anAddToAFullListStaysRefusedOnceTheListHasShrunk() {
+    story.order(new Order.SetGrace(600_000));
+    long version = story.oracle.lastCommit();
+    story.fleet.dismissOracle();
+    Rewind direct = new Rewind(story);
+    long[] full = new long[Api.MAX_REFS];
+    Arrays.fill(full, folder);
+    var fill = new Api.Put(folder, version, full, new byte[0]);
+    direct.ask(it -> it.commit(new Api.Transaction("fill", List.of(fill), List.of())));
+
+    isRefusedUnjudged(adding(ROOT), Code.TOO_LARGE);
+    direct.ask(it -> it.commit(editing("clear", new Api.Edit(folder, NONE, new long[] {folder}))));
+    isRefusedUnjudged(adding(ROOT), Code.TOO_LARGE);
+  }
+
+  private void isRefused(Api.Transaction transaction, Code code) {
+    assertThatThrownBy(() -> story.tryOnce(transaction))
+        .isInstanceOfSatisfying(Refusal.class, it -> assertThat(it.code()).isEqualTo(code));
+  }
+
+  private void isRefusedUnjudged(Api.Transaction transaction, Code code) {
+    assertThatThrownBy(() -> new Rewind(story).ask(it -> it.commit(transaction)))
+        .isInstanceOfSatisfying(Refusal.class, it -> assertThat(it.code()).isEqualTo(code));
+  }
+
+  private long[] refs() {
+    return story.ask(() -> story.client.read(new long[] {folder}, 0)).objects().getFirst().refs();
+  }
+
+  private Api.Transaction adding(long id) {
+    return editing("add-" + id, new Api.Edit(folder, new long[] {id}, NONE));
+  }
+
+  /** The oracle knows it by its metadata. */
+  private static Api.Transaction editing(String name, Api.Edit... edits) {
+    return new Api.Transaction(
+        name, List.of(), List.of(edits), List.of(), name.getBytes(StandardCharsets.UTF_8));
+  }
+}
