@@ -34,7 +34,7 @@ In the simulator, with commits about three times as fast as one stage:
 | five slow moves and 10 s | 62, 50, 51 s |
 | **three and 8 s** | 44, 38, 43 s |
 
-A new leader first took the commits before its term to have come at its own current limit. That fed the limit into itself, and it sank to its floor. It now takes the limit that it inherited.
+A new leader first took the commits before its term to have come at its own current limit. That fed the limit into itself, and it sank to its floor. The limit that it inherited did the same, while the front was among the commits of the first, steep fall. A slow front there now lowers nothing.
 
 The purge lag rose to over 160 s in the last two runs, and fell only in a few steps. A limit from that front's speed would have cut commits to a tenth, so purging's limit follows the lag alone.
 That limit has not yet bound in any run.

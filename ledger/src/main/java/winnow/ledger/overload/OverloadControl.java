@@ -37,6 +37,9 @@ final class OverloadControl {
   /** However late a stage is, commits get this part of what it manages. */
   private static final double LEAST_SHARE = 0.7;
 
+  /** A stage that is behind by less of its patience could do more than it has been given. */
+  private static final double IDLE_LATENESS = 0.25;
+
   /** Slower commits leave the collector more time, so a quick rise would overshoot. */
   private static final double MOST_RISE = 1.02;
 
@@ -148,14 +151,19 @@ final class OverloadControl {
     long windowMs = stage.followsWindow ? state.clock().graceMs() : 0;
     return front
         .lately()
-        .map(it -> it.speed() * writtenBetween(it.fromMs() - windowMs, it.toMs() - windowMs));
+        .map(it -> managed(it.fromMs() - windowMs, it.toMs() - windowMs, it.speed()));
   }
 
-  /** Before this term, or long ago, commits are taken to have come steadily. */
-  private double writtenBetween(long fromMs, long toMs) {
+  /**
+   * Before this term, or long ago, commits are taken to have come steadily. Those that an earlier
+   * leader slowed came at its last limit or faster, so a slow front among them proves nothing.
+   */
+  private double managed(long fromMs, long toMs, double speed) {
     boolean wasSlowed = inherited.limit() > 0 && fromMs > inherited.sinceMs();
-    double assumed = wasSlowed ? inherited.limit() : slowdown.before();
-    return written.rate(fromMs, toMs, slowdown.limit() > 0 ? assumed : rate(written, NOW_MS));
+    double assumed =
+        wasSlowed ? inherited.limit() / Math.min(1, speed) : (double) slowdown.before();
+    return speed
+        * written.rate(fromMs, toMs, slowdown.limit() > 0 ? assumed : rate(written, NOW_MS));
   }
 
   private Slowdown adjusted() {
@@ -189,6 +197,9 @@ final class OverloadControl {
       return slowdown.before() / lateness;
     }
     double share = Math.max(LEAST_SHARE, Math.pow(2, (1 - lateness) / 3));
+    if (lateness < IDLE_LATENESS) {
+      return slowdown.limit() * share;
+    }
     return managed(stage, front).map(rate -> rate * share).orElse((double) slowdown.limit());
   }
 
