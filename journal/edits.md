@@ -5,6 +5,13 @@
 **What is built** is the interface, and not that speed. The gateway reads the object, applies the edit and proposes an ordinary write. If the object changed meanwhile, it starts again.
 A gateway's edits of one object wait in a queue, so they race only with other gateways'.
 
+Sixteen Java callers each added new children to one folder. The cluster had one cold node of each role, on four cores that also ran tests, so only the ratios mean much. There were two runs of 5 s.
+
+| folder | adds a second: read and write | edits | runs of the work for each add: read and write | edits |
+| --- | --- | --- | --- | --- |
+| 100 | 25, 56 | 74, 109 | 5.8, 4.7 | 1 |
+| 100,000 | 5, 4 | 26, 30 | 7.8, 7.6 | 1 |
+
 ## Why the log has no record for an edit yet
 
 Each write in the log has the whole new state and what it replaced. Every reader leans on that.
