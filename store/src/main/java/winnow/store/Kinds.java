@@ -24,6 +24,9 @@ public final class Kinds {
   /** By id, while a copy catches up: a {@link Superseded} version. */
   public static final char SUPERSEDED = 'g';
 
+  /** One row: how many headers the purge has left, and how far their removal has got. */
+  public static final char DEAD_HEADERS = 'i';
+
   /** By page of ids: the newest {@link Header} of each. */
   public static final char HEADERS = 'h';
 

@@ -125,6 +125,7 @@ final class Store implements PartitionState<StoreKind.Writes> {
   public void apply(long tid, StoreKind.Writes share) {
     for (Write write : share.writes()) {
       contents.write(tid, write);
+      purge.dropHeadersBeside(write.id());
     }
   }
 
@@ -187,6 +188,7 @@ final class Store implements PartitionState<StoreKind.Writes> {
   @Override
   public void close() {
     contents.close();
+    purge.close();
     compaction.close();
     files.close();
     objects.show(0);

@@ -55,20 +55,69 @@ class PlanTest {
     stores.assertReadsAllBelow(IDS);
   }
 
-  @Test
-  void headersAmongSurvivorsCountAsPurgedAtOnceAndLeaveTheTableLaterEvenAfterARestart() {
+  private void purgeAQuarter() {
     log.execute(prepare());
-    stores.world.runUntil(() -> stores.counter("store_purged_objects") == IDS / 4);
-    assertThat(headers()).isGreaterThan(IDS * 9 / 10);
+    stores.settle();
+  }
 
-    stores.world.runFor(1_500);
+  private void restart() {
     stores.world.machine("a").crash();
     stores.start("a");
-    stores.settle();
+  }
 
+  private void assertOnlyTheLivingAreLeft() {
     assertThat(headers()).isEqualTo(log.objects.size());
+    assertThat(stores.counter("store_dead_headers")).isZero();
+    assertThat(stores.counter("store_tables_to_shrink")).isZero();
     assertThat(stores.counter("store_objects")).isEqualTo(log.objects.size());
     assertThat(stores.counter("store_live_bytes")).isEqualTo(log.liveBytes());
+    stores.assertReadsAllBelow(IDS);
+  }
+
+  @Test
+  void erasedHeadersStayUntilAThirdOfTheTableIsDeadEvenAfterRestarts() {
+    purgeAQuarter();
+    assertThat(stores.counter("store_purged_objects")).isEqualTo(IDS / 4);
+    restart();
+    stores.settle();
+    assertThat(headers()).isEqualTo(IDS);
+    assertThat(stores.counter("store_dead_headers")).isEqualTo(IDS / 4);
+    assertThat(stores.counter("store_waiting_bytes"))
+        .isGreaterThanOrEqualTo(IDS / 4 * Totals.HEADER_BYTES);
+
+    long sweep = log.condemn(scattered(1).limit(IDS / 8), WINDOW_MS);
+    stores.world.runFor(WINDOW_MS);
+    log.execute(sweep);
+    stores.world.runUntil(() -> stores.counter("store_tables_to_shrink") > 0);
+    stores.world.runUntil(() -> stores.counter("store_dead_headers") < IDS / 8);
+    restart();
+    stores.settle();
+
+    assertOnlyTheLivingAreLeft();
+  }
+
+  @Test
+  void erasedHeadersGoAfterAWeek() {
+    purgeAQuarter();
+    stores.skippedMs = 7 * 24 * 3_600_000L;
+    stores.settle();
+
+    assertOnlyTheLivingAreLeft();
+  }
+
+  @Test
+  void aWriteDropsTheErasedHeadersOnItsPageButNotOneWhoseBodyIsStillToFree() {
+    purgeAQuarter();
+
+    log.reclaim(LongStream.of(6));
+    log.write(7, new byte[SIZE]).commit();
+    stores.settle();
+
+    assertThat(headers()).isEqualTo(IDS - 7);
+    assertThat(stores.counter("store_dead_headers")).isEqualTo(IDS / 4 - 6);
+    assertThat(stores.counter("store_objects")).isEqualTo(log.objects.size());
+    assertThat(stores.counter("store_live_bytes")).isEqualTo(log.liveBytes());
+    stores.assertReadsAllBelow(IDS);
   }
 
   @Test

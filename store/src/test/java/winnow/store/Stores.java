@@ -38,6 +38,9 @@ final class Stores {
   private final Loop client;
   private final Network network;
 
+  /** How far the log's clock is ahead of the world's. */
+  long skippedMs;
+
   Stores(long seed, String... addresses) {
     this(seed, StoreTuning.STANDARD, addresses);
   }
@@ -145,7 +148,7 @@ final class Stores {
   }
 
   private void tick() {
-    log.tick(world.millis());
+    log.tick(world.millis() + skippedMs);
     world.after(100, this::tick);
   }
 

@@ -13,6 +13,9 @@ import winnow.store.Totals;
  * covers a burst, and the deaths after which nothing more is written.
  */
 public final class Compaction {
+  /** Above zero while dead headers are being removed, or a table is about to be compacted. */
+  static final String TABLES_TO_SHRINK = "store_tables_to_shrink";
+
   private static final long PAUSE_MS = 5_000;
 
   /** Once all is quiet, one removed byte in this many is worth rewriting the table. */
@@ -25,6 +28,7 @@ public final class Compaction {
   private final Totals totals;
   private final Purge purge;
   private final Gauge tableGauge;
+  private final Gauge toShrink;
   private final SavedDueTime due;
   private long removedBefore;
 
@@ -34,6 +38,7 @@ public final class Compaction {
     this.purge = purge;
     due = new SavedDueTime(replica.rows(), Kinds.COMPACTION_DUE);
     tableGauge = new Gauge(replica.counters(), "store_table_bytes");
+    toShrink = new Gauge(replica.counters(), TABLES_TO_SHRINK);
   }
 
   public void start() {
@@ -47,6 +52,7 @@ public final class Compaction {
 
   public void close() {
     tableGauge.show(0);
+    toShrink.show(0);
   }
 
   private void turn() {
@@ -57,6 +63,7 @@ public final class Compaction {
     boolean quiet = removed == removedBefore;
     long enough = quiet ? tableBytes / QUIET_SHARE : Math.max(tableBytes / 2, BUSY_BYTES);
     boolean wanted = due.isDue() || removed > enough;
+    toShrink.show(wanted ? 1 : 0);
     // In the middle of a burst it would rewrite the rows that are about to go.
     if (wanted && !purge.isInBurst() && replica.disk().hasRoomToRewrite(tableBytes)) {
       due.set(settledMs(replica.time().clockMs()));
@@ -64,6 +71,7 @@ public final class Compaction {
       replica.paceIdly();
       replica.rows().compact(Keys.of('a'), Keys.after('z'));
       totals.removedRowBytes -= removed;
+      toShrink.show(0);
     }
     due.set(SavedDueTime.NOT_DUE);
     removedBefore = totals.removedRowBytes;

@@ -26,7 +26,7 @@ public final class FreeingPlanner {
   private final List<Plan> plans = new ArrayList<>();
   private final Wakeup wakeup = new Wakeup();
 
-  /** The {@link Plan#amongSurvivors} of freed plans, until the purge comes to them. */
+  /** The {@link Plan#narrow} of freed plans, until the purge comes to them. */
   private final IdSet erased = new IdSet();
 
   private long lastFreedDueMs;
@@ -65,7 +65,7 @@ public final class FreeingPlanner {
   /** The set's space is back. The node's other partitions may need a little longer for theirs. */
   void freed(Plan plan) {
     plans.remove(plan);
-    erased.addAll(plan.amongSurvivors().without(plan.set().spared()));
+    erased.addAll(plan.narrow().without(plan.set().spared()));
     lastFreedDueMs = plan.dueMs();
     restEndsMs =
         replica.time().clockMs()
@@ -79,7 +79,7 @@ public final class FreeingPlanner {
 
   void purged(IdSet ids) {
     erased.removeAll(ids);
-    plans.forEach(plan -> plan.amongSurvivors().removeAll(ids));
+    plans.forEach(plan -> plan.narrow().removeAll(ids));
   }
 
   /** The most urgent first. */
@@ -158,13 +158,12 @@ public final class FreeingPlanner {
     while (end < ids.length && HeaderPage.numberOf(ids[end]) == page.number()) {
       end++;
     }
-    boolean hasSurvivors = page.count() > end - first;
     for (int i = first; i < end; i++) {
       Body body = page.body(ids[i]);
       if (body != null && !plan.set().spared().contains(ids[i])) {
         addresses.add(body.address(), body.end());
-        if (hasSurvivors && !page.isWide(ids[i])) {
-          plan.amongSurvivors().add(ids[i]);
+        if (!page.isWide(ids[i])) {
+          plan.narrow().add(ids[i]);
         }
       }
     }

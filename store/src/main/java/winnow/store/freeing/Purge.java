@@ -1,8 +1,7 @@
 package winnow.store.freeing;
 
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.LongConsumer;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import winnow.model.IdSet;
 import winnow.replica.Replica;
 import winnow.replica.pacing.RowRoom;
@@ -12,7 +11,7 @@ import winnow.store.Contents;
 import winnow.store.Kinds;
 import winnow.store.StoreTuning;
 import winnow.store.Totals;
-import winnow.store.objects.Header;
+import winnow.store.objects.Body;
 import winnow.store.objects.HeaderPage;
 import winnow.store.objects.Headers;
 import winnow.store.segments.Ranges;
@@ -23,14 +22,12 @@ import winnow.store.segments.Ranges;
  * pruning anyway, and those that are kept for an undo are reviewed. A {@link Plan} may have freed a
  * body already, and freeing it again does nothing.
  *
- * <p>Removing a few headers from a page writes all the others again, and the table grows until it
- * is compacted. After a burst that is most of the table. So where a plan has erased the bodies,
- * such headers count as purged at once, and go at leisure. The reclaimed ids hide them meanwhile.
- * On a disk with no {@link RowRoom}, all headers stay in that way, and only their bodies go.
+ * <p>Where a plan has erased the bodies, the headers count as purged at once, and stay as {@link
+ * DeadHeaders}. On a disk with no {@link RowRoom}, all headers do, and only their bodies go.
  */
 public final class Purge {
   private static final long GATHER_MS = 250;
-  private static final long ROOM_POLL_MS = 1_000;
+  private static final int MOST_QUEUED_IDS = 8_192;
 
   /** Work gets all of the loop eight minutes past its deadline, which must be within the ten. */
   private static final long SLACK_AFTER_A_PLAN_MS = 90_000;
@@ -41,12 +38,12 @@ public final class Purge {
   private final StoreTuning.Purging tuning;
   private final Backlog<IdSet> everyday;
   private final Backlog<IdSet> bulk;
-  private final Backlog<IdSet> atLeisure;
   private final Backlog<IdSet> missed;
+  private final DeadHeaders deadHeaders;
   private final LongAdder purged;
 
-  /** Counted once the last has gone, so that they call for one compaction and not for many. */
-  private long removedAtLeisure;
+  /** The ids in all backlogs. After a start or a burst it is null, until they are empty. */
+  private @Nullable IdSet queued;
 
   public Purge(Replica replica, Contents contents, FreeingPlanner planner) {
     this.planner = planner;
@@ -55,19 +52,25 @@ public final class Purge {
     tuning = contents.tuning().purging();
     everyday = new Backlog<>(replica.rows(), Kinds.TO_PURGE, IdSet.class);
     bulk = new Backlog<>(replica.rows(), Kinds.TO_PURGE_IN_BULK, IdSet.class);
-    atLeisure = new Backlog<>(replica.rows(), Kinds.TO_PURGE_AT_LEISURE, IdSet.class);
     missed = new Backlog<>(replica.rows(), Kinds.TO_PURGE_MISSED, IdSet.class);
+    deadHeaders = new DeadHeaders(replica, contents);
     purged = replica.counters().get("store_purged_objects");
     contents.deaths().comeFrom(everyday::settledMs);
     contents.deaths().comeFrom(bulk::settledMs);
     contents.deaths().comeFrom(missed::settledMs);
   }
 
+  /** A copy that catches up calls it only once it has added all the ids that it missed. */
   public void start() {
+    noteDone(new IdSet());
     everyday.workOff(replica.loop(), () -> turn(everyday, 0));
     bulk.workOff(replica.loop(), this::bulkTurn);
     missed.workOff(replica.loop(), () -> turn(missed, 0));
-    atLeisure.workOff(replica.loop(), this::leisureTurn);
+    deadHeaders.start();
+  }
+
+  public void close() {
+    deadHeaders.close();
   }
 
   public void add(IdSet reclaimed) {
@@ -82,6 +85,29 @@ public final class Purge {
   private void add(Backlog<IdSet> backlog, IdSet reclaimed, long dueMs) {
     for (IdSet rest = reclaimed.copy(); !rest.isEmpty(); ) {
       backlog.add(dueMs, rest.take(tuning.idsAnItem()));
+    }
+    if (queued != null && queued.size() + reclaimed.size() <= MOST_QUEUED_IDS) {
+      queued.addAll(reclaimed);
+    } else {
+      queued = null;
+    }
+  }
+
+  /**
+   * Drops the dead headers from the page of an object that was just written. A header that is still
+   * queued must stay, since nothing else says where its body is.
+   */
+  public void dropHeadersBeside(long id) {
+    IdSet unpurged = queued;
+    if (unpurged == null || deadHeaders.isEmpty()) {
+      return;
+    }
+    int dropped =
+        contents
+            .headers()
+            .removeBeside(id, it -> replica.reclaimed().isFolded(it) && !unpurged.contains(it));
+    if (dropped > 0) {
+      deadHeaders.dropped(dropped);
     }
   }
 
@@ -109,69 +135,38 @@ public final class Purge {
       gathered.addAll(backlog.get(items++).work());
     }
     IdSet erased = planner.erasedAmong(gathered);
-    IdSet left =
-        remove(
-            gathered.without(erased),
-            () -> Slice.await(replica, dueMs + slackMs, tuning.pagesASlice()),
-            removed -> {
-              countPurged(removed);
-              contents.totals().removedRowBytes += removed * Totals.HEADER_BYTES;
-            });
-    left.addAll(erased);
-    if (!left.isEmpty()) {
-      atLeisure.add(dueMs, left);
-      countPurged(left.size());
-    }
+    IdSet withoutRoom = remove(gathered.without(erased), dueMs + slackMs);
+    leave(dueMs, erased, true);
+    leave(dueMs, withoutRoom, false);
     backlog.removeOldest(items);
     planner.purged(gathered);
+    noteDone(gathered);
   }
 
-  /** It stops resting if these headers could outnumber the living. */
-  private void leisureTurn() {
-    Backlog.Item<IdSet> item = atLeisure.get(0);
-    IdSet ids = item.work();
-    IdSet left =
-        remove(
-            ids,
-            () -> {
-              if (atLeisure.size() * ids.size() < contents.totals().objects) {
-                replica.loop().sleep(tuning.leisureMs());
-              }
-              Slice slice = lazySlice();
-              while (RowRoom.forRewriting(replica) <= 0) {
-                callForCompaction();
-                replica.loop().sleep(ROOM_POLL_MS);
-                slice = lazySlice();
-              }
-              return slice;
-            },
-            removed -> removedAtLeisure += removed);
-    atLeisure.removeOldest(1);
-    if (!left.isEmpty()) {
-      atLeisure.add(item.dueMs(), left);
-    } else if (atLeisure.size() == 0) {
-      callForCompaction();
+  private void leave(long dueMs, IdSet ids, boolean mayStay) {
+    if (!ids.isEmpty()) {
+      countPurged(ids.size());
+      deadHeaders.add(dueMs, ids, mayStay);
     }
   }
 
-  private Slice lazySlice() {
-    return Slice.await(replica, replica.time().clockMs() + Replica.LAZY_MS, tuning.pagesASlice());
-  }
-
-  private void callForCompaction() {
-    contents.totals().removedRowBytes += removedAtLeisure * Totals.HEADER_BYTES;
-    removedAtLeisure = 0;
+  private void noteDone(IdSet ids) {
+    if (everyday.size() + bulk.size() + missed.size() == 0) {
+      queued = new IdSet();
+    } else if (queued != null) {
+      queued.removeAll(ids);
+    }
   }
 
   /**
    * Frees all bodies, and returns the ids whose headers stay for lack of room. No header goes
    * without its body, so an item that a crash cut short can be done again.
    */
-  private IdSet remove(IdSet reclaimed, Supplier<Slice> slices, LongConsumer onRemoved) {
+  private IdSet remove(IdSet reclaimed, long dueMs) {
     IdSet left = new IdSet();
     long[] ids = reclaimed.toArray();
     for (int next = 0; next < ids.length; ) {
-      Slice slice = slices.get();
+      Slice slice = Slice.await(replica, dueMs, tuning.pagesASlice());
       Ranges.Builder bodies = new Ranges.Builder();
       long room = RowRoom.forRewriting(replica);
       boolean rewrites = room > 0;
@@ -181,11 +176,12 @@ public final class Purge {
         long page = HeaderPage.numberOf(ids[next]);
         for (; next < ids.length && HeaderPage.numberOf(ids[next]) == page; next++) {
           long id = ids[next];
-          Header header = rewrites ? contents.headers().remove(id) : contents.headers().get(id);
-          if (header == null) {
+          Body body =
+              rewrites ? contents.headers().remove(id) : contents.headers().page(id).body(id);
+          if (body == null) {
             continue;
           }
-          bodies.add(header.body().address(), header.body().end());
+          bodies.add(body.address(), body.end());
           if (rewrites) {
             removed++;
           } else {
@@ -198,7 +194,8 @@ public final class Purge {
         contents.headers().flush();
       }
       contents.deaths().add(bodies.build(), replica.time().clockMs());
-      onRemoved.accept(removed);
+      countPurged(removed);
+      contents.totals().removedRowBytes += (long) removed * Totals.HEADER_BYTES;
     }
     return left;
   }

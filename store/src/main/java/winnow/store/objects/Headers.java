@@ -2,6 +2,7 @@ package winnow.store.objects;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import winnow.replica.Rows;
 import winnow.store.Totals;
@@ -50,8 +51,8 @@ public final class Headers {
     Header previous = set(id, new Header(id, version, body, wide ? null : refs));
     if (wide) {
       rows.put(Header.wideKey(id), Header.wideRow(refs));
-    } else {
-      dropWideRefs(previous);
+    } else if (previous != null && previous.inlineRefs() == null) {
+      dropWideRefs(id);
     }
     return previous;
   }
@@ -61,11 +62,26 @@ public final class Headers {
     set(newest.id(), new Header(newest.id(), newest.version(), body, newest.inlineRefs()));
   }
 
-  /** Returns what was removed. */
-  public @Nullable Header remove(long id) {
-    Header previous = get(id) == null ? null : set(id, null);
-    dropWideRefs(previous);
-    return previous;
+  /** Returns the body that the header named, if there was one. */
+  public @Nullable Body remove(long id) {
+    HeaderPage page = page(id);
+    Body body = page.body(id);
+    if (body != null) {
+      if (page.isWide(id)) {
+        dropWideRefs(id);
+      }
+      page.set(id, null);
+      changed[slot(page.number())] = true;
+    }
+    return body;
+  }
+
+  /** Removes the unwanted headers on this id's page, unless they are wide. Returns how many. */
+  public int removeBeside(long id, LongPredicate unwanted) {
+    HeaderPage page = page(id);
+    int removed = page.removeNarrow(unwanted);
+    changed[slot(page.number())] |= removed > 0;
+    return removed;
   }
 
   /**
@@ -96,13 +112,11 @@ public final class Headers {
     }
   }
 
-  private void dropWideRefs(@Nullable Header header) {
-    if (header != null && header.inlineRefs() == null) {
-      byte[] key = Header.wideKey(header.id());
-      byte[] row = rows.get(key);
-      totals.removedRowBytes += row == null ? 0 : row.length;
-      rows.delete(key);
-    }
+  private void dropWideRefs(long id) {
+    byte[] key = Header.wideKey(id);
+    byte[] row = rows.get(key);
+    totals.removedRowBytes += row == null ? 0 : row.length;
+    rows.delete(key);
   }
 
   private @Nullable Header set(long id, @Nullable Header header) {
