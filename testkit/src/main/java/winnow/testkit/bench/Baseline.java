@@ -1,6 +1,7 @@
 package winnow.testkit.bench;
 
 import java.util.List;
+import java.util.function.ToLongFunction;
 import winnow.testkit.measure.Phase;
 
 /**
@@ -10,8 +11,17 @@ import winnow.testkit.measure.Phase;
 record Baseline(List<Phase> calm) {
   /** How much more the counter grew in the phase than it usually does in that time. */
   double extra(Phase phase, String counter) {
+    return extra(phase, it -> it.total(counter));
+  }
+
+  /** The same on the nodes of one role. */
+  double extra(Phase phase, String counter, String role) {
+    return extra(phase, it -> it.counted(counter).getOrDefault(role, 0L));
+  }
+
+  private double extra(Phase phase, ToLongFunction<Phase> growth) {
     double usual =
-        calm.stream().mapToDouble(other -> other.total(counter) / other.seconds()).min().orElse(0);
-    return phase.total(counter) - usual * phase.seconds();
+        calm.stream().mapToDouble(it -> growth.applyAsLong(it) / it.seconds()).min().orElse(0);
+    return growth.applyAsLong(phase) - usual * phase.seconds();
   }
 }

@@ -36,6 +36,8 @@ final class Bench {
   /** More than the editors' own orphans leave in all copies of the index at any moment. */
   private static final int USUAL_DEAD_ROWS = 100_000;
 
+  private static final String DEAD_ROWS = "index_dead_rows";
+
   /** More than one commit orphans, unless the scenario says so. */
   private static final int USUAL_SWEEP_LIMIT = 5_000;
 
@@ -248,16 +250,17 @@ final class Bench {
         () -> client.status().getPurgeLagMs() < Time.since(reclaimed).toMillis() - 1_000);
     Time.await(
         Time.PROMISE,
-        () -> "the index still has " + deadRows() + " rows of reclaimed objects",
-        () -> deadRows() < USUAL_DEAD_ROWS);
+        () -> "the index still has " + total(DEAD_ROWS) + " rows of reclaimed objects",
+        () -> total(DEAD_ROWS) < USUAL_DEAD_ROWS);
     Duration after = Time.since(windowEnd);
     report.add("purged", after);
     report.figure("purged_s", after);
   }
 
-  private long deadRows() {
+  /** A counter's sum over all nodes. */
+  long total(String counter) {
     return cluster.client().status().getNodesList().stream()
-        .mapToLong(node -> node.getCountersOrDefault("index_dead_rows", 0))
+        .mapToLong(node -> node.getCountersOrDefault(counter, 0))
         .sum();
   }
 

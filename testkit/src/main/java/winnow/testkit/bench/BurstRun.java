@@ -104,6 +104,7 @@ final class BurstRun {
     bench.awaitCaughtUp();
     report.figure("settled_s", Time.since(burst.windowEnd()));
     space.awaitAndReport(burst.windowEnd());
+    endStage("later");
   }
 
   private void endStage(String name) {
@@ -144,6 +145,7 @@ final class BurstRun {
     report.figure("p99_paused_ms", pausedP99);
     report.figure("p99_window_x", Report.p99(latency("window")) / pausedP99);
     report.figure("p99_after_x", Report.p99(latency("reclaiming", "purging")) / pausedP99);
+    report.figure("p99_later_x", Report.p99(latency("later")) / pausedP99);
     Histogram whole = latency("window", "reclaiming", "purging");
     report.figure("p99_whole_x", Report.p99(whole) / pausedP99);
     report.figure("commit_max_ms", whole.getMaxValue() / 1e3);

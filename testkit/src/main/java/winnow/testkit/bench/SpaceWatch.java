@@ -1,9 +1,11 @@
 package winnow.testkit.bench;
 
+import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import winnow.testkit.Time;
 import winnow.testkit.measure.DiskWatch;
 import winnow.testkit.measure.DiskWatch.Sample;
 import winnow.testkit.measure.Report;
@@ -11,6 +13,15 @@ import winnow.testkit.measure.Report;
 /** Measures a burst's time to space, against the nodes' disk use when this watch was made. */
 final class SpaceWatch implements AutoCloseable {
   private static final double SHARE = 0.9;
+
+  /** These counters are above zero while a node has work that it put off. */
+  private static final List<String> PUT_OFF =
+      List.of("store_tables_to_shrink", "index_parked_releases");
+
+  /** A store takes up to 10 s to decide on a compaction. */
+  private static final Duration QUIET = Duration.ofSeconds(12);
+
+  private static final Duration POLL = Duration.ofMillis(500);
 
   private final Bench bench;
   private final long deadBytes;
@@ -31,8 +42,9 @@ final class SpaceWatch implements AutoCloseable {
   }
 
   /**
-   * Waits until the space is back, or the run's patience is over, and reports. The stores must meet
-   * the goal by themselves too, so that a ledger's log that happens to be cut does not count.
+   * Waits until the space is back and no work is left, or the run's patience is over, and reports.
+   * The stores must meet the goal by themselves too, so that a ledger's log that happens to be cut
+   * does not count.
    */
   void awaitAndReport(long windowEnd) {
     Report report = bench.report();
@@ -41,7 +53,7 @@ final class SpaceWatch implements AutoCloseable {
     Predicate<Sample> everywhere = onStores.and(sample -> sample.all() <= before.all() - goal);
     long deadline = windowEnd + bench.settings().patience().toNanos();
     Optional<Sample> back = disk.await(windowEnd, everywhere, deadline);
-    // The index's purge comes later, and takes some of the space again until its table is flushed.
+    report.figure("all_done_s", awaitNoWorkLeft(windowEnd));
     Optional<Sample> settled = disk.await(System.nanoTime(), everywhere, deadline);
 
     List<Sample> samples = disk.samples();
@@ -78,6 +90,30 @@ final class SpaceWatch implements AutoCloseable {
     report.figure("dead_mb", deadBytes / 1e6);
     report.figure("before_mb", before.all() / 1e6);
     report.figure("peak_mb", disk.peak() / 1e6);
+    long fullest =
+        samples.stream()
+            .filter(sample -> sample.instant() - back.orElse(last).instant() >= 0)
+            .mapToLong(Sample::all)
+            .max()
+            .orElseThrow();
+    report.figure("least_back_pct", 100.0 * (before.all() - fullest) / deadBytes);
+    report.figure("kept_mb", bench.cluster().client().status().getBytesWaiting() / 1e6);
+  }
+
+  /** Returns when the last work was seen, or nothing if some outlasts the promised time. */
+  private Optional<Duration> awaitNoWorkLeft(long windowEnd) {
+    Duration quiet = Comparators.min(QUIET, bench.settings().duration().multipliedBy(3));
+    long lastBusy = System.nanoTime();
+    while (Time.since(lastBusy).compareTo(quiet) < 0) {
+      Time.sleep(POLL);
+      if (PUT_OFF.stream().anyMatch(counter -> bench.total(counter) > 0)) {
+        if (Time.since(windowEnd).compareTo(Time.PROMISE) > 0) {
+          return Optional.empty();
+        }
+        lastBusy = System.nanoTime();
+      }
+    }
+    return Optional.of(Duration.ofNanos(lastBusy - windowEnd));
   }
 
   @Override
