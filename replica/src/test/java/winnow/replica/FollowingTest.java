@@ -76,9 +76,24 @@ class FollowingTest {
   }
 
   @Test
+  void withoutCommitsASetIsFoldedFourTimesAsFast() {
+    Scene single = new Scene(1, 1, 1, 0);
+    single.ledger.commitMicros = 0;
+    IdSet scattered = new IdSet();
+    LongStream.rangeClosed(1, 100_000).forEach(block -> scattered.add(block << Ids.BLOCK_BITS));
+    long sweep = single.condemn(scattered);
+    single.ledger.append(new SweepRecord.Execute(sweep, 0, 0, new int[] {0}, true));
+
+    single.world.runFor(12_000);
+
+    assertThat(single.replica("store-0", 0).reclaimed().isFolded(scattered.last())).isTrue();
+  }
+
+  @Test
   void theTicksOfTheFirstReleaseFoldNoMoreThanItsOwnCopiesDid() {
     Scene single = new Scene(1, 1, 1, 0);
     single.ledger.ticksAsTheFirstRelease = true;
+    single.ledger.commitMicros = 0;
     IdSet scattered = new IdSet();
     LongStream.rangeClosed(1, 400_000).forEach(block -> scattered.add(block << Ids.BLOCK_BITS));
     long sweep = single.condemn(scattered);

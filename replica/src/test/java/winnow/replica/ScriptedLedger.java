@@ -43,6 +43,7 @@ final class ScriptedLedger {
   int batchesARead = 50;
 
   boolean ticksAsTheFirstRelease;
+  long commitMicros = 1_000;
 
   /** One member's feed, and how much of the log it has been given. */
   private static final class Seat {
@@ -156,7 +157,17 @@ final class ScriptedLedger {
     long wallMs = ticksAsTheFirstRelease ? 0 : 1;
     append(
         new Notice.Tick(
-            world.millis(), 0, 0, 1_000, 0, 0, false, 0, 0, wallMs, Notice.Tick.START.keeping()));
+            world.millis(),
+            0,
+            0,
+            commitMicros,
+            0,
+            0,
+            false,
+            0,
+            0,
+            wallMs,
+            Notice.Tick.START.keeping()));
     world.after(100, this::tick);
   }
 

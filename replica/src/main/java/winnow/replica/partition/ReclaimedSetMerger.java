@@ -14,8 +14,8 @@ import winnow.runtime.Keys;
 
 /**
  * Folds executed sets into the reclaimed ids, a step of each at every tick, so that an Execute
- * takes the same short time at any size. A set that would take too long gets more steps. The steps
- * follow from the log alone, and so are alike on all copies.
+ * takes the same short time at any size. A set gets more steps if it would take too long, or while
+ * nobody commits. The steps follow from the log alone, and so are alike on all copies.
  */
 final class ReclaimedSetMerger {
   private static final char KIND = 'F';
@@ -23,6 +23,8 @@ final class ReclaimedSetMerger {
 
   /** No set takes more ticks than this, which is 100 s. */
   private static final int MOST_TICKS = 1_000;
+
+  private static final int STEPS_WITHOUT_COMMITS = 4;
 
   /** Hears of each step. */
   interface Receiver {
@@ -60,12 +62,13 @@ final class ReclaimedSetMerger {
   void tick(Notice.Tick tick) {
     for (OpenSet set : List.copyOf(reclaimed.unfolded())) {
       long owed = tick.wallMs() == 0 ? 0 : set.condemned().size() / MOST_TICKS;
+      int steps = tick.wallMs() != 0 && tick.commitMicros() == 0 ? STEPS_WITHOUT_COMMITS : 1;
       do {
         Progress progress = progress(set);
         IdSet ids = set.condemned().slice(progress.next(), step.ids(), step.blocks());
         fold(set, ids, progress.clockMs(), true);
         owed -= ids.size();
-      } while (owed > 0 && reclaimed.unfolded().contains(set));
+      } while ((--steps > 0 || owed > 0) && reclaimed.unfolded().contains(set));
     }
   }
 
