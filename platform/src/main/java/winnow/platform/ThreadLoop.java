@@ -1,6 +1,8 @@
 package winnow.platform;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -27,6 +29,7 @@ final class ThreadLoop implements Loop {
   private static final int MOST_OFFLOADED = 64;
 
   private static final long LONGEST_WAIT_MS = TimeUnit.DAYS.toMillis(36_500);
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final long ORIGIN = System.nanoTime();
 
   /**
@@ -70,6 +73,11 @@ final class ThreadLoop implements Loop {
   @Override
   public long nanos() {
     return System.nanoTime() - ORIGIN;
+  }
+
+  @Override
+  public long cpuNanos() {
+    return THREADS.getCurrentThreadCpuTime();
   }
 
   @Override

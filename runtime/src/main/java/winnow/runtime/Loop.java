@@ -36,6 +36,11 @@ public interface Loop extends Executor {
    */
   <T> Promise<T> offload(Supplier<T> work);
 
+  /** On the loop: how long its thread has run, without the time that it waited for a core. */
+  default long cpuNanos() {
+    return nanos();
+  }
+
   default long millis() {
     return Math.floorDiv(nanos(), 1_000_000);
   }

@@ -44,6 +44,7 @@ public final class Sequencer {
     final Promise<Boolean> durable = new Promise<>();
     long bytes;
     long sentNanos;
+    boolean hasCommit;
 
     Pending(long previous) {
       batch = new Batch(previous, new ArrayList<>());
@@ -81,7 +82,9 @@ public final class Sequencer {
   public void committed() {
     Pending done = inFlight.remove();
     queuedBytes -= done.bytes;
-    slowestNanos = Math.max(slowestNanos, loop.nanos() - done.sentNanos);
+    if (done.hasCommit) {
+      slowestNanos = Math.max(slowestNanos, Math.max(1_000, loop.nanos() - done.sentNanos));
+    }
     done.durable.complete(true);
     send();
   }
@@ -121,6 +124,7 @@ public final class Sequencer {
     Pending pending = room(bytes);
     pending.batch.entries().add(new Entry(tid, record));
     pending.bytes += bytes;
+    pending.hasCommit |= record instanceof Commit || record instanceof LedgerRecord.Prepared;
     queuedBytes += bytes;
     newest = tid;
     return new Appended(tid, pending.durable);
@@ -146,7 +150,7 @@ public final class Sequencer {
     return stopped;
   }
 
-  /** How long the slowest batch since the last call took to commit. */
+  /** How long the slowest batch with a commit took since the last call, or 0 if there was none. */
   long takeSlowestMicros() {
     long micros = slowestNanos / 1_000;
     slowestNanos = 0;

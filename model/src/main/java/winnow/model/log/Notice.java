@@ -25,7 +25,8 @@ public sealed interface Notice extends LogRecord {
    * @param clockMs the leaders' monotonic time, added up
    * @param floor the newest TID that is older than the grace window and than every hold
    * @param oldestSnapshot the last commit at or below the floor; older snapshots are refused
-   * @param commitMicros how long the slowest recent batch took to commit, for pacing
+   * @param commitMicros for pacing: how long the slowest commit since the last tick took, or 0 if
+   *     there was none
    * @param stoppedMs the part of {@code clockMs} in which no re-link could commit
    * @param lostMs the time that {@code clockMs} missed, with no leader or because ticks came late
    * @param held whether a hold stops all reclaiming

@@ -21,7 +21,8 @@ import winnow.runtime.Promise;
  *
  * <p>The slowest machine decides when a sweep ends. So whatever can be spared, work gets half of
  * what its deadline needs, and more once it is minutes late, but neither while the lane is behind
- * the log. A disk that is filling lifts every limit.
+ * the log. A disk that is filling lifts every limit, and so does a second without commits or reads,
+ * since there is then nobody to harm.
  */
 public final class Pacer {
   /** A slice is charged at least this, because its work may be on another thread. */
@@ -30,6 +31,7 @@ public final class Pacer {
   /** A brief slice is charged at least this, for the saves and the switching that it causes. */
   private static final long BRIEF_SLICE_NANOS = 250_000;
 
+  private static final int IDLE_AFTER_TICKS = 10;
   private static final double LEAST_SHARE = 0.1;
   private static final double STEP = 0.02;
   private static final long ALWAYS_HEALTHY_MICROS = 10_000;
@@ -63,15 +65,12 @@ public final class Pacer {
   private double spareDiskQueues = MOST_DISK_QUEUES;
   private double usualCommitMicros = ALWAYS_HEALTHY_MICROS;
   private long clockMs;
+  private long quietTicks;
   private boolean behind;
   private boolean diskFilling;
 
   /** Work that is due waits apart, so that the long rests of the other work do not delay it. */
   private record Queues(Turns due, Turns early) {
-    Queues(Loop loop, Counters counters, String name) {
-      this(new Turns(loop, counters, name), new Turns(loop, counters, name));
-    }
-
     Turns of(long overdueMs) {
       return overdueMs < 0 ? early : due;
     }
@@ -80,23 +79,37 @@ public final class Pacer {
   public Pacer(Loop loop, int lanes, DoubleSupplier machineLoad, Counters counters) {
     this.lanes = lanes;
     this.machineLoad = machineLoad;
-    loopQueues = new Queues(loop, counters, "background");
-    idleTurns = new Turns(loop, counters, "background");
-    diskQueues = new Queues(loop, counters, "background_disk");
+    Supplier<Turns> onLoop = () -> new Turns(loop, loop::nanos, counters, "background");
+    Supplier<Turns> onDisk = () -> new Turns(loop, loop::nanos, counters, "background_disk");
+    // Due work that has waited for a core has rested already, so it pays only for its CPU time.
+    loopQueues = new Queues(new Turns(loop, loop::cpuNanos, counters, "background"), onLoop.get());
+    idleTurns = onLoop.get();
+    diskQueues = new Queues(onDisk.get(), onDisk.get());
   }
 
   public void observe(Notice.Tick tick, boolean behind) {
+    long micros = tick.commitMicros();
+    if (behind || micros > 0) {
+      quietTicks = 0;
+    }
     if (tick.clockMs() <= clockMs) {
       return;
     }
     clockMs = tick.clockMs();
     this.behind = behind;
-    long micros = tick.commitMicros();
+    quietTicks++;
     boolean harmed = behind || micros > Math.max(ALWAYS_HEALTHY_MICROS, 2 * usualCommitMicros);
     spareDiskQueues = adjusted(spareDiskQueues, MOST_DISK_QUEUES, harmed);
     spareLoop = adjusted(spareLoop, 1, harmed || machineLoad.getAsDouble() > MOST_MACHINE_LOAD);
-    // "Usual" rises over a minute, so that slow disks are not taken for a crisis for ever.
-    usualCommitMicros += (micros - usualCommitMicros) / (micros < usualCommitMicros ? 50 : 600);
+    if (micros > 0) {
+      // "Usual" rises over a minute, so that slow disks are not taken for a crisis for ever.
+      usualCommitMicros += (micros - usualCommitMicros) / (micros < usualCommitMicros ? 50 : 600);
+    }
+  }
+
+  /** Someone reads from this lane, whom background work could delay. */
+  public void noteRead() {
+    quietTicks = 0;
   }
 
   public void observe(Disk disk) {
@@ -105,12 +118,12 @@ public final class Pacer {
 
   /** In a fiber: waits for the caller's turn, which lasts until it next waits. */
   public void pace(long overdueMs) {
-    loopQueues.of(overdueMs).await(() -> loopShare(overdueMs), SLICE_NANOS, Promise.of(true));
+    loopQueues.of(overdueMs).await(() -> loopShare(overdueMs), sliceNanos(), Promise.of(true));
   }
 
   /** In a fiber: like {@link #pace}, for work with no deadline. It gets what can be spared. */
   public void paceIdly() {
-    idleTurns.await(() -> share(spareLoop, 0), SLICE_NANOS, Promise.of(true));
+    idleTurns.await(() -> share(spareLoop, 0), sliceNanos(), Promise.of(true));
   }
 
   /** In a fiber: like {@link #pace}, for a short slice that does all its work on the loop. */
@@ -130,6 +143,14 @@ public final class Pacer {
     } finally {
       ended.complete(true);
     }
+  }
+
+  private boolean isIdle() {
+    return quietTicks > IDLE_AFTER_TICKS;
+  }
+
+  private long sliceNanos() {
+    return isIdle() ? BRIEF_SLICE_NANOS : SLICE_NANOS;
   }
 
   private static double adjusted(double spare, double most, boolean harmed) {
@@ -155,6 +176,6 @@ public final class Pacer {
   }
 
   private double share(double harmless, double assured) {
-    return diskFilling ? 1 : Math.min(1, Math.max(harmless, assured));
+    return diskFilling || isIdle() ? 1 : Math.min(1, Math.max(harmless, assured));
   }
 }

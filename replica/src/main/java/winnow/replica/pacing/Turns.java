@@ -3,13 +3,14 @@ package winnow.replica.pacing;
 import java.util.ArrayDeque;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.DoubleSupplier;
+import java.util.function.LongSupplier;
 import winnow.runtime.Counters;
 import winnow.runtime.Loop;
 import winnow.runtime.Promise;
 
 /**
  * A queue of slices that run one at a time. Each is followed by a rest in proportion to how long it
- * really took, which includes time lost to other processes.
+ * took, by the clock that the queue charges.
  */
 final class Turns {
   /** Rests are whole milliseconds, so one that ran over is made up for, within this. */
@@ -25,6 +26,7 @@ final class Turns {
       DoubleSupplier share, long leastNanos, Promise<Boolean> granted, Promise<Boolean> ended) {}
 
   private final Loop loop;
+  private final LongSupplier chargedNanos;
   private final LongAdder worked;
   private final LongAdder rested;
 
@@ -33,8 +35,9 @@ final class Turns {
 
   private long nextTurnNanos = Long.MIN_VALUE / 2;
 
-  Turns(Loop loop, Counters counters, String name) {
+  Turns(Loop loop, LongSupplier chargedNanos, Counters counters, String name) {
     this.loop = loop;
+    this.chargedNanos = chargedNanos;
     worked = counters.get(name + "_work_us");
     rested = counters.get(name + "_rest_us");
   }
@@ -58,12 +61,13 @@ final class Turns {
     for (Turn turn = waiting.peek(); turn != null; turn = waiting.peek()) {
       rest();
       long start = loop.nanos();
+      long chargedBefore = chargedNanos.getAsLong();
       turn.granted().complete(true);
       // The slice runs now, and after it the requests that arrived meanwhile.
       loop.giveWay();
       turn.ended().doneWithin(LONGEST_SLICE_MS);
       worked.add((loop.nanos() - start) / 1_000);
-      long took = Math.max(turn.leastNanos(), loop.nanos() - start);
+      long took = Math.max(turn.leastNanos(), chargedNanos.getAsLong() - chargedBefore);
       long rest = Math.min((long) (took / turn.share().getAsDouble()) - took, LONGEST_REST_NANOS);
       nextTurnNanos = Math.max(nextTurnNanos, start - SLACK_NANOS) + took + rest;
       waiting.remove();

@@ -126,6 +126,9 @@ public final class Lane<S> {
 
   void noteDemand(long tid, boolean waits) {
     current.noteDemand(tid, waits);
+    if (role() == Role.STORE) {
+      pacer.noteRead();
+    }
   }
 
   /** In a fiber: a lane fetches one partition at a time, which bounds the extra disk space. */

@@ -80,6 +80,11 @@ final class Scope implements Loop, Network {
   }
 
   @Override
+  public long cpuNanos() {
+    return lane.cpuNanos();
+  }
+
+  @Override
   public long wallMicros() {
     return lane.wallMicros();
   }

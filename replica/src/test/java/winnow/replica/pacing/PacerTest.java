@@ -33,6 +33,46 @@ class PacerTest {
   }
 
   @Test
+  void withoutCommitsOrReadsNoWorkRestsHoweverBusyItMakesTheMachine() {
+    machineLoad = 1;
+    tick(20, 0, false);
+    assertThat(slicesInASecond(-600_000)).isGreaterThan(3_000);
+    assertThat(idleSlicesInASecond()).isGreaterThan(3_000);
+    assertThat(diskShare(-600_000)).isBetween(0.95, 1.0);
+  }
+
+  @Test
+  void oneCommitOrReadBringsTheRestsBack() {
+    tick(20, 0, false);
+    tick(1, HEALTHY_MICROS, false);
+    assertThat(slicesInASecond(-600_000)).isLessThan(120);
+
+    tick(20, 0, false);
+    pacer.noteRead();
+    assertThat(slicesInASecond(-600_000)).isLessThan(120);
+
+    tick(20, 0, false);
+    pacer.observe(new Notice.Tick(clockMs, 0, 0, HEALTHY_MICROS), false);
+    assertThat(slicesInASecond(-600_000)).as("with the clock stopped").isLessThan(120);
+  }
+
+  @Test
+  void dueWorkDoesNotRestForTheTimeThatItWaitedForACore() {
+    machineLoad = 1;
+    tick(20, SLOW_MICROS, false);
+
+    long slices =
+        slicesInASecond(
+            () -> {
+              pacer.paceBriefly(0);
+              loop.busyNanos += 5_000_000;
+              loop.starvedNanos += 4_000_000;
+            });
+
+    assertThat(slices).isBetween(190L, 200L);
+  }
+
+  @Test
   void aLaneThatIsBehindShrinksIt() {
     long usual = slicesInASecond(0);
 
@@ -201,6 +241,9 @@ class PacerTest {
     final Loop inner;
     long busyNanos;
 
+    /** The part of that in which the thread had no core. */
+    long starvedNanos;
+
     SlowLoop(Loop inner) {
       this.inner = inner;
     }
@@ -208,6 +251,11 @@ class PacerTest {
     @Override
     public long nanos() {
       return inner.nanos() + busyNanos;
+    }
+
+    @Override
+    public long cpuNanos() {
+      return busyNanos - starvedNanos;
     }
 
     @Override
