@@ -97,6 +97,18 @@ class PlanTest {
   }
 
   @Test
+  void headersWithAPageToThemselvesGoAtOnce() {
+    LongStream.range(0, 8_000).forEach(page -> log.write(16 * page, new byte[SIZE]));
+    log.commit();
+    long sweep = log.condemn(LongStream.range(0, 2_000).map(page -> 64 * page), WINDOW_MS);
+    stores.world.runFor(WINDOW_MS);
+    log.execute(sweep);
+    stores.settle();
+
+    assertThat(headers()).isEqualTo(6_000);
+  }
+
+  @Test
   void erasedHeadersGoAfterAWeek() {
     purgeAQuarter();
     stores.skippedMs = 7 * 24 * 3_600_000L;

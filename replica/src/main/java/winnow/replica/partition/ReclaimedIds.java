@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import winnow.gate.OpenSet;
 import winnow.gate.OpenSets;
@@ -13,6 +14,7 @@ import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.replica.Reclaimed;
 import winnow.replica.Rows;
+import winnow.runtime.AscendingLookups;
 import winnow.runtime.KeyValueReader;
 import winnow.runtime.Keys;
 import winnow.runtime.RowPage;
@@ -104,11 +106,15 @@ final class ReclaimedIds implements Reclaimed {
   /** Marks the ids, writing each block's row once. */
   void add(IdSet ids, Rows out) {
     Long2ObjectLinkedOpenHashMap<BitSet> changed = new Long2ObjectLinkedOpenHashMap<>();
-    ids.forEachRun(
-        (first, length) ->
-            changed
-                .computeIfAbsent(Ids.block(first), (long block) -> lookUp(block))
-                .set(offset(first), offset(first) + length));
+    try (var lookups = new AscendingLookups(rows, KIND)) {
+      LongFunction<BitSet> before =
+          block -> cache.containsKey(block) ? cache.get(block) : decode(lookups.get(block));
+      ids.forEachRun(
+          (first, length) ->
+              changed
+                  .computeIfAbsent(Ids.block(first), before)
+                  .set(offset(first), offset(first) + length));
+    }
     changed.forEach((block, bits) -> out.put(Keys.of(KIND, block), bits.toByteArray()));
     changed.keySet().forEach(window::forget);
   }
@@ -131,14 +137,17 @@ final class ReclaimedIds implements Reclaimed {
   private BitSet lookUp(long block) {
     BitSet bits = cache.getAndMoveToLast(block);
     if (bits == null) {
-      byte[] row = rows.get(Keys.of(KIND, block));
-      bits = row == null ? new BitSet(0) : BitSet.valueOf(row);
+      bits = decode(rows.get(Keys.of(KIND, block)));
       cache.put(block, bits);
       if (cache.size() > CACHED_BLOCKS) {
         cache.removeFirst();
       }
     }
     return bits;
+  }
+
+  private static BitSet decode(byte @Nullable [] row) {
+    return row == null ? new BitSet(0) : BitSet.valueOf(row);
   }
 
   /** Adds the marked ids from {@code first} up to the offset {@code end} in its block. */

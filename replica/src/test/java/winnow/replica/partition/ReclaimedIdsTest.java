@@ -6,6 +6,7 @@ import java.util.Random;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import winnow.model.IdSet;
+import winnow.model.Ids;
 import winnow.runtime.Host;
 import winnow.runtime.KeyValueReader;
 import winnow.world.World;
@@ -32,6 +33,25 @@ class ReclaimedIdsTest {
       }
     }
     assertThat(reads).isLessThan(2 * all.length);
+  }
+
+  @Test
+  void addingManyBlocksKeepsWhatTheyHadAndLooksFewUpUnlessOthersLieBetween() {
+    Host host = new World(1).host("a");
+    Overlay rows = new Overlay(host.newLoop("rows"), host.disk().openKeyValues("rows"), () -> 0);
+    IdSet model = new IdSet();
+    for (int step : new int[] {2, 3, 100}) {
+      IdSet ids = new IdSet();
+      for (long block = 0; block < 6_000; block += step) {
+        ids.add((block << Ids.BLOCK_BITS) + step);
+      }
+      reads = 0;
+      new ReclaimedIds(counting(rows)).add(ids, rows);
+      model.addAll(ids);
+
+      assertThat(reads).isBetween(step == 100 ? 50 : 1, step == 100 ? 70 : 10);
+      assertThat(new ReclaimedIds(rows).from(0, 6_000)).isEqualTo(model);
+    }
   }
 
   private KeyValueReader counting(KeyValueReader rows) {

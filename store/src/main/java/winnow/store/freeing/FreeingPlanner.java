@@ -8,7 +8,9 @@ import winnow.gate.OpenSet;
 import winnow.model.IdSet;
 import winnow.replica.Replica;
 import winnow.replica.pacing.Slice;
+import winnow.runtime.AscendingLookups;
 import winnow.store.Contents;
+import winnow.store.Kinds;
 import winnow.store.StoreTuning;
 import winnow.store.objects.Body;
 import winnow.store.objects.Header;
@@ -26,7 +28,7 @@ public final class FreeingPlanner {
   private final List<Plan> plans = new ArrayList<>();
   private final Wakeup wakeup = new Wakeup();
 
-  /** The {@link Plan#narrow} of freed plans, until the purge comes to them. */
+  /** The {@link Plan#headersToLeave} of freed plans, until the purge comes to them. */
   private final IdSet erased = new IdSet();
 
   private long lastFreedDueMs;
@@ -65,7 +67,7 @@ public final class FreeingPlanner {
   /** The set's space is back. The node's other partitions may need a little longer for theirs. */
   void freed(Plan plan) {
     plans.remove(plan);
-    erased.addAll(plan.narrow().without(plan.set().spared()));
+    erased.addAll(plan.headersToLeave().without(plan.set().spared()));
     lastFreedDueMs = plan.dueMs();
     restEndsMs =
         replica.time().clockMs()
@@ -79,7 +81,7 @@ public final class FreeingPlanner {
 
   void purged(IdSet ids) {
     erased.removeAll(ids);
-    plans.forEach(plan -> plan.narrow().removeAll(ids));
+    plans.forEach(plan -> plan.headersToLeave().removeAll(ids));
   }
 
   /** The most urgent first. */
@@ -143,17 +145,19 @@ public final class FreeingPlanner {
     for (int next = 0; next < ids.length; ) {
       Slice slice = Slice.await(replica, plan.dueMs(), tuning.purging().pagesASlice());
       Ranges.Builder addresses = new Ranges.Builder();
-      do {
-        contents.headers().expect(ids, next);
-        next = findOnPage(plan, ids, next, addresses);
-      } while (next < ids.length && slice.hasRoom());
+      try (var lookups = new AscendingLookups(replica.rows(), Kinds.HEADERS)) {
+        do {
+          HeaderPage page = contents.headers().peek(ids[next], lookups);
+          next = findOnPage(plan, page, ids, next, addresses);
+        } while (next < ids.length && slice.hasRoom());
+      }
       plan.found(ids[next - 1], addresses.build());
     }
   }
 
   /** Looks up the ids that share a page with the first, and returns where the others begin. */
-  private int findOnPage(Plan plan, long[] ids, int first, Ranges.Builder addresses) {
-    HeaderPage page = contents.headers().page(ids[first]);
+  private int findOnPage(
+      Plan plan, HeaderPage page, long[] ids, int first, Ranges.Builder addresses) {
     int end = first;
     while (end < ids.length && HeaderPage.numberOf(ids[end]) == page.number()) {
       end++;
@@ -162,8 +166,9 @@ public final class FreeingPlanner {
       Body body = page.body(ids[i]);
       if (body != null && !plan.set().spared().contains(ids[i])) {
         addresses.add(body.address(), body.end());
-        if (!page.isWide(ids[i])) {
-          plan.narrow().add(ids[i]);
+        // A lone header must go, since the row that says that its id is reclaimed is as large.
+        if (page.count() > 1 && !page.isWide(ids[i])) {
+          plan.headersToLeave().add(ids[i]);
         }
       }
     }

@@ -24,7 +24,7 @@ final class Plan {
   /** The spared ids none of whose addresses the plan would free. */
   private final IdSet excluded;
 
-  private final IdSet narrow = new IdSet();
+  private final IdSet headersToLeave = new IdSet();
 
   private final long madeMs;
   private long nextId;
@@ -74,9 +74,9 @@ final class Plan {
     nextId = lastId + 1;
   }
 
-  /** The ids that were found, and whose references have no row of their own. */
-  IdSet narrow() {
-    return narrow;
+  /** The ids that were found, and have no row to themselves. */
+  IdSet headersToLeave() {
+    return headersToLeave;
   }
 
   boolean hasFoundAll() {

@@ -78,7 +78,10 @@ public final class HeaderPage {
   }
 
   public static HeaderPage read(KeyValueReader rows, long number) {
-    byte[] row = rows.get(key(number));
+    return of(number, rows.get(key(number)));
+  }
+
+  static HeaderPage of(long number, byte @Nullable [] row) {
     return new HeaderPage(number, row == null ? NO_ROW : row);
   }
 

@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import winnow.replica.Rows;
+import winnow.runtime.AscendingLookups;
 import winnow.store.Totals;
 
 /**
@@ -134,6 +135,12 @@ public final class Headers {
       fetch(number);
     }
     return Objects.requireNonNull(cache[slot(number)]);
+  }
+
+  /** Like {@link #page}, for a pass that only reads. It leaves the cache as it is. */
+  public HeaderPage peek(long id, AscendingLookups lookups) {
+    long number = HeaderPage.numberOf(id);
+    return isCached(number) ? page(id) : HeaderPage.of(number, lookups.get(number));
   }
 
   private void fetch(long number) {
