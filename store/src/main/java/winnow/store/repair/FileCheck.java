@@ -1,12 +1,16 @@
 package winnow.store.repair;
 
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import winnow.model.message.Upkeep;
 import winnow.replica.Replica;
 import winnow.runtime.Gauge;
 import winnow.runtime.Promise;
 import winnow.store.Contents;
+import winnow.store.segments.Region;
+import winnow.store.segments.RegionMap;
 import winnow.store.segments.SegmentFiles;
 
 /**
@@ -17,6 +21,9 @@ import winnow.store.segments.SegmentFiles;
 public final class FileCheck {
   /** The pause between rounds grows by this for each segment, so that their cost stays small. */
   private static final long PAUSE_MS_A_SEGMENT = 100;
+
+  /** After a burst a segment's maps may have 400,000 pieces, and commits wait behind a slice. */
+  private static final int PIECES_A_SLICE = 8_192;
 
   private final Replica replica;
   private final Contents contents;
@@ -60,9 +67,7 @@ public final class FileCheck {
     long waiting = 0;
     // The newest comes first, before a save can lengthen it again.
     for (int i = segments.length - 1; i >= 0; i--) {
-      contents.space().lengths(segments[i], contents.segments().written()).forEach(this::check);
-      waiting += contents.space().waitingBytes(segments[i]);
-      replica.paceBriefly(0);
+      waiting += checkSegment(segments[i]);
     }
     waitingBytes.show(waiting);
     checkedOnce.complete(true);
@@ -71,15 +76,38 @@ public final class FileCheck {
     replica.loop().sleep(segments.length * PAUSE_MS_A_SEGMENT);
   }
 
-  private void check(long file, long length) {
+  /** Returns its waiting bytes. A file may go during a wait, so each slice checks for itself. */
+  private long checkSegment(long segment) {
+    long written = contents.segments().written();
+    long[] regions =
+        RegionMap.regionsOf(segment).filter(it -> it * Region.BYTES < written).toArray();
+    Map<Long, Boolean> whole = new TreeMap<>();
+    long waiting = 0;
+    for (int left = regions.length; left > 0; replica.paceBriefly(0)) {
+      Map<Long, Long> lengths = new TreeMap<>();
+      for (int pieces = 0; left > 0 && pieces < PIECES_A_SLICE; ) {
+        Region region = contents.space().region(regions[--left]);
+        region.fileLengths(written).forEach((file, end) -> lengths.merge(file, end, Math::max));
+        waiting += region.waitingBytes();
+        pieces += region.pieceCount();
+      }
+      lengths.forEach((file, end) -> whole.merge(file, check(file, end), Boolean::logicalAnd));
+    }
+    reported.removeIf(file -> whole.getOrDefault(file, false));
+    return waiting;
+  }
+
+  /** Returns whether the file is long enough. */
+  private boolean check(long file, long length) {
     if (contents.segments().hasShrunk(file)) {
       reported.add(file);
       report(file);
     } else if (contents.segments().size(file) >= length) {
-      reported.remove(file);
+      return true;
     } else if (reported.add(file)) {
       report(file);
     }
+    return false;
   }
 
   private void report(long file) {

@@ -4,6 +4,10 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import winnow.model.codec.Decoder;
 import winnow.model.codec.Encoder;
@@ -284,6 +288,27 @@ public final class Region {
   /** The space that would come back if its live bytes were packed together. */
   public long waitingBytes() {
     return pageBytes() - Math.ceilDiv(liveBytes(), PAGE) * PAGE;
+  }
+
+  /** The least length of each file in which it has live bytes below the address {@code written}. */
+  public Map<Long, Long> fileLengths(long written) {
+    long[] files = SegmentFiles.filesOf(segment());
+    long[] ends = new long[files.length];
+    forEach(
+        0,
+        (int) Math.min(BYTES, written - start()),
+        (_, place, length) -> {
+          int file = files.length - 1 - place / BYTES;
+          ends[file] = Math.max(ends[file], position(place) % SegmentFiles.SEGMENT_BYTES + length);
+        });
+    return IntStream.range(0, files.length)
+        .filter(i -> ends[i] > 0)
+        .boxed()
+        .collect(Collectors.toMap(i -> files[i], i -> ends[i], Math::max, TreeMap::new));
+  }
+
+  public int pieceCount() {
+    return pieces.length;
   }
 
   public BitSet pagesInUse() {

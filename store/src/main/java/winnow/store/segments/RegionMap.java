@@ -2,9 +2,6 @@ package winnow.store.segments;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import winnow.model.codec.Codec;
@@ -66,10 +63,6 @@ public final class RegionMap {
     return regionsOf(segment).map(number -> region(number).liveBytes()).sum();
   }
 
-  public long waitingBytes(long segment) {
-    return regionsOf(segment).map(number -> region(number).waitingBytes()).sum();
-  }
-
   /** The space that a segment's files need at most. */
   public long pageBytes(long segment, long written) {
     return regionsOf(segment)
@@ -112,29 +105,6 @@ public final class RegionMap {
       }
     }
     return spans;
-  }
-
-  /** The least length of each of a segment's files that holds live bytes below {@code written}. */
-  public Map<Long, Long> lengths(long segment, long written) {
-    long[] files = SegmentFiles.filesOf(segment);
-    long[] ends = new long[files.length];
-    long first = segment * REGIONS_A_SEGMENT;
-    long end = Math.min(first + REGIONS_A_SEGMENT, Math.ceilDiv(written, Region.BYTES));
-    for (long number = first; number < end; number++) {
-      Region region = region(number);
-      region.forEach(
-          0,
-          (int) Math.min(Region.BYTES, written - region.start()),
-          (_, place, length) -> {
-            int file = files.length - 1 - place / Region.BYTES;
-            ends[file] =
-                Math.max(ends[file], region.position(place) % SegmentFiles.SEGMENT_BYTES + length);
-          });
-    }
-    return IntStream.range(0, files.length)
-        .filter(i -> ends[i] > 0)
-        .boxed()
-        .collect(Collectors.toMap(i -> files[i], i -> ends[i], Math::max, TreeMap::new));
   }
 
   /** The size of the freed addresses that have a map. It reads them all. */
