@@ -154,6 +154,17 @@ class RepairTest {
   }
 
   @Test
+  void aShortFileIsFoundThoughItsMapsTakeSeveralSlices() {
+    stores.fill(60_000, 60);
+    stores.log.reclaim(LongStream.range(0, 60_000).filter(id -> id % 2 == 0));
+    stores.settle();
+    stores.disk().shorten("files/0-spare.seg", stores.disk().size("files/0-spare.seg") - 50_000);
+    stores.world.runFor(10_000);
+
+    assertSoundAlone(60_000);
+  }
+
+  @Test
   void aSegmentThatIsRemovedWhileItIsOpenIsWrittenAgain() {
     stores.fill(200, 1_000);
     stores.assertReadsAllBelow(200);

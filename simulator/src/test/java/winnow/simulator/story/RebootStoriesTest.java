@@ -101,6 +101,21 @@ class RebootStoriesTest {
   }
 
   @Test
+  void aWriteWhileItCatchesUpDropsNoHeaderWhoseBodyIsStillToFree() {
+    detach(390, 400);
+    story.rest.await("dead headers", () -> store.counter("store_dead_headers") > 0);
+    story.settle();
+    miss(() -> detach(200, 204));
+
+    beginCatchingUp();
+    rewrite(190, 200);
+    rewrite(204, 214);
+    awaitCaughtUp();
+
+    assertAtRest();
+  }
+
+  @Test
   void aVersionThatAPauseKeepsCanBeUndoneFromItAlone() {
     story.order(new Order.Pause("accident"));
     long[] detach = {0};
