@@ -34,4 +34,4 @@ its limits. The first commit or read brings them back. Work that is due pays for
 
 A tick without commits folds four steps instead of one, which is 10,240 hashed ids a second in each partition. The node's own idleness cannot set the pace:
 index copies name their batches by the steps, so [the pace must follow from the log](bugs/upgrade-in-a-fold-left-dead-rows.md). More steps would hold a lane
-for longer at each tick, and were not tried.
+for longer at each tick, and were not tried. 200,000 hashed ids in one partition are now purged in 23 s, where the old pace needs 78.

@@ -105,7 +105,11 @@ class RebootStoriesTest {
     detach(390, 400);
     story.rest.await("dead headers", () -> store.counter("store_dead_headers") > 0);
     story.settle();
-    miss(() -> detach(200, 204));
+    miss(
+        () -> {
+          rewrite(1, 190);
+          detach(200, 204);
+        });
 
     beginCatchingUp();
     rewrite(190, 200);
