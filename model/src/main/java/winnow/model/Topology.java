@@ -119,6 +119,21 @@ public record Topology(
         outages);
   }
 
+  Topology withPlacement(List<Node> members, List<int[]> ofStores, List<int[]> ofCollectors) {
+    return new Topology(
+        founded,
+        version,
+        partitions,
+        members,
+        ofStores,
+        ofCollectors,
+        gaps,
+        lineage,
+        ambiguousBelow,
+        unheardDrains,
+        outages);
+  }
+
   public Topology withTerm(Lineage.Term term) {
     return withHistory(gaps, outages, lineage.with(term), ambiguousBelow);
   }

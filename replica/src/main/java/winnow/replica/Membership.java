@@ -15,11 +15,11 @@ import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.model.message.Heartbeat;
 import winnow.model.message.Upkeep;
-import winnow.replica.routing.Announcement;
 import winnow.replica.routing.NameGuard;
 import winnow.replica.routing.Race;
 import winnow.replica.routing.Routes;
 import winnow.replica.routing.RoutingCalls;
+import winnow.replica.routing.TopologyServer;
 import winnow.runtime.Host;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
@@ -49,7 +49,7 @@ public final class Membership {
   private final Map<Integer, Position> reached = new ConcurrentSkipListMap<>();
   private final Map<Integer, Long> oldFilesMs = new ConcurrentSkipListMap<>();
   private final List<Runnable> watchers = new CopyOnWriteArrayList<>();
-  private final Announcement<Topology> announced = new Announcement<>();
+  private final TopologyServer server = new TopologyServer();
   private volatile View view;
 
   private int polls;
@@ -117,7 +117,7 @@ public final class Membership {
     if (known == null || topology.version() > known.version()) {
       host.addressing().learn(topology);
       view = new View(topology, ledgersIn(topology), relaysIn(topology));
-      loop.execute(() -> announced.set(topology));
+      loop.execute(() -> server.announce(topology));
       watchers.forEach(Runnable::run);
     }
   }
@@ -175,9 +175,7 @@ public final class Membership {
   private void start() {
     Network network = host.network(loop);
     if (servesStream()) {
-      network.serve(
-          RoutingCalls.AwaitTopology.class,
-          request -> announced.await(topology -> topology.version() > request.version()));
+      server.serve(network);
     }
     if (joins) {
       new HeartbeatSender(host, loop, this).start();
@@ -222,14 +220,15 @@ public final class Membership {
     int poll = polls++;
     boolean direct = known.relays().isEmpty() || poll % LEDGER_POLL_EVERY == 0;
     List<String> sources = direct ? known.ledgers() : known.relays();
-    long version = known.topology() == null ? -1 : known.topology().version();
+    Topology base = known.topology();
     learn(
         network
             .call(
                 sources.get(Math.floorMod(poll, sources.size())),
-                new RoutingCalls.AwaitTopology(version),
+                new RoutingCalls.AwaitChange(base == null ? new Position(-1, 0) : base.position()),
                 POLL_TIMEOUT_MS)
-            .await());
+            .await()
+            .applyTo(base));
   }
 
   private boolean servesStream() {

@@ -15,7 +15,7 @@ class RelayTest {
   void theLedgerHearsFromNoStore() {
     Scene scene = new Scene(4, 12, 16, 2);
     Set<String> callers =
-        ledgersCallers(scene, call -> !(call instanceof RoutingCalls.AwaitTopology));
+        ledgersCallers(scene, call -> !(call instanceof RoutingCalls.AwaitChange));
     long beats = scene.ledger.heartbeatOf("store-7").sequence();
     scene.work(3_000);
 

@@ -3,6 +3,7 @@ package winnow.replica.routing;
 import winnow.model.Member;
 import winnow.model.Position;
 import winnow.model.Topology;
+import winnow.model.TopologyChange;
 import winnow.model.message.Request;
 import winnow.model.message.RequestId;
 
@@ -20,6 +21,10 @@ public final class RoutingCalls {
   /** Ledger members and relays answer as soon as they know a topology newer than this one. */
   @RequestId(0x02afea575f38d3f0L)
   public record AwaitTopology(long version) implements Request<Topology> {}
+
+  /** The same, for one that has the topology of this position. The answer is usually small. */
+  @RequestId(0x91c5e7a3d04b6f28L)
+  public record AwaitChange(Position known) implements Request<TopologyChange> {}
 
   /** Asks a node who it is. */
   @RequestId(0x6ea543fda15a42a2L)
