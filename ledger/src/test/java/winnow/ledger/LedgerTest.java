@@ -320,7 +320,7 @@ class LedgerTest {
     Member store = new Member("store-1", Role.STORE, "store", "");
     var heap = new Heartbeat.Counter(CommitMemory.HEAP_COUNTER, (80 + 18 * 2) << 20);
     ledger.ask(
-        new LedgerCalls.Heartbeats(
+        LedgerCalls.Heartbeats.of(
             List.of(
                 new Heartbeat(
                     store, 1, 1, false, Heartbeat.Space.AMPLE, 0, List.of(), List.of(heap)))));
@@ -343,7 +343,7 @@ class LedgerTest {
     Member member = new Member("ledger-1", Role.LEDGER, "ledger", "");
     var heap = new Heartbeat.Counter(CommitMemory.HEAP_COUNTER, heapBytes);
     ledger.ask(
-        new LedgerCalls.Heartbeats(
+        LedgerCalls.Heartbeats.of(
             List.of(
                 new Heartbeat(
                     member, 1, 1, false, Heartbeat.Space.AMPLE, 0, List.of(), List.of(heap)))));
@@ -367,7 +367,7 @@ class LedgerTest {
     Member member = new Member("ledger-2", Role.LEDGER, "other", "");
     var stuck = new Heartbeat.Progress(Request.NODE, true, 1, 1, -100_000, -100_000);
     ledger.ask(
-        new LedgerCalls.Heartbeats(
+        LedgerCalls.Heartbeats.of(
             List.of(
                 new Heartbeat(
                     member, 1, 1, false, Heartbeat.Space.AMPLE, 0, List.of(stuck), List.of()))));

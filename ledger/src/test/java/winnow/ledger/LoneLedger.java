@@ -54,7 +54,7 @@ final class LoneLedger {
             .toList();
     network.call(
         ADDRESS,
-        new LedgerCalls.Heartbeats(
+        LedgerCalls.Heartbeats.of(
             List.of(beat("gateway", Role.GATEWAY, List.of()), beat("store", Role.STORE, served))),
         1_000);
     Promise<ReachCalls.Reading> now = network.call(ADDRESS, new ReachCalls.Report(0), 1_000);

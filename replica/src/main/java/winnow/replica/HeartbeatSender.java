@@ -54,7 +54,7 @@ final class HeartbeatSender {
     Disk disk = host.disk();
     reserve.show(disk.reserveBytes());
     LedgerCalls.Heartbeats beat =
-        new LedgerCalls.Heartbeats(
+        LedgerCalls.Heartbeats.of(
             List.of(
                 new Heartbeat(
                     membership.peers().self(),

@@ -405,10 +405,11 @@ public final class Leader {
   }
 
   private Request.Done hear(LedgerCalls.Heartbeats request) {
-    request.heartbeats().stream()
+    List<Heartbeat> beats = request.heartbeats();
+    beats.stream()
         .filter(beat -> !roster.isNameTaken(beat.member(), state.topology()))
         .forEach(roster::hear);
-    request.heartbeats().forEach(beat -> beat.seen().forEach(histories::hear));
+    beats.forEach(beat -> beat.seen().forEach(histories::hear));
     return new Request.Done();
   }
 

@@ -78,6 +78,20 @@ public record Heartbeat(
         Upkeep.UNKNOWN);
   }
 
+  Heartbeat withCounters(List<Counter> others) {
+    return new Heartbeat(
+        member,
+        incarnation,
+        sequence,
+        draining,
+        space,
+        freeBytes,
+        replicas,
+        others,
+        seen,
+        oldFilesMs);
+  }
+
   /** The counter with this name, or 0. */
   public long counter(String name) {
     return counters.stream()

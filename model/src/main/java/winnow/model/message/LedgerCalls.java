@@ -1,6 +1,8 @@
 package winnow.model.message;
 
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import winnow.model.Position;
 import winnow.model.log.LogRecord;
 
@@ -103,5 +105,17 @@ public final class LedgerCalls {
 
   /** A node's own heartbeat, or those that a relay has gathered. The first one joins a node. */
   @RequestId(0x070feee0421ca942L)
-  public record Heartbeats(List<Heartbeat> heartbeats) implements Request<Request.Done> {}
+  public record Heartbeats(List<String> counterNames, List<PackedHeartbeat> packed)
+      implements Request<Request.Done> {
+    public static Heartbeats of(List<Heartbeat> beats) {
+      Map<String, Integer> positions = new LinkedHashMap<>();
+      List<PackedHeartbeat> packed =
+          beats.stream().map(beat -> PackedHeartbeat.of(beat, positions)).toList();
+      return new Heartbeats(List.copyOf(positions.keySet()), packed);
+    }
+
+    public List<Heartbeat> heartbeats() {
+      return packed.stream().map(beat -> beat.unpack(counterNames)).toList();
+    }
+  }
 }

@@ -123,7 +123,7 @@ public final class Relay {
     if (gathered.isEmpty()) {
       return;
     }
-    LedgerCalls.Heartbeats all = new LedgerCalls.Heartbeats(List.copyOf(gathered.values()));
+    LedgerCalls.Heartbeats all = LedgerCalls.Heartbeats.of(List.copyOf(gathered.values()));
     gathered.clear();
     try {
       routes.askLedger(all, FORWARD_TIMEOUT_MS);

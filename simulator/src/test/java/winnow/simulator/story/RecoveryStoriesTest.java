@@ -53,7 +53,7 @@ class RecoveryStoriesTest {
   void aHeartbeatFromAnotherAddressDoesNotTakeARunningNodesName() {
     Heartbeat twin = heartbeat(new Member("store-1", Role.STORE, "elsewhere", ""));
     for (int i = 0; i < 200; i++) {
-      story.forge(new LedgerCalls.Heartbeats(List.of(twin)));
+      story.forge(LedgerCalls.Heartbeats.of(List.of(twin)));
       story.world.runFor(10);
       assertThat(topology().nodes()).noneMatch(node -> node.member().equals(twin.member()));
     }
