@@ -1,6 +1,6 @@
 package winnow.ledger.leader;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Optional;
 import java.util.function.Supplier;
 import winnow.ledger.CommitCalls;
@@ -10,10 +10,8 @@ import winnow.ledger.CommitMemory;
 import winnow.ledger.placement.NodeReports;
 import winnow.ledger.state.LedgerState;
 import winnow.model.Role;
-import winnow.model.Topology;
 import winnow.model.log.Amount;
 import winnow.model.log.Commit;
-import winnow.model.message.Heartbeat.Progress;
 import winnow.runtime.Loop;
 
 /** Slows and refuses commits when the stores, the log, some disk or some heap cannot take more. */
@@ -146,15 +144,7 @@ final class Backpressure {
   private long measureStoreLagMs() {
     long lag = 0;
     for (int partition = 0; partition < state.topology().partitions(); partition++) {
-      LongArrayList clocks = new LongArrayList();
-      for (Topology.Node node : state.topology().copies(Role.STORE, partition)) {
-        String name = node.member().name();
-        Progress progress = roster.progress(name, partition);
-        if (progress != null && roster.serves(name, partition)) {
-          clocks.add(progress.clockMs() + roster.silentMs(name));
-        }
-      }
-      clocks.sort(null);
+      LongList clocks = roster.servingClocksMs(state.topology(), Role.STORE, partition);
       if (!clocks.isEmpty()) {
         lag = Math.max(lag, state.clockMs() - clocks.getLong(clocks.size() / 2));
       }

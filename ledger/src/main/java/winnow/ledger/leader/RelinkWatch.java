@@ -3,6 +3,7 @@ package winnow.ledger.leader;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import winnow.ledger.placement.NodeReports;
 import winnow.ledger.state.LedgerState;
@@ -82,10 +83,9 @@ final class RelinkWatch {
     if (gateways.isEmpty()) {
       return Optional.of("no gateway is up");
     }
-    for (int partition = 0; partition < topology.partitions(); partition++) {
-      if (!isServed(topology, partition)) {
-        return Optional.of("no store serves partition " + partition);
-      }
+    OptionalInt unserved = roster.firstUnserved(topology, Role.STORE);
+    if (unserved.isPresent()) {
+      return Optional.of("no store serves partition " + unserved.getAsInt());
     }
     List<Heartbeat> withLedger =
         gateways.stream().filter(it -> it.counter(ReachCalls.LEDGER_UNREACHED) == 0).toList();
@@ -114,10 +114,5 @@ final class RelinkWatch {
     return node.member().role() == Role.GATEWAY
         && node.counter(ReachCalls.LEDGER_UNREACHED) == 0
         && node.counter(ReachCalls.PARTITIONS_UNREACHED) == 0;
-  }
-
-  private boolean isServed(Topology topology, int partition) {
-    return topology.copies(Role.STORE, partition).stream()
-        .anyMatch(node -> roster.serves(node.member().name(), partition));
   }
 }

@@ -15,12 +15,9 @@ record SmallestHeap(String node, long bytes) {
   SmallestHeap update(NodeReports roster, Predicate<Role> counts) {
     SmallestHeap smallest = roster.isUp(node) || roster.silentMs(node) > FORGET_MS ? UNKNOWN : this;
     for (Heartbeat beat : roster.up()) {
-      for (Heartbeat.Counter counter : beat.counters()) {
-        if (counter.name().equals(CommitMemory.HEAP_COUNTER)
-            && counter.value() < smallest.bytes
-            && counts.test(beat.member().role())) {
-          smallest = new SmallestHeap(beat.member().name(), counter.value());
-        }
+      long heap = counts.test(beat.member().role()) ? beat.counter(CommitMemory.HEAP_COUNTER) : 0;
+      if (0 < heap && heap < smallest.bytes) {
+        smallest = new SmallestHeap(beat.member().name(), heap);
       }
     }
     return smallest;

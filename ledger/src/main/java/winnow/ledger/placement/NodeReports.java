@@ -1,11 +1,15 @@
 package winnow.ledger.placement;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -28,13 +32,30 @@ public final class NodeReports {
   /** A copy that is at most this far behind the log's clock is caught up. */
   private static final long CAUGHT_UP_MS = 3_000;
 
-  private record Heard(
-      Heartbeat heartbeat, long atMs, Map<Integer, Progress> replicas, Set<Long> replaced) {}
+  /** A node's newest heartbeat. Each node keeps one of these for the whole term. */
+  private static final class Heard {
+    final Int2ObjectMap<Progress> replicas = new Int2ObjectOpenHashMap<>(4);
+    final Set<Long> replaced = new HashSet<>();
+    Heartbeat heartbeat;
+    long atMs;
+
+    Heard(Heartbeat first) {
+      heartbeat = first;
+    }
+  }
 
   private final Loop loop;
   private final long startMs;
   private final Map<String, Heard> nodes = new LinkedHashMap<>();
   private Map<String, Long> downBeforeMs = Map.of();
+
+  /**
+   * The nodes of {@link #indexed}, in its order. The leader goes through every copy many times a
+   * second, and looking each up by name took most of that time.
+   */
+  private @Nullable Heard[] byPosition = {};
+
+  private @Nullable Topology indexed;
 
   public NodeReports(Loop loop) {
     this.loop = loop;
@@ -45,20 +66,27 @@ public final class NodeReports {
   public void hear(Heartbeat heartbeat) {
     String name = heartbeat.member().name();
     Heard last = nodes.get(name);
-    Set<Long> replaced = last == null ? new HashSet<>() : last.replaced();
-    if (last != null && last.heartbeat().incarnation() == heartbeat.incarnation()) {
-      if (heartbeat.sequence() <= last.heartbeat().sequence()) {
+    if (last != null && last.heartbeat.incarnation() == heartbeat.incarnation()) {
+      if (heartbeat.sequence() <= last.heartbeat.sequence()) {
         return;
       }
     } else if (last != null) {
-      if (replaced.contains(heartbeat.incarnation()) && isUp(name)) {
+      if (last.replaced.contains(heartbeat.incarnation()) && isUp(name)) {
         return;
       }
-      replaced.add(last.heartbeat().incarnation());
+      last.replaced.add(last.heartbeat.incarnation());
     }
-    Map<Integer, Progress> replicas = new HashMap<>();
-    heartbeat.replicas().forEach(progress -> replicas.put(progress.partition(), progress));
-    nodes.put(name, new Heard(heartbeat, loop.millis(), replicas, replaced));
+    if (last == null) {
+      last = new Heard(heartbeat);
+      nodes.put(name, last);
+      indexed = null;
+    }
+    last.heartbeat = heartbeat;
+    last.atMs = loop.millis();
+    last.replicas.clear();
+    for (Progress progress : heartbeat.replicas()) {
+      last.replicas.put(progress.partition(), progress);
+    }
   }
 
   /**
@@ -67,14 +95,17 @@ public final class NodeReports {
    */
   public boolean isNameTaken(Member claimant, Topology topology) {
     Heard heard = nodes.get(claimant.name());
-    boolean heardInThisRole = heard != null && heard.heartbeat().member().role() == claimant.role();
+    if (heard != null && heard.heartbeat.member().equals(claimant)) {
+      return false;
+    }
+    boolean heardInThisRole = heard != null && heard.heartbeat.member().role() == claimant.role();
     if (!heardInThisRole
         && topology.nodes().stream().anyMatch(node -> claimant.usurps(node.member()))) {
       return true;
     }
     Stream<Member> holder =
         heard != null
-            ? Stream.of(heard.heartbeat().member())
+            ? Stream.of(heard.heartbeat.member())
             : topology.nodes().stream().filter(Topology.Node::up).map(Topology.Node::member);
     return silentMs(claimant.name()) < DOWN_MS
         && holder.anyMatch(
@@ -85,7 +116,7 @@ public final class NodeReports {
 
   public long silentMs(String name) {
     Heard heard = nodes.get(name);
-    return loop.millis() - (heard == null ? startMs : heard.atMs());
+    return loop.millis() - (heard == null ? startMs : heard.atMs);
   }
 
   /** Takes over how long nodes had been down when the term began. */
@@ -100,27 +131,27 @@ public final class NodeReports {
 
   public boolean isUp(String name) {
     Heard heard = nodes.get(name);
-    return heard != null && loop.millis() - heard.atMs() < DOWN_MS;
+    return heard != null && loop.millis() - heard.atMs < DOWN_MS;
   }
 
   /** The newest heartbeat of each node that is up. */
   public List<Heartbeat> up() {
     long now = loop.millis();
     return nodes.values().stream()
-        .filter(heard -> now - heard.atMs() < DOWN_MS)
-        .map(Heard::heartbeat)
+        .filter(heard -> now - heard.atMs < DOWN_MS)
+        .map(heard -> heard.heartbeat)
         .toList();
   }
 
   public @Nullable Heartbeat last(String name) {
     Heard heard = nodes.get(name);
-    return heard == null ? null : heard.heartbeat();
+    return heard == null ? null : heard.heartbeat;
   }
 
   /** The last that the node said of its copy, however long ago. */
   public @Nullable Progress progress(String name, int partition) {
     Heard heard = nodes.get(name);
-    return heard == null ? null : heard.replicas().get(partition);
+    return heard == null ? null : heard.replicas.get(partition);
   }
 
   public boolean serves(String name, int partition) {
@@ -146,14 +177,69 @@ public final class NodeReports {
 
   /** The last report of each copy of a partition that was serving then. */
   public List<Progress> serving(Topology topology, Role role, int partition) {
-    List<Progress> reports = new ArrayList<>();
-    for (Topology.Node node : topology.copies(role, partition)) {
-      Progress progress = progress(node.member().name(), partition);
-      if (progress != null && progress.serving()) {
+    int[] holders = topology.placement(role).get(partition);
+    List<Progress> reports = new ArrayList<>(holders.length);
+    for (int holder : holders) {
+      Progress progress = servingCopy(heardFrom(topology, holder), partition);
+      if (progress != null) {
         reports.add(progress);
       }
     }
     return reports;
+  }
+
+  /** The first partition of which no copy serves on a node that is up. */
+  public OptionalInt firstUnserved(Topology topology, Role role) {
+    long now = loop.millis();
+    return IntStream.range(0, topology.partitions())
+        .filter(partition -> !isServed(topology, role, partition, now))
+        .findFirst();
+  }
+
+  /**
+   * Ascending, for each copy that serves on a node that is up: where its clock would be by now, if
+   * it has kept pace since its report.
+   */
+  public LongList servingClocksMs(Topology topology, Role role, int partition) {
+    long now = loop.millis();
+    int[] holders = topology.placement(role).get(partition);
+    LongList clocks = new LongArrayList(holders.length);
+    for (int holder : holders) {
+      Heard heard = heardFrom(topology, holder);
+      Progress progress = servingCopy(heard, partition);
+      if (heard != null && progress != null && now - heard.atMs < DOWN_MS) {
+        clocks.add(progress.clockMs() + now - heard.atMs);
+      }
+    }
+    clocks.unstableSort(null);
+    return clocks;
+  }
+
+  private boolean isServed(Topology topology, Role role, int partition, long now) {
+    for (int holder : topology.placement(role).get(partition)) {
+      Heard heard = heardFrom(topology, holder);
+      if (heard != null && now - heard.atMs < DOWN_MS && servingCopy(heard, partition) != null) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static @Nullable Progress servingCopy(@Nullable Heard heard, int partition) {
+    Progress progress = heard == null ? null : heard.replicas.get(partition);
+    return progress != null && progress.serving() ? progress : null;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // An equal topology is only indexed again.
+  private @Nullable Heard heardFrom(Topology topology, int position) {
+    if (topology != indexed) {
+      indexed = topology;
+      byPosition = new Heard[topology.nodes().size()];
+      for (int i = 0; i < byPosition.length; i++) {
+        byPosition[i] = nodes.get(topology.nodes().get(i).member().name());
+      }
+    }
+    return byPosition[position];
   }
 
   /** The least, over partitions, of the best copy's figure. One with no report gives 0. */

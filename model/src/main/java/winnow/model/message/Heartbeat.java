@@ -94,10 +94,12 @@ public record Heartbeat(
 
   /** The counter with this name, or 0. */
   public long counter(String name) {
-    return counters.stream()
-        .filter(each -> each.name().equals(name))
-        .mapToLong(Counter::value)
-        .sum();
+    for (Counter each : counters) {
+      if (each.name().equals(name)) {
+        return each.value();
+      }
+    }
+    return 0;
   }
 
   /** How much of a disk is left. */
