@@ -80,8 +80,10 @@ final class Rocks implements AutoCloseable {
         .setWriteBufferManager(writeBuffers)
         .setWriteBufferSize(32 * MIB)
         .setMaxWriteBufferNumber(3)
-        .setArenaBlockSize(MIB / 4)
-        .setMemtablePrefixBloomSizeRatio(0.01)
+        // An idle table is charged these two. If the tables' sum reached the limit on write
+        // buffers, every save would write a file.
+        .setArenaBlockSize(MIB / 32)
+        .setMemtablePrefixBloomSizeRatio(0.002)
         .setMemtableWholeKeyFiltering(true)
         .setTableFormatConfig(
             new BlockBasedTableConfig()
