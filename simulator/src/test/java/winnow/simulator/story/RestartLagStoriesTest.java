@@ -74,7 +74,9 @@ class RestartLagStoriesTest {
         .drop(
             it -> it.from().equals(slow.name()) && it.request() instanceof LedgerCalls.Heartbeats);
     if (election) {
-      story.fleet.quorum().depose(0);
+      do {
+        story.fleet.quorum().depose(0);
+      } while (story.fleet.quorum().leader().orElseThrow().equals(slow.name()));
       story.runUntil(record -> record instanceof Notice.NewLeader);
       assertThat(story.status().leader()).isNotEqualTo(slow.name());
     }
