@@ -4,91 +4,108 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static winnow.simulator.story.Story.ROOT;
 
 import java.util.Arrays;
-import java.util.Map;
-import java.util.TreeMap;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.TestInstance;
 import winnow.collector.index.CollectorTuning;
 import winnow.model.Role;
-import winnow.model.log.Commit;
-import winnow.model.log.SweepRecord;
 import winnow.simulator.cluster.Layout;
 import winnow.simulator.workload.Draft;
 
 /**
- * The ledger's traffic must follow the commit rate, not the node count. Slow, so it needs -Dscale.
+ * Bounds a cluster's traffic by its numbers of nodes and partitions, and prints it by kind. {@code
+ * -Dscale.stores=486 -Dscale.partitions=1024} makes the larger cluster one of 1,000 nodes.
  */
-@EnabledIfSystemProperty(named = "scale", matches = "true")
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class ScaleTest {
-  private static final int EDITORS = 40;
-  private static final long EDIT_EVERY_MS = 40;
+  private static final int STORES = Integer.getInteger("scale.stores", 48);
+  private static final int PARTITIONS = Integer.getInteger("scale.partitions", 192);
+  private static final int GATEWAYS = 7;
+  private static final int EDITORS = 20;
+  private static final int EDIT_EVERY_MS = 400;
   private static final long MEASURED_MS = 3_000;
 
-  /** Messages sent or received while measuring, requests and replies alike. */
-  private record Traffic(
-      long commits, long reclaimed, long leader, long leaderBytes, long busiestRelay, long all) {}
+  /** The traffic when idle, under about 50 commits a second, and once a store has died as well. */
+  private record Census(
+      int nodes, Traffic idle, Traffic loaded, Traffic afterADeath, long reclaimed) {}
 
-  @Test
-  void theLeaderOfAThousandNodesHandlesAboutAsManyMessagesAsThatOfSixtyFour() {
-    Traffic small = measure(new Layout(5, 4, 24, 24, 7, 64, 200, CollectorTuning.STANDARD));
-    Traffic large = measure(new Layout(5, 16, 486, 486, 7, 512, 200, CollectorTuning.STANDARD));
-    System.out.printf("64 nodes: %s%n1,000 nodes: %s%n", small, large);
+  private Census small;
+  private Census large;
 
-    assertThat(large.reclaimed()).isGreaterThan(large.commits() / 2);
-    assertThat((double) large.leader() / large.commits())
-        .isLessThan(1.5 * small.leader() / small.commits());
+  @BeforeAll
+  void measureBoth() {
+    small = measure(24, 64);
+    large = measure(STORES, PARTITIONS);
   }
 
-  private static Traffic measure(Layout layout) {
-    Story story = new Story(1, layout);
+  @Test
+  void theLeadersCallsFollowTheCommitsAndNotTheNodes() {
+    assertThat(large.reclaimed()).isGreaterThan(small.reclaimed() / 2).isGreaterThan(100);
+    assertThat(large.loaded().leaderCalls()).isLessThan(1.5 * small.loaded().leaderCalls());
+  }
+
+  @Test
+  void anIdleNodeMakesAFewCallsASecondAndAPartitionOneForEachGateway() {
+    assertThat(large.idle().calls()).isLessThan(16.0 * large.nodes() + (1 + GATEWAYS) * PARTITIONS);
+  }
+
+  @Test
+  void heartbeatsTakeFewOfTheLeadersBytes() {
+    assertThat(large.idle().leaderBytes()).isLessThan(900.0 * large.nodes() + 200 * 6 * PARTITIONS);
+  }
+
+  @Test
+  void aDeathSendsNobodyTheWholeTopology() {
+    double bytes = large.afterADeath().bytes("AwaitChange") * MEASURED_MS / 1e3;
+
+    assertThat(bytes / large.nodes()).isBetween(100.0, 300.0);
+    assertThat(large.afterADeath().calls("AwaitTopology")).isZero();
+  }
+
+  @Test
+  void theJudgeAsksLessOftenAsPartitionsMultiply() {
+    assertThat(large.loaded().calls("GetEvents")).isLessThan(Math.max(900, 2.1 * PARTITIONS));
+  }
+
+  private static Census measure(int stores, int partitions) {
+    int relays = Math.max(4, stores / 30);
+    Story story =
+        new Story(
+            1,
+            new Layout(
+                5,
+                relays,
+                stores,
+                stores,
+                GATEWAYS,
+                partitions,
+                Story.GRACE_MS,
+                CollectorTuning.STANDARD));
     long[] folders = story.newIds(EDITORS);
     story.commit(
         draft -> Arrays.stream(folders).forEach(folder -> draft.create(folder).link(ROOT, folder)));
     story.rest.await("a healthy cluster", () -> story.client.status().healthy());
-    Arrays.stream(folders)
-        .forEach(
-            folder ->
-                story.client.loop().repeat(EDIT_EVERY_MS, () -> replaceDocument(story, folder)));
-    story.runUntil(record -> record instanceof SweepRecord.Execute);
-    story.world.runFor(500);
+    story.world.runFor(2 * MEASURED_MS);
+    Traffic idle = Traffic.during(story, MEASURED_MS);
 
-    Map<String, Long> messages = new TreeMap<>();
-    String leader = story.fleet.quorum().leader().orElseThrow();
-    long[] counts = new long[3];
-    story.oracle.watch(entry -> counts[0] += entry.record() instanceof Commit ? 1 : 0);
-    story
-        .world
-        .wires()
-        .watch(
-            message -> {
-              if (!message.from().equals(message.to())) {
-                messages.merge(message.from(), 1L, Long::sum);
-                messages.merge(message.to(), 1L, Long::sum);
-                counts[1] +=
-                    message.from().equals(leader) || message.to().equals(leader)
-                        ? message.bytes()
-                        : 0;
-                counts[2]++;
-              }
-            });
-    long reclaimedBefore = story.oracle.reclaimed().objects();
-    story.world.runFor(MEASURED_MS);
-    long relay =
-        story.fleet.nodes(Role.RELAY).stream()
-            .mapToLong(node -> messages.getOrDefault(node.name(), 0L))
-            .max()
-            .orElseThrow();
-    return new Traffic(
-        counts[0],
-        story.oracle.reclaimed().objects() - reclaimedBefore,
-        messages.get(leader),
-        counts[1],
-        relay,
-        counts[2]);
+    for (long folder : folders) {
+      story.client.loop().repeat(EDIT_EVERY_MS, () -> replaceDocument(story, folder));
+    }
+    story.world.runFor(Story.GRACE_MS + MEASURED_MS);
+    Traffic loaded = Traffic.during(story, MEASURED_MS);
+
+    story.fleet.nodes(Role.STORE).getFirst().machine().crash();
+    Traffic afterADeath = Traffic.during(story, MEASURED_MS);
+
+    int nodes = story.fleet.nodes().size();
+    System.out.printf(
+        "%d nodes, %d partitions, idle and loaded:%n%s%n%s%n", nodes, partitions, idle, loaded);
+    return new Census(nodes, idle, loaded, afterADeath, story.oracle.reclaimed().objects());
   }
 
   /** Every commit makes one object and orphans another. */
   private static void replaceDocument(Story story, long folder) {
+    story.client.loop().sleep(story.world.random().nextInt(EDIT_EVERY_MS / 10));
     long document = story.newId();
     Draft draft = new Draft(story.oracle.graph()).create(document);
     draft.write(folder).clear();
