@@ -112,8 +112,7 @@ class RebootStoriesTest {
         });
 
     beginCatchingUp();
-    rewrite(190, 200);
-    rewrite(204, 214);
+    rewrite(160, 200);
     awaitCaughtUp();
 
     assertAtRest();
