@@ -1,11 +1,14 @@
 """Local copies of blobs, since ZODB hands them to the application as files."""
 
 import contextlib
+import fcntl
 import os
 import shutil
 import tempfile
 import threading
 import time
+import weakref
+from collections.abc import Callable
 from pathlib import Path
 from typing import BinaryIO
 
@@ -19,14 +22,17 @@ class BlobFiles:
     """Processes may share the folder: a file gets its name only once it is whole and durable."""
 
     def __init__(self, folder: str | os.PathLike[str] | None, database: int, capacity: int) -> None:
-        self._remover = None if folder else os.getpid()
         self._folder = Path(folder or tempfile.mkdtemp(prefix="winnow-blobs-")).absolute()
         self._committed = self._folder / f"winnow-{database}"
         self._capacity = capacity
         self._bytes_until_trim = 0
-        self.temporary = self._folder / "winnow-tmp"
-        self.temporary.mkdir(0o700, parents=True, exist_ok=True)
-        self._committed.mkdir(0o700, exist_ok=True)
+        self._leave = None if folder else _remove_after_last_user(self, self._folder)
+        self._folder.mkdir(parents=True, exist_ok=True)
+        self._made(self._committed)
+
+    @property
+    def temporary(self) -> Path:
+        return self._made(self._folder / "winnow-tmp")
 
     def find(self, id: int, version: int) -> Path | None:
         path = self._path(id, version)
@@ -55,7 +61,8 @@ class BlobFiles:
 
     def keep(self, temporary: Path, id: int, version: int) -> Path:
         path = self._path(id, version)
-        path.parent.mkdir(parents=True, exist_ok=True)
+        self._made(self._committed)
+        path.parent.mkdir(exist_ok=True)
         self._bytes_until_trim -= temporary.stat().st_size
         temporary.chmod(0o400)
         _mark_used(temporary)
@@ -67,8 +74,14 @@ class BlobFiles:
         return path
 
     def close(self) -> None:
-        if self._remover == os.getpid():
-            shutil.rmtree(self._folder, ignore_errors=True)
+        if self._leave:
+            self._leave()
+
+    def _made(self, subfolder: Path) -> Path:
+        """These are only copies, so someone may have removed them all."""
+        for it in self._folder, subfolder:
+            it.mkdir(0o700, exist_ok=True)
+        return subfolder
 
     def _path(self, id: int, version: int) -> Path:
         return self._committed / f"{id % 997}/{id}.{version}.blob"
@@ -96,6 +109,23 @@ class BlobFiles:
                 if excess > 0 and path.stat().st_atime < time.time() - _SPARED_SECONDS:
                     path.unlink()
             excess -= size
+
+
+def _remove_after_last_user(user: object, folder: Path) -> Callable[[], object]:
+    """Returns what a process calls to leave, which also runs at its exit. Forked children inherit
+    the lock, so it is free only when the last of them has left."""
+    shared = os.open(folder, os.O_RDONLY)
+    fcntl.flock(shared, fcntl.LOCK_SH)
+
+    def leave() -> None:
+        with contextlib.suppress(OSError), contextlib.ExitStack() as cleanup:
+            os.close(shared)
+            alone = os.open(folder, os.O_RDONLY)
+            cleanup.callback(os.close, alone)
+            fcntl.flock(alone, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            shutil.rmtree(folder, ignore_errors=True)
+
+    return weakref.finalize(user, leave)
 
 
 def _mark_used(path: Path) -> None:

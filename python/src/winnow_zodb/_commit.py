@@ -6,7 +6,7 @@ import time
 import uuid
 from collections.abc import Iterable
 from pathlib import Path
-from typing import Any, NoReturn
+from typing import Any
 
 from ZODB import POSException
 
@@ -18,7 +18,7 @@ from winnow_zodb._history import metadata_of
 from winnow_zodb._parts import needs_parts, split
 from winnow_zodb._pickles import merge, references
 from winnow_zodb._reader import Reader
-from winnow_zodb._reads import IDS_A_READ, read_all
+from winnow_zodb._reads import read_all
 from winnow_zodb._serials import oid_of, serial_of
 from winnow_zodb._votes import Vote
 
@@ -75,6 +75,8 @@ class Commit:
                 raise POSException.ConflictError("an object stayed locked", oid=oid_of(blocked[0]))
         self._cleanup.callback(votes.remove, self._vote)
         votes.add(self._vote)
+        # Only now, since a recovery that keeps the prepare also keeps all that came before it.
+        self._reader.refuse_lost_snapshot()
         self.voted = True
         return self._merged
 
@@ -102,8 +104,12 @@ class Commit:
             self._inline_bytes += size
             self._blob_writes += attachments.as_writes(path.read_bytes())
             return self._blob_writes[-1].id
-        with path.open("rb") as file:
-            self._uploads.append(attachments.write(file))
+        try:
+            with path.open("rb") as file:
+                self._uploads.append(attachments.write(file))
+        except (winnow.ReclaimedError, winnow.DanglingReferenceError) as error:
+            self._database.refuse_reclaimed(error.ids)
+            raise
         if len(self._uploads) == 1:
             self._cleanup.enter_context(attachments.keeping(self._uploads))
         return self._uploads[-1]
@@ -140,7 +146,9 @@ class Commit:
                 self._begin_request()
             conflicts = self._prepare().conflicts
         except (winnow.ReclaimedError, winnow.DanglingReferenceError) as error:
-            self._refuse_missing(error)
+            self._reader.refuse_lost_snapshot()
+            self._database.refuse_reclaimed(error.ids)
+            raise
         except (winnow.ConflictError, winnow.ExpiredError) as error:
             # The wait for a lock ran out, or the conflicting objects did not fit into the reply.
             self._unlock()
@@ -173,17 +181,6 @@ class Commit:
         else:
             self.store(ours.id, theirs.version, merge(base, ours.version, ours.data, theirs))
             self._merged.add(ours.id)
-
-    def _refuse_missing(self, error: winnow.WinnowError) -> NoReturn:
-        missing = self._client.versions(error.ids[:IDS_A_READ]).objects
-        reclaimed = [it.id for it in missing if it.state == api.StoredObject.RECLAIMED]
-        if not reclaimed:
-            raise error
-        self._database.cache.forget_reclaimed(reclaimed)
-        raise POSException.ReadConflictError(
-            "the object was unreachable for a whole grace window, and has been reclaimed",
-            oid=oid_of(reclaimed[0]),
-        ) from error
 
     def _finish_patiently(self) -> api.CommitReply:
         # The time of day, since it also runs while the machine is suspended.

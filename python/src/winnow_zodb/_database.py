@@ -1,15 +1,18 @@
 """What all the connections of one storage share."""
 
 import os
+from collections.abc import Sequence
 from datetime import timedelta
 
-from ZODB.POSException import StorageError
+from ZODB.POSException import ReadConflictError, StorageError
 
 import winnow
 from winnow._per_process import PerProcess
 from winnow_zodb._blob_files import BlobFiles
 from winnow_zodb._cache import Cache
 from winnow_zodb._pickles import references
+from winnow_zodb._reads import IDS_A_READ
+from winnow_zodb._serials import oid_of
 from winnow_zodb._votes import Votes
 
 
@@ -40,6 +43,16 @@ class Database:
         self.cache = Cache(client, start, cache_size)
         self.votes = PerProcess(lambda: Votes(lease))
         self.blob_files = BlobFiles(blob_dir, status.founded, blob_cache_size)
+
+    def refuse_reclaimed(self, ids: Sequence[int]) -> None:
+        """Raises a conflict if one of these was reclaimed, since another try may not need it."""
+        found = self.client.versions(ids[:IDS_A_READ]).objects
+        if reclaimed := [it.id for it in found if it.state == winnow.api.StoredObject.RECLAIMED]:
+            self.cache.forget_reclaimed(reclaimed)
+            raise ReadConflictError(
+                "the object was unreachable for a whole grace window, and has been reclaimed",
+                oid=oid_of(reclaimed[0]),
+            )
 
     def close(self) -> None:
         self.client.close()

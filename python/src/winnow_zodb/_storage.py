@@ -15,6 +15,7 @@ from ZODB.UndoLogCompatible import UndoLogCompatible
 from zope.interface import implementer
 
 import winnow
+from winnow_zodb._blob_edits import load_before_edits
 from winnow_zodb._commit import Commit
 from winnow_zodb._database import Database
 from winnow_zodb._errors import translated
@@ -189,8 +190,12 @@ class WinnowStorage(UndoLogCompatible):
         record = self._reader.load_version(id, version)
         if record is None or not record.refs:
             raise POSException.POSKeyError(oid, serial)
-        with self._client.attachments.open(record.refs[0]) as content:
-            return str(files.download(content, id, version))
+        try:
+            with self._client.attachments.open(record.refs[0]) as content:
+                return str(files.download(content, id, version))
+        except OSError:
+            self._database.refuse_reclaimed([id, record.refs[0]])
+            raise
 
     def openCommittedBlobFile(self, oid: bytes, serial: bytes, blob: Any = None) -> BinaryIO:
         def open_file() -> BinaryIO:
@@ -308,3 +313,6 @@ class WinnowStorage(UndoLogCompatible):
     def _refuse_if_read_only(self) -> None:
         if self._database.read_only:
             raise POSException.ReadOnlyError
+
+
+load_before_edits(WinnowStorage)

@@ -1,14 +1,17 @@
 import os
 import random
+import shutil
+import sys
 import time
 from pathlib import Path
 from typing import Any
 
 import pytest
-from cluster import await_reclaimed, until
+from cluster import await_reclaimed, run, until
 from ZODB.blob import Blob
 from ZODB.POSException import ConflictError
 
+import winnow
 from storage.databases import Databases, id_of
 from winnow_zodb._blob_files import BlobFiles
 
@@ -77,3 +80,80 @@ def test_the_folder_is_trimmed_from_the_longest_unused(tmp_path: Path) -> None:
     paths.append(keep(BlobFiles(tmp_path, 1, 300), 5))
 
     until(lambda: [it.exists() for it in paths] == [True, False, False, False, True, True])
+
+
+@pytest.mark.parametrize(("mode", "expected"), [("a", b"kept!"), ("r+", b"!ept")])
+def test_an_edit_begins_with_the_content_though_the_copy_was_trimmed(
+    databases: Databases, mode: str, expected: bytes
+) -> None:
+    session = databases.session()
+    session.put(a=Blob(b"kept"))
+    Path(session.root["a"].committed()).unlink()
+
+    with session.manager, session.root["a"].open(mode) as file:
+        file.write(b"!")
+
+    assert content(databases.session().root["a"]) == expected
+
+
+def test_a_folder_that_was_removed_is_made_again(databases: Databases, tmp_path: Path) -> None:
+    session = databases.session(blob_dir=tmp_path / "blobs")
+    databases.session().put(a=Blob(b"old"))
+    shutil.rmtree(tmp_path / "blobs")
+
+    with session.manager:
+        rewrite(session.root["a"], content(session.root["a"]) + b" and new")
+
+    assert content(databases.session().root["a"]) == b"old and new"
+
+
+def test_a_temporary_folder_lasts_until_the_last_forked_process_exits(tmp_path: Path) -> None:
+    program = """if True:
+        import os
+        from winnow_zodb._blob_files import BlobFiles
+
+        files = BlobFiles(None, 1, 1000)
+        unsaved = files.temporary / "unsaved"
+        unsaved.write_text("still here")
+        parent_has_ended, held_by_parent = os.pipe()
+        if os.fork():
+            files.close()
+        else:
+            os.close(held_by_parent)
+            os.read(parent_has_ended, 1)
+            print(unsaved.read_text())
+    """
+    printed = run(sys.executable, "-c", program, env=os.environ | {"TMPDIR": str(tmp_path)})
+
+    assert printed == "still here\n"
+    assert not list(tmp_path.iterdir())
+
+
+def test_an_upload_that_is_reclaimed_while_its_process_stalls_is_a_conflict(
+    databases: Databases, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    session, commit = databases.session(), winnow.Client.commit
+
+    def commit_and_stall(client: winnow.Client, writes: list[winnow.api.Write]) -> object:
+        reply = commit(client, writes)
+        await_reclaimed(databases.client, writes[-1].id)
+        return reply
+
+    monkeypatch.setattr("winnow._attachments._KeepAlive.start", lambda _: None)
+    monkeypatch.setattr(winnow.Client, "commit", commit_and_stall)
+    with pytest.raises(ConflictError, match="reclaimed"):
+        session.put(a=Blob(bytes(5 << 20)))
+
+
+def test_content_that_was_replaced_a_window_ago_is_a_conflict(databases: Databases) -> None:
+    writer = databases.session()
+    writer.put(a=Blob(b"old"))
+    (attachment,) = databases.client.get(id_of(writer.root["a"])).refs
+    reader = databases.session()
+    reader.connection.prefetch(reader.root["a"])
+    with writer.manager:
+        rewrite(writer.root["a"], b"new")
+    await_reclaimed(databases.client, attachment)
+
+    with pytest.raises(ConflictError):
+        content(reader.root["a"])
