@@ -315,7 +315,7 @@ final class JudgeMutants {
                   "prepared_group_stays", never("collector/sweep/LargeGroups", "isPrepared(id)")),
               "EarlySweepStoriesTest",
               "aUseThatReachesAllOfItHasItPreparedAgainForTheLaterWindow",
-              "Expecting empty"));
+              "after the window"));
 
   static final List<Told> TOLD =
       Stream.of(

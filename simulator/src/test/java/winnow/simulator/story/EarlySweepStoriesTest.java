@@ -176,7 +176,9 @@ class EarlySweepStoriesTest {
     assertThat(story.status().sweeps())
         .extracting(Status.Sweep::objects, Status.Sweep::horizon)
         .containsExactly(tuple((long) folder.length, use));
-    assertThat(rowsReadUntilGone(use)).isLessThan(2L * folder.length);
+    assertThat(rowsReadUntilGone(use))
+        .as("rows read after the window")
+        .isLessThan(2L * folder.length);
     assertThat(counted("sweeps_early")).isEqualTo(2);
   }
 
@@ -274,7 +276,7 @@ class EarlySweepStoriesTest {
     long before = counted("index_rows_read");
     story.runUntilFloorPasses(detach);
     story.world.runFor(300);
-    assertThat(story.present(folder)).isEmpty();
+    assertThat(story.present(folder)).as("objects left after the window").isEmpty();
     return counted("index_rows_read") - before;
   }
 
