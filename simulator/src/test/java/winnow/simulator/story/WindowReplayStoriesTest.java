@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.collector.index.CollectorTuning;
 import winnow.model.Member;
 import winnow.model.Role;
@@ -143,6 +144,25 @@ class WindowReplayStoriesTest {
     story.order(new Order.Approve(questions().getFirst()));
     story.world.runFor(10_000);
     assertThat(story.present(folder[0])).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/rebuild-forgets-sizes.md",
+      withExceptions = AssertionError.class)
+  void theRestOfAnOldDetachWaitsUnderALimitThatIsLoweredAfterARebuild() {
+    story.order(new Order.Pause("to keep the garbage"));
+    story.unlink(ROOT, folder[0]);
+    story.world.runFor(2_000);
+    story.runUntilFloorPasses(
+        story.commit(draft -> Arrays.stream(folder).skip(1).forEach(id -> draft.link(ROOT, id))));
+    rebuild();
+
+    story.order(new Order.SetSweepLimit(5));
+    story.order(new Order.Resume());
+    story.world.runFor(20_000);
+
+    assertThat(story.present(folder[0])).as("kept").hasSize(1);
   }
 
   @Test
