@@ -260,7 +260,9 @@ final class Mutants {
               "lower_the_forgotten",
               drop("collector/search/PathReranker", "lower(placed.values());")),
           new Mutant("only_lower", never(INDEX, "row.rank().isBelow(line.rank())")),
-          new Mutant("queue_unsupported", drop(INDEX, "suspect(tid, unsupported);")),
+          new Mutant(
+              "queue_unsupported",
+              drop(INDEX, "suspect(tid, unsupported, marks.drafts()::revive);")),
           new Mutant(
               "support_checked",
               swap(INDEX, "isReferrer(line.support(), row)", "line.support() >= 0")),
