@@ -27,6 +27,19 @@ In the last, orphans went at most 1.1 s after their window. The second is **not 
 In 30 s of the first tangle, the loop of the judge's node used 312 µs a commit, and the other two 233 and 237, by the threads' own CPU times. The difference, 77 µs, would fill a core at 13,000 commits/s.
 That sample probably overlapped the final audit, and batches were small, so it is only a warning: **nothing here shows that the judge keeps up with 40,000 commits/s.**
 
+## On a quiet machine
+
+`bench editorial --objects 400000 --rate 4000 --warm-up 60s --duration 60s --no-audit`, with a 20 s window and a limit that could bind, on 32 cores that ran nothing else. The runs alternated. The host held back the CPU most in the first pair, and least in the second.
+
+| | `fa252377` | `a54423e8` | target |
+| --- | --- | --- | --- |
+| index rows a commit | 29.2, 30.1, 30.0 | 8.8, 8.8, 8.7 | 8: missed |
+| collectors' cores | 3.8, 3.9, 4.7 | 2.3, 2.3, 3.0 | 1.5: missed |
+| commit p99, ms | 81, 28, 54 | 23, 24, 35 | |
+| everyday space back, s | 25.6, 12.2, 10.2 | 5.8, 5.3, 5.1 | |
+
+So the CPU did fall, by two fifths. At 632 commits/s the fixed costs had probably hidden that. A profile of the judge's node in a tangle is flat: applying the log is 23%, and the calls and their encoding about 20%.
+
 ## Meeting the older mechanisms
 
 Nodes had 768 MiB, and five ordinary orphans a second were watched meanwhile. The status's count of reachable objects had to equal the script's after each step. It always did, and no alarm was raised.
