@@ -12,6 +12,7 @@ import winnow.gate.GateLog;
 import winnow.gate.OpenSet;
 import winnow.gate.OpenSets;
 import winnow.gate.SweepGate;
+import winnow.model.ForgottenSizes;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.Member;
@@ -245,7 +246,8 @@ final class SmallLedger implements GateLog {
 
   @Override
   public LimitCalls.Terms terms() {
-    return new LimitCalls.Terms(SweepLimit.DEFAULT, 0, false, new long[0], 0, List.of());
+    return new LimitCalls.Terms(
+        SweepLimit.DEFAULT, 0, false, new long[0], 0, List.of(), ForgottenSizes.NONE);
   }
 
   @Override

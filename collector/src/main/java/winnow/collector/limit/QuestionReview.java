@@ -7,6 +7,7 @@ import winnow.collector.index.Marks;
 import winnow.collector.index.trash.Detach;
 import winnow.collector.reading.IndexClient;
 import winnow.collector.reading.Viewpoint;
+import winnow.model.ForgottenSizes;
 import winnow.model.IdSet;
 import winnow.model.SweepLimit;
 import winnow.model.log.JudgeRecord;
@@ -38,7 +39,8 @@ public final class QuestionReview {
 
   /** Asks which commits after one, and through {@code position}, are past a limit. */
   @RequestId(0x0a50372c9bdb9632L)
-  record FindPast(int partition, long position, SweepLimit limit, long after)
+  record FindPast(
+      int partition, long position, SweepLimit limit, ForgottenSizes forgotten, long after)
       implements Request<Past> {}
 
   /** {@code next} is the last commit that it has looked at, or negative at the end. */
@@ -77,6 +79,9 @@ public final class QuestionReview {
     if (terms.limitSetAt() > searchedFor) {
       replica.awaitPosition(terms.limitSetAt());
       askEveryPartition(to -> replica.loop().fork(() -> askAboutOlder(to, terms)));
+      if (!terms.forgotten().reviewed()) {
+        replica.cluster().submit(new LedgerRecord.LimitReviewed(terms.limitSetAt()));
+      }
       searchedFor = terms.limitSetAt();
     }
     List<LimitCalls.Question> judged =
@@ -88,7 +93,9 @@ public final class QuestionReview {
 
   private boolean askAboutOlder(int partition, LimitCalls.Terms terms) {
     for (long after = 0; after >= 0; ) {
-      Past past = ask(new FindPast(partition, replica.position(), terms.limit(), after)).await();
+      Past past =
+          ask(new FindPast(partition, replica.position(), terms.limit(), terms.forgotten(), after))
+              .await();
       for (JudgeRecord.Size size : past.sizes()) {
         if (terms.question(size.commit()).isEmpty()) {
           replica.cluster().askLedger(new LimitCalls.Ask(LedgerRecord.AskApproval.of(size)));
@@ -170,6 +177,7 @@ public final class QuestionReview {
       List<Detach> detaches = marks.trash().after(after, DETACHES_A_READ);
       detaches.stream()
           .map(Detach::size)
+          .map(request.forgotten()::atWorst)
           .filter(size -> request.limit().isPassedBy(size.objects(), size.reachable()))
           .forEach(sizes::add);
       after = detaches.isEmpty() ? -1 : detaches.getLast().commit();

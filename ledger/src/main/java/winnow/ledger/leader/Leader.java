@@ -377,6 +377,7 @@ public final class Leader {
               LedgerRecord.Audited _,
               LedgerRecord.WithdrawQuestion _,
               LedgerRecord.Recount _,
+              LedgerRecord.LimitReviewed _,
               LedgerRecord.Rebuilt _ ->
               sequencer.append(request.record());
           default ->

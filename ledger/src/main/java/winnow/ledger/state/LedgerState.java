@@ -377,6 +377,7 @@ public final class LedgerState {
           LedgerRecord.ApproveOrphans _,
           LedgerRecord.AskApproval _,
           LedgerRecord.Recount _,
+          LedgerRecord.LimitReviewed _,
           LedgerRecord.WithdrawQuestion _ -> {}
       case Analysed next ->
           analysed =
@@ -416,6 +417,7 @@ public final class LedgerState {
     }
     long through = index.isJudged() ? Math.max(first, judged.through()) : base.tid();
     rebuild = rebuild.begun(position, base, lastCommit, through);
+    questions.builtFrom(base.tid());
     judged = Judged.builtAt(position);
   }
 

@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import winnow.model.ForgottenSizes;
 import winnow.model.IdSet;
 import winnow.model.SweepLimit;
 import winnow.model.codec.Since;
@@ -37,8 +38,10 @@ public final class Questions {
       long[] approved,
       @Since(3) List<Question> questions,
       @Since(4) List<SweepLimit> limit,
-      @Since(4) long limitSetAt) {
-    static final Saved START = new Saved(1, new long[0], List.of(), List.of(SweepLimit.DEFAULT), 0);
+      @Since(4) long limitSetAt,
+      @Since(4) List<ForgottenSizes> forgotten) {
+    static final Saved START =
+        new Saved(1, new long[0], List.of(), List.of(SweepLimit.DEFAULT), 0, List.of());
   }
 
   private final Map<Long, Question> questions = new TreeMap<>();
@@ -47,6 +50,7 @@ public final class Questions {
   private long mostObjects;
   private long[] approved;
   private long version;
+  private ForgottenSizes forgotten;
 
   Questions(long storedLimit, Saved saved, long nextId, long position) {
     limit = saved.limit().isEmpty() ? SweepLimit.ofStored(storedLimit) : saved.limit().getFirst();
@@ -55,26 +59,37 @@ public final class Questions {
     approved = saved.approved();
     saved.questions().forEach(question -> questions.put(question.commit(), question));
     version = position;
+    forgotten = saved.forgotten().stream().findAny().orElse(ForgottenSizes.NONE);
   }
 
   public LimitCalls.Terms terms() {
     boolean mayBind = limit.isPassedBy(mostObjects, 0) || !questions.isEmpty();
     return new LimitCalls.Terms(
-        limit, limitSetAt, mayBind, approved, version, List.copyOf(questions.values()));
+        limit, limitSetAt, mayBind, approved, version, List.copyOf(questions.values()), forgotten);
   }
 
   Saved save() {
     return new Saved(
-        mostObjects, approved, List.copyOf(questions.values()), List.of(limit), limitSetAt);
+        mostObjects,
+        approved,
+        List.copyOf(questions.values()),
+        List.of(limit),
+        limitSetAt,
+        List.of(forgotten));
   }
 
   /** For a verdict that counts. */
   void judged(long tid, JudgeRecord.Verdict verdict, long clockMs) {
     for (JudgeRecord.Size size : verdict.sizes()) {
+      forgotten = forgotten.judged(size);
       if (!questions.containsKey(size.commit())) {
         ask(tid, size, new IdSet(), clockMs);
       }
     }
+  }
+
+  void builtFrom(long base) {
+    forgotten = forgotten.builtFrom(base);
   }
 
   void apply(Entry entry, long clockMs) {
@@ -90,7 +105,10 @@ public final class Questions {
       case LedgerRecord.SetSweepLimit set -> {
         limit = set.limit();
         limitSetAt = entry.tid();
+        forgotten = forgotten.limitSet();
       }
+      case LedgerRecord.LimitReviewed review when review.limitSetAt() == limitSetAt ->
+          forgotten = forgotten.limitReviewed();
       case LedgerRecord.ApproveOrphans approval -> approve(approval.commit());
       case LedgerRecord.AskApproval ask -> ask(entry.tid(), ask.size(), ask.tops(), clockMs);
       case LedgerRecord.WithdrawQuestion(long commit, IdSet tops) ->

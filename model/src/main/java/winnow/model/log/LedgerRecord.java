@@ -158,6 +158,10 @@ public sealed interface LedgerRecord extends LogRecord {
   @Tag(51)
   record Recount(long commit, long left, boolean topsAreBack) implements LedgerRecord {}
 
+  /** Every pending commit that is past the limit which was set at this TID has been asked about. */
+  @Tag(52)
+  record LimitReviewed(long limitSetAt) implements LedgerRecord {}
+
   /** These tops of a question are reachable again, or reclaimed. */
   @Tag(78)
   record WithdrawQuestion(long commit, IdSet tops) implements LedgerRecord {}

@@ -3,6 +3,7 @@ package winnow.model.message;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import winnow.model.ForgottenSizes;
 import winnow.model.IdSet;
 import winnow.model.SweepLimit;
 import winnow.model.codec.Since;
@@ -57,12 +58,15 @@ public final class LimitCalls {
    * @param cleared commits that the limit would hold back, and whose question does not stand;
    *     ascending
    */
-  public record Allowance(SweepLimit limit, long limitSetAt, long[] cleared) {
+  public record Allowance(
+      SweepLimit limit, long limitSetAt, long[] cleared, ForgottenSizes forgotten) {
     /** For readers that reclaim nothing. */
-    public static final Allowance UNUSED = new Allowance(SweepLimit.DEFAULT, 0, new long[0]);
+    public static final Allowance UNUSED =
+        new Allowance(SweepLimit.DEFAULT, 0, new long[0], ForgottenSizes.NONE);
 
     /** Whether the commit's orphans wait for an operator. */
-    public boolean waits(JudgeRecord.Size size) {
+    public boolean waits(JudgeRecord.Size marked) {
+      JudgeRecord.Size size = forgotten.atWorst(marked);
       return limit.isPassedBy(size.objects(), size.reachable())
           && Arrays.binarySearch(cleared, size.commit()) < 0;
     }
@@ -83,7 +87,8 @@ public final class LimitCalls {
       boolean mayBind,
       long[] approved,
       long version,
-      List<Question> questions) {
+      List<Question> questions,
+      ForgottenSizes forgotten) {
     public boolean approves(long commit) {
       return Arrays.stream(approved).anyMatch(each -> each == commit);
     }
@@ -107,7 +112,8 @@ public final class LimitCalls {
           questions.stream()
               .filter(question -> !stands(question))
               .mapToLong(Question::commit)
-              .toArray());
+              .toArray(),
+          forgotten);
     }
 
     /** Those of the ids that are tops of a standing question. */
@@ -118,7 +124,7 @@ public final class LimitCalls {
     }
 
     public Terms withQuestions(List<Question> others) {
-      return new Terms(limit, limitSetAt, mayBind, approved, version, others);
+      return new Terms(limit, limitSetAt, mayBind, approved, version, others, forgotten);
     }
 
     private boolean stands(Question question) {

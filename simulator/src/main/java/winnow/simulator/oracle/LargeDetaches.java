@@ -8,7 +8,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import winnow.model.SweepLimit;
 import winnow.model.log.JudgeRecord.Size;
-import winnow.model.log.JudgeRecord.Verdict;
 import winnow.model.log.LedgerRecord;
 import winnow.world.JudgeOracle;
 
@@ -20,7 +19,6 @@ import winnow.world.JudgeOracle;
 final class LargeDetaches {
   private final Graph graph;
   private final JudgeOracle verdicts;
-  private final Set<Long> asked = new TreeSet<>();
   private final Set<Long> approved = new TreeSet<>();
 
   /** By commit: the tops that have not been reachable again. */
@@ -37,8 +35,6 @@ final class LargeDetaches {
 
   private SweepLimit limit = SweepLimit.DEFAULT;
   private long base;
-  private long everJudged;
-  private long judgedUnderEarlierLimits;
 
   LargeDetaches(Graph graph, JudgeOracle verdicts) {
     this.graph = graph;
@@ -56,13 +52,6 @@ final class LargeDetaches {
     }
   }
 
-  void judged(Verdict verdict) {
-    everJudged = Math.max(everJudged, verdict.result().through());
-    verdict.sizes().stream()
-        .filter(size -> limit.isPassedBy(size.objects(), size.reachable()))
-        .forEach(size -> asked.add(size.commit()));
-  }
-
   void apply(LedgerRecord record) {
     switch (record) {
       case LedgerRecord.SetSweepLimit set -> {
@@ -70,9 +59,7 @@ final class LargeDetaches {
           waitedBeforeRebuild.clear();
         }
         limit = set.limit();
-        judgedUnderEarlierLimits = everJudged;
       }
-      case LedgerRecord.AskApproval ask -> asked.add(ask.commit());
       case LedgerRecord.ApproveOrphans(long commit) -> {
         approved.add(commit);
         waitedBeforeRebuild.values().removeIf(under -> under == commit);
@@ -86,15 +73,13 @@ final class LargeDetaches {
 
   /**
    * Comes before the verdicts are forgotten. If the last attempt never marked its old garbage, that
-   * stays as it was noted then. A commit that passed under an earlier limit loses its size, unless
-   * it has been asked about since.
+   * stays as it was noted then.
    */
   void rebuild(long newBase) {
     graph.orphans().stream()
         .filter(life -> life.orphanedAt > base || isJudged(life.id()))
         .filter(life -> life.orphanedAt <= newBase && waits(life.id()))
         .map(Life::id)
-        .filter(id -> commitOf(id) > judgedUnderEarlierLimits || asked.contains(commitOf(id)))
         .forEach(id -> waitedBeforeRebuild.put(id, commitOf(id)));
     base = newBase;
   }

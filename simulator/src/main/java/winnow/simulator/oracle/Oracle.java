@@ -344,7 +344,6 @@ public final class Oracle {
         if (verdicts.apply(record) && record instanceof JudgeRecord.Verdict verdict) {
           ranks.follow(verdict);
           undos.judged(verdict);
-          detaches.judged(verdict);
         }
       }
       case CollectorRecord.StartRanks _ -> {}

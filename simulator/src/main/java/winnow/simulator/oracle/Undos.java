@@ -138,7 +138,9 @@ public final class Undos {
 
   private boolean matches(Commit commit, Map<Long, Wanted> wanted, long since) {
     List<Long> written = commit.writes().stream().map(Write::id).toList();
-    return wanted.entrySet().stream()
+    // An edit can have the same effect as an undo. Its metadata tells them apart.
+    return commit.metadata().length == 0
+        && wanted.entrySet().stream()
             .allMatch(it -> it.getValue().optional() || written.contains(it.getKey()))
         && commit.writes().stream()
             .allMatch(

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.collector.index.CollectorTuning;
 import winnow.model.Member;
 import winnow.model.Role;
@@ -147,9 +146,6 @@ class WindowReplayStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/rebuild-forgets-sizes.md",
-      withExceptions = AssertionError.class)
   void theRestOfAnOldDetachWaitsUnderALimitThatIsLoweredAfterARebuild() {
     story.order(new Order.Pause("to keep the garbage"));
     story.unlink(ROOT, folder[0]);
@@ -163,6 +159,9 @@ class WindowReplayStoriesTest {
     story.world.runFor(20_000);
 
     assertThat(story.present(folder[0])).as("kept").hasSize(1);
+    story.order(new Order.Approve(questions().getFirst()));
+    story.world.runFor(10_000);
+    assertThat(story.present(folder[0])).isEmpty();
   }
 
   @Test

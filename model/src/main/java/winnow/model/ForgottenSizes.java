@@ -1,0 +1,54 @@
+package winnow.model;
+
+import winnow.model.log.JudgeRecord.Size;
+
+/**
+ * A build forgets the sizes of the commits through its base. If the sweep limit has been set since
+ * they were last looked at, their orphans count as the largest commit before that setting.
+ *
+ * @param through the last build's base
+ * @param largest no judged commit had more objects, or a greater share
+ * @param inDoubt the same for the commits that may not have been compared with the present limit
+ * @param reviewed whether the present index's commits have been
+ */
+public record ForgottenSizes(long through, Size largest, Size inDoubt, boolean reviewed) {
+  private static final Size NOTHING = new Size(0, 0, 0);
+  public static final ForgottenSizes NONE = new ForgottenSizes(0, NOTHING, NOTHING, true);
+
+  public ForgottenSizes judged(Size size) {
+    return new ForgottenSizes(through, covering(size, largest), inDoubt, reviewed);
+  }
+
+  public ForgottenSizes limitSet() {
+    return new ForgottenSizes(through, largest, largest, largest.objects() == 0);
+  }
+
+  public ForgottenSizes limitReviewed() {
+    return new ForgottenSizes(through, largest, inDoubt, true);
+  }
+
+  public ForgottenSizes builtFrom(long base) {
+    return new ForgottenSizes(base, largest, reviewed ? NOTHING : inDoubt, reviewed);
+  }
+
+  /** What a mark's size counts as, under the limit. */
+  public Size atWorst(Size size) {
+    return size.commit() <= through ? covering(size, inDoubt) : size;
+  }
+
+  private static Size covering(Size size, Size other) {
+    if (other.objects() == 0 || size.objects() == 0) {
+      return size;
+    }
+    long objects = Math.max(size.objects(), other.objects());
+    return new Size(
+        size.commit(),
+        objects,
+        Math.min(reachableFor(objects, size), reachableFor(objects, other)));
+  }
+
+  /** Among so many, the objects are at least the size's share. */
+  private static long reachableFor(long objects, Size size) {
+    return (long) ((double) objects / size.objects() * size.reachable());
+  }
+}
