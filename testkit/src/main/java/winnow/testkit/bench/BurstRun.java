@@ -44,23 +44,26 @@ final class BurstRun {
     try (var space = new SpaceWatch(bench, bytes)) {
       editors.ifPresent(load -> load.meter().read());
       Burst burst = Burst.detach(bench, archive, bench.session().edit());
-      CompletableFuture<Void> reclaimed = Parallel.start(() -> awaitReclaimed(burst));
-      CompletableFuture<Void> freed =
-          reclaimed.thenRunAsync(() -> awaitFreed(burst, space), Thread::startVirtualThread);
-      CompletableFuture<Void> allBack =
-          new Kills(bench, archive.subject().top())
-              .during(freed, burst.windowEnd() + bench.settings().patience().toNanos());
-      Phase window = Phase.of(bench.cluster(), () -> watchWindow(burst));
-      Phase reclaiming = Phase.of(bench.cluster(), () -> Parallel.join(reclaimed));
-      Phase freeing = Phase.of(bench.cluster(), () -> Parallel.join(freed));
-      Parallel.join(allBack);
-      bench.reportMemory("memory");
-      new BurstCosts(new Baseline(List.of(before, calm("afterwards"))), window, reclaiming, freeing)
-          .report(report, archive.subject().size(), space.deadBytes());
-      if (editors.isPresent()) {
-        reportOrdinaryOrphans(editors.get(), reclaiming, freeing);
-        Load pausedAfter = paused(editors.get(), "paused, afterwards");
-        reportLatency(Math.min(pausedBefore.orElseThrow().p99(), pausedAfter.p99()));
+      try (var _ = new Timeline(report, space, editors.map(Editors::meter), burst.windowEnd())) {
+        CompletableFuture<Void> reclaimed = Parallel.start(() -> awaitReclaimed(burst));
+        CompletableFuture<Void> freed =
+            reclaimed.thenRunAsync(() -> awaitFreed(burst, space), Thread::startVirtualThread);
+        CompletableFuture<Void> allBack =
+            new Kills(bench, archive.subject().top())
+                .during(freed, burst.windowEnd() + bench.settings().patience().toNanos());
+        Phase window = Phase.of(bench.cluster(), () -> watchWindow(burst));
+        Phase reclaiming = Phase.of(bench.cluster(), () -> Parallel.join(reclaimed));
+        Phase freeing = Phase.of(bench.cluster(), () -> Parallel.join(freed));
+        Parallel.join(allBack);
+        bench.reportMemory("memory");
+        new BurstCosts(
+                new Baseline(List.of(before, calm("afterwards"))), window, reclaiming, freeing)
+            .report(report, archive.subject().size(), space.deadBytes());
+        if (editors.isPresent()) {
+          reportOrdinaryOrphans(editors.get(), reclaiming, freeing);
+          Load pausedAfter = paused(editors.get(), "paused, afterwards");
+          reportLatency(Math.min(pausedBefore.orElseThrow().p99(), pausedAfter.p99()));
+        }
       }
     }
   }

@@ -3,11 +3,14 @@ package winnow.testkit.bench;
 import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import winnow.testkit.Time;
 import winnow.testkit.measure.DiskWatch;
 import winnow.testkit.measure.DiskWatch.Sample;
+import winnow.testkit.measure.Footprint;
 import winnow.testkit.measure.Report;
 
 /** Measures a burst's time to space, against the nodes' disk use when this watch was made. */
@@ -39,6 +42,13 @@ final class SpaceWatch implements AutoCloseable {
   /** The dead bodies' bytes in all copies. */
   long deadBytes() {
     return deadBytes;
+  }
+
+  /** How each role's disk use has changed since this watch was made, in words. */
+  String changeByRole() {
+    Map<String, Long> changes = new TreeMap<>(disk.samples().getLast().byRole());
+    changes.replaceAll((role, bytes) -> bytes - before.of(role));
+    return Footprint.inMegabytes(changes);
   }
 
   /**
@@ -97,7 +107,21 @@ final class SpaceWatch implements AutoCloseable {
             .max()
             .orElseThrow();
     report.figure("least_back_pct", 100.0 * (before.all() - fullest) / deadBytes);
+    for (String role : List.of("store", "collector", "ledger")) {
+      report.figure(role + "_rise_mb", largestRise(samples, atEnd, role) / 1e6);
+    }
     report.figure("kept_mb", bench.cluster().client().status().getBytesWaiting() / 1e6);
+  }
+
+  /** The most that a role's disk use rose above an earlier low, from this sample on. */
+  private static long largestRise(List<Sample> samples, Sample from, String role) {
+    long least = from.of(role);
+    long rise = 0;
+    for (Sample sample : samples.subList(samples.indexOf(from), samples.size())) {
+      least = Math.min(least, sample.of(role));
+      rise = Math.max(rise, sample.of(role) - least);
+    }
+    return rise;
   }
 
   /** Returns when the last work was seen, or nothing if some outlasts the promised time. */

@@ -16,8 +16,20 @@ import winnow.testkit.Time;
 public final class DiskWatch implements AutoCloseable {
   private static final Duration POLL = Duration.ofMillis(250);
 
-  /** Bytes on all nodes and on the stores alone, as they were known at an instant. */
-  public record Sample(long instant, long all, long stores) {}
+  /** Bytes on each role's nodes, as they were known at an instant. */
+  public record Sample(long instant, Map<String, Long> byRole) {
+    public long all() {
+      return byRole.values().stream().mapToLong(bytes -> bytes).sum();
+    }
+
+    public long stores() {
+      return of("store");
+    }
+
+    public long of(String role) {
+      return byRole.getOrDefault(role, 0L);
+    }
+  }
 
   private final TestCluster cluster;
   private final Map<String, Footprint.Use> lastKnown = new HashMap<>();
@@ -76,16 +88,9 @@ public final class DiskWatch implements AutoCloseable {
     Footprint.diskByNode(cluster).stream()
         .filter(use -> use.bytes() > 0)
         .forEach(use -> lastKnown.put(use.node(), use));
-    var sample = new Sample(System.nanoTime(), sum(_ -> true), sum("store"::equals));
+    var sample = new Sample(System.nanoTime(), Footprint.byRole(lastKnown.values(), Long::sum));
     synchronized (this) {
       samples.add(sample);
     }
-  }
-
-  private long sum(Predicate<String> role) {
-    return lastKnown.values().stream()
-        .filter(use -> role.test(use.role()))
-        .mapToLong(Footprint.Use::bytes)
-        .sum();
   }
 }

@@ -1,5 +1,6 @@
 package winnow.testkit.measure;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -46,7 +47,7 @@ public final class Footprint {
         .toList();
   }
 
-  private static Map<String, Long> byRole(List<Use> uses, BinaryOperator<Long> merge) {
+  static Map<String, Long> byRole(Collection<Use> uses, BinaryOperator<Long> merge) {
     return uses.stream().collect(Collectors.toMap(Use::role, Use::bytes, merge, TreeMap::new));
   }
 }

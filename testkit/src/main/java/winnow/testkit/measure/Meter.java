@@ -28,6 +28,7 @@ public final class Meter {
       Duration longestGap) {}
 
   private final Recorder latency = new Recorder(3);
+  private final Recorder recent = new Recorder(2);
   private final Recorder call = new Recorder(3);
   private final Recorder races = new Recorder(3);
   private final LongAdder racesWon = new LongAdder();
@@ -39,7 +40,7 @@ public final class Meter {
 
   public void committed(long due, Edit.Receipt receipt) {
     long now = receipt.acknowledged();
-    latency.recordValue((now - due) / 1_000);
+    recordLatency(now - due);
     call.recordValue((now - receipt.sent()) / 1_000);
     writes.add(receipt.writes());
     bytes.add(receipt.bytes());
@@ -47,7 +48,17 @@ public final class Meter {
   }
 
   public void refused(long due) {
-    latency.recordValue((System.nanoTime() - due) / 1_000);
+    recordLatency(System.nanoTime() - due);
+  }
+
+  private void recordLatency(long nanos) {
+    latency.recordValue(nanos / 1_000);
+    recent.recordValue(nanos / 1_000);
+  }
+
+  /** The latency since this was last called. It does not affect {@link #read}. */
+  public Histogram recentLatency() {
+    return recent.getIntervalHistogram();
   }
 
   public void raced(long due, boolean won) {
