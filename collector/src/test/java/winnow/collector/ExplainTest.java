@@ -151,8 +151,11 @@ class ExplainTest {
     scene.settle();
 
     assertThat(explain(scattered[0]).detachedBy()).isEqualTo(detach);
-    assertThat(explain(scattered[9_999]).reclaimedAt()).isGreaterThan(detach);
     assertThat(explain(scattered[9_999]).detachedBy()).isZero();
+    for (int i = 9_999; i < scattered.length; i += 10_000) {
+      assertThat(explain(scattered[i]).reclaimedAt()).isGreaterThan(detach);
+      assertThat(explain(scattered[i]).detachedBy()).isIn(0L, detach);
+    }
   }
 
   @Test

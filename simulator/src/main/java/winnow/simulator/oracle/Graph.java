@@ -83,6 +83,7 @@ public final class Graph {
     lastOrphaned = new HashSet<>(reachable);
     lastOrphaned.addAll(created);
     reachable = reach(List.of(Ids.ROOT));
+    Sets.difference(reachable, lastOrphaned).forEach(id -> get(id).rescuedAt = tid);
     lastOrphaned.removeAll(reachable);
     lastOrphaned.forEach(id -> get(id).orphanedAt = tid);
     needed.addAll(reachable);

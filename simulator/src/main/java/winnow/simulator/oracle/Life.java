@@ -29,6 +29,9 @@ public final class Life {
   /** The last commit that cut it off from the root, or created it unreachable. */
   long orphanedAt;
 
+  /** The last commit that made it reachable when it was an orphan. */
+  long rescuedAt;
+
   /** Once it is reclaimed: the survivors that it still refers to in the index. */
   final Set<Long> unreleased = new TreeSet<>();
 

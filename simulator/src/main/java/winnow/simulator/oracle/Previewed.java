@@ -53,12 +53,13 @@ public final class Previewed {
             .filter(
                 life ->
                     life.orphanedAt > lastCommit
+                        || life.rescuedAt > through
                         || orphansBefore.contains(life)
                         || isNewlyReclaimed(life))
             .map(Life::id)
             .toList();
     long counted = pending.totals().objects();
-    if (counted < throughout.size() || (through == lastCommit && counted > atSomeTime.size())) {
+    if (counted < throughout.size() || counted > atSomeTime.size()) {
       throw new Violation(
           WRONG_ANSWER,
           "%s were orphans throughout and %s at some time, and a preview gave %s"
