@@ -29,6 +29,12 @@ final class Commits {
   /** A larger commit gains little by one round trip, and would lose much by a second attempt. */
   private static final int MAX_WRITES_PRESUMED = 1_000;
 
+  /**
+   * Half the time for which the ledger knows a request id. An attempt that a frozen gateway has
+   * held for longer may have been repeated and forgotten, and an edit would then be made twice.
+   */
+  private static final long LONGEST_HOLD_MS = 300_000;
+
   private final Loop loop;
   private final Cluster cluster;
   private final NewestPosition newestPosition;
@@ -37,6 +43,7 @@ final class Commits {
   private final SnapshotReads reads;
   private final EditQueues editQueues;
   private final GatewayTuning tuning;
+  private final StallWatch stalls;
 
   /** The leader last said that it cannot tell whether a lower id is unused. */
   private long idsKnownFrom;
@@ -49,6 +56,7 @@ final class Commits {
       ReplacedRefs replacedRefs,
       SnapshotReads reads,
       EditQueues editQueues,
+      StallWatch stalls,
       GatewayTuning tuning) {
     this.reads = reads;
     this.editQueues = editQueues;
@@ -58,23 +66,26 @@ final class Commits {
     this.newestPosition = newestPosition;
     this.sightings = sightings;
     this.tuning = tuning;
+    this.stalls = stalls;
   }
 
   long commit(Api.Transaction transaction, Purpose purpose) {
+    long sentMs = stalls.earliestSentInOneStallMs();
     Api.Vote vote =
         transaction.edits().isEmpty()
-            ? submit(transaction, purpose)
+            ? submit(transaction, purpose, sentMs)
             : editQueues.inTurn(
                 loop,
                 transaction.edits().getFirst().id(),
                 Cluster.DEFAULT_TIMEOUT_MS,
-                () -> submit(transaction, purpose));
+                () -> submit(transaction, purpose, sentMs));
     return ((Api.Finished) vote).tid();
   }
 
   Api.Vote prepare(Api.Transaction transaction, Api.Lease lease) {
     RequestChecks.checkLease(lease.ms());
-    return submit(transaction, new Purpose.Prepare(transaction, lease));
+    return submit(
+        transaction, new Purpose.Prepare(transaction, lease), stalls.earliestSentInOneStallMs());
   }
 
   long finish(String requestId) {
@@ -99,19 +110,24 @@ final class Commits {
     return tid;
   }
 
-  private Api.Vote submit(Api.Transaction transaction, Purpose purpose) {
+  private Api.Vote submit(Api.Transaction transaction, Purpose purpose, long sentMs) {
     RequestChecks.checkCommit(transaction);
-    return submit(transaction, purpose, keyOf(transaction));
+    return submit(transaction, purpose, keyOf(transaction), sentMs);
   }
 
   /** The transaction must have passed the checks that need no state. */
   Api.Vote submit(Api.Transaction transaction, Purpose purpose, RequestKey key) {
+    return submit(transaction, purpose, key, stalls.earliestSentInOneStallMs());
+  }
+
+  private Api.Vote submit(
+      Api.Transaction transaction, Purpose purpose, RequestKey key, long sentMs) {
     long deadline = loop.millis() + tuning.commitMs();
     Newest fresh = null;
     // Only a second validation can refuse, however long the first took.
     for (int pass = 0; pass < 2 || loop.millis() < deadline; pass++) {
       long term = cluster.topology().term();
-      Answer outcome = validateAndAsk(transaction, purpose, key, fresh);
+      Answer outcome = validateAndAsk(transaction, purpose, key, sentMs, fresh);
       Refusal refusal = outcome.refusal();
       CommitCalls.Verdict verdict = outcome.verdict();
       if (verdict instanceof CommitCalls.PreparedBefore) {
@@ -171,7 +187,11 @@ final class Commits {
 
   /** The validation is final if {@code fresh} is given. */
   private Answer validateAndAsk(
-      Api.Transaction transaction, Purpose purpose, RequestKey key, @Nullable Newest fresh) {
+      Api.Transaction transaction,
+      Purpose purpose,
+      RequestKey key,
+      long sentMs,
+      @Nullable Newest fresh) {
     Runnable watch =
         () -> cluster.askLedger(new CommitCalls.Watch(key, Validation.expectedIds(transaction)));
     ReplacedRefs.Pass<Answer> pass =
@@ -201,6 +221,10 @@ final class Commits {
             refusal = fresh == null ? null : e;
             request =
                 fresh == null ? purpose.ifDoubted(key, e) : lastWord(transaction, key, e, fresh);
+          }
+          // After this check, a freeze makes the validation too old for the leader.
+          if (loop.millis() - sentMs >= LONGEST_HOLD_MS) {
+            throw new Unavailable("this gateway has been frozen; send the request again");
           }
           return Optional.of(new Answer(verdict(request, key), refusal));
         };

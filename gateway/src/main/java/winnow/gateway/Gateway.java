@@ -54,12 +54,21 @@ public final class Gateway implements Database {
         new NewestPosition(loop, new TermPoll(loop, network, cluster), tuning);
     reads = new SnapshotReads(loop, cluster, newestPosition, sightings, tuning);
     fetches = new Fetches(loop, cluster, newestPosition, reads);
+    StallWatch stalls = new StallWatch(loop);
     commits =
         new Commits(
-            loop, cluster, newestPosition, sightings, replacedRefs, reads, editQueues, tuning);
+            loop,
+            cluster,
+            newestPosition,
+            sightings,
+            replacedRefs,
+            reads,
+            editQueues,
+            stalls,
+            tuning);
     parts = new Parts(cluster, commits);
     feed = new ChangeFeed(loop, cluster, newestPosition::ask, feedTuning);
-    orders = new OrderForwarder(loop, cluster);
+    orders = new OrderForwarder(loop, cluster, stalls);
     past = new PastCommits(loop, cluster, newestPosition);
     lists = new WindowLists(cluster, newestPosition);
     collectors = new CollectorQuestions(loop, network, cluster, newestPosition);

@@ -14,25 +14,14 @@ import winnow.runtime.Loop;
  * It may have waited in a socket while this process was frozen, and its sender may have given up.
  */
 final class OrderForwarder {
-  private static final long WATCH_EVERY_MS = 250;
-
-  /** No caller gives up on an order this soon. */
-  private static final long FRESH_MS = 750;
-
-  /** What waited during a stall has been read by this long after it. */
-  private static final long BACKLOG_MS = 5_000;
-
   private final Loop loop;
   private final Cluster cluster;
-  private long watchedMs;
-  private long stallStartMs;
-  private long backlogUntilMs = Long.MIN_VALUE;
+  private final StallWatch stalls;
 
-  OrderForwarder(Loop loop, Cluster cluster) {
+  OrderForwarder(Loop loop, Cluster cluster, StallWatch stalls) {
     this.loop = loop;
     this.cluster = cluster;
-    watchedMs = loop.millis();
-    loop.execute(() -> loop.repeat(WATCH_EVERY_MS, this::watchForStalls));
+    this.stalls = stalls;
   }
 
   /** In a fiber. */
@@ -56,24 +45,16 @@ final class OrderForwarder {
 
   /** In a fiber: for a caller that brought none. */
   Order.Ticket backdatedTicket() {
-    watchForStalls();
-    long sentMs = loop.millis() < backlogUntilMs ? stallStartMs : loop.millis();
+    long sentMs = stalls.earliestSentMs();
     Moment now = cluster.askLedger(GetMoment.NOW);
     long ageMs = loop.millis() - sentMs;
     return ticketAt(
-        ageMs < FRESH_MS ? now : cluster.askLedger(new GetMoment(now.clockMs() - ageMs)));
+        ageMs < StallWatch.LEAST_MS
+            ? now
+            : cluster.askLedger(new GetMoment(now.clockMs() - ageMs)));
   }
 
   private Order.Ticket ticketAt(Moment moment) {
     return new Order.Ticket(moment.position(), loop.random().nextLong());
-  }
-
-  private void watchForStalls() {
-    long now = loop.millis();
-    if (now - watchedMs >= FRESH_MS) {
-      stallStartMs = watchedMs < backlogUntilMs ? stallStartMs : watchedMs;
-      backlogUntilMs = now + BACKLOG_MS;
-    }
-    watchedMs = now;
   }
 }

@@ -273,7 +273,7 @@ final class ToldMutants {
           new Told(
               new Mutant(
                   "backdated_ticket",
-                  never("gateway/OrderForwarder", "loop.millis() < backlogUntilMs")),
+                  swap("gateway/OrderForwarder", "stalls.earliestSentMs()", "loop.millis()")),
               "OrderStoriesTest",
               "aHoldThatWaitedInAFrozenGatewayDoesNotUndoItsRelease",
               "holds that came back"),

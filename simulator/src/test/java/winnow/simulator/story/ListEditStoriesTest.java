@@ -2,6 +2,7 @@ package winnow.simulator.story;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static winnow.simulator.story.Story.ROOT;
 
 import java.nio.charset.StandardCharsets;
@@ -9,10 +10,15 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import winnow.gateway.Database;
 import winnow.gateway.Refusal;
 import winnow.gateway.Refusal.Code;
 import winnow.model.message.Api;
 import winnow.model.message.Order;
+import winnow.runtime.Promise;
+import winnow.simulator.cluster.Node;
 
 /** Commits that add and drop references without naming a version. */
 class ListEditStoriesTest {
@@ -51,6 +57,41 @@ class ListEditStoriesTest {
     assertThat(story.tryOnce(add)).isEqualTo(added);
     isRefused(editing("late", add.edits().getFirst()), Code.DANGLING_REFERENCE);
     isRefused(editing("gone", new Api.Edit(document, NONE, NONE)), Code.RECLAIMED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aGatewayThatWakesAfterTheRequestIdIsForgottenDoesNotEditAgain(boolean hadBegun) {
+    story.order(new Order.SetGrace(600_000));
+    long document = story.child(folder);
+    Api.Transaction drop = editing("drop", new Api.Edit(folder, NONE, new long[] {document}));
+    Node frozen = story.fleet.node("gateway-2");
+    Database lane = frozen.lanes().getFirst();
+    if (!hadBegun) {
+      frozen.machine().pause();
+    }
+    boolean[] begun = {false};
+    Promise<Code> firstAttempt =
+        lane.loop()
+            .fork(
+                () -> {
+                  begun[0] = true;
+                  return catchThrowableOfType(Refusal.class, () -> lane.commit(drop)).code();
+                });
+    story.world.runUntil(() -> begun[0] == hadBegun);
+    frozen.machine().pause();
+    story.ask(() -> story.client.commit(drop));
+    story.link(folder, document);
+    story.world.runFor(11 * 60_000);
+
+    frozen.machine().resume();
+    story.world.runUntil(firstAttempt::isDone);
+
+    assertThat(firstAttempt.await()).isEqualTo(Code.UNAVAILABLE);
+    assertThat(refs()).containsExactly(document);
+    story.world.runFor(10_000);
+    story.fleet.dismissOracle();
+    assertThat(story.world.call(lane.loop(), () -> lane.commit(adding(ROOT)))).isPositive();
   }
 
   @Test
