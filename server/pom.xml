@@ -82,6 +82,7 @@
               <archive>
                 <manifest>
                   <addClasspath>true</addClasspath>
+                  <addDefaultImplementationEntries>true</addDefaultImplementationEntries>
                   <classpathLayoutType>custom</classpathLayoutType>
                   <customClasspathLayout>$${artifact.groupId}.$${artifact.artifactId}-$${artifact.version}$${dashClassifier?}.jar</customClasspathLayout>
                 </manifest>

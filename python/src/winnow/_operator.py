@@ -113,6 +113,11 @@ class Operator:
         """Takes the backups that have stopped out of the status."""
         return self._order("forget-backups", api.ForgetBackupsRequest(ticket=self.ticket()))
 
+    def finalize_upgrade(self, cluster_version: int) -> int:
+        """Raises the cluster's version. No node can go back to a program that lacks it."""
+        request = api.FinalizeUpgradeRequest(cluster_version=cluster_version, ticket=self.ticket())
+        return self._order("finalize-upgrade", request)
+
     def relink(self, id: int, under: int, *, only_copy_of: int | None = None) -> api.CommitReply:
         """Appends a reference to the parent unless it has one, and leaves its body."""
         request = api.RelinkRequest(id=id, under=under, only_copy_of=only_copy_of)

@@ -14,6 +14,7 @@ import winnow.v1.AuditReply;
 import winnow.v1.AuditRequest;
 import winnow.v1.Done;
 import winnow.v1.DrainRequest;
+import winnow.v1.FinalizeUpgradeRequest;
 import winnow.v1.ForgetBackupsRequest;
 import winnow.v1.ListHoldsReply;
 import winnow.v1.ListHoldsRequest;
@@ -94,6 +95,13 @@ public final class Operator {
   /** Takes the backups that have stopped out of the status. One that runs reports again. */
   public long forgetBackups() {
     return order(OperatorGrpc.getForgetBackupsMethod(), ForgetBackupsRequest.getDefaultInstance());
+  }
+
+  /** Raises the cluster's version. No node can go back to a program that lacks it. */
+  public long finalizeUpgrade(int clusterVersion) {
+    return order(
+        OperatorGrpc.getFinalizeUpgradeMethod(),
+        FinalizeUpgradeRequest.newBuilder().setClusterVersion(clusterVersion).build());
   }
 
   /** Starts building the index afresh from the stores. The status says when it is done. */

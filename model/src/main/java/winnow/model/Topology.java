@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import winnow.model.codec.Codec;
 import winnow.model.codec.Since;
 
 /**
@@ -20,6 +21,7 @@ import winnow.model.codec.Since;
  *     that this one was restored from; usually 0
  * @param unheardDrains of nodes that are no longer in {@code nodes}
  * @param outages those of the {@code gaps} in which no node is known to have seen a TID
+ * @param clusterVersion the schema version that nodes write, to each other and to their disks
  */
 public record Topology(
     long founded,
@@ -32,7 +34,8 @@ public record Topology(
     @Since(3) Lineage lineage,
     @Since(3) long ambiguousBelow,
     @Since(3) List<UnheardDrain> unheardDrains,
-    @Since(4) List<Gap> outages) {
+    @Since(4) List<Gap> outages,
+    @Since(4) int clusterVersion) {
   private static final int MOST_UNFORCED_GAPS = 32;
 
   /**
@@ -57,6 +60,11 @@ public record Topology(
     }
   }
 
+  /** Earlier releases stored no cluster version. */
+  public Topology {
+    clusterVersion = Math.max(clusterVersion, Codec.BASE_SCHEMA);
+  }
+
   public Topology(
       long founded,
       long version,
@@ -75,7 +83,8 @@ public record Topology(
         Lineage.NONE,
         0,
         List.of(),
-        List.of());
+        List.of(),
+        Codec.BASE_SCHEMA);
   }
 
   /** A member and what the ledger last decided about it. */
@@ -116,7 +125,24 @@ public record Topology(
         lineage,
         ambiguousBelow,
         unheardDrains,
-        outages);
+        outages,
+        clusterVersion);
+  }
+
+  public Topology withClusterVersion(int raised) {
+    return new Topology(
+        founded,
+        version,
+        partitions,
+        nodes,
+        stores,
+        collectors,
+        gaps,
+        lineage,
+        ambiguousBelow,
+        unheardDrains,
+        outages,
+        raised);
   }
 
   Topology withPlacement(List<Node> members, List<int[]> ofStores, List<int[]> ofCollectors) {
@@ -131,7 +157,8 @@ public record Topology(
         lineage,
         ambiguousBelow,
         unheardDrains,
-        outages);
+        outages,
+        clusterVersion);
   }
 
   public Topology withTerm(Lineage.Term term) {
@@ -174,7 +201,8 @@ public record Topology(
         terms,
         ambiguity,
         unheardDrains,
-        quiet);
+        quiet,
+        clusterVersion);
   }
 
   /** The id of the newest term. */

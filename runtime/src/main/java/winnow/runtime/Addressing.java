@@ -37,6 +37,7 @@ public final class Addressing {
 
   private final Map<Integer, Guard> guardsByPartition = new ConcurrentHashMap<>();
   private final Map<Class<?>, Guard> guardsByType = new ConcurrentHashMap<>();
+  private final ClusterVersion clusterVersion = new ClusterVersion();
   private volatile @Nullable Topology known;
   private volatile String name = "";
   private volatile int ledgerMembers;
@@ -57,8 +58,13 @@ public final class Addressing {
     return database;
   }
 
+  public ClusterVersion clusterVersion() {
+    return clusterVersion;
+  }
+
   /** Only nodes that hold partitions are called by name. A ledger member is known by its place. */
   public void learn(Topology topology) {
+    clusterVersion.learn(topology.clusterVersion());
     Map<String, String> names = new HashMap<>();
     Map<String, String> namesUp = new HashMap<>();
     for (Topology.Node node : topology.nodes()) {

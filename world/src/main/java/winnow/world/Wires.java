@@ -138,7 +138,7 @@ public final class Wires {
   }
 
   private byte[] encode(Codec<Object> codec, Object message) {
-    byte[] bytes = codec.encode(message);
+    byte[] bytes = codec.encodeVersioned(message);
     if (bytes.length > Network.MAX_MESSAGE_BYTES) {
       throw new IllegalArgumentException(message.getClass() + " takes " + bytes.length + " bytes");
     }
@@ -176,7 +176,7 @@ public final class Wires {
       byte[] bytes = encode(codecs.request(), request);
       carry(
           new Message(from, to, request, null, bytes.length),
-          () -> arrive((Request<?>) codecs.request().decode(bytes)));
+          () -> arrive((Request<?>) codecs.request().decodeVersioned(bytes, "a request")));
     }
 
     private void arrive(Request<?> copy) {
@@ -200,7 +200,10 @@ public final class Wires {
         Object reply =
             program.addressing().answer(envelope, copy, () -> handler.answer().apply(copy));
         byte[] bytes = encode(codecs.reply(), reply);
-        reply(reply, bytes.length, () -> result.complete((R) codecs.reply().decode(bytes)));
+        reply(
+            reply,
+            bytes.length,
+            () -> result.complete((R) codecs.reply().decodeVersioned(bytes, "a reply")));
       } catch (Unavailable e) {
         refuse(e);
       }

@@ -29,6 +29,7 @@ public final class StatusCommand extends ClusterCommand {
         List.of(
             List.of("health", status.getHealthy() ? "healthy" : "NOT healthy"),
             List.of("grace window", Figures.time(status.getGraceMs())),
+            List.of("cluster version", Integer.toString(status.getClusterVersion())),
             List.of("commits", Figures.count(status.getCommits())),
             List.of("newest TID", Long.toString(status.getTid())),
             List.of("analysed TID", Long.toString(status.getAnalysedTid())),
@@ -132,7 +133,7 @@ public final class StatusCommand extends ClusterCommand {
 
   private static void printNodes(StatusReply status, Screen screen) {
     List<List<String>> rows = new ArrayList<>();
-    rows.add(List.of("NODE", "ADDRESS", "STATE", "COPIES", "FREE"));
+    rows.add(List.of("NODE", "ADDRESS", "STATE", "COPIES", "FREE", "VERSION"));
     int leftOut = 0;
     for (Node node : status.getNodesList()) {
       String state = state(node, status.getLeader());
@@ -147,12 +148,19 @@ public final class StatusCommand extends ClusterCommand {
               node.getAddress(),
               state,
               copies,
-              node.getUp() ? Figures.bytes(node.getFreeBytes()) : ""));
+              node.getUp() ? Figures.bytes(node.getFreeBytes()) : "",
+              version(node)));
     }
     screen.table(rows);
     if (leftOut > 0) {
       screen.line(leftOut + " more nodes are up and caught up; --json lists them.");
     }
+  }
+
+  private static String version(Node node) {
+    return node.getNewestClusterVersion() == 0
+        ? ""
+        : (node.getVersion() + " (up to " + node.getNewestClusterVersion() + ")").strip();
   }
 
   private static String state(Node node, String leader) {

@@ -1,12 +1,14 @@
 package winnow.ledger.leader;
 
 import com.google.common.primitives.Longs;
+import java.util.Optional;
 import java.util.Set;
 import winnow.ledger.Founding;
 import winnow.ledger.placement.LogPatience;
 import winnow.ledger.placement.NodeReports;
 import winnow.ledger.placement.Planner;
 import winnow.ledger.placement.Truncation;
+import winnow.ledger.placement.UpgradeCheck;
 import winnow.ledger.state.LedgerState;
 import winnow.ledger.state.Rebuild;
 import winnow.model.Role;
@@ -58,6 +60,17 @@ final class ClusterController {
   /** Appends the topology in which the node drains. No other may be on its way. */
   void drain(String node) {
     propose(Set.of(node));
+  }
+
+  /** Why the cluster cannot be given this version yet. */
+  Optional<String> objectionToVersion(int version) {
+    Optional<String> objection = UpgradeCheck.objection(version, state.topology(), roster);
+    if (objection.isEmpty() && state.backups().anyLacks(version)) {
+      return Optional.of(
+          "a backup last ran an older program. Restart it on the new one or, if it has stopped for"
+              + " good, run 'winnow forget-backups'");
+    }
+    return objection;
   }
 
   /** In a fiber. */

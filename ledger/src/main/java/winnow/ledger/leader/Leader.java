@@ -20,6 +20,7 @@ import winnow.model.Ids;
 import winnow.model.Lineage;
 import winnow.model.Role;
 import winnow.model.Topology;
+import winnow.model.codec.Codec;
 import winnow.model.log.CollectorRecord;
 import winnow.model.log.Commit;
 import winnow.model.log.JudgeRecord;
@@ -307,7 +308,9 @@ public final class Leader {
     sequencer.append(
         tid ->
             new LedgerRecord.Placement(
-                Topology.unplaced(tid, founding.partitions()).withTerm(term)));
+                Topology.unplaced(tid, founding.partitions())
+                    .withTerm(term)
+                    .withClusterVersion(Codec.SCHEMA)));
     sequencer.append(
         new Commit(
             new RequestKey(0, 0, 0), List.of(Write.creating(Ids.ROOT, new long[0], new byte[0]))));

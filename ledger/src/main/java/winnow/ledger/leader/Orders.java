@@ -9,6 +9,7 @@ import winnow.ledger.placement.Planner;
 import winnow.ledger.state.GraceClock;
 import winnow.ledger.state.LedgerState;
 import winnow.model.SweepLimit;
+import winnow.model.Topology;
 import winnow.model.codec.Codec;
 import winnow.model.log.LedgerRecord;
 import winnow.model.log.LedgerRecord.Ordered;
@@ -179,6 +180,7 @@ final class Orders {
             "began a rebuild",
             () -> sequencer.append(new LedgerRecord.WantRebuild("an operator asked for it")));
       }
+      case Order.FinalizeUpgrade(int version) -> finalizeUpgrade(version);
       case Order.ForgetBackups _ ->
           Change.ofSetting(
               "forgot the backups", () -> sequencer.append(new LedgerRecord.ForgetBackups()));
@@ -241,6 +243,20 @@ final class Orders {
             order.shorten() ? Set.of(released(name), held(name)) : Set.of(released(name)),
             () -> sweeps.hold(hold))
         .unprotectingIf(renewed.filter(old -> hold.untilMs() < old.untilMs()).isPresent());
+  }
+
+  private Change finalizeUpgrade(int version) {
+    Topology topology = state.topology();
+    String effect = "finalized cluster version " + version;
+    require(
+        version >= topology.clusterVersion(),
+        "the cluster has version " + topology.clusterVersion() + ", which cannot be lowered");
+    if (version == topology.clusterVersion()) {
+      return new Change(effect, Set.of(), () -> {});
+    }
+    requireNone(controller.objectionToVersion(version).orElse(""));
+    return new Change(
+        effect, Set.of(), () -> controller.append(topology.withClusterVersion(version)));
   }
 
   private Optional<LedgerRecord.Hold> holdNamed(String name) {

@@ -147,7 +147,8 @@ final class StatusReport {
         DetachWatch.describe(state),
         backup,
         prepared,
-        slowed);
+        slowed,
+        state.topology().clusterVersion());
   }
 
   private void findSettingsThatDiffer() {

@@ -171,9 +171,10 @@ public final class Planner {
             last.lineage(),
             last.ambiguousBelow(),
             unheardDrains(last, nodes, positions.keySet()),
-            last.outages());
+            last.outages(),
+            last.clusterVersion());
     Codec<Topology> codec = Codec.of(Topology.class);
-    if (!Arrays.equals(codec.encode(next), codec.encode(last))) {
+    if (!Arrays.equals(codec.encodeVersioned(next), codec.encodeVersioned(last))) {
       return next;
     }
     settled = mayChangeUnseen ? null : last;

@@ -24,6 +24,11 @@ public final class BackupReports {
     return reports.stream().findFirst();
   }
 
+  /** Whether some backup last ran a program that does not know this cluster version. */
+  public boolean anyLacks(int clusterVersion) {
+    return reports.stream().anyMatch(report -> report.newestClusterVersion() < clusterVersion);
+  }
+
   void apply(BackedUp report) {
     reports.removeIf(earlier -> earlier.backup() == report.backup());
     reports.add(report);

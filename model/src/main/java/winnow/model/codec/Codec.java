@@ -10,8 +10,17 @@ package winnow.model.codec;
  * contain itself.
  */
 public interface Codec<T> {
-  /** The schema version that this release writes. It reads every earlier one. */
+  /**
+   * The newest schema version that this release knows. It reads every earlier one. The one that a
+   * cluster writes is its cluster version.
+   */
   int SCHEMA = 4;
+
+  /**
+   * The first cluster version. A process writes it until it learns the cluster's, and bytes that do
+   * not name their schema are always in it.
+   */
+  int BASE_SCHEMA = 4;
 
   @SuppressWarnings("unchecked") // The codec was derived from this very class.
   static <T> Codec<T> of(Class<T> type) {
@@ -29,9 +38,14 @@ public interface Codec<T> {
     return out.toArray();
   }
 
-  /** The schema version, and then the value. */
+  /** The {@link StoredSchema schema version} that may be stored now, and then the value. */
   default byte[] encodeVersioned(T value) {
-    Encoder out = new Encoder().number(SCHEMA);
+    return encodeVersioned(value, StoredSchema.get());
+  }
+
+  /** Throws {@link NeedsNewerSchema} if that schema cannot hold all of the value. */
+  default byte[] encodeVersioned(T value, int schema) {
+    Encoder out = new Encoder().writeSchema(schema);
     write(out, value);
     return out.toArray();
   }

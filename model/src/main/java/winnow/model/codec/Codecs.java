@@ -1,5 +1,7 @@
 package winnow.model.codec;
 
+import java.lang.reflect.AnnotatedElement;
+import java.lang.reflect.Field;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.nio.charset.StandardCharsets;
@@ -10,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import winnow.model.IdSet;
 
 /** Chooses the codec for each kind of type. */
@@ -54,6 +57,12 @@ final class Codecs {
     return DERIVED.get((Class<?>) type);
   }
 
+  /** The schema version that added a type, component or constant. */
+  static int since(AnnotatedElement element) {
+    Since added = element.getAnnotation(Since.class);
+    return added == null ? 1 : added.value();
+  }
+
   private static Codec<Object> derive(Class<?> type) {
     if (type.isRecord()) {
       return new RecordCodec(type);
@@ -69,9 +78,21 @@ final class Codecs {
 
   private static Codec<Object> constants(Class<?> type) {
     List<?> constants = List.of(type.getEnumConstants());
+    Map<String, Field> fields =
+        Arrays.stream(type.getFields()).collect(Collectors.toMap(Field::getName, field -> field));
+    int[] since =
+        constants.stream()
+            .mapToInt(each -> since(Objects.requireNonNull(fields.get(((Enum<?>) each).name()))))
+            .toArray();
     return codec(
         Object.class,
-        (out, value) -> out.number(constants.indexOf(value)),
+        (out, value) -> {
+          int index = constants.indexOf(value);
+          if (since[index] > out.schema()) {
+            throw new NeedsNewerSchema(type.getName() + "." + value, since[index], out.schema());
+          }
+          out.number(index);
+        },
         in -> {
           long index = in.number();
           if (index < 0 || index >= constants.size()) {

@@ -11,7 +11,7 @@ public final class Decoder {
   private int schema;
 
   public Decoder(byte[] buffer) {
-    this(buffer, Codec.SCHEMA);
+    this(buffer, Codec.BASE_SCHEMA);
   }
 
   /** For bytes that were written in an earlier schema version, and do not say so themselves. */

@@ -7,6 +7,7 @@ import winnow.model.IdSet;
 public final class Encoder {
   private byte[] buffer;
   private int size;
+  private int schema = Codec.BASE_SCHEMA;
 
   public Encoder() {
     this(128);
@@ -14,6 +15,16 @@ public final class Encoder {
 
   public Encoder(int expectedBytes) {
     buffer = new byte[expectedBytes];
+  }
+
+  /** Writes a schema version, which holds for all that follows. */
+  public Encoder writeSchema(int version) {
+    schema = version;
+    return number(version);
+  }
+
+  int schema() {
+    return schema;
   }
 
   /** Short for small non-negative values. */

@@ -5,6 +5,7 @@ import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** A record: its components in order. */
 final class RecordCodec implements Codec<Object> {
@@ -15,16 +16,14 @@ final class RecordCodec implements Codec<Object> {
   private final Method[] accessors;
   private final List<Codec<Object>> codecs;
   private final int[] since;
+  private final int typeSince;
 
   RecordCodec(Class<?> type) {
     RecordComponent[] components = type.getRecordComponents();
     accessors = Arrays.stream(components).map(RecordComponent::getAccessor).toArray(Method[]::new);
     codecs = Arrays.stream(components).map(part -> Codecs.of(part.getGenericType())).toList();
-    since =
-        Arrays.stream(components)
-            .map(part -> part.getAnnotation(Since.class))
-            .mapToInt(added -> added == null ? 1 : added.value())
-            .toArray();
+    since = Arrays.stream(components).mapToInt(Codecs::since).toArray();
+    typeSince = Codecs.since(type);
     try {
       constructor =
           type.getDeclaredConstructor(
@@ -38,13 +37,28 @@ final class RecordCodec implements Codec<Object> {
 
   @Override
   public void write(Encoder out, Object value) {
+    int schema = out.schema();
+    if (typeSince > schema) {
+      throw new NeedsNewerSchema(constructor.getName(), typeSince, schema);
+    }
     try {
       for (int i = 0; i < accessors.length; i++) {
-        codecs.get(i).write(out, accessors[i].invoke(value));
+        Object component = accessors[i].invoke(value);
+        if (since[i] <= schema) {
+          codecs.get(i).write(out, component);
+        } else if (!isEmpty(codecs.get(i), component)) {
+          throw new NeedsNewerSchema(
+              constructor.getName() + "." + accessors[i].getName(), since[i], schema);
+        }
       }
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("cannot read " + value.getClass(), e);
     }
+  }
+
+  private static boolean isEmpty(Codec<Object> codec, Object component) {
+    byte[] bytes = codec.encodeVersioned(component, Codec.SCHEMA);
+    return IntStream.range(1, bytes.length).allMatch(i -> bytes[i] == 0);
   }
 
   @Override

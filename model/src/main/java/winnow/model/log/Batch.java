@@ -4,6 +4,7 @@ import java.util.List;
 import winnow.model.Position;
 import winnow.model.codec.Codec;
 import winnow.model.codec.Encoder;
+import winnow.model.codec.StoredSchema;
 
 /**
  * Entries that were replicated together.
@@ -51,7 +52,7 @@ public record Batch(long previous, List<Entry> entries) {
   }
 
   public byte[] encode() {
-    Encoder out = new Encoder(4096).number(Codec.SCHEMA);
+    Encoder out = new Encoder(4096).writeSchema(StoredSchema.get());
     CODEC.write(out, this);
     return out.toArray();
   }

@@ -4,6 +4,7 @@ import java.util.List;
 import winnow.model.IdSet;
 import winnow.model.SweepLimit;
 import winnow.model.Topology;
+import winnow.model.codec.Codec;
 import winnow.model.codec.Since;
 import winnow.model.codec.Tag;
 import winnow.model.message.DetachCalls;
@@ -218,7 +219,13 @@ public sealed interface LedgerRecord extends LogRecord {
    * @param position it lacks no commit up to here. With no TID, where it began
    */
   @Tag(97)
-  record BackedUp(long backup, long tid, long position) implements LedgerRecord {}
+  record BackedUp(long backup, long tid, long position, @Since(4) int newestClusterVersion)
+      implements LedgerRecord {
+    /** From a backup that runs this program. */
+    public BackedUp(long backup, long tid, long position) {
+      this(backup, tid, position, Codec.SCHEMA);
+    }
+  }
 
   /**
    * An application has declared that bodies name objects by id, so references never change alone.

@@ -52,6 +52,12 @@ public record Heartbeat(
   /** The counter of the node's setting {@code partitions}, if it has one. */
   public static final String CONFIGURED_PARTITIONS = "configured_partitions";
 
+  /** The counter of the newest cluster version that the node's program knows. */
+  public static final String NEWEST_CLUSTER_VERSION = "newest_cluster_version";
+
+  /** The counter of the program's release, as {@link winnow.model.Release#number}. */
+  public static final String RELEASE = "release";
+
   /** The counter of the copies that a store has not begun, because they would fill its disk. */
   public static final String COPIES_WITHOUT_ROOM = "replicas_without_room";
 

@@ -95,4 +95,8 @@ public sealed interface Order {
   /** Takes the backups that have stopped out of the status. One that runs reports again. */
   @Tag(9)
   record ForgetBackups() implements Order {}
+
+  /** Raises the cluster's version, after which no program that lacks it can take part. */
+  @Tag(110)
+  record FinalizeUpgrade(int clusterVersion) implements Order {}
 }

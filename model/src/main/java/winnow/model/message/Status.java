@@ -57,7 +57,8 @@ public record Status(
     Detached detached,
     Backup backup,
     Transactions prepared,
-    Slowed slowed) {
+    Slowed slowed,
+    int clusterVersion) {
 
   /** The reasons of all pauses. Empty unless reclaiming is paused. */
   public String pauseReason() {

@@ -13,6 +13,15 @@ class SchemaTest {
 
   record Grown(long id, @Since(2) Detail detail, String name, @Since(2) long[] ids) {}
 
+  @Since(2)
+  record Added() {}
+
+  enum Colour {
+    RED,
+    @Since(2)
+    BLUE
+  }
+
   private static final Codec<Grown> GROWN = Codec.of(Grown.class);
 
   @Test
@@ -32,6 +41,28 @@ class SchemaTest {
     assertThat(GROWN.decodeVersioned(GROWN.encodeVersioned(value), "a row"))
         .usingRecursiveComparison()
         .isEqualTo(value);
+  }
+
+  @Test
+  void anEarlierSchemaIsWrittenAsItsOwnReleaseWroteIt() {
+    Grown plain = new Grown(7, new Detail(0, List.of()), "seven", new long[0]);
+
+    assertThat(GROWN.encodeVersioned(plain, 1))
+        .isEqualTo(Codec.of(Old.class).encodeVersioned(new Old(7, "seven"), 1));
+  }
+
+  @Test
+  void whatAnEarlierSchemaCannotHoldIsNeverDroppedInSilence() {
+    Grown filled = new Grown(7, new Detail(0, List.of("")), "seven", new long[0]);
+
+    assertThatThrownBy(() -> GROWN.encodeVersioned(filled, 1))
+        .isInstanceOf(NeedsNewerSchema.class)
+        .hasMessageContaining("Grown.detail needs cluster version 2");
+    assertThatThrownBy(() -> Codec.of(Added.class).encodeVersioned(new Added(), 1))
+        .isInstanceOf(NeedsNewerSchema.class);
+    assertThatThrownBy(() -> Codec.of(Colour.class).encodeVersioned(Colour.BLUE, 1))
+        .isInstanceOf(NeedsNewerSchema.class);
+    assertThat(Codec.of(Colour.class).encodeVersioned(Colour.RED, 1)).containsExactly(1, 0);
   }
 
   @Test

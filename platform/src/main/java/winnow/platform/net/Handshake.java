@@ -20,7 +20,10 @@ import winnow.platform.security.Secret;
  * success this handler leaves the pipeline and fires {@link Passed}; otherwise it throws.
  */
 final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
-  /** Raise it whenever a frame, or a record that nodes exchange, changes its form. */
+  /**
+   * Covers only the handshake and the frames, and raising it rules out a rolling upgrade. Each
+   * message names its own schema.
+   */
   static final int VERSION = 4;
 
   private static final Codec<Step> STEPS = Codec.of(Step.class);

@@ -7,6 +7,7 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import winnow.model.codec.Codec;
 import winnow.model.codec.Malformed;
+import winnow.model.codec.NeedsNewerSchema;
 import winnow.model.message.Request;
 import winnow.platform.net.RequestType.Addressed;
 import winnow.runtime.Addressing;
@@ -52,9 +53,17 @@ final class LoopNetwork implements Network {
   @Override
   public <R> Promise<R> call(String address, Request<R> request, long timeoutMillis) {
     RequestType type = RequestType.of(request.getClass());
+    Addressing.Envelope envelope = addressing.envelopeFor(address, request);
+    Promise<R> result = new Promise<>();
+    byte[] body;
+    try {
+      body = encode(type.request(), new Addressed(envelope, request));
+    } catch (Unavailable e) {
+      result.fail(e);
+      return result;
+    }
     long call = callNumbers.getAsLong();
     Link link = links.apply(address);
-    Promise<R> result = new Promise<>();
     Loop.Timer timeout =
         loop.after(
             timeoutMillis,
@@ -66,27 +75,25 @@ final class LoopNetwork implements Network {
             });
     calls.increment();
     link.send(
-        new Message(
-            Message.Kind.REQUEST,
-            call,
-            type.id(),
-            request.partition(),
-            encode(
-                type.request(), new Addressed(addressing.envelopeFor(address, request), request))),
+        new Message(Message.Kind.REQUEST, call, type.id(), request.partition(), body),
         answer ->
             loop.execute(
                 () -> {
                   timeout.cancel();
-                  settle(result, type, answer);
+                  settle(result, type, answer, envelope.database() != 0);
                 }));
     return result;
   }
 
   @SuppressWarnings("unchecked") // The reply's codec was derived from R.
-  private <R> void settle(Promise<R> result, RequestType type, Message answer) {
+  private <R> void settle(
+      Promise<R> result, RequestType type, Message answer, boolean ofOwnDatabase) {
     if (answer.kind() != Message.Kind.REPLY) {
       result.fail(new Unavailable(answer.reason()));
       return;
+    }
+    if (ofOwnDatabase || answer.schema() > Codec.SCHEMA) {
+      addressing.clusterVersion().learn(answer.schema());
     }
     Runnable completion =
         () -> {
@@ -119,7 +126,12 @@ final class LoopNetwork implements Network {
   }
 
   private byte[] encode(Codec<Object> codec, Object value) {
-    byte[] bytes = codec.encode(value);
+    byte[] bytes;
+    try {
+      bytes = codec.encodeVersioned(value, addressing.clusterVersion().current());
+    } catch (NeedsNewerSchema e) {
+      throw new Unavailable(e.getMessage() + "; see 'winnow upgrade --finalize'");
+    }
     if (bytes.length > MAX_MESSAGE_BYTES) {
       throw new IllegalArgumentException(
           "a "
@@ -136,8 +148,8 @@ final class LoopNetwork implements Network {
   private Object decode(Codec<Object> codec, Message message) {
     try {
       return isLarge(message)
-          ? loop.offload(() -> codec.decode(message.body())).await()
-          : codec.decode(message.body());
+          ? loop.offload(() -> codec.decodeVersioned(message.body(), "it")).await()
+          : codec.decodeVersioned(message.body(), "it");
     } catch (Malformed e) {
       throw new Unavailable(
           "a message cannot be read, so the nodes may differ in version: " + e.getMessage());
@@ -177,6 +189,10 @@ final class LoopNetwork implements Network {
         Addressed decoded = (Addressed) decode(type.request(), request);
         if (closed) {
           return Message.refusal(request.call(), "the node no longer serves " + type.name());
+        }
+        long database = decoded.envelope().database();
+        if (database != 0 && database == addressing.database()) {
+          addressing.clusterVersion().learn(request.schema());
         }
         Object reply =
             addressing.answer(

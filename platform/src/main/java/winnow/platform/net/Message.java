@@ -33,6 +33,11 @@ record Message(Kind kind, long call, long type, int partition, byte[] body) {
     return new Message(Kind.REFUSAL, call, 0, 0, reason.getBytes(StandardCharsets.UTF_8));
   }
 
+  /** The schema version with which the body of a request or a reply begins. */
+  int schema() {
+    return body.length == 0 ? 0 : body[0];
+  }
+
   String reason() {
     return new String(body, StandardCharsets.UTF_8);
   }

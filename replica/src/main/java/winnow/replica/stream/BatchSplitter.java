@@ -11,6 +11,7 @@ import winnow.model.codec.Codec;
 import winnow.model.codec.Decoder;
 import winnow.model.codec.Encoder;
 import winnow.model.codec.Malformed;
+import winnow.model.codec.StoredSchema;
 import winnow.model.log.Batch;
 import winnow.model.log.CollectorRecord;
 import winnow.model.log.Commit;
@@ -158,7 +159,10 @@ public final class BatchSplitter<S> {
     }
 
     private Encoder begin(int partition, long tid, int type) {
-      return encoders.computeIfAbsent(partition, _ -> new Encoder()).number(tid).number(type);
+      return encoders
+          .computeIfAbsent(partition, _ -> new Encoder().writeSchema(StoredSchema.get()))
+          .number(tid)
+          .number(type);
     }
   }
 
@@ -182,7 +186,7 @@ public final class BatchSplitter<S> {
       while (in.remaining() == 0 && pieces.hasNext()) {
         Piece piece = pieces.next();
         if (piece.partition() == partition) {
-          in = new Decoder(piece.bytes());
+          in = new Decoder(piece.bytes()).readSchema("a piece of the log");
         }
       }
       tid = in.remaining() == 0 ? END : in.number();

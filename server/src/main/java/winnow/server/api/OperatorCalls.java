@@ -65,6 +65,9 @@ final class OperatorCalls {
         order(
             OperatorGrpc.getResumeMethod(),
             resume -> new Order.Resume(inRange(resume.getPause(), "pause"))),
+        order(
+            OperatorGrpc.getFinalizeUpgradeMethod(),
+            upgrade -> new Order.FinalizeUpgrade(upgrade.getClusterVersion())),
         order(OperatorGrpc.getRebuildMethod(), _ -> new Order.Rebuild()),
         order(OperatorGrpc.getForgetBackupsMethod(), _ -> new Order.ForgetBackups()),
         order(

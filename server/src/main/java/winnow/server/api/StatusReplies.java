@@ -3,7 +3,9 @@ package winnow.server.api;
 import com.google.common.primitives.Longs;
 import java.util.Arrays;
 import java.util.Comparator;
+import winnow.model.Release;
 import winnow.model.message.DetachCalls;
+import winnow.model.message.Heartbeat;
 import winnow.model.message.Status;
 import winnow.model.message.Upkeep;
 import winnow.v1.StatusReply;
@@ -38,6 +40,7 @@ final class StatusReplies {
             .setWriteLimit(status.slowed().writeLimit())
             .setSlowedFor(status.slowed().stages())
             .setCommits(status.commits())
+            .setClusterVersion(status.clusterVersion())
             .setPartitions(status.partitions())
             .setSweepLimit(status.sweepLimit().asObjects(status.reachable()))
             .setSweepLimitText(status.sweepLimit().toString())
@@ -161,7 +164,11 @@ final class StatusReplies {
             .setFreeBytes(node.freeBytes());
     Arrays.stream(node.swept()).forEach(reply::addSweptPartitions);
     node.counters().forEach(counter -> reply.putCounters(counter.name(), counter.value()));
-    return reply.build();
+    return reply
+        .setVersion(new Release(reply.getCountersOrDefault(Heartbeat.RELEASE, 0)).name())
+        .setNewestClusterVersion(
+            (int) reply.getCountersOrDefault(Heartbeat.NEWEST_CLUSTER_VERSION, 0))
+        .build();
   }
 
   private static void addDetached(Status status, StatusReply.Builder reply) {

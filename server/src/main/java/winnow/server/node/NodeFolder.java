@@ -15,8 +15,8 @@ import winnow.platform.TrustedPaths;
 /** A node's hold on its folder: no other process uses it, and it is this very node's. */
 public final class NodeFolder implements AutoCloseable {
   /**
-   * Raise this with every other format of what a folder holds. It is the only one that older
-   * programs check before they open a table, and they damage a table that they cannot read.
+   * The only format that releases before 0.3.0 check before they open a table, and they damage a
+   * table that they cannot read. Later changes are covered by the {@link VersionFile}.
    */
   private static final int FORMAT = 3;
 
@@ -129,6 +129,7 @@ public final class NodeFolder implements AutoCloseable {
           "the folder %s has format %s, and this version reads only formats 1 to %s. Run the version that wrote it."
               .formatted(dir, label.format, FORMAT));
     }
+    VersionFile.read(dir);
     return label;
   }
 

@@ -17,7 +17,9 @@ import org.slf4j.LoggerFactory;
 import winnow.consensus.RatisConsensus;
 import winnow.ledger.Founding;
 import winnow.model.Member;
+import winnow.model.Release;
 import winnow.model.Role;
+import winnow.model.codec.Codec;
 import winnow.model.message.Heartbeat;
 import winnow.node.Roles;
 import winnow.platform.Folders;
@@ -141,6 +143,7 @@ public final class NodeProcess {
     if (node.role() == Role.STORE || node.role() == Role.LEDGER) {
       FolderDisk.lowerCompactionPriority();
     }
+    VersionFile.follow(node.dir(), host.addressing().clusterVersion());
     Usage.report(host, node.dir());
     reportSettings(host);
     if (holdsData()) {
@@ -161,6 +164,8 @@ public final class NodeProcess {
 
   /** The ledger's leader compares them with the database's. */
   private void reportSettings(Host host) {
+    host.counters().get(Heartbeat.NEWEST_CLUSTER_VERSION).add(Codec.SCHEMA);
+    host.counters().get(Heartbeat.RELEASE).add(Release.of(NodeProcess.class).number());
     if (node.named().contains("grace")) {
       host.counters().get(Heartbeat.CONFIGURED_GRACE_MS).add(node.grace().toMillis());
     }

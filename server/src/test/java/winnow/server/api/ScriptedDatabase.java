@@ -145,7 +145,8 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
         Status.Detached.NONE,
         Status.Backup.NONE,
         Status.Transactions.NONE,
-        Status.Slowed.NONE);
+        Status.Slowed.NONE,
+        4);
   }
 
   /** Calls wait, until {@link #release}. */

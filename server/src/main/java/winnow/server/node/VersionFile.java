@@ -1,0 +1,48 @@
+package winnow.server.node;
+
+import java.nio.file.Path;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import winnow.model.codec.Codec;
+import winnow.model.codec.StoredSchema;
+import winnow.platform.Folders;
+import winnow.platform.JsonFiles;
+import winnow.platform.SetupFailure;
+import winnow.runtime.ClusterVersion;
+
+/**
+ * The newest cluster version in which a node's folder may have been written. It is saved before
+ * anything is written in that version, so an older program knows to leave the folder alone. A
+ * folder without the file has the first version.
+ */
+record VersionFile(int clusterVersion) {
+  private static final Logger LOG = LoggerFactory.getLogger(VersionFile.class);
+  private static final String NAME = "version.json";
+
+  /** Throws {@link SetupFailure} if this program is too old for the folder. */
+  static int read(Path dir) {
+    int version =
+        Folders.exists(dir.resolve(NAME))
+            ? JsonFiles.read(dir.resolve(NAME), VersionFile.class).clusterVersion
+            : Codec.BASE_SCHEMA;
+    if (version > Codec.SCHEMA) {
+      throw new SetupFailure(
+          "cannot use the folder %s, because %s."
+              .formatted(dir, new ClusterVersion.ProgramTooOld(version).getMessage()));
+    }
+    return Math.max(version, Codec.BASE_SCHEMA);
+  }
+
+  /** Makes the folder, and all that this process stores, follow the cluster's version. */
+  static void follow(Path dir, ClusterVersion cluster) {
+    int saved = read(dir);
+    StoredSchema.set(saved);
+    cluster.resume(
+        saved,
+        raised -> {
+          JsonFiles.write(dir.resolve(NAME), new VersionFile(raised));
+          StoredSchema.set(raised);
+          LOG.info("The cluster has version {}, which this node writes from now on", raised);
+        });
+  }
+}
