@@ -53,7 +53,7 @@ The target was twice the change plus 1% of what is held. Stores meet it. A colle
 
 ## What is left
 
-Erasure waits for each partition's catching up, so after a day at full load the last partitions are erased about two hours after the return. The status shows that lag.
+Erasure waited for each partition's catching up, which is about two hours after a day at full load. [It no longer does](erasing-while-catching-up.md).
 A store that returns after its partitions have moved deletes them, and is filled again.
 
 Random seeds seldom came here, since they are shorter than the log's patience. They now draw that patience, and a fifth of those with three stores keep a node down for 13 s.

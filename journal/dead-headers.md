@@ -42,3 +42,9 @@ that takes about as much as its header. So a header with a page to itself still 
 | Hashed | Of about 1,200 samples, the plan took 340 and the fold 374, mostly for look-ups of single rows | One scan for each slice: 140 and 75. Removing the headers takes 436, and still looks each up |
 | Shuffled, 500,000 | The check of files' lengths took 34 of the lanes' 194 samples. It decoded a segment's maps twice, in one slice | Once, in slices of 8,192 pieces. Not measured again |
 | The same | The stores fell by 90% of the dead bytes in 1.6 s, but met the goal only after 11 s. We suspect the rows of the regions' maps | Nothing |
+
+## Whether a week weakens a promise
+
+It does not. The promise is about bodies. Release 0.2.0 said that ids and references "may stay in tables until those are compacted", and set no time for that:
+it compacted once half a busy table was removed rows, or 1% of a quiet one, and below that only as RocksDB chose.
+In practice a burst of between 1% and a third of a quiet database now keeps its references up to a week longer. To remove them sooner is the pass that made disk use rise.

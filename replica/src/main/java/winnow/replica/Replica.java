@@ -55,6 +55,11 @@ public interface Replica {
   /** Present while this copy lacks some of what the log held before its start. */
   Optional<Filling> filling();
 
+  /** Whether it is an old copy that is {@link #filling}. */
+  default boolean isCatchingUp() {
+    return filling().filter(it -> it.since() > 0).isPresent();
+  }
+
   Reclaimed reclaimed();
 
   /** The TID through which the log is applied. */
@@ -124,8 +129,8 @@ public interface Replica {
 
   /**
    * The state's part in making a new copy, or in bringing an old one up to date. It applies the log
-   * meanwhile, and is asked nothing. An old copy's rows may yet be reverted, so the state must
-   * leave what its files held.
+   * meanwhile, and is asked nothing. An old copy's rows may yet be reverted, so the state must move
+   * nothing in its files, and erase nothing before {@link #awaitErasure}.
    */
   interface Filling {
     /** The position at which the copy started. */
@@ -142,6 +147,15 @@ public interface Replica {
      * #since} and {@link #start}. Each comes once, and at the end none do.
      */
     IdSet takeMissedReclaims();
+
+    /** In a fiber: waits until no other copy of the lane is fetching. */
+    void awaitTurn();
+
+    /**
+     * In a fiber: waits until an old copy's {@link ErasurePatience} is over, and other nodes have
+     * enough checked copies to replace it.
+     */
+    void awaitErasure();
 
     /** In a fiber: waits until the disk, the memory and the background budget allow more. */
     void awaitRoom();

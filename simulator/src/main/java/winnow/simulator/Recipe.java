@@ -1,6 +1,7 @@
 package winnow.simulator;
 
 import java.util.List;
+import winnow.replica.ErasurePatience;
 import winnow.simulator.cluster.Layout;
 import winnow.simulator.fault.Mischief;
 import winnow.simulator.workload.Habits;
@@ -40,7 +41,9 @@ record Recipe(
             Tunings.copies(dice),
             Tunings.gateway(dice),
             Tunings.feed(dice),
-            Tunings.patience(dice));
+            Tunings.patience(dice),
+            // No catching up takes long here, so erasure races with all of them.
+            new ErasurePatience(0, 0));
     long heapBytes = dice.chance(0.7) ? Long.MAX_VALUE : dice.oneOf(16L << 10, 256L << 10);
     if (dice.chance(0.01)) {
       // Long enough for leases to run out, and for the log to be cut past a node that is down.

@@ -117,6 +117,17 @@ public final class BulkCalls {
    */
   public record Objects(List<Version> versions, long next, Position position, IdSet lost) {}
 
+  /**
+   * Asks a copy that has reached {@code need} which objects have been written after a TID,
+   * ascending from an id.
+   */
+  @RequestId(0xf98e32dfdf8cb533L)
+  public record GetChanged(int partition, long need, long after, long from)
+      implements Request<Changed> {}
+
+  /** {@code next} is where to go on, or -1 at the end. */
+  public record Changed(IdSet ids, long next, Position position) {}
+
   /** Asks for the version that each commit gave an object. The TIDs ascend. */
   @RequestId(0xe303bc3ee30bb995L)
   public record GetWritten(int partition, long[] ids, long[] tids) implements Request<Written> {}

@@ -49,6 +49,10 @@ final class Store implements PartitionState<StoreKind.Writes> {
   private final FileCheck files;
   private final Gauge objects;
   private final Gauge liveBytes;
+  private boolean erasing;
+
+  /** A plan takes a header for its object's last, which it may not be while the copy catches up. */
+  private boolean planning;
 
   Store(Replica replica) {
     StoreTuning tuning = replica.tuning(StoreTuning.STANDARD);
@@ -88,6 +92,7 @@ final class Store implements PartitionState<StoreKind.Writes> {
     network.serve(BulkCalls.Load.class, replica.partition(), importReceiver::load);
     network.serve(BulkCalls.GetLinks.class, replica.partition(), importReceiver::links);
     network.serve(BulkCalls.GetObjects.class, replica.partition(), outlet::objects);
+    network.serve(BulkCalls.GetChanged.class, replica.partition(), outlet::changed);
     network.serve(BulkCalls.GetWritten.class, replica.partition(), outlet::written);
     network.serve(BulkCalls.GetOldVersions.class, replica.partition(), outlet::oldVersions);
     network.serve(BulkCalls.GetReclaimed.class, replica.partition(), outlet::reclaimed);
@@ -96,7 +101,9 @@ final class Store implements PartitionState<StoreKind.Writes> {
     Optional<ReplicaBackfill> backfill =
         replica.filling().map(it -> new ReplicaBackfill(replica, it, contents, purge));
     boolean catchesUp = backfill.filter(ReplicaBackfill::isCatchingUp).isPresent();
-    if (!catchesUp) {
+    if (catchesUp) {
+      replica.loop().spawn(() -> backfill.orElseThrow().eraseEarly(this::startErasing));
+    } else {
       startFreeing();
     }
     replica
@@ -112,13 +119,20 @@ final class Store implements PartitionState<StoreKind.Writes> {
             });
   }
 
-  /** A copy that is catching up may go back to its earlier rows, and must keep their bodies. */
   private void startFreeing() {
+    planning = true;
     planner.start();
-    purge.start();
-    contents.oldVersions().start();
-    new Cleaner(replica, contents, planner).start(files::awaitCheckedOnce);
+    startErasing();
     compaction.start();
+  }
+
+  private void startErasing() {
+    if (!erasing) {
+      erasing = true;
+      purge.start();
+      contents.oldVersions().start();
+      new Cleaner(replica, contents, planner).start(files::awaitCheckedOnce);
+    }
   }
 
   @Override
@@ -145,12 +159,14 @@ final class Store implements PartitionState<StoreKind.Writes> {
 
   @Override
   public void closed(OpenSet set) {
-    planner.consider(set);
+    if (planning) {
+      planner.consider(set);
+    }
   }
 
   @Override
   public void ended(OpenSet set) {
-    if (!importReceiver.isUnderWay()) {
+    if (planning && !importReceiver.isUnderWay()) {
       planner.ended(set);
     }
   }

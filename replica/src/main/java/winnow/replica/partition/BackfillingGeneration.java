@@ -5,6 +5,7 @@ import java.util.Optional;
 import winnow.model.IdSet;
 import winnow.model.codec.Decoder;
 import winnow.model.codec.Encoder;
+import winnow.replica.ErasurePatience;
 import winnow.replica.Replica;
 import winnow.runtime.KeyValueReader;
 import winnow.runtime.KeyValues;
@@ -19,21 +20,25 @@ import winnow.runtime.RowPage;
 final class BackfillingGeneration implements Replica.Filling {
   private static final byte[] KEY = Keys.of('U');
   private static final int RECLAIM_BYTES_A_STEP = 4_096;
-  private static final long FULL_DISK_POLL_MS = 500;
+  private static final long POLL_MS = 500;
 
   /** By block: the ids that were reclaimed in the missed stretch, until the state takes them. */
   private static final char MISSED_RECLAIMS = '>';
 
   private final Replica replica;
+  private final ReplicaLifecycle<?> lifecycle;
   private final Overlay rows;
   private final long start;
   private final long since;
   private final long sinceMs;
   private long nextBlock;
   private long tookAtMs;
+  private boolean hasTurn;
   private boolean finished;
 
-  private BackfillingGeneration(Replica replica, Overlay rows, Decoder mark) {
+  private BackfillingGeneration(
+      Replica replica, ReplicaLifecycle<?> lifecycle, Overlay rows, Decoder mark) {
+    this.lifecycle = lifecycle;
     this.replica = replica;
     this.rows = rows;
     start = mark.number();
@@ -73,13 +78,18 @@ final class BackfillingGeneration implements Replica.Filling {
     return table.get(KEY) != null;
   }
 
-  static Optional<BackfillingGeneration> in(Replica replica, Overlay rows) {
+  static Optional<BackfillingGeneration> in(
+      Replica replica, ReplicaLifecycle<?> lifecycle, Overlay rows) {
     return Optional.ofNullable(rows.get(KEY))
-        .map(row -> new BackfillingGeneration(replica, rows, new Decoder(row)));
+        .map(row -> new BackfillingGeneration(replica, lifecycle, rows, new Decoder(row)));
   }
 
   boolean isFinished() {
     return finished;
+  }
+
+  boolean hasTurn() {
+    return hasTurn;
   }
 
   /** How long it has been since anything arrived. */
@@ -120,9 +130,27 @@ final class BackfillingGeneration implements Replica.Filling {
   }
 
   @Override
+  public void awaitTurn() {
+    lifecycle.awaitFillingTurn(replica.loop());
+    hasTurn = true;
+    tookAtMs = replica.loop().millis();
+  }
+
+  @Override
+  public void awaitErasure() {
+    ErasurePatience patience = replica.tuning(ErasurePatience.STANDARD);
+    replica.loop().sleep(patience.afterOpeningMs());
+    while (!finished
+        && (replica.time().clockMs() - sinceMs < patience.afterLeavingMs()
+            || !lifecycle.siblings().areEnough(lifecycle.siblings().serving(), start))) {
+      replica.loop().sleep(POLL_MS);
+    }
+  }
+
+  @Override
   public void awaitRoom() {
     while (replica.disk().isFull()) {
-      replica.loop().sleep(FULL_DISK_POLL_MS);
+      replica.loop().sleep(POLL_MS);
     }
     replica.pace(0);
   }

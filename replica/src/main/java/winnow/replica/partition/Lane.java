@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -131,9 +132,14 @@ public final class Lane<S> {
     }
   }
 
-  /** In a fiber: a lane fetches one partition at a time, which bounds the extra disk space. */
-  <T> T inCopyTurn(Supplier<T> copy) {
-    while (copying || keepers.values().stream().anyMatch(ReplicaLifecycle::isBeingFilled)) {
+  /**
+   * In a fiber: a lane fetches one partition at a time, which bounds the extra disk space.
+   *
+   * @param inPlace whether it catches up in place. It then begins at once, so that it can erase,
+   *     and waits for {@link #awaitNoFilling} before it fetches objects
+   */
+  <T> T inCopyTurn(BooleanSupplier inPlace, Supplier<T> copy) {
+    while (copying || (isFilling() && !inPlace.getAsBoolean())) {
       loop.sleep(TURN_POLL_MS);
     }
     copying = true;
@@ -142,6 +148,17 @@ public final class Lane<S> {
     } finally {
       copying = false;
     }
+  }
+
+  /** In a fiber of {@code own}. */
+  void awaitNoFilling(Loop own) {
+    while (isFilling()) {
+      own.sleep(TURN_POLL_MS);
+    }
+  }
+
+  private boolean isFilling() {
+    return keepers.values().stream().anyMatch(ReplicaLifecycle::isBeingFilled);
   }
 
   /** In a fiber of the copy. If the copy is stopped meanwhile, its turn is over. */

@@ -89,7 +89,7 @@ final class LocalReplica<S> implements Replica, Saver.Source, Applier.Parts {
     this.rows = new Overlay(scope, table, lane::cacheLimit);
     this.saver = new Saver(scope, table, rows, this, opened.bookmark(), lane.host().counters());
     this.checkpoints = new Leases(scope, CHECKPOINT_LEASE_MS);
-    this.unfinished = BackfillingGeneration.in(this, rows);
+    this.unfinished = BackfillingGeneration.in(this, keeper, rows);
     this.applier =
         new Applier<>(
             rows,

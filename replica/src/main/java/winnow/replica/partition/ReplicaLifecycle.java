@@ -130,7 +130,14 @@ final class ReplicaLifecycle<S> {
 
   boolean isBeingFilled() {
     return replica != null
-        && replica.unfinished().filter(it -> it.stalledMs() < STALLED_MS).isPresent();
+        && replica
+            .unfinished()
+            .filter(it -> it.hasTurn() && it.stalledMs() < STALLED_MS)
+            .isPresent();
+  }
+
+  void awaitFillingTurn(Loop own) {
+    lane.awaitNoFilling(own);
   }
 
   boolean isDamaged() {
@@ -324,6 +331,9 @@ final class ReplicaLifecycle<S> {
       LocalReplica<S> running, Generation folder, BackfillingGeneration filling) {
     Loop own = running.loop();
     for (; !filling.isFinished(); own.sleep(FILLING_POLL_MS)) {
+      if (!filling.hasTurn()) {
+        continue;
+      }
       if (disk.isFull() && isSafeElsewhere(own, folder.others())) {
         running.deleteOlderGenerations();
       }
@@ -406,7 +416,9 @@ final class ReplicaLifecycle<S> {
         return refilled;
       }
       try {
-        return lane.inCopyTurn(() -> copyFromPeer(reason, stopped));
+        return lane.inCopyTurn(
+            () -> lane.role() == Role.STORE && isOnlyBehind(reason),
+            () -> copyFromPeer(reason, stopped));
       } catch (Unavailable e) {
         if (look == LOOKS_FOR_A_PEER - 1) {
           LOG.warn("Partition {} ({}) cannot be copied yet: {}", partition, reason, e.getMessage());
@@ -489,9 +501,12 @@ final class ReplicaLifecycle<S> {
     return built;
   }
 
+  private boolean isOnlyBehind(Stop reason) {
+    return reason == Stop.BEHIND_THE_LOG && position > 0 && !damaged && copyRoom.mayCatchUp();
+  }
+
   private Generation.Opened copyFromPeer(Stop reason, Generation.Opened stopped) {
-    boolean onlyBehind =
-        reason == Stop.BEHIND_THE_LOG && position > 0 && !damaged && copyRoom.mayCatchUp();
+    boolean onlyBehind = isOnlyBehind(reason);
     Sibling peer =
         choosePeer(reason).orElseThrow(() -> new Unavailable("no other copy is serving it"));
     if (lane.role() == Role.STORE) {
@@ -572,14 +587,9 @@ final class ReplicaLifecycle<S> {
    */
   private boolean isSafeElsewhere(Loop own, List<Generation> generations) {
     List<Sibling> serving = siblings.serving();
-    long good =
-        serving.stream()
-            .filter(peer -> !peer.standing().damaged() && peer.standing().position() >= position)
-            .filter(peer -> !peer.standing().unchecked())
-            .count();
     boolean heardAll =
         serving.size() >= siblings.othersUp().size() || disk.space() != Heartbeat.Space.AMPLE;
-    return good >= Math.clamp(siblings.holders().size(), 1, 2)
+    return siblings.areEnough(serving, position)
         && heardAll
         && new LastCopies(lane, own, generations)
             .handOverTo(serving.stream().map(Sibling::address).toList());

@@ -40,6 +40,16 @@ final class Siblings {
     return probe(othersUp());
   }
 
+  /** Whether two of these are sound, checked and past a position, or the only holder is. */
+  boolean areEnough(List<Sibling> serving, long position) {
+    long good =
+        serving.stream()
+            .filter(peer -> !peer.standing().damaged() && peer.standing().position() >= position)
+            .filter(peer -> !peer.standing().unchecked())
+            .count();
+    return good >= Math.clamp(holders().size(), 1, 2);
+  }
+
   List<Topology.Node> othersUp() {
     return holders().stream().filter(node -> node.up() && !isSelf(node)).toList();
   }

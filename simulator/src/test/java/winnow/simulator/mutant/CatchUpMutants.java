@@ -9,6 +9,7 @@ import winnow.simulator.mutant.ToldMutants.Told;
 /** The rules by which a store that is behind the log catches up in place. */
 final class CatchUpMutants {
   private static final String FILLER = "store/bulk/ReplicaBackfill";
+  private static final String LONG_ABSENCE = "LongAbsenceStoriesTest";
   private static final String SALVAGE = "salvageReadsItAsItWasUntilItHasCaughtUp";
 
   static final List<Told> TOLD =
@@ -32,7 +33,23 @@ final class CatchUpMutants {
               "catching_up_frees_nothing",
               never("store/Store", "backfill.filter(ReplicaBackfill::isCatchingUp).isPresent()"),
               SALVAGE,
-              "lost bodies"));
+              "lost bodies"),
+          new Told(
+              new Mutant(
+                  "early_erasure_moves_nothing",
+                  never("store/freeing/RegionRewrite", "replica.isCatchingUp()")),
+              LONG_ABSENCE,
+              "aSalvageStillGetsTheOldSnapshotAndNamesWhatWasErased",
+              "lost bodies"),
+          new Told(
+              new Mutant(
+                  "early_erasure_needs_two_copies",
+                  never(
+                      "replica/partition/BackfillingGeneration",
+                      "!lifecycle.siblings().areEnough(lifecycle.siblings().serving(), start)")),
+              LONG_ABSENCE,
+              "itErasesNothingUntilTwoOtherCopiesServe",
+              "kept bodies"));
 
   private CatchUpMutants() {}
 

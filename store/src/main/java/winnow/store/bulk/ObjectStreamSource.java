@@ -63,6 +63,13 @@ public final class ObjectStreamSource {
     return metered(most -> lookUp(request, most));
   }
 
+  /** It is paced as work that is due, since the caller's erasure waits for it. */
+  public BulkCalls.Changed changed(BulkCalls.GetChanged request) {
+    replica.awaitPosition(request.need());
+    replica.pace(0);
+    return metered(most -> lookUp(request, most));
+  }
+
   public BulkCalls.Gone reclaimed(BulkCalls.GetReclaimed request) {
     Reclaimed reclaimed = replica.checkpoint(request.marker()).reclaimed();
     return new BulkCalls.Gone(reclaimed.from(request.from(), MAX_BLOCKS));
@@ -113,6 +120,25 @@ public final class ObjectStreamSource {
           byte[][] bytes = request.repaired() ? soundOrEmpty(headers) : bodies.readAsIs(headers);
           return new BulkCalls.Objects(versions(headers, bytes), next, position, lost);
         });
+  }
+
+  private Job<BulkCalls.Changed> lookUp(BulkCalls.GetChanged request, int most) {
+    contents.headers().flush();
+    IdSet ids = new IdSet();
+    long next =
+        HeaderPage.walk(
+            replica.rows(),
+            request.from(),
+            _ -> true,
+            most,
+            newest -> {
+              if (newest.version() > request.after()) {
+                ids.add(newest.id());
+              }
+              return true;
+            });
+    var answer = new BulkCalls.Changed(ids, next, replica.place());
+    return new Job<>(0, () -> answer);
   }
 
   private @Nullable Header wantedVersion(BulkCalls.GetObjects request, Header newest) {

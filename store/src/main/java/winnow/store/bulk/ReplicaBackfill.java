@@ -34,7 +34,7 @@ import winnow.store.objects.OldVersions;
  * is damaged.
  *
  * <p>A copy that has only fallen behind the log catches up in the same way, and asks just for what
- * was written since its old position.
+ * was written since its old position. If that takes long, {@link #eraseEarly} runs beside it.
  */
 public final class ReplicaBackfill {
   private static final int STRIPES = 4;
@@ -47,6 +47,11 @@ public final class ReplicaBackfill {
   private final Contents contents;
   private final Purge purge;
 
+  /** Whether every header from before the absence is known to be its object's newest. */
+  private boolean hasNoOutdatedHeaders;
+
+  private boolean hasFoundAllDeaths;
+
   /** It must be made before any of the log is applied. */
   public ReplicaBackfill(Replica replica, Replica.Filling filling, Contents contents, Purge purge) {
     this.replica = replica;
@@ -55,20 +60,20 @@ public final class ReplicaBackfill {
     this.purge = purge;
     if (isCatchingUp()) {
       contents.superseded().doubt(this::mayBeOutdated);
-      contents
-          .deaths()
-          .comeFrom(nowMs -> replica.filling().isPresent() ? filling.sinceMs() : nowMs);
+      contents.deaths().comeFrom(nowMs -> hasFoundAllDeaths ? nowMs : filling.sinceMs());
     }
   }
 
   /** In a fiber: returns once the copy is whole. */
   public void run() {
+    filling.awaitTurn();
     Promise.awaitAll(
         IntStream.range(0, STRIPES)
             .mapToObj(i -> replica.loop().fork(() -> fill(new BulkCalls.Stripe(i, STRIPES))))
             .toList());
     if (isCatchingUp()) {
-      freeWhatDied();
+      purgeMissedReclaims();
+      freeSuperseded();
     } else {
       replica.awaitSaved();
       replica.loop().awaitOffloaded(this::dropFromPageCache);
@@ -77,6 +82,53 @@ public final class ReplicaBackfill {
     contents.superseded().doubt(_ -> false);
     IntStream.range(0, STRIPES).forEach(stripe -> replica.rows().delete(key(stripe)));
     filling.finish();
+  }
+
+  /**
+   * In a fiber, beside {@link #run}: finds all that died in the missed stretch, without fetching a
+   * body. That costs a peer another pass over its headers, so it waits until erasure is urgent.
+   */
+  public void eraseEarly(Runnable startErasing) {
+    filling.awaitErasure();
+    if (hasFoundAllDeaths) {
+      return;
+    }
+    purgeMissedReclaims();
+    startErasing.run();
+    for (byte[] from = FIRST; from.length > 0 && !hasFoundAllDeaths; ) {
+      try {
+        filling.awaitRoom();
+        from =
+            from[0] == Kinds.HEADERS
+                ? dropOutdatedHeaders(Keys.number(from, 0))
+                : takeNext(BulkCalls.Stripe.ALL, from, filling.since());
+      } catch (Unavailable e) {
+        replica.loop().sleep(RETRY_MS);
+      }
+    }
+    freeSuperseded();
+  }
+
+  /** Their objects are then missing until they are fetched, as in a new copy. */
+  private byte[] dropOutdatedHeaders(long from) {
+    BulkCalls.Changed answer =
+        ask(new BulkCalls.GetChanged(replica.partition(), filling.start(), filling.since(), from));
+    catchUpWith(answer.position());
+    while (!answer.ids().isEmpty()) {
+      answer.ids().take(contents.tuning().purging().pagesASlice()).forEach(this::dropIfOutdated);
+      replica.paceBriefly(0);
+    }
+    hasNoOutdatedHeaders = answer.next() < 0;
+    return keyAfterHeaders(answer.next());
+  }
+
+  private void dropIfOutdated(long id) {
+    Header own = contents.headers().get(id);
+    if (own != null && own.version() <= filling.since() && !replica.reclaimed().contains(id)) {
+      contents.superseded().add(own);
+      contents.headers().remove(id);
+      contents.totals().objects--;
+    }
   }
 
   /**
@@ -106,23 +158,30 @@ public final class ReplicaBackfill {
   /** Once its stripe has all the newest versions, an old header is known to be one of them. */
   private boolean mayBeOutdated(Header header) {
     byte[] next = next(BulkCalls.Stripe.of(header.id(), STRIPES));
-    return header.version() <= filling.since() && next.length > 0 && next[0] == Kinds.HEADERS;
+    return !hasNoOutdatedHeaders
+        && header.version() <= filling.since()
+        && next.length > 0
+        && next[0] == Kinds.HEADERS;
   }
 
   private byte[] next(BulkCalls.Stripe stripe) {
     return Objects.requireNonNullElse(replica.rows().get(key(stripe.number())), FIRST);
   }
 
-  private void freeWhatDied() {
+  private void purgeMissedReclaims() {
     for (IdSet ids = filling.takeMissedReclaims();
         !ids.isEmpty();
         ids = filling.takeMissedReclaims()) {
       purge.addMissed(ids, filling.sinceMs());
       filling.awaitRoom();
     }
+  }
+
+  private void freeSuperseded() {
     while (contents.superseded().freeSome(filling.sinceMs())) {
       filling.awaitRoom();
     }
+    hasFoundAllDeaths = true;
   }
 
   private void dropFromPageCache() {
@@ -134,7 +193,7 @@ public final class ReplicaBackfill {
   private boolean fill(BulkCalls.Stripe stripe) {
     for (byte[] from = next(stripe); from.length > 0; ) {
       try {
-        from = takeNext(stripe, from);
+        from = takeNext(stripe, from, filling.start());
         replica.rows().put(key(stripe.number()), from);
       } catch (Unavailable e) {
         replica.loop().sleep(RETRY_MS);
@@ -143,22 +202,26 @@ public final class ReplicaBackfill {
     return true;
   }
 
-  /** A large object comes alone, and only once this node has the memory for it. */
-  private byte[] takeNext(BulkCalls.Stripe stripe, byte[] from) {
-    byte[] next = take(stripe, from, true);
+  /**
+   * A large object comes alone, and only once this node has the memory for it.
+   *
+   * @param through leaves out the old versions that were written after this TID
+   */
+  private byte[] takeNext(BulkCalls.Stripe stripe, byte[] from, long through) {
+    byte[] next = take(stripe, from, through, true);
     return Arrays.equals(next, from)
         ? replica.withMemory(
             MemoryUse.BACKGROUND,
             (long) Metering.COPIES * Api.MAX_COMMIT_BYTES,
-            () -> take(stripe, from, false))
+            () -> take(stripe, from, through, false))
         : next;
   }
 
-  private byte[] take(BulkCalls.Stripe stripe, byte[] from, boolean onlySmall) {
+  private byte[] take(BulkCalls.Stripe stripe, byte[] from, long through, boolean onlySmall) {
     filling.awaitRoom();
     return from[0] == Kinds.HEADERS
         ? takeObjects(stripe, Keys.number(from, 0), onlySmall)
-        : takeOldVersions(stripe, from, onlySmall);
+        : takeOldVersions(stripe, from, through, onlySmall);
   }
 
   /** A version that the log has replaced meanwhile comes again among the old ones. */
@@ -191,24 +254,21 @@ public final class ReplicaBackfill {
       }
     }
     filling.took(bytes);
-    return answer.next() < 0
-        ? Keys.of(Kinds.OLD_VERSIONS, 0, 0)
-        : Keys.of(Kinds.HEADERS, answer.next());
+    return keyAfterHeaders(answer.next());
+  }
+
+  private static byte[] keyAfterHeaders(long nextId) {
+    return nextId < 0 ? Keys.of(Kinds.OLD_VERSIONS, 0, 0) : Keys.of(Kinds.HEADERS, nextId);
   }
 
   /** The peer must know of every write that made this copy pass over a version. */
-  private byte[] takeOldVersions(BulkCalls.Stripe stripe, byte[] from, boolean onlySmall) {
+  private byte[] takeOldVersions(
+      BulkCalls.Stripe stripe, byte[] from, long through, boolean onlySmall) {
     long need = replica.position();
     BulkCalls.OldVersions answer =
         ask(
             new BulkCalls.GetOldVersions(
-                replica.partition(),
-                need,
-                filling.since(),
-                filling.start(),
-                stripe,
-                from,
-                onlySmall));
+                replica.partition(), need, filling.since(), through, stripe, from, onlySmall));
     catchUpWith(answer.position());
     OldVersions kept = contents.oldVersions();
     long bytes = 0;

@@ -146,9 +146,12 @@ final class RegionRewrite {
     return repack.movedBytes();
   }
 
-  /** Moving takes space before it gives any, and other lanes may be moving too. */
+  /**
+   * Moving takes space before it gives any, and other lanes may be moving too. A copy that is
+   * catching up has no page to move to, since it may go back to its earlier maps.
+   */
   static boolean hasRoomToMove(Replica replica, int bytes) {
-    return 4L * bytes <= replica.disk().freeBytes();
+    return !replica.isCatchingUp() && 4L * bytes <= replica.disk().freeBytes();
   }
 
   /** Bytes that cannot be read stay where they are, for a repair to find. */

@@ -14,7 +14,7 @@ import winnow.store.segments.Ranges;
  * Versions that a copy had as the newest when it went away, and has replaced while it catches up.
  * It does not know which commit replaced them, since that may be one that it missed. They wait here
  * until a peer lists them among its old versions, so their bodies need not be sent. The rest are
- * freed at the end.
+ * freed once a peer has listed all.
  */
 public final class Superseded {
   private record Version(long tid, Body body) {}
@@ -63,8 +63,9 @@ public final class Superseded {
       rows.delete(row.key());
     }
     deaths.add(bodies.build(), dueMs);
-    nextToFree = page.next();
-    return nextToFree.length > 0;
+    boolean more = page.next().length > 0;
+    nextToFree = more ? page.next() : Keys.of(Kinds.SUPERSEDED);
+    return more;
   }
 
   private static byte[] key(long id) {
