@@ -15,6 +15,7 @@ from dataclasses import dataclass
 import winnow
 from winnow import api
 from winnow._per_process import PerProcess
+from winnow_zodb._bodies import record_in, serial_in
 
 _NEVER = 1 << 63
 _BYTES_A_RECORD = 350
@@ -30,6 +31,7 @@ _PAGE_IDS = 10_000
 @dataclass(slots=True)
 class Record:
     version: int
+    serial: bytes
     data: bytes
     refs: Sequence[int]
     """A blob's first is the attachment with its content."""
@@ -37,7 +39,8 @@ class Record:
 
     @staticmethod
     def of(source: api.StoredObject | api.Write, version: int) -> "Record":
-        return Record(version, source.data, array("q", source.refs))
+        body = source.data
+        return Record(version, serial_in(body, version), record_in(body), array("q", source.refs))
 
     def size(self) -> int:
         return len(self.data) + 8 * len(self.refs) + _BYTES_A_RECORD

@@ -12,6 +12,7 @@ from ZODB import POSException
 
 import winnow
 from winnow import api
+from winnow_zodb._bodies import serial_in
 from winnow_zodb._database import Database
 from winnow_zodb._errors import UnfinishedCommitError
 from winnow_zodb._history import metadata_of
@@ -40,6 +41,8 @@ class Commit:
         self.transaction = transaction
         self.writes: dict[int, api.Write] = {}
         self.checks: dict[int, api.Check] = {}
+        self._serials: dict[int, bytes] = {}
+        """Those of the versions that the writes replace."""
         self._merged: set[int] = set()
         self._blob_files: dict[int, Path] = {}
         self._blob_writes: list[api.Write] = []
@@ -52,13 +55,16 @@ class Commit:
         self._cleanup = contextlib.ExitStack()
         self.voted = False
 
-    def store(self, id: int, version: int, data: bytes) -> None:
-        self.writes[id] = api.Write(id=id, version=version, refs=references(data), data=data)
+    def store(self, id: int, serial: bytes, data: bytes) -> None:
+        self._write(id, self._reader.version_of(id, serial), serial, data)
 
-    def store_blob(self, id: int, version: int, data: bytes, file_name: str) -> None:
+    def store_over(self, newest: api.StoredObject, data: bytes) -> None:
+        self._write(newest.id, newest.version, serial_in(newest.data, newest.version), data)
+
+    def store_blob(self, id: int, serial: bytes, data: bytes, file_name: str) -> None:
         path = self._blob_files[id] = self._database.blob_files.take(file_name)
         self._cleanup.callback(path.unlink, missing_ok=True)
-        self.store(id, version, data)
+        self.store(id, serial, data)
         self.writes[id].refs.insert(0, self._attach(path))
 
     def vote(self) -> set[int]:
@@ -97,6 +103,10 @@ class Commit:
             self._unlock()
         except winnow.WinnowError as error:
             _log.warning("An aborted transaction keeps its locks until its lease ends: %s", error)
+
+    def _write(self, id: int, version: int, serial: bytes, data: bytes) -> None:
+        self.writes[id] = api.Write(id=id, version=version, refs=references(data), data=data)
+        self._serials[id] = serial
 
     def _attach(self, path: Path) -> int:
         attachments, size = self._client.attachments, path.stat().st_size
@@ -168,8 +178,10 @@ class Commit:
                 self._rebased.add(write.id)
 
     def _rebase(self, ours: api.Write, theirs: api.StoredObject) -> None:
+        serial = self._serials[ours.id]
+
         def base() -> bytes:
-            record = self._reader.load_version(ours.id, ours.version)
+            record = self._reader.load_serial(ours.id, serial)
             if record is None:
                 raise POSException.ConflictError
             return record.data
@@ -179,7 +191,7 @@ class Commit:
         elif not theirs.data:
             raise POSException.ConflictError(oid=oid_of(ours.id))
         else:
-            self.store(ours.id, theirs.version, merge(base, ours.version, ours.data, theirs))
+            self.store_over(theirs, merge(base, serial, ours.data, theirs))
             self._merged.add(ours.id)
 
     def _finish_patiently(self) -> api.CommitReply:

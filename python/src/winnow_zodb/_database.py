@@ -9,6 +9,7 @@ from ZODB.POSException import ReadConflictError, StorageError
 import winnow
 from winnow._per_process import PerProcess
 from winnow_zodb._blob_files import BlobFiles
+from winnow_zodb._bodies import MARKER
 from winnow_zodb._cache import Cache
 from winnow_zodb._pickles import references
 from winnow_zodb._reads import IDS_A_READ
@@ -61,6 +62,10 @@ class Database:
 
 def _refuse_foreign(root: winnow.api.StoredObject) -> None:
     """ZODB would put its own root there, and all that the old one reached would be reclaimed."""
+    if root.data.startswith(MARKER):
+        raise StorageError(
+            "a migration into this cluster has not ended; run winnow-zodb-migrate with --finish"
+        )
     if root.data or root.refs:
         try:
             references(root.data)

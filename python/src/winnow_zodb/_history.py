@@ -8,7 +8,9 @@ from typing import Any
 from ZODB.Connection import TransactionMetaData
 
 import winnow
-from winnow_zodb._serials import serial_of
+from winnow_zodb._bodies import record_and_serial
+from winnow_zodb._reads import read_as_of, versions_of
+from winnow_zodb._serials import serial_of, tid_of
 
 Entry = dict[str, Any]
 
@@ -36,20 +38,14 @@ def transactions(client: winnow.Client) -> Iterator[Entry]:
 
 def revisions(client: winnow.Client, id: int) -> Iterator[Entry]:
     """Newest first."""
-    page = client.list_versions(id)
-    while page.versions:
-        for it in page.versions:
-            if not it.size:  # The root as Winnow made it.
-                return
-            serial = serial_of(it.version)
-            yield {
-                **_entry(it.version, it.metadata),
-                "tid": serial,
-                "serial": serial,
-                "size": it.size,
-            }
-        last = winnow.Snapshot(page.versions[-1].version, page.history)
-        page = client.list_versions(id, before=last, limit=1000)
+    for it in versions_of(client, id):
+        serial, size = serial_of(it.version), it.size
+        if not it.metadata and (found := read_as_of(client, id, it.version)):
+            record, serial = record_and_serial(found[0])
+            size = len(record)
+        if not size:  # As Winnow or a migration made it, before it had a record.
+            return
+        yield {**_entry(tid_of(serial), it.metadata), "tid": serial, "serial": serial, "size": size}
 
 
 def part_of(entries: Iterator[Entry], first: int, last: int) -> list[Entry]:

@@ -10,7 +10,8 @@ from ZODB.ConflictResolution import tryToResolveConflict
 from ZODB.POSException import StorageError, Unsupported
 
 from winnow import api
-from winnow_zodb._serials import id_of, oid_of, serial_of
+from winnow_zodb._bodies import record_and_serial
+from winnow_zodb._serials import id_of, oid_of
 
 
 def references(record: bytes) -> list[int]:
@@ -37,7 +38,7 @@ def references(record: bytes) -> list[int]:
     return list(dict.fromkeys(ids))
 
 
-def merge(base: Callable[[], bytes], version: int, ours: bytes, theirs: api.StoredObject) -> bytes:
+def merge(base: Callable[[], bytes], serial: bytes, ours: bytes, theirs: api.StoredObject) -> bytes:
     """Lets the object's class join two changes to that version, or raises `ConflictError`.
     The version's own record is asked for only if the class can use it."""
     storage = SimpleNamespace(
@@ -45,5 +46,5 @@ def merge(base: Callable[[], bytes], version: int, ours: bytes, theirs: api.Stor
         _crs_transform_record_data=bytes,
         _crs_untransform_record_data=bytes,
     )
-    serials = serial_of(theirs.version), serial_of(version)
-    return bytes(tryToResolveConflict(storage, oid_of(theirs.id), *serials, ours, theirs.data))
+    record, newest = record_and_serial(theirs)
+    return bytes(tryToResolveConflict(storage, oid_of(theirs.id), newest, serial, ours, record))

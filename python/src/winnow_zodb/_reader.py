@@ -2,12 +2,13 @@
 
 import logging
 from collections import deque
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
 import winnow
 from winnow import api
 from winnow_zodb._cache import Cache, Record, View
-from winnow_zodb._reads import read_all, read_as_of
+from winnow_zodb._reads import read_all, read_as_of, versions_of
+from winnow_zodb._serials import is_migrated, tid_of
 
 _log = logging.getLogger("winnow_zodb")
 
@@ -59,12 +60,13 @@ class Reader:
             self._recent_parents.appendleft((id, record.refs))
         return record
 
-    def load_version(self, id: int, version: int) -> Record | None:
-        record = self._cache.get(id, self._view) if self._view else None
-        if record is None or record.version != version:
-            found = read_as_of(self._client, id, version)
-            record = _record(found[0]) if found else None
-        return record if record and record.version == version else None
+    def load_serial(self, id: int, serial: bytes) -> Record | None:
+        return next((it for it in self._candidates(id, serial) if it and it.serial == serial), None)
+
+    def version_of(self, id: int, serial: bytes) -> int:
+        """A serial that the object never had gives a version that it never had."""
+        record = self.load_serial(id, serial) if is_migrated(serial) else None
+        return record.version if record else tid_of(serial)
 
     def prefetch(self, ids: Iterable[int]) -> None:
         if view := self._current_view():
@@ -88,6 +90,18 @@ class Reader:
         if self._view_is_due:
             self._view, self._view_is_due = self._cache.next_view(None), False
         return self._view
+
+    def _candidates(self, id: int, serial: bytes) -> Iterator[Record | None]:
+        """The records that may have this serial, the cheapest first."""
+        if is_migrated(serial):
+            yield self.load(id)
+            versions: Iterable[int] = (it.version for it in versions_of(self._client, id))
+        else:
+            yield self._cache.get(id, self._view) if self._view else None
+            versions = [tid_of(serial)]
+        for version in versions:
+            if found := read_as_of(self._client, id, version):
+                yield _record(found[0])
 
     def _fetch(self, id: int, view: View) -> Record | None:
         """ZODB loads one object at a time, and mostly goes on to its referents or its siblings.

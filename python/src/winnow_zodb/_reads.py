@@ -5,6 +5,7 @@ from collections.abc import Iterator, Sequence
 
 import winnow
 from winnow import api
+from winnow_zodb._bodies import record_in
 
 IDS_A_READ = 1000
 
@@ -31,6 +32,15 @@ def read_as_of(client: winnow.Client, id: int, tid: int) -> tuple[api.StoredObje
         if page.versions:
             replaced = page.versions[0].replaced_at
             at = winnow.Snapshot(replaced - 1 if replaced else page.tid, page.history)
-            if (found := client.get(id, at=at)).data:
+            if record_in((found := client.get(id, at=at)).data):
                 return found, replaced
     return None
+
+
+def versions_of(client: winnow.Client, id: int) -> Iterator[api.ListVersionsReply.Version]:
+    """Newest first."""
+    page = client.list_versions(id)
+    while page.versions:
+        yield from page.versions
+        last = winnow.Snapshot(page.versions[-1].version, page.history)
+        page = client.list_versions(id, before=last, limit=1000)

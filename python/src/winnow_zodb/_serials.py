@@ -2,11 +2,14 @@
 
 A TID counts microseconds since 1970. A serial has 4 bytes of minutes since 1900, in months of 31
 days, and 4 bytes for the part of a minute. That is finer, so each TID has a serial of its own.
+The serials between those are left for migrated objects, whose versions must be looked up.
 """
 
 import calendar
 import functools
 import time
+
+from persistent.timestamp import TimeStamp
 
 NO_SERIAL = bytes(8)
 
@@ -48,3 +51,16 @@ def tid_of(serial: bytes) -> int:
 def tid_before(serial: bytes) -> int:
     tid = tid_of(serial)
     return max(0, tid - 1) if serial_of(tid) == serial else tid
+
+
+def is_migrated(serial: bytes) -> bool:
+    return serial_of(tid_of(serial)) != serial
+
+
+def as_migrated(serial: bytes) -> bytes:
+    """One old serial in 72 is also a TID's. It moves by 14 ns, to where `_p_mtime` is the same."""
+    if is_migrated(serial):
+        return serial
+    later = oid_of(id_of(serial) + 1)
+    same_time = TimeStamp(later).timeTime() == TimeStamp(serial).timeTime()
+    return later if same_time else oid_of(id_of(serial) - 1)

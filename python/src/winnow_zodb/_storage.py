@@ -16,6 +16,7 @@ from zope.interface import implementer
 
 import winnow
 from winnow_zodb._blob_edits import load_before_edits
+from winnow_zodb._bodies import record_and_serial
 from winnow_zodb._commit import Commit
 from winnow_zodb._database import Database
 from winnow_zodb._errors import translated
@@ -155,7 +156,7 @@ class WinnowStorage(UndoLogCompatible):
         record = self._reader.load(id_of(oid))
         if record is None:
             raise POSException.POSKeyError(oid)
-        return record.data, serial_of(record.version)
+        return record.data, record.serial
 
     def getTid(self, oid: bytes) -> bytes:
         return self.load(oid)[1]
@@ -168,14 +169,14 @@ class WinnowStorage(UndoLogCompatible):
     def loadBefore(self, oid: bytes, tid: bytes) -> tuple[bytes, bytes, bytes | None] | None:
         if found := read_as_of(self._client, id_of(oid), tid_before(tid)):
             stored, replaced = found
-            return stored.data, serial_of(stored.version), serial_of(replaced) if replaced else None
+            return *record_and_serial(stored), serial_of(replaced) if replaced else None
         if not self._client.get(id_of(oid)).data:
             raise POSException.POSKeyError(oid)
         return None
 
     @translated
     def loadSerial(self, oid: bytes, serial: bytes) -> bytes:
-        record = self._reader.load_version(id_of(oid), tid_of(serial))
+        record = self._reader.load_serial(id_of(oid), serial)
         if record is None:
             raise POSException.POSKeyError(oid)
         return record.data
@@ -187,7 +188,7 @@ class WinnowStorage(UndoLogCompatible):
         id, version, files = id_of(oid), tid_of(serial), self._database.blob_files
         if path := files.find(id, version):
             return str(path)
-        record = self._reader.load_version(id, version)
+        record = self._reader.load_serial(id, serial)
         if record is None or not record.refs:
             raise POSException.POSKeyError(oid, serial)
         try:
@@ -229,7 +230,7 @@ class WinnowStorage(UndoLogCompatible):
     def store(
         self, oid: bytes, serial: bytes | None, data: bytes, version: str, transaction: Any
     ) -> None:
-        self._commit_of(transaction).store(id_of(oid), tid_of(serial or NO_SERIAL), data)
+        self._commit_of(transaction).store(id_of(oid), serial or NO_SERIAL, data)
 
     @translated
     def storeBlob(
@@ -242,10 +243,11 @@ class WinnowStorage(UndoLogCompatible):
         transaction: Any,
     ) -> None:
         commit = self._commit_of(transaction)
-        commit.store_blob(id_of(oid), tid_of(oldserial or NO_SERIAL), data, blobfilename)
+        commit.store_blob(id_of(oid), oldserial or NO_SERIAL, data, blobfilename)
 
+    @translated
     def checkCurrentSerialInTransaction(self, oid: bytes, serial: bytes, transaction: Any) -> None:
-        check = winnow.api.Check(id=id_of(oid), version=tid_of(serial))
+        check = winnow.api.Check(id=id_of(oid), version=self._reader.version_of(id_of(oid), serial))
         self._commit_of(transaction).checks[check.id] = check
 
     @translated

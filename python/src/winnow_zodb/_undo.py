@@ -4,6 +4,7 @@ from ZODB.POSException import ConflictError, UndoError
 
 import winnow
 from winnow import api
+from winnow_zodb._bodies import record_and_serial, record_in
 from winnow_zodb._commit import Commit
 from winnow_zodb._pickles import merge
 from winnow_zodb._reads import read_all
@@ -34,8 +35,9 @@ def _undo_write(
         return
     if earlier_undo := commit.writes.get(id):
         now.data, now.refs[:] = earlier_undo.data, earlier_undo.refs
-    unchanged = now.data == after.data and now.refs == after.refs
-    if not before.data:
+    earlier, (undone, serial) = record_in(before.data), record_and_serial(after)
+    unchanged = record_in(now.data) == undone and now.refs == after.refs
+    if not earlier:
         # What the commit created is left to the collector, since a later one may have linked it.
         if not unchanged:
             raise UndoError("a later transaction changed an object that this one added", oid_of(id))
@@ -44,11 +46,10 @@ def _undo_write(
         return
     commit.checks.pop(id, None)
     if unchanged:
-        commit.writes[id] = api.Write(
-            id=id, version=now.version, refs=before.refs, data=before.data
-        )
+        commit.store_over(now, earlier)
+        commit.writes[id].refs[:] = before.refs  # With a blob's content.
         return
     try:
-        commit.store(id, now.version, merge(lambda: after.data, after.version, before.data, now))
+        commit.store_over(now, merge(lambda: undone, serial, earlier, now))
     except ConflictError:
         raise UndoError("Some data were modified by a later transaction", oid_of(id)) from None

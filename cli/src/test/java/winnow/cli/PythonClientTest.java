@@ -13,12 +13,17 @@ import org.junit.jupiter.api.Timeout;
 class PythonClientTest {
   @Test
   void passesItsLintItsTypeCheckAndItsTests() throws Exception {
-    check("--ignore=tests/storage");
+    check("--ignore=tests/storage", "--ignore=tests/migration");
   }
 
   @Test
   void theZodbStoragePassesItsTests() throws Exception {
     check("tests/storage");
+  }
+
+  @Test
+  void zodbDatabasesMigrate() throws Exception {
+    check("tests/migration");
   }
 
   private static void check(String... pytestArguments) throws Exception {

@@ -153,9 +153,14 @@ final class Validation {
       fault(Code.RECLAIMED, id);
     } else if (head.version() != version) {
       fault(Code.CONFLICT, id);
-    } else if (written && version == 0 && (id < Ids.FIRST || id >= nextId)) {
+    } else if (written && version == 0 && !mayCreate(id)) {
       fault(Code.INVALID, id);
     }
+  }
+
+  private boolean mayCreate(long id) {
+    return id < nextId
+        && (id >= Ids.FIRST || transaction.requestId().startsWith(Api.OWN_IDS_PREFIX));
   }
 
   private void fault(Code code, long id) {

@@ -64,6 +64,12 @@ public final class Api {
   /** The request ids of an operator's re-links begin with this. */
   public static final String RELINK_PREFIX = "relink/";
 
+  /**
+   * A request whose id begins with this may also create the ids below the first that is handed out,
+   * since another database's objects must keep theirs.
+   */
+  public static final String OWN_IDS_PREFIX = "own-ids/";
+
   public record Transaction(
       String requestId, List<Put> writes, List<Edit> edits, List<Check> checks, byte[] metadata) {
     public Transaction(String requestId, List<Put> writes, List<Check> checks, byte[] metadata) {

@@ -1,0 +1,33 @@
+"""The two kinds of body that a migration writes, beside ZODB's plain records.
+
+A migrated record is followed by its old serial, since ZODB takes `_p_mtime` from that. The next
+write of the object is a plain record again. And until the migration ends, the root holds a marker.
+"""
+
+from winnow import api
+from winnow_zodb._serials import serial_of
+
+MARKER = b"zodb-migration/1 "
+
+# A pickle ends with a full stop, so no plain record ends like this.
+_AFTER_SERIAL = b"serial/1"
+
+
+def with_serial(record: bytes, serial: bytes) -> bytes:
+    return record + serial + _AFTER_SERIAL
+
+
+def record_in(body: bytes) -> bytes:
+    """Empty if ZODB must find no object."""
+    if body.endswith(_AFTER_SERIAL):
+        return body[:-16]
+    return b"" if body.startswith(MARKER) else body
+
+
+def serial_in(body: bytes, version: int) -> bytes:
+    return body[-16:-8] if body.endswith(_AFTER_SERIAL) else serial_of(version)
+
+
+def record_and_serial(stored: api.StoredObject) -> tuple[bytes, bytes]:
+    body = stored.data
+    return record_in(body), serial_in(body, stored.version)

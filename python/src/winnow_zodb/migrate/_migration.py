@@ -1,0 +1,111 @@
+"""The order of a migration's steps.
+
+A round reads the old database's new transactions three times: to note each object's newest
+revision, to copy only those, and to verify them. What it commits meanwhile is for the next round.
+"""
+
+import contextlib
+from collections.abc import Callable
+
+from winnow_zodb.migrate import MigrationError
+from winnow_zodb.migrate._checklist import Checklist, Outcome, Step
+from winnow_zodb.migrate._copying import Copier
+from winnow_zodb.migrate._progress import Progress
+from winnow_zodb.migrate._sources import Source
+from winnow_zodb.migrate._target import HIGHEST_OID, Target
+from winnow_zodb.migrate._verifying import Verifier
+
+_REVISIONS_A_SAVE = 20_000
+
+
+class Migration:
+    def __init__(
+        self,
+        open_source: Callable[[], contextlib.AbstractContextManager[Source]],
+        target: Target,
+        checklist: Checklist,
+    ) -> None:
+        self._open_source = open_source
+        self._target = target
+        self._checklist = checklist
+
+    def catch_up(self) -> None:
+        """Repeats until a round fails to halve the work."""
+        work = self._round(retry=True)
+        while work and (left := self._round()) <= work // 2:
+            work = left
+
+    def refuse_running_source(self) -> None:
+        with self._open_source() as source:
+            if source.is_open_elsewhere() or source.last != self._checklist["through"]:
+                raise MigrationError(
+                    "the old database is still in use; stop all that can write to it, and run"
+                    " this again"
+                )
+
+    def refuse_later_commits(self) -> None:
+        with self._open_source() as source:
+            if source.last != self._checklist["through"]:
+                raise MigrationError(
+                    "the migration has ended, but the old database has taken commits since; the"
+                    " cluster does not have them"
+                )
+
+    def mark(self) -> None:
+        with Progress("walking from the root", "objects") as progress:
+            for _ in self._checklist.mark():
+                progress.add()
+        self._checklist["reachable"] = progress.count
+        self._checklist.save()
+
+    def _round(self, *, retry: bool = False) -> int:
+        with self._open_source() as source:
+            if retry:
+                self._retry(source)
+            self._note(source)
+            self._target.reserve(self._checklist.highest_id())
+            parts = source, self._target, self._checklist
+            work = self._pass(source, "copying", Step.NOTED, Copier(*parts))
+            return work + self._pass(source, "verifying", Step.COPIED, Verifier(*parts))
+
+    def _retry(self, source: Source) -> None:
+        self._checklist.retry_reached_failures()
+        for id, serial in self._checklist.without_blobs():
+            if file := source.open_blob(id, serial):
+                file.close()
+                self._checklist.move([Outcome(id, Step.NOTED)])
+
+    def _note(self, source: Source) -> None:
+        checklist = self._checklist
+        through = checklist["through"] or 0
+        if source.last < through:
+            raise MigrationError(
+                "the old database has lost transactions that were read from it, as after a"
+                " restore; migrate into a new cluster"
+            )
+        if source.last == through:
+            return
+        with Progress("reading", "revisions") as progress:
+            for revision in source.revisions(through + 1, source.last, whole=True):
+                if revision.id > HIGHEST_OID:
+                    raise MigrationError(f"oid {revision.id:#x} is above {HIGHEST_OID:#x}")
+                checklist.note(revision)
+                progress.add(len(revision.data))
+                if progress.count % _REVISIONS_A_SAVE == 0:
+                    checklist["through"] = revision.serial - 1
+                    checklist.save()
+        checklist["through"] = source.last
+        checklist.save()
+
+    def _pass(self, source: Source, name: str, step: Step, worker: Copier | Verifier) -> int:
+        count, first, last = self._checklist.span(step)
+        if count:
+            with Progress(name, "objects", count) as progress:
+                for revision in source.revisions(first, last):
+                    if self._checklist.is_at(step, revision):
+                        progress.add(worker.add(revision))
+                worker.flush()
+            # A pack took the rest. Each is garbage, or has a newer revision for the next round.
+            self._checklist.move_all(step, Step.FAILED, "the old database no longer gives it")
+            self._checklist.save()
+        return count

@@ -1,0 +1,88 @@
+"""Opens the old database from its Data.fs, or from a configuration file that names it."""
+
+import contextlib
+import io
+import re
+import shutil
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import ZConfig
+import ZODB.config
+from ZODB.FileStorage import packed_version
+
+from winnow_zodb.migrate import MigrationError
+from winnow_zodb.migrate._sources import FileSource, RelStorageSource, Source, StorageSource
+
+_LARGEST_CONFIGURATION = 1 << 20
+_DIRECTIVE = re.compile(r"^[ \t]*%(?:import|define)\s.*$", re.M)
+_SECTION = re.compile(
+    r"^[ \t]*<(blobstorage|filestorage|zeoclient|clientstorage|relstorage)\b.*?^[ \t]*</\1>",
+    re.M | re.S | re.I,
+)
+
+
+@contextlib.contextmanager
+def open_source(path: Path, blob_dir: Path | None, downloads: Path) -> Iterator[Source]:
+    with path.open("rb") as file:
+        start = file.read(_LARGEST_CONFIGURATION)
+    if start.startswith(packed_version):
+        yield FileSource(path, blob_dir)
+        return
+    if start.startswith(b"FS21"):
+        raise MigrationError(f"{path} is from Python 2; convert it with zodbupdate first")
+    if blob_dir:
+        raise MigrationError("--blob-dir goes with a Data.fs; a configuration names its own")
+    factory = _storage_section(path, start.decode(errors="replace"))
+    settings = factory.config
+    folder = Path(settings.blob_dir) if settings.blob_dir else None
+    if settings.getSectionType() == "blobstorage":
+        settings = settings.base.config
+    if settings.getSectionType() == "filestorage":
+        yield FileSource(Path(settings.path), folder)
+    else:
+        with _connected(factory, downloads) as source:
+            yield source
+
+
+def _storage_section(path: Path, text: str) -> Any:
+    """Passes over all else, so that the file may be a zope.conf or a zeo.conf as it is."""
+    sections = [it[0] for it in _SECTION.finditer(text)]
+    if len(sections) != 1:
+        raise MigrationError(
+            f"{path} must be a Data.fs, or a configuration with one <filestorage>, <zeoclient>,"
+            f" <clientstorage> or <relstorage>; it has {len(sections)}"
+        )
+    wanted = io.StringIO("\n".join([*_DIRECTIVE.findall(text), *sections]))
+    return ZConfig.loadConfigFile(ZODB.config.getStorageSchema(), wanted)[0].storage
+
+
+@contextlib.contextmanager
+def _connected(factory: Any, downloads: Path) -> Iterator[Source]:
+    """Keeps out of the caches that the configuration names, since a running Zope uses them."""
+    settings = factory.config
+    downloading = not (settings.blob_dir and getattr(settings, "shared_blob_dir", True))
+    changes: dict[str, object] = dict.fromkeys(["client", "cache_path", "cache_local_dir"])
+    changes |= {"read_only": True, "create_schema": False, "blob_cache_size": None}
+    if downloading:
+        shutil.rmtree(downloads, ignore_errors=True)
+        changes |= {"blob_dir": str(downloads), "shared_blob_dir": False}
+    for key in changes.keys() & settings.getSectionAttributes():
+        setattr(settings, key, changes[key])
+    with contextlib.closing(factory.open()) as storage:
+        if settings.getSectionType() == "relstorage":
+            yield RelStorageSource(storage, f"RelStorage at {_address(settings)}", downloading)
+        else:
+            servers = ", ".join(str(it.address) for it in settings.server)
+            yield StorageSource(
+                storage, f"ZEO storage {settings.storage} at {servers}", downloading
+            )
+
+
+def _address(settings: Any) -> str:
+    """What tells a RelStorage from others, without its password."""
+    adapter = settings.adapter.config
+    keys = "dsn", "host", "port", "unix_socket", "db", "data_dir"
+    text = " ".join(str(value) for key in keys if (value := getattr(adapter, key, None)))
+    return re.sub(r"password\s*=\s*('(\\.|[^'\\])*'|\S+)|(?<=//)\S*@", "", text)

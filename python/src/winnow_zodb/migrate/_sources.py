@@ -1,0 +1,177 @@
+"""The old database, read through the iterator that every kind of storage has."""
+
+import abc
+import contextlib
+import fcntl
+import os
+import struct
+import time
+import zlib
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any, BinaryIO, NamedTuple, TypeVar
+
+from ZODB.blob import FilesystemHelper
+from ZODB.FileStorage import FileIterator, packed_version
+from ZODB.POSException import POSKeyError
+
+from winnow_zodb._serials import id_of, oid_of
+from winnow_zodb.migrate import MigrationError
+
+T = TypeVar("T")
+
+# In serials.
+_DAY = 24 * 60 << 32
+_BEFORE_ZODB = (1996 - 1900) * 12 * 31 * _DAY
+
+_TRANSACTIONS_A_LIST = 20_000
+
+
+class Revision(NamedTuple):
+    id: int
+    serial: int
+    data: bytes
+    """Empty if the transaction undid the object's creation."""
+
+
+class Source(abc.ABC):
+    """The old database as it was when this was opened. Nothing is written to it."""
+
+    name: str
+    last: int
+    """The serial of its last transaction."""
+
+    def revisions(self, first: int, last: int, *, whole: bool = False) -> Iterator[Revision]:
+        """Oldest first. ZODB's iterators end quietly at damage, which `whole` makes an error."""
+        reached = 0
+        for transaction in self._transactions(first, last):
+            reached = id_of(transaction.tid)
+            for record in self._records(transaction):
+                data = bytes(record.data or b"")
+                if data.startswith(b".z"):  # As zc.zlibstorage writes it.
+                    with contextlib.suppress(zlib.error):
+                        data = zlib.decompress(data[2:])
+                yield Revision(id_of(record.oid), reached, data)
+            if reached == last:  # The next may be half written.
+                return
+        if whole:
+            raise MigrationError(
+                f"the old database cannot be read past transaction {reached:#x}, though its last"
+                f" is {last:#x}; it may be damaged"
+            )
+
+    @abc.abstractmethod
+    def open_blob(self, id: int, serial: int) -> BinaryIO | None: ...
+
+    def is_open_elsewhere(self) -> bool:
+        """False also if that cannot be known."""
+        return False
+
+    @abc.abstractmethod
+    def _transactions(self, first: int, last: int) -> Iterator[Any]: ...
+
+    def _records(self, transaction: Any) -> Iterator[Any]:
+        # Python 3.11 crashes in a `yield from` over one of RelStorage's own iterators.
+        return (record for record in transaction)
+
+
+class FileSource(Source):
+    """Reads the file itself, since a FileStorage holds an index of all objects in memory."""
+
+    def __init__(self, path: Path, blob_dir: Path | None) -> None:
+        if blob_dir and not blob_dir.is_dir():
+            raise MigrationError(f"there is no folder {blob_dir}")
+        self._path = path
+        self._blobs = FilesystemHelper(str(blob_dir)) if blob_dir else None
+        self.name = str(path.resolve())
+        self.last = _between_commits(self._last_committed)
+
+    def open_blob(self, id: int, serial: int) -> BinaryIO | None:
+        if self._blobs is None:
+            raise MigrationError("the old database has blobs; give their folder with --blob-dir")
+        try:
+            return Path(self._blobs.getBlobFilename(oid_of(id), oid_of(serial))).open("rb")
+        except FileNotFoundError:
+            return None
+
+    def is_open_elsewhere(self) -> bool:
+        try:
+            with contextlib.suppress(FileNotFoundError), Path(f"{self._path}.lock").open() as lock:
+                fcntl.flock(lock, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        except BlockingIOError:
+            return True
+        return False
+
+    def _transactions(self, first: int, last: int) -> Iterator[Any]:
+        opened = _between_commits(lambda: FileIterator(self.name, oid_of(first), oid_of(last)))
+        with contextlib.closing(opened):
+            yield from opened
+
+    def _records(self, transaction: Any) -> Iterator[Any]:
+        yield from (records := iter(transaction))
+        if records._pos != records._tend:
+            raise MigrationError(f"{self._path} is damaged at byte {records._pos}")
+
+    def _last_committed(self) -> int:
+        """A transaction begins with its serial, length and status, and ends with its length."""
+        with self._path.open("rb") as file:
+            end = file.seek(0, os.SEEK_END)
+            while end > len(packed_version):
+                length = id_of(os.pread(file.fileno(), 8, max(0, end - 8)))
+                end -= length + 8
+                head = os.pread(file.fileno(), 17, end) if end >= len(packed_version) else b""
+                serial, stated, status = struct.unpack(">QQc", head.ljust(17, b"\0"))
+                if not stated or stated != length:
+                    raise MigrationError(
+                        f"{self._path} ends in a broken transaction; ZODB repairs that when it"
+                        " next opens the file"
+                    )
+                if status != b"c":  # It has voted, and may yet abort.
+                    return int(serial)
+        return 0
+
+
+class StorageSource(Source):
+    """A client of the old database's server, which downloads blobs unless it shares the folder."""
+
+    def __init__(self, storage: Any, name: str, downloads_blobs: bool) -> None:
+        self._storage = storage
+        self._downloads_blobs = downloads_blobs
+        self.name = name
+        self.last = id_of(storage.lastTransaction())
+
+    def open_blob(self, id: int, serial: int) -> BinaryIO | None:
+        try:
+            path = Path(self._storage.loadBlob(oid_of(id), oid_of(serial)))
+            file = path.open("rb")
+        except (POSKeyError, FileNotFoundError):
+            return None
+        if self._downloads_blobs:
+            path.unlink()
+        return file
+
+    def _transactions(self, first: int, last: int) -> Iterator[Any]:
+        opened = _between_commits(lambda: self._storage.iterator(oid_of(first), oid_of(last)))
+        return (transaction for transaction in opened)
+
+
+class RelStorageSource(StorageSource):
+    def _transactions(self, first: int, last: int) -> Iterator[Any]:
+        """Its iterator lists all its transactions in memory, so each gets a week at most."""
+        span = _DAY
+        while first <= last:
+            end, count = min(max(first + span, _BEFORE_ZODB), last), 0
+            for transaction in super()._transactions(first, end):
+                count += 1
+                yield transaction
+            first, span = end + 1, min(7 * _DAY, span * _TRANSACTIONS_A_LIST // (count + 10_000))
+
+
+def _between_commits(read: Callable[[], T]) -> T:
+    """Finding a place from a FileStorage's end fails, in various ways, while that is written."""
+    for _ in range(100):
+        try:
+            return read()
+        except (MigrationError, ValueError, AttributeError):
+            time.sleep(0.1)
+    return read()

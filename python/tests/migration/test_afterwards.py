@@ -1,0 +1,66 @@
+"""Objects whose serials are not their versions."""
+
+from pathlib import Path
+
+import pytest
+from BTrees.Length import Length
+from cluster import Cluster
+from persistent.mapping import PersistentMapping
+from persistent.timestamp import TimeStamp
+from ZODB.blob import Blob
+from ZODB.POSException import ConflictError, ReadConflictError
+
+from migration.moving import Move
+from winnow_zodb._serials import as_migrated, is_migrated, serial_of
+
+
+def test_an_old_serial_that_is_also_a_tids_keeps_its_time() -> None:
+    for tid in range(1_800_000_000_000_000 - 50_000, 1_800_000_000_000_000 + 50_000):
+        moved = as_migrated(serial_of(tid))
+        assert is_migrated(moved)
+        assert not is_migrated(serial_of(tid))
+        assert TimeStamp(moved).timeTime() == TimeStamp(serial_of(tid)).timeTime()
+
+
+def test_migrated_objects_conflict_merge_and_are_undone(cluster: Cluster, tmp_path: Path) -> None:
+    with Move("file", cluster, tmp_path) as move:
+        old = move.old()
+        old.put(count=Length(), page=PersistentMapping(), file=Blob(b"old"), own=Length())
+        serial = old.root["page"]._p_serial
+        old.db.close()
+        move.run("--finish")
+        first, merging, writing, reading = (move.new(cache_size=0) for _ in range(4))
+        assert not first.db.undoLog()
+
+        with first.manager:
+            first.root["page"]._p_activate()
+            first.connection.readCurrent(first.root["page"])
+            first.root["own"].change(1)
+        with first.manager, first.root["file"].open("a") as file:
+            file.write(b" and new")
+            first.root["count"].change(1)
+            first.root["page"]["by"] = "first"
+        edit = first.db.undoLog()[0]["id"]
+        merging.root["count"].change(10)
+        merging.manager.commit()
+        writing.root["page"]["by"] = "another"
+        with pytest.raises(ConflictError):
+            writing.manager.commit()
+        assert Path(reading.root["file"].committed()).read_bytes() == b"old"
+        assert not reading.root["page"]
+        reading.connection.readCurrent(reading.root["page"])
+        reading.root["own"].change(1)
+        with pytest.raises(ReadConflictError):
+            reading.manager.commit()
+
+        oid, storage = first.root["page"]._p_oid, first.db.storage
+        newer, older = (it["tid"] for it in storage.history(oid, 9))
+        assert older == as_migrated(serial)
+        assert storage.loadBefore(oid, newer) == (storage.loadSerial(oid, older), older, newer)
+
+        with first.manager as transaction:
+            first.db.undo(edit, transaction)
+        root = move.new().root
+        assert (root["count"](), dict(root["page"])) == (10, {})
+        assert root["page"]._p_serial > newer
+        assert Path(root["file"].committed()).read_bytes() == b"old"
