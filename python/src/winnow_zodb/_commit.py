@@ -50,6 +50,7 @@ class Commit:
         self._uploads: list[int] = []
         self._vote = Vote(self.writes.keys(), self.checks.keys(), self._prepare)
         self._request_id = ""
+        self._history = ""
         self._parts: list[int] = []
         self._rebased: set[int] = set()
         self._cleanup = contextlib.ExitStack()
@@ -82,7 +83,7 @@ class Commit:
         self._cleanup.callback(votes.remove, self._vote)
         votes.add(self._vote)
         # Only now, since a recovery that keeps the prepare also keeps all that came before it.
-        self._reader.refuse_lost_snapshot()
+        self._reader.refuse_lost_snapshot(self._history)
         self.voted = True
         return self._merged
 
@@ -154,7 +155,7 @@ class Commit:
         try:
             if not self._request_id:
                 self._begin_request()
-            conflicts = self._prepare().conflicts
+            reply = self._prepare()
         except (winnow.ReclaimedError, winnow.DanglingReferenceError) as error:
             self._reader.refuse_lost_snapshot()
             self._database.refuse_reclaimed(error.ids)
@@ -164,8 +165,9 @@ class Commit:
             self._unlock()
             self._resolve(read_all(self._client, error.ids, self._client.read([])))
             return list(error.ids) or [winnow.ROOT]
-        self._resolve(conflicts)
-        return [it.id for it in conflicts]
+        self._history = reply.history
+        self._resolve(reply.conflicts)
+        return [it.id for it in reply.conflicts]
 
     def _resolve(self, newest: Iterable[api.StoredObject]) -> None:
         for theirs in newest:

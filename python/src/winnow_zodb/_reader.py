@@ -73,10 +73,11 @@ class Reader:
             lacking = [id for id in set(ids) if not self._cache.get(id, view)]
             self._keep(read_all(self._client, lacking, view.snapshot), view)
 
-    def refuse_lost_snapshot(self) -> None:
+    def refuse_lost_snapshot(self, history: str = "") -> None:
         """Raises `SnapshotTooOldError` if a recovery may have lost commits that the view showed.
-        Within one history none is lost, so there a transaction may outlast the window."""
-        if self._view and self._client.read([]).history != self._view.snapshot.history:
+        Within one history none is lost, so there a transaction may outlast the window.
+        Giving the present history saves a call."""
+        if self._view and (history or self._client.read([]).history) != self._view.snapshot.history:
             self._client.read([], at=self._view.snapshot)
 
     def committed(self, writes: dict[int, api.Write], tid: int) -> None:

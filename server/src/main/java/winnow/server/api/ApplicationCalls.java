@@ -227,16 +227,19 @@ final class ApplicationCalls {
                 Api.Transaction own = transactionOf(content);
                 return lanes.run(database -> database.prepare(own, parts, lease, room));
               })
-          .thenCompose(vote -> reply(vote, exchange));
+          .thenCompose(vote -> reply(vote, "", exchange));
     }
     return largeCommits
         .admit(
             content,
             () -> {
               Api.Transaction transaction = transactionOf(content);
-              return lanes.run(database -> database.prepare(transaction, lease));
+              return lanes.run(
+                  database ->
+                      database.named(
+                          () -> database.prepare(transaction, lease), _ -> Long.MAX_VALUE));
             })
-        .thenCompose(vote -> reply(vote, exchange));
+        .thenCompose(vote -> reply(vote.answer(), vote.history().text(), exchange));
   }
 
   private CompletableFuture<StageReply> stage(StageRequest request) {
@@ -262,11 +265,12 @@ final class ApplicationCalls {
                     .build());
   }
 
-  private CompletableFuture<HttpResponse> reply(Api.Vote vote, Call.Exchange exchange) {
+  private CompletableFuture<HttpResponse> reply(
+      Api.Vote vote, String history, Call.Exchange exchange) {
     PrepareReply.Builder reply = PrepareReply.newBuilder();
     return switch (vote) {
       case Api.Prepared(long remainingMs) ->
-          exchange.encode(reply.setLeaseMs((int) remainingMs).build());
+          exchange.encode(reply.setLeaseMs((int) remainingMs).setHistory(history).build());
       case Api.Finished(long tid) -> exchange.encode(reply.setTid(tid).build());
       case Api.Conflicts(long[] ids) -> conflicts(ids, exchange);
     };
