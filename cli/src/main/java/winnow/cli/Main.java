@@ -29,6 +29,7 @@ import winnow.cli.operator.ResumeCommand;
 import winnow.cli.operator.StatusCommand;
 import winnow.cli.operator.SweepCommand;
 import winnow.cli.operator.UndoCommand;
+import winnow.cli.operator.UpgradeCommand;
 import winnow.platform.NativeLibraries;
 import winnow.server.node.Durations;
 import winnow.server.node.GivenPaths;
@@ -45,6 +46,7 @@ import winnow.server.node.GivenPaths;
       UpCommand.class,
       SimulateCommand.class,
       DownCommand.class,
+      UpgradeCommand.class,
       NodeCommand.class,
       StatusCommand.class,
       AuditCommand.class,

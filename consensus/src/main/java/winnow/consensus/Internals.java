@@ -9,6 +9,14 @@ import java.lang.reflect.Method;
 final class Internals {
   private Internals() {}
 
+  static Class<?> type(String name) {
+    try {
+      return Class.forName(name);
+    } catch (ClassNotFoundException e) {
+      throw new LinkageError("this version of Ratis has no " + name, e);
+    }
+  }
+
   static Method method(Class<?> type, String name, Class<?>... parameters) {
     try {
       Method method = type.getDeclaredMethod(name, parameters);

@@ -2,6 +2,7 @@ package winnow.consensus;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.lang.reflect.Method;
 import java.net.BindException;
 import java.util.Objects;
 import java.util.Optional;
@@ -30,6 +31,12 @@ import winnow.runtime.Unavailable;
  * by Ratis after an error, its methods throw {@link Unavailable}.
  */
 final class OpenLog implements Closeable {
+  private static final Method CHANGE_TO_CANDIDATE =
+      Internals.method(
+          Internals.type("org.apache.ratis.server.impl.RaftServerImpl"),
+          "changeToCandidate",
+          boolean.class);
+
   private final Events events;
   private final Appends appends;
   private final RaftStateMachine delivery;
@@ -222,6 +229,21 @@ final class OpenLog implements Closeable {
     endTerm(term());
     gate.abstain();
     return true;
+  }
+
+  /** Blocks. Does what a follower does when its leader has been silent, with the pre-vote. */
+  boolean stand() {
+    synchronized (division) {
+      if (!isAlive() || !division.getInfo().isFollower()) {
+        return false;
+      }
+      try {
+        CHANGE_TO_CANDIDATE.invoke(division, false);
+        return true;
+      } catch (ReflectiveOperationException e) {
+        throw new Unavailable("this member cannot stand for election: " + e);
+      }
+    }
   }
 
   void redialSilentFollowers() {

@@ -24,7 +24,9 @@ import winnow.consensus.restart.Losses;
 import winnow.consensus.restart.MemberCalls;
 import winnow.consensus.restart.Participant;
 import winnow.consensus.restart.RestartRule;
+import winnow.consensus.restart.Succession;
 import winnow.model.log.LedgerRecord;
+import winnow.model.message.Request;
 import winnow.runtime.Addressing;
 import winnow.runtime.Consensus;
 import winnow.runtime.Consensus.Place;
@@ -131,6 +133,12 @@ public final class RatisConsensus implements Consensus, Closeable {
     saved = from;
     databaseOf = listener::databaseOf;
     rule.start();
+    network.serve(
+        MemberCalls.Stand.class,
+        _ -> {
+          Blocking.await(loop, log()::stand);
+          return new Request.Done();
+        });
     network.serve(MemberCalls.GetNewestEntry.class, _ -> newest(Optional::of).orElse(new byte[0]));
     network.serve(
         MemberCalls.GetNewestCut.class,
@@ -294,6 +302,25 @@ public final class RatisConsensus implements Consensus, Closeable {
   @Override
   public void handOver() {
     Blocking.await(loop, log()::handOver);
+  }
+
+  /** Passes the lead on, if this member has it, and then runs {@code done}. Any thread may call. */
+  public void retire(Runnable done) {
+    loop.execute(() -> loop.fork(this::passOnTheLead).whenDone(done));
+  }
+
+  private boolean passOnTheLead() {
+    OpenLog open = log();
+    boolean leads = open.leads(open.term());
+    if (leads) {
+      new Succession(loop, network, settings.self(), settings.members())
+          .passOn(
+              () -> {
+                handOver();
+                return open.term();
+              });
+    }
+    return leads;
   }
 
   @Override

@@ -16,6 +16,10 @@ public final class MemberCalls {
   @RequestId(0x555b1585c91e2e10L)
   public record Fence(long term, long epochAbove) implements Request<MemberStatus> {}
 
+  /** Asks a follower to stand for election now, since the leader has stepped down. */
+  @RequestId(0x6c1e93b7a40fd258L)
+  public record Stand() implements Request<Request.Done> {}
+
   /** Asks a leader to commit a fresh entry. */
   @RequestId(0xf6d748d4967b5becL)
   public record Vouch() implements Request<Place> {}

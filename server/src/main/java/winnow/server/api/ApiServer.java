@@ -32,10 +32,12 @@ public final class ApiServer implements AutoCloseable {
 
   private final Server server;
   private final Bulk bulk;
+  private final Budget budget;
 
-  private ApiServer(Server server, Bulk bulk) {
+  private ApiServer(Server server, Bulk bulk, Budget budget) {
     this.server = server;
     this.bulk = bulk;
+    this.budget = budget;
   }
 
   /** Returns once the port is open. A taken one is an {@link UncheckedIOException}. */
@@ -62,7 +64,7 @@ public final class ApiServer implements AutoCloseable {
     WebPage.serveOn(builder, others);
     builder.service(Pipes.PATH, new Pipes(application, tokens, budget, others, metrics));
     builder.serviceUnder("/", new CallService(calls, tokens, budget, others, bulk, metrics));
-    ApiServer api = new ApiServer(builder.build(), bulk);
+    ApiServer api = new ApiServer(builder.build(), bulk, budget);
     try {
       api.server.start().join();
     } catch (CompletionException e) {
@@ -77,6 +79,12 @@ public final class ApiServer implements AutoCloseable {
 
   public int port() {
     return server.activeLocalPort();
+  }
+
+  /** Closes the port, and answers the clients that are connected until they have gone elsewhere. */
+  public void drain(Duration patience) {
+    budget.departure().leave(budget::calls, patience);
+    close();
   }
 
   /** Gives the calls that are under way a moment to finish. */
@@ -104,7 +112,8 @@ public final class ApiServer implements AutoCloseable {
             .requestAutoAbortDelayMillis(-1)
             .requestTimeout(Duration.ofMinutes(2))
             .idleTimeout(Duration.ofHours(1))
-            .bossGroupFactory(name -> new AcceptingThread(name, budget.maxConnections()))
+            .bossGroupFactory(
+                name -> new AcceptingThread(name, budget.maxConnections(), budget.departure()))
             .http2MaxStreamsPerConnection(HTTP2_STREAMS)
             .http1MaxChunkSize(Budget.BULKY_BYTES)
             .http2InitialConnectionWindowSize(2 * HTTP2_WINDOW_BYTES)

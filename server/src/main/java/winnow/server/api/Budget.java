@@ -6,6 +6,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import winnow.runtime.Heap;
 import winnow.server.api.clients.ClientConnection;
+import winnow.server.api.clients.Departure;
 import winnow.server.api.clients.OtherRequests;
 
 /**
@@ -32,6 +33,7 @@ final class Budget {
   private final int maxPipes = withinHeap(MAX_PIPES);
   private final long maxBytes;
   private final ClientConnection.Patience patience;
+  private final Departure departure = new Departure();
   private final AtomicLong refusals = new AtomicLong();
   private final AtomicInteger calls = new AtomicInteger();
   private final AtomicInteger pipes = new AtomicInteger();
@@ -97,6 +99,10 @@ final class Budget {
       throw Rejection.unavailable("the gateway is overloaded, with %,d %s".formatted(most, what));
     }
     return new Share(open);
+  }
+
+  Departure departure() {
+    return departure;
   }
 
   int calls() {

@@ -80,6 +80,7 @@ final class CallService implements HttpService {
   @SuppressWarnings("FutureReturnValueIgnored") // Closing a share cannot fail.
   public HttpResponse serve(ServiceRequestContext context, HttpRequest request) {
     long start = System.nanoTime();
+    budget.departure().sendsAway(context);
     Encoding encoding = encodingOf(request.headers());
     Call call;
     Budget.Share share;

@@ -90,6 +90,9 @@ final class Pipe implements Subscriber<HttpObject> {
       } catch (Rejection rejection) {
         end(GrpcEncoding.trailers(rejection));
       }
+      if (calls.budget().departure().sendsAway(context)) {
+        end(GrpcEncoding.trailers(Rejection.unavailable("the gateway is stopping; use another")));
+      }
     }
     proceed();
   }

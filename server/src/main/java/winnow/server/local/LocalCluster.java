@@ -178,6 +178,19 @@ public final class LocalCluster {
         });
   }
 
+  /** Asks the node to stop, starts it again, and does not wait for it. */
+  void restart(Layout.Slot slot) {
+    exclusively(
+        () -> {
+          Processes.stop(process(slot.name()).stream().toList());
+          return launch(Layout.read(dir), List.of(slot));
+        });
+  }
+
+  Readiness readiness() {
+    return new Readiness(file().gateways(), Secret.read(dir.resolve(Secret.FILE)));
+  }
+
   /** Stops every node, and returns how many were running. The data stays. */
   public int down() {
     return exclusively(
@@ -256,7 +269,7 @@ public final class LocalCluster {
 
   private Readiness awaitReady(Map<Layout.Slot, ProcessHandle> launched) {
     ClusterFile file = file();
-    Readiness cluster = new Readiness(file.gateways(), Secret.read(dir.resolve(Secret.FILE)));
+    Readiness cluster = readiness();
     if (!Processes.within(
         COMMITS_LIMIT, () -> processes.haveStarted(launched) && cluster.takesCommits())) {
       throw new SetupFailure(

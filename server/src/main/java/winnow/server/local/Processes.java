@@ -1,5 +1,6 @@
 package winnow.server.local;
 
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.File;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import winnow.platform.Folders;
 import winnow.platform.SetupFailure;
@@ -47,6 +49,14 @@ final class Processes {
       }
     }
     return found;
+  }
+
+  /** Every node's process. Throws if one has stopped. */
+  Map<Layout.Slot, ProcessHandle> requireRunning(Layout layout) {
+    Map<String, ProcessHandle> running = running(layout);
+    return Maps.toMap(
+        layout.slots(),
+        slot -> Optional.ofNullable(running.get(slot.name())).orElseThrow(() -> lastWords(slot)));
   }
 
   /** Any user can start a process with a node's command line. */

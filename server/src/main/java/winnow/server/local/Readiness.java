@@ -50,8 +50,33 @@ final class Readiness {
 
   /** Whether the ledger knows so many nodes, and all is up and caught up. */
   boolean healthy(int nodes) {
-    status = ask(gateways.getFirst() + "/v1/status", "").orElse(status);
+    if (!givesStatus()) {
+      return false;
+    }
+    obstacle =
+        "it knows "
+            + status.path("nodes").size()
+            + " nodes, and reports "
+            + status.path("blockers");
     return status.path("healthy").asBoolean() && status.path("nodes").size() >= nodes;
+  }
+
+  /** Whether some gateway gives the status. */
+  boolean givesStatus() {
+    Optional<JsonNode> reply =
+        gateways.stream().flatMap(gateway -> ask(gateway + "/v1/status", "").stream()).findFirst();
+    status = reply.orElse(status);
+    return reply.isPresent();
+  }
+
+  /** From the last status. */
+  String leader() {
+    return status.path("leader").asText();
+  }
+
+  /** From the last status; 0 from a release that has none. */
+  int clusterVersion() {
+    return status.path("clusterVersion").asInt();
   }
 
   private static boolean awaitsImport(JsonNode reply) {

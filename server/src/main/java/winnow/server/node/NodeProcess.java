@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.consensus.RatisConsensus;
@@ -35,7 +36,6 @@ import winnow.platform.net.Transport;
 import winnow.platform.security.Identity;
 import winnow.platform.security.Secret;
 import winnow.replica.Peers;
-import winnow.replica.Replicas;
 import winnow.runtime.Disk;
 import winnow.runtime.Host;
 import winnow.runtime.Loop;
@@ -43,7 +43,8 @@ import winnow.server.api.ApiServer;
 
 /**
  * One node, as a process. A node must survive a crash at any moment, so that is also how it stops.
- * A store only saves first, so that its folder can be salvaged without the ledger.
+ * A store only saves first, so that its folder can be salvaged without the ledger. To spare clients
+ * a wait, a leader passes the lead on, and a gateway finishes its calls.
  */
 public final class NodeProcess {
   /** Part of the line that a node prints once it has started. */
@@ -54,6 +55,8 @@ public final class NodeProcess {
   private static final int LOG_PATIENCE_SECONDS = 2;
   private static final long BALLAST_CHECK_MS = 1_000;
   private static final Duration LAST_SAVE = Duration.ofSeconds(10);
+  private static final Duration HAND_OVER = Duration.ofSeconds(4);
+  private static final Duration LAST_CALLS = Duration.ofSeconds(3);
 
   private final NodeSettings node;
   private final Secret secret;
@@ -156,7 +159,11 @@ public final class NodeProcess {
     switch (node.role()) {
       case LEDGER -> startLedger(host, peers);
       case RELAY -> Roles.startRelay(host, peers);
-      case STORE -> saveAtExit(Roles.startStore(host, peers));
+      case STORE ->
+          atExit(
+              Roles.startStore(host, peers)::saveAll,
+              LAST_SAVE,
+              "The node stops before it has saved; the ledger has the rest.");
       case COLLECTOR -> Roles.startCollector(host, peers);
       case GATEWAY -> startGateway(host, peers);
     }
@@ -191,16 +198,20 @@ public final class NodeProcess {
     }
   }
 
-  private static void saveAtExit(Replicas replicas) {
-    Runnable save =
+  /**
+   * Starts the work when the process is told to stop, and waits until it reports that it is done.
+   */
+  private static void atExit(Consumer<Runnable> work, Duration patience, String otherwise) {
+    Runnable hook =
         () -> {
-          CountDownLatch saved = new CountDownLatch(1);
-          replicas.saveAll(saved::countDown);
-          if (!Uninterruptibles.awaitUninterruptibly(saved, LAST_SAVE)) {
-            System.err.println("The node stops before it has saved; the ledger has the rest.");
+          CountDownLatch done = new CountDownLatch(1);
+          work.accept(done::countDown);
+          if (!Uninterruptibles.awaitUninterruptibly(done, patience)) {
+            System.err.println(otherwise);
           }
+          NodeLog.flush(LOG_PATIENCE_SECONDS);
         };
-    Runtime.getRuntime().addShutdownHook(new Thread(save));
+    Runtime.getRuntime().addShutdownHook(new Thread(hook));
   }
 
   private void startLedger(Host host, Peers peers) {
@@ -218,7 +229,11 @@ public final class NodeProcess {
         host,
         peers,
         new Founding(node.partitions(), node.grace().toMillis(), node.stores(), node.collectors()),
-        (loop, network) -> new RatisConsensus(loop, network, host.addressing(), raft));
+        (loop, network) -> {
+          RatisConsensus consensus = new RatisConsensus(loop, network, host.addressing(), raft);
+          atExit(consensus::retire, HAND_OVER, "The node stops before another has taken the lead.");
+          return consensus;
+        });
   }
 
   private void startGateway(Host host, Peers peers) {
@@ -236,8 +251,7 @@ public final class NodeProcess {
                     .map(own -> new ApiServer.Tls(own.keys()))
                     .orElse(null)),
             Roles.startGateway(host, peers));
-    // Only a courtesy to the clients whose calls are under way.
-    Runtime.getRuntime().addShutdownHook(new Thread(api::close));
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> api.drain(LAST_CALLS)));
   }
 
   /** After an unexpected failure the state in memory is in doubt, so nothing more may run. */

@@ -16,8 +16,9 @@ import winnow.platform.net.ConnectionLimit;
  */
 public final class AcceptingThread extends MultiThreadIoEventLoopGroup {
   private final int mostConnections;
+  private final Departure departure;
 
-  public AcceptingThread(String name, int mostConnections) {
+  public AcceptingThread(String name, int mostConnections, Departure departure) {
     super(
         1,
         ThreadFactories.newEventLoopThreadFactory(name, false),
@@ -25,11 +26,13 @@ public final class AcceptingThread extends MultiThreadIoEventLoopGroup {
             ? EpollIoHandler.newFactory()
             : NioIoHandler.newFactory());
     this.mostConnections = mostConnections;
+    this.departure = departure;
   }
 
   @Override
   public ChannelFuture register(Channel listener) {
     listener.pipeline().addFirst(ConnectionLimit.forClients(listener, mostConnections));
+    departure.listensOn(listener);
     return super.register(listener);
   }
 }

@@ -1,0 +1,59 @@
+package winnow.consensus.restart;
+
+import com.google.common.collect.Maps;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import winnow.model.message.Request;
+import winnow.runtime.Loop;
+import winnow.runtime.Network;
+
+/**
+ * Passes the lead on from a member that is about to stop, so that no one waits for a timeout.
+ *
+ * <p>Raft's own transfer skips the pre-vote, which the restart rule needs. This only ends the term
+ * and starts an ordinary election early. Both may happen at any time, so a failure here costs
+ * nothing but the usual wait.
+ */
+public record Succession(Loop loop, Network network, String self, List<String> members) {
+  private static final Logger LOG = LoggerFactory.getLogger(Succession.class);
+  private static final long CALL_MS = 500;
+  private static final long PATIENCE_MS = 3_000;
+  private static final long POLL_MS = 20;
+
+  /**
+   * In a fiber. Returns once another member leads, since this one's vote may be needed until then.
+   *
+   * @param stepDown ends this member's term, and gives the next
+   */
+  public void passOn(LongSupplier stepDown) {
+    List<String> others = members.stream().filter(member -> !member.equals(self)).toList();
+    List<String> heirs =
+        List.copyOf(
+            Maps.filterValues(ask(others, new MemberCalls.Ask()), MemberStatus::proven).keySet());
+    if (heirs.isEmpty()) {
+      return;
+    }
+    // A follower gives no vote while it believes in a leader.
+    Map<String, MemberStatus> fenced = ask(heirs, new MemberCalls.Fence(stepDown.getAsLong(), 0));
+    fenced.entrySet().stream()
+        .max(Map.Entry.comparingByValue(Comparator.comparingLong(heir -> heir.last().index())))
+        .ifPresent(
+            heir -> network.call(heir.getKey(), new MemberCalls.Stand(), PATIENCE_MS).await());
+    long deadline = loop.millis() + PATIENCE_MS;
+    while (loop.millis() < deadline) {
+      if (ask(heirs, new MemberCalls.Ask()).values().stream().anyMatch(MemberStatus::leading)) {
+        LOG.info("this member has passed the lead on");
+        return;
+      }
+      loop.sleep(POLL_MS);
+    }
+  }
+
+  private Map<String, MemberStatus> ask(List<String> asked, Request<MemberStatus> question) {
+    return MemberPoll.take(network, members, asked, question, CALL_MS).answers();
+  }
+}

@@ -1,0 +1,142 @@
+package winnow.server.local;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import winnow.model.Role;
+import winnow.model.codec.Codec;
+import winnow.platform.SetupFailure;
+import winnow.runtime.ClusterVersion;
+import winnow.server.node.Durations;
+
+/**
+ * Restarts a local cluster's nodes one at a time, on this program, while commits go on. A node is
+ * stopped only while the cluster is healthy. Whatever cannot be done throws {@link SetupFailure},
+ * and leaves the other nodes running.
+ */
+public final class RollingRestart {
+  private static final Duration ANSWER_LIMIT = Duration.ofMinutes(1);
+  private static final Duration HEALTH_LIMIT = Duration.ofMinutes(10);
+
+  /**
+   * A copy counts as healthy while it is still a little behind, so it gets this long to close up.
+   */
+  private static final Duration SETTLING = Duration.ofSeconds(1);
+
+  /** Those that no commit waits for go first, so a program that does not start harms least. */
+  private static final List<Role> ORDER =
+      List.of(Role.COLLECTOR, Role.STORE, Role.RELAY, Role.LEDGER, Role.GATEWAY);
+
+  private final LocalCluster cluster;
+  private final Processes processes;
+  private final Consumer<String> notes;
+
+  /** {@code notes} gets a line for each step. */
+  public RollingRestart(LocalCluster cluster, Consumer<String> notes) {
+    this.cluster = cluster;
+    this.processes = new Processes(cluster.dir());
+    this.notes = notes;
+  }
+
+  /**
+   * Starts the nodes that are not running, and then restarts those others whose names are wanted.
+   */
+  public void restart(Predicate<String> wanted) {
+    try (FileChannel lock =
+        FileChannel.open(
+            cluster.dir().resolve(".rolling"),
+            StandardOpenOption.CREATE,
+            StandardOpenOption.WRITE)) {
+      if (lock.tryLock() == null) {
+        throw new SetupFailure("another command is restarting this cluster's nodes. Wait for it.");
+      }
+      restartInTurn(wanted);
+    } catch (IOException e) {
+      throw new SetupFailure("cannot lock " + cluster.dir() + ": " + e, e);
+    }
+  }
+
+  private void restartInTurn(Predicate<String> wanted) {
+    Layout layout = Layout.read(cluster.dir());
+    Set<String> running = processes.running(layout).keySet();
+    if (layout.of(Role.GATEWAY).stream().map(Layout.Slot::name).noneMatch(running::contains)) {
+      throw new SetupFailure(
+          "none of the cluster's gateways is running. Start it with 'winnow up'.");
+    }
+    requireCompatible();
+    List<Layout.Slot> waiting = new ArrayList<>();
+    for (Layout.Slot slot : layout.slots()) {
+      if (!running.contains(slot.name())) {
+        notes.accept("Starting " + slot.name() + ", which was not running.");
+        cluster.start(slot.name());
+      } else if (wanted.test(slot.name())) {
+        waiting.add(slot);
+      }
+    }
+    String leader = awaitHealthy(layout);
+    while (!waiting.isEmpty()) {
+      Layout.Slot slot = next(waiting, leader);
+      waiting.remove(slot);
+      boolean alone =
+          layout.of(slot.role()).size() == 1
+              && slot.role() != Role.COLLECTOR
+              && slot.role() != Role.RELAY;
+      notes.accept(
+          "Restarting " + slot.name() + (alone ? ". It is the only one, so commits wait." : "."));
+      cluster.restart(slot);
+      leader = awaitHealthy(layout);
+    }
+  }
+
+  /** The leader is the last of its role, so that the lead moves only once. */
+  private static Layout.Slot next(List<Layout.Slot> waiting, String leader) {
+    return Collections.min(
+        waiting,
+        Comparator.<Layout.Slot>comparingInt(slot -> ORDER.indexOf(slot.role()))
+            .thenComparing(slot -> slot.name().equals(leader)));
+  }
+
+  private void requireCompatible() {
+    Readiness gateways = cluster.readiness();
+    if (!Processes.within(ANSWER_LIMIT, gateways::givesStatus)) {
+      throw new SetupFailure("no node was restarted, because " + gateways.obstacle());
+    }
+    if (gateways.clusterVersion() == 0) {
+      throw new SetupFailure(
+          "the cluster runs a release before 0.3.0, whose nodes cannot work with this one's. Upgrade it with 'winnow down' and 'winnow up'.");
+    }
+    if (gateways.clusterVersion() > Codec.SCHEMA) {
+      throw new SetupFailure(
+          new ClusterVersion.ProgramTooOld(gateways.clusterVersion()).getMessage() + ".");
+    }
+  }
+
+  /** Returns the leader's name. */
+  private String awaitHealthy(Layout layout) {
+    Readiness gateways = cluster.readiness();
+    Map<Layout.Slot, ProcessHandle> nodes = processes.requireRunning(layout);
+    BooleanSupplier healthy =
+        () ->
+            processes.haveStarted(nodes)
+                && gateways.takesCommits()
+                && gateways.healthy(layout.slots().size());
+    BooleanSupplier staysHealthy =
+        () -> healthy.getAsBoolean() && !Processes.within(SETTLING, () -> !healthy.getAsBoolean());
+    if (!Processes.within(HEALTH_LIMIT, staysHealthy)) {
+      throw new SetupFailure(
+          "the cluster is not healthy after %s, so no further node is restarted: %s. Run the command again once 'winnow status' says that it is."
+              .formatted(Durations.format(HEALTH_LIMIT), gateways.obstacle()));
+    }
+    return gateways.leader();
+  }
+}
