@@ -76,9 +76,10 @@ class FormatsTest {
       Path zip = Files.createDirectories(Fixture.FOLDER).resolve(name + ".zip");
       assertThat(zip).doesNotExist();
       FixtureWriter.write(Path.of(System.getProperty("java.io.tmpdir")), zip);
+      ReleasedFormsTest.freeze(name);
     }
     try (Stream<Path> zips = Files.list(Fixture.FOLDER)) {
-      return zips.sorted().toList();
+      return zips.filter(file -> file.toString().endsWith(".zip")).sorted().toList();
     }
   }
 

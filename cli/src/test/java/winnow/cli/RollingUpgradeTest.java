@@ -46,12 +46,8 @@ class RollingUpgradeTest {
   void noCommitFailsAndAPendingSweepSurvives() throws Exception {
     NextRelease next = new NextRelease(Files.createDirectory(folder.resolve("next")));
     LocalCluster.Options options =
-        TestCluster.smallest()
-            .ledgers(3)
-            .stores(2)
-            .collectors(2)
-            .gateways(2)
-            .grace(Duration.ofSeconds(2));
+        TestCluster.smallest().ledgers(3).stores(2).gateways(2).grace(Duration.ofSeconds(2));
+
     try (TestCluster cluster = TestCluster.throwaway(folder, options);
         ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       WinnowClient client = cluster.client();
@@ -83,7 +79,8 @@ class RollingUpgradeTest {
 
   private static void goForwardAndBack(TestCluster cluster, NextRelease next) throws Exception {
     Path dir = cluster.local().dir();
-    assertThat(next.run("upgrade", "--dir", dir).succeeded()).contains("--finalize");
+    assertThat(next.run("upgrade", "--dir", dir, "--timeout=2m").succeeded())
+        .contains("--finalize");
     awaitVersions(cluster, OLD, NEW);
 
     SharedCluster.Output back = command("upgrade", "--dir", dir, "--timeout=2m");

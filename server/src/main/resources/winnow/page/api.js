@@ -2,7 +2,7 @@
 
 /**
  * @typedef {{name: string, address: string, up: boolean, draining: boolean, copies: number,
- *   serving: number, freeBytes: string, counters: Record<string, string>}} ClusterNode
+ *   serving: number, version: string, freeBytes: string, counters: Record<string, string>}} ClusterNode
  * @typedef {{id: string, objects: string, ageMs: string, sealed: boolean,
  *   awaitsApproval: boolean, dueInMs: string, top: string}} Sweep
  * @typedef {{commit: string, top: string, objects: string, counted: boolean, dueInMs: string,

@@ -77,13 +77,15 @@ function show({ nodes, ...status }) {
   byId("charts").replaceChildren(...charts(samples, true));
 
   const troubledFirst = [...nodes].sort((a, b) => Number(isWell(a)) - Number(isWell(b)));
-  fill("nodes", ["node", "address", "state", "copies", "used", "free"], troubledFirst, (node) => [
+  const nodeColumns = ["node", "address", "state", "copies", "used", "free", "version"];
+  fill("nodes", nodeColumns, troubledFirst, (node) => [
     node.name,
     node.address,
     nodeState(node, status.leader),
     node.copies ? `${node.serving} of ${node.copies}` : "",
     usedBytes.has(node.name) ? bytes(usedBytes.get(node.name) ?? 0) : "not known",
     node.up ? bytes(node.freeBytes) : "not known",
+    node.version,
   ]);
   fill("detaches", ["commit", "top", "objects", "state"], status.detaches, (detach) => [
     detach.foundByRebuild ? "not known" : detach.commit,

@@ -1,16 +1,21 @@
 package winnow.cli.operator;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.PrintWriter;
+import java.time.Duration;
 import java.util.Set;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import winnow.client.WinnowClient;
+import winnow.client.WinnowException;
 import winnow.model.Release;
 import winnow.model.codec.Codec;
+import winnow.model.message.Heartbeat;
 import winnow.server.local.LocalCluster;
 import winnow.server.local.RollingRestart;
+import winnow.v1.Failure;
 import winnow.v1.StatusReply;
 
 @Command(
@@ -38,7 +43,7 @@ public final class UpgradeCommand extends ClusterCommand {
     }
     if (finalizes) {
       return screen.done(
-          client.operator().finalizeUpgrade(Codec.SCHEMA),
+          raiseVersion(client),
           "The cluster has version " + Codec.SCHEMA + ". Programs that lack it can no longer run.");
     }
     StatusReply status = client.status();
@@ -52,6 +57,27 @@ public final class UpgradeCommand extends ClusterCommand {
                     : "Every node runs this program. It has no newer formats, so there is nothing"
                         + " to finalize."));
     return 0;
+  }
+
+  /** A new leader has yet to hear the nodes, and a backup that was just restarted to report. */
+  private long raiseVersion(WinnowClient client) {
+    long start = System.nanoTime();
+    while (true) {
+      try {
+        return client.operator().finalizeUpgrade(Codec.SCHEMA);
+      } catch (WinnowException e) {
+        if (e.failure().getError() != Failure.Error.INVALID
+            || System.nanoTime() - start > timeout.toNanos()
+            || client.status().getNodesList().stream().anyMatch(UpgradeCommand::isOlder)) {
+          throw e;
+        }
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(Heartbeat.INTERVAL_MS));
+      }
+    }
+  }
+
+  private static boolean isOlder(StatusReply.Node node) {
+    return node.getNewestClusterVersion() != 0 && node.getNewestClusterVersion() < Codec.SCHEMA;
   }
 
   private static Set<String> onThisRelease(StatusReply status) {
