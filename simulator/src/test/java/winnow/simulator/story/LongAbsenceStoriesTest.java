@@ -1,13 +1,13 @@
 package winnow.simulator.story;
 
-import java.util.Collections;
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import winnow.collector.index.CollectorTuning;
