@@ -18,7 +18,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -82,6 +84,38 @@ class ContinuousBackupTest {
   @AfterEach
   void stop() {
     live.close();
+  }
+
+  @Test
+  void editsOfAWideListCostTheLogLittleAndRestoreAtEachTid() throws IOException {
+    client.operator().setGrace(LONG_GRACE);
+    long wide = child(0, "folder");
+    client.update(tx -> tx.write(wide, Collections.nCopies(20_000, 0L), text("folder")));
+    assertThat(backUpOnce().err()).isEmpty();
+    List<Long> children = new ArrayList<>();
+    for (int i = 0; i < 40; i++) {
+      children.add(child(wide, "document"));
+    }
+    long middle = client.update(tx -> tx.unlink(wide, children.get(3)));
+    var then = client.read(wide);
+    client.update(tx -> tx.unlink(wide, 0));
+    child(wide, "last");
+    assertThat(backUpOnce().err()).isEmpty();
+
+    long logBytes = 0;
+    for (Path file : filesIn(folder)) {
+      logBytes += file.getFileName().toString().startsWith("log") ? Files.size(file) : 0;
+    }
+    assertThat(logBytes).isBetween(1L, 60_000L);
+    try (TestCluster earlier = restored("--at", middle)) {
+      assertThat(earlier.client().read(wide).getRefsList()).isEqualTo(then.getRefsList());
+    }
+    try (TestCluster now = restored()) {
+      assertThat(now.client().read(wide).getRefsList())
+          .hasSize(40)
+          .isEqualTo(client.read(wide).getRefsList());
+      assertThat(now.client().read(wide).getData()).isEqualTo(text("folder"));
+    }
   }
 
   @Test

@@ -40,8 +40,6 @@ final class Commits {
   private final NewestPosition newestPosition;
   private final RecentReadCache sightings;
   private final ReplacedRefs replacedRefs;
-  private final SnapshotReads reads;
-  private final EditQueues editQueues;
   private final GatewayTuning tuning;
   private final StallWatch stalls;
 
@@ -54,12 +52,8 @@ final class Commits {
       NewestPosition newestPosition,
       RecentReadCache sightings,
       ReplacedRefs replacedRefs,
-      SnapshotReads reads,
-      EditQueues editQueues,
       StallWatch stalls,
       GatewayTuning tuning) {
-    this.reads = reads;
-    this.editQueues = editQueues;
     this.replacedRefs = replacedRefs;
     this.loop = loop;
     this.cluster = cluster;
@@ -70,16 +64,7 @@ final class Commits {
   }
 
   long commit(Api.Transaction transaction, Purpose purpose) {
-    long sentMs = stalls.earliestSentInOneStallMs();
-    Api.Vote vote =
-        transaction.edits().isEmpty()
-            ? submit(transaction, purpose, sentMs)
-            : editQueues.inTurn(
-                loop,
-                transaction.edits().getFirst().id(),
-                Cluster.DEFAULT_TIMEOUT_MS,
-                () -> submit(transaction, purpose, sentMs));
-    return ((Api.Finished) vote).tid();
+    return ((Api.Finished) submit(transaction, purpose, stalls.earliestSentInOneStallMs())).tid();
   }
 
   Api.Vote prepare(Api.Transaction transaction, Api.Lease lease) {
@@ -199,13 +184,20 @@ final class Commits {
           Refusal refusal = null;
           Request<CommitCalls.Verdict> request;
           try {
-            EditedObjects edited = reads.readEdited(transaction, ReplacedRefs.editedBytes(maxRefs));
+            EditedObjects edited =
+                EditedObjects.find(
+                    loop,
+                    cluster,
+                    tuning,
+                    transaction.edits(),
+                    fresh == null ? 0 : fresh.position(),
+                    ReplacedRefs.editedBytes(maxRefs));
             Api.Transaction resolved = edited.asWrites(transaction);
             Validation validation =
                 fresh == null
                     ? firstValidation(resolved, edited, maxRefs, watch)
                     : finalValidation(resolved, edited, fresh, maxRefs, watch);
-            CommitCalls.Propose proposal = validation.run(key);
+            CommitCalls.Propose proposal = validation.run(key, edited.premises());
             if (!edited.areOfTerm(proposal.term())) {
               throw new Unavailable("the ledger's leader changed");
             }

@@ -45,7 +45,6 @@ public final class Gateway implements Database {
       Cluster cluster,
       RecentReadCache sightings,
       ReplacedRefs replacedRefs,
-      EditQueues editQueues,
       GatewayTuning tuning,
       FeedTuning feedTuning) {
     this.loop = loop;
@@ -55,17 +54,8 @@ public final class Gateway implements Database {
     reads = new SnapshotReads(loop, cluster, newestPosition, sightings, tuning);
     fetches = new Fetches(loop, cluster, newestPosition, reads);
     StallWatch stalls = new StallWatch(loop);
-    commits =
-        new Commits(
-            loop,
-            cluster,
-            newestPosition,
-            sightings,
-            replacedRefs,
-            reads,
-            editQueues,
-            stalls,
-            tuning);
+    commits = new Commits(loop, cluster, newestPosition, sightings, replacedRefs, stalls, tuning);
+
     parts = new Parts(cluster, commits);
     feed = new ChangeFeed(loop, cluster, newestPosition::ask, feedTuning);
     orders = new OrderForwarder(loop, cluster, stalls);

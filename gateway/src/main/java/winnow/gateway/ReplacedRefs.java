@@ -65,7 +65,9 @@ public final class ReplacedRefs {
     }
   }
 
-  /** What a pass may read of the objects that it edits. Their bodies count like references. */
+  /**
+   * What a pass may read of the bodies of the objects that it edits. They count like references.
+   */
   static long editedBytes(long maxRefs) {
     return maxRefs < Api.MAX_REPLACED_REFS ? Long.BYTES * maxRefs : Api.MAX_COMMIT_BYTES;
   }

@@ -107,7 +107,7 @@ public final class Rescues {
   private long putVersionsBack(String requestId, long tid) {
     List<Api.Put> puts =
         database.replacedBy(tid, true).stream()
-            .map(it -> new Api.Put(it.id(), tid, it.refs().middle(), it.body()))
+            .map(it -> new Api.Put(it.id(), tid, it.refs(), it.body()))
             .toList();
     if (puts.isEmpty()) {
       throw new Refusal(

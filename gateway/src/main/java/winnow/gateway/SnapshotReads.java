@@ -133,29 +133,6 @@ final class SnapshotReads {
     return objects;
   }
 
-  /** The newest state of what the transaction edits. */
-  EditedObjects readEdited(Api.Transaction transaction, long maxBytes) {
-    if (transaction.edits().isEmpty()) {
-      return EditedObjects.NONE;
-    }
-    long[] ids = transaction.edits().stream().mapToLong(Api.Edit::id).toArray();
-    NewestPosition.Located located = newestPosition.locate(ids);
-    Newest newest = located.newest();
-    if (located.lastImport().open()) {
-      throw importUnderWay();
-    }
-    try {
-      return new EditedObjects(
-          askStores(ids, newest.lastCommit(), located.settled(), maxBytes, true), newest.end());
-    } catch (Refusal refusal) {
-      throw refusal.code() == Refusal.Code.TOO_LARGE
-          ? new Refusal(
-              Refusal.Code.TOO_LARGE,
-              "the edited objects hold more than " + maxBytes + " bytes; edit fewer at a time")
-          : outlastedTheWindow();
-    }
-  }
-
   private static Unavailable importUnderWay() {
     return new Unavailable("an import is under way; if it has failed, run it again");
   }

@@ -48,8 +48,12 @@ final class Validation {
     this.tuning = tuning;
   }
 
-  /** In a fiber: the proposal for the ledger, or a {@link Refusal}. */
-  CommitCalls.Propose run(RequestKey key) {
+  /**
+   * In a fiber: the proposal for the ledger, or a {@link Refusal}.
+   *
+   * @param edits for the transaction's last writes, which stand for {@link EditedObjects}
+   */
+  CommitCalls.Propose run(RequestKey key, List<CommitCalls.Premise> edits) {
     List<Api.Put> puts = transaction.writes();
     List<Api.Check> checks = transaction.checks();
     long[] expected = expectedIds(transaction);
@@ -76,10 +80,13 @@ final class Validation {
     for (int i = 0; i < puts.size(); i++) {
       Api.Put put = puts.get(i);
       Head head = heads[i];
-      writes.add(
-          put.version() == 0
-              ? Write.creating(put.id(), put.refs(), put.body())
-              : Write.replacing(put.id(), head.refs(), put.refs(), put.body()));
+      if (i >= puts.size() - edits.size()) {
+        writes.add(Write.editing(put.id(), head.refs(), put.refs(), put.body()));
+      } else if (put.version() == 0) {
+        writes.add(Write.creating(put.id(), put.refs(), put.body()));
+      } else {
+        writes.add(Write.replacing(put.id(), head.refs(), put.refs(), put.body()));
+      }
       ReferenceDiff diff = ReferenceDiff.of(put.id(), head.refs(), put.refs());
       added.addElements(added.size(), diff.added());
       drops |= diff.dropped().length > 0;
@@ -117,7 +124,8 @@ final class Validation {
         !shrinks && !relinks,
         relinks && byOperator,
         byOperator,
-        presumesCreates);
+        presumesCreates,
+        edits);
   }
 
   /** The written ids, then the edited, and then the checked. */

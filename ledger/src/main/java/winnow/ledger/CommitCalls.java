@@ -26,6 +26,7 @@ public final class CommitCalls {
    * @param rescues whether it is an operator's re-link, for which a full disk keeps room
    * @param byOperator whether it is any undo or re-link. A lock only puts those off
    * @param presumesCreates whether no store was asked about the ids that it creates
+   * @param edits one for each edit. Those are the commit's last writes
    */
   @RequestId(0xff470730eb8e7b4cL)
   public record Propose(
@@ -38,7 +39,8 @@ public final class CommitCalls {
       boolean grows,
       boolean rescues,
       boolean byOperator,
-      boolean presumesCreates)
+      boolean presumesCreates,
+      List<Premise> edits)
       implements Request<Verdict> {
     public Propose(
         Commit commit,
@@ -48,9 +50,29 @@ public final class CommitCalls {
         long[] versions,
         long[] linked,
         boolean grows) {
-      this(commit, validatedAt, term, expected, versions, linked, grows, false, false, false);
+      this(
+          commit,
+          validatedAt,
+          term,
+          expected,
+          versions,
+          linked,
+          grows,
+          false,
+          false,
+          false,
+          List.of());
     }
   }
+
+  /**
+   * What an edit's validation relied on. It holds for later versions too, if they came from edits
+   * of other ids.
+   *
+   * @param named all ids that the client wanted added or dropped, also where that changes nothing
+   * @param room how many more references the list could take
+   */
+  public record Premise(long[] named, int room) {}
 
   /** A commit that is taken only if none after {@code since} has dropped a reference to the ids. */
   @RequestId(0x0c081159e31104b2L)

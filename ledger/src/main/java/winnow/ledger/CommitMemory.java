@@ -51,6 +51,9 @@ public final class CommitMemory {
   /** What the leader holds while it decides: the record, and the ids that it must watch. */
   public static long weigh(CommitCalls.Propose proposal) {
     long bytes = proposal.commit().bytes() + (long) Long.BYTES * proposal.linked().length;
+    for (CommitCalls.Premise edit : proposal.edits()) {
+      bytes += Write.bytes(edit.named(), 0);
+    }
     return weigh(bytes, proposal.expected().length);
   }
 

@@ -12,7 +12,6 @@ import winnow.collector.index.CollectorTuning;
 import winnow.collector.rebuild.GraphSender;
 import winnow.collector.rebuild.IndexRebuild;
 import winnow.gateway.Database;
-import winnow.gateway.EditQueues;
 import winnow.gateway.Gateway;
 import winnow.gateway.GatewayTuning;
 import winnow.gateway.ReachCheck;
@@ -73,7 +72,7 @@ public final class Roles {
         host,
         new Membership(host, peers),
         new Extended<>(
-            new StoreKind(),
+            new StoreKind(host.heap()),
             replica -> {
               Checkpoints.serve(replica, StoreWitness.attach(replica, StoreKind::view)::forget);
               GraphSender.attach(replica, StoreKind::view);
@@ -113,7 +112,7 @@ public final class Roles {
     GatewayTuning tuning = host.tuning(GatewayTuning.STANDARD);
     RecentReadCache sightings = new RecentReadCache(tuning.cache());
     ReplacedRefs replacedRefs = new ReplacedRefs(host.heap());
-    EditQueues editQueues = new EditQueues();
+
     return IntStream.range(0, host.lanes())
         .<Database>mapToObj(
             lane -> {
@@ -124,7 +123,6 @@ public final class Roles {
                   membership.cluster(loop),
                   sightings,
                   replacedRefs,
-                  editQueues,
                   tuning,
                   host.tuning(FeedTuning.STANDARD));
             })

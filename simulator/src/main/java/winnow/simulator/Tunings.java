@@ -7,6 +7,7 @@ import winnow.ledger.feed.FeedTuning;
 import winnow.ledger.placement.LogPatience;
 import winnow.replica.CopySizes;
 import winnow.replica.ReplicaTuning;
+import winnow.store.ListTuning;
 import winnow.store.StoreTuning;
 
 /**
@@ -157,6 +158,11 @@ final class Tunings {
 
   private static int upTo(Dice dice, int most) {
     return 1 + dice.below(most);
+  }
+
+  static ListTuning lists(Dice dice) {
+    return either(
+        dice, ListTuning.STANDARD, new ListTuning(dice.below(3), 1, upTo(dice, 8), upTo(dice, 2)));
   }
 
   static StoreTuning store(Dice dice) {

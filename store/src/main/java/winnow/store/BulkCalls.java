@@ -5,10 +5,10 @@ import java.util.List;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.Position;
-import winnow.model.log.DroppedLinks;
 import winnow.model.log.Write;
 import winnow.model.message.Request;
 import winnow.model.message.RequestId;
+import winnow.store.objects.OldList;
 
 /** How imports, exports and new copies reach the stores directly. */
 public final class BulkCalls {
@@ -128,16 +128,29 @@ public final class BulkCalls {
   /** {@code next} is where to go on, or -1 at the end. */
   public record Changed(IdSet ids, long next, Position position) {}
 
-  /** Asks for the version that each commit gave an object. The TIDs ascend. */
+  /**
+   * Asks for the version that each commit gave an object. Each object's TIDs ascend. If they stand
+   * together, edits of a wide list cost little.
+   */
   @RequestId(0xe303bc3ee30bb995L)
   public record GetWritten(int partition, long[] ids, long[] tids) implements Request<Written> {}
 
   /**
    * The first {@code answered} of them, in order, less those that have died.
    *
+   * @param edits those that are not among the {@code versions}, in order
    * @param lost as in {@link Objects}
    */
-  public record Written(List<Version> versions, int answered, Position position, IdSet lost) {}
+  public record Written(
+      List<Version> versions, List<Edit> edits, int answered, Position position, IdSet lost) {}
+
+  /**
+   * A version that is given as a change of the one before it, and has the same body.
+   *
+   * @param base the index of the whole version from which this and the earlier such edits lead to
+   *     it
+   */
+  public record Edit(int base, long version, OldList.Change change) {}
 
   /**
    * Asks a copy that has reached {@code need} for the versions from up to a TID that have been
@@ -152,15 +165,9 @@ public final class BulkCalls {
       int partition, long need, long since, long at, Stripe stripe, byte[] from, boolean onlySmall)
       implements Request<OldVersions> {}
 
-  /** {@code refs} turns the references of the version that replaced it into its own. */
+  /** A replaced version, with its references as its row has them. */
   public record OldVersion(
-      long id,
-      long version,
-      long replacedAt,
-      Write.Splice refs,
-      DroppedLinks dropped,
-      int checksum,
-      byte[] body) {}
+      long id, long version, long replacedAt, OldList refs, int checksum, byte[] body) {}
 
   /** {@code next} is empty at the end. */
   public record OldVersions(List<OldVersion> versions, byte[] next, Position position) {}

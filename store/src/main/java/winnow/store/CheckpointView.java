@@ -3,6 +3,7 @@ package winnow.store;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -87,12 +88,21 @@ final class CheckpointView implements StoreView {
     for (var newest : HeaderPage.scan(rows, id -> !reclaimed.contains(id), from.id(), limit)) {
       long id = newest.id();
       long tid = id == from.id() ? Math.max(base, from.afterTid()) : base;
-      StoreView.Header before = tid < newest.version() ? at(tid, newest) : null;
+      StoreView.Header before = null;
       while (tid < newest.version()) {
         if (found.size() == limit || refs >= SCAN_REFS) {
           return new Edits(found, new Place(id, tid));
         }
+        long previous = tid;
         tid = OldVersions.nextWrite(rows, newest, tid);
+        Edit small = smallEditAt(id, tid).orElse(null);
+        if (small != null) {
+          found.add(small);
+          refs += small.diff().added().length + small.diff().dropped().length;
+          before = null;
+          continue;
+        }
+        before = before == null ? at(previous, newest) : before;
         StoreView.Header after = Objects.requireNonNull(at(tid, newest));
         long[] had = before == null ? NO_REFS : before.refs();
         found.add(
@@ -104,6 +114,16 @@ final class CheckpointView implements StoreView {
       next = id == Long.MAX_VALUE ? Place.END : new Place(id + 1, 0);
     }
     return new Edits(found, next);
+  }
+
+  /** Empty unless the version's row says what an edit did. Then no list has to be built. */
+  private Optional<Edit> smallEditAt(long id, long tid) {
+    return OldVersions.replacedAt(rows, id, tid)
+        .flatMap(
+            row ->
+                row.edit()
+                    .map(change -> ReferenceDiff.of(id, change.dropped(), change.added()))
+                    .map(diff -> new Edit(tid, id, false, row.header().body().size(), diff)));
   }
 
   /** Null if the object was created later. */

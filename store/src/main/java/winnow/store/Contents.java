@@ -1,5 +1,6 @@
 package winnow.store;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import winnow.model.log.Write;
 import winnow.replica.Replica;
@@ -7,8 +8,11 @@ import winnow.replica.Rows;
 import winnow.store.freeing.DeadRanges;
 import winnow.store.freeing.Wakeup;
 import winnow.store.objects.Body;
+import winnow.store.objects.EditableLists;
 import winnow.store.objects.Header;
 import winnow.store.objects.Headers;
+import winnow.store.objects.ListEdits;
+import winnow.store.objects.OldList;
 import winnow.store.objects.OldVersions;
 import winnow.store.objects.Superseded;
 import winnow.store.repair.Damage;
@@ -22,6 +26,7 @@ public record Contents(
     Totals totals,
     Headers headers,
     OldVersions oldVersions,
+    ListEdits edits,
     Superseded superseded,
     Segments segments,
     RegionMap space,
@@ -30,18 +35,21 @@ public record Contents(
     Wakeup cleaner,
     Metering metering) {
 
-  static Contents open(Replica replica, StoreTuning tuning) {
+  static Contents open(Replica replica, StoreTuning tuning, EditableLists lists) {
     RegionMap space = new RegionMap(replica.rows());
     Totals totals = new Totals(replica.rows());
     Wakeup cleaner = new Wakeup();
     DeadRanges deaths = new DeadRanges(replica, tuning.cleaning(), cleaner);
     Damage damage = new Damage(replica);
+    Headers headers = new Headers(replica.rows(), totals);
+    OldVersions oldVersions = new OldVersions(replica, totals, deaths, tuning.purging());
     return new Contents(
         tuning,
         replica.rows(),
         totals,
-        new Headers(replica.rows(), totals),
-        new OldVersions(replica, totals, deaths, tuning.purging()),
+        headers,
+        oldVersions,
+        new ListEdits(replica, headers, oldVersions, lists),
         new Superseded(replica.rows(), deaths),
         new Segments(replica, totals, space, damage, tuning.reading()),
         space,
@@ -51,8 +59,21 @@ public record Contents(
         new Metering(replica, tuning.reading().smallAnswerBytes()));
   }
 
+  /** An edit whose list this copy {@link #lacksListOf lacks} is applied as if that were empty. */
   public void write(long tid, Write write) {
-    write(tid, write, segments.append(write.body()));
+    Body body = segments.append(write.body());
+    if (write.isEdit() && !lacksListOf(write.id())) {
+      edits.apply(
+          Objects.requireNonNull(headers.get(write.id())), tid, body, OldList.Change.of(write));
+    } else {
+      write(tid, write, body);
+    }
+  }
+
+  /** Whether a copy that is being filled has yet to get the newest version of an object. */
+  public boolean lacksListOf(long id) {
+    Header newest = headers.get(id);
+    return newest == null || superseded.isInDoubt(newest);
   }
 
   /**
@@ -91,6 +112,7 @@ public record Contents(
   }
 
   void close() {
+    edits.close();
     segments.close();
 
     damage.close();

@@ -33,6 +33,12 @@ public final class Kinds {
   /** By id: the newest references of an object that has too many for its header. */
   public static final char WIDE_REFS = 'w';
 
+  /** By id and a number from 0: an edit of those references, since they were written whole. */
+  public static final char EDITS = 'z';
+
+  /** By id, while a copy is being filled: an object that was edited before its list had come. */
+  public static final char UNKNOWN_LISTS = 'y';
+
   /** By id and the TID that replaced it: a version that snapshots may still read. */
   public static final char OLD_VERSIONS = 'v';
 

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import winnow.model.log.DroppedLinks;
-import winnow.model.log.Write;
 import winnow.model.message.UndoCalls;
 import winnow.model.message.UndoCalls.Earlier;
 import winnow.model.message.UndoCalls.Finding;
@@ -17,6 +16,7 @@ import winnow.replica.MemoryUse;
 import winnow.replica.Replica;
 import winnow.store.Metering.Job;
 import winnow.store.objects.Header;
+import winnow.store.objects.OldList;
 import winnow.store.objects.OldRow;
 import winnow.store.repair.Bodies;
 
@@ -50,14 +50,11 @@ final class ReplacedReads {
         Header header = requireNonNull(contents.at(id, request.tid() - 1));
         withBodies.add(header);
         bytes += header.bytes(replica.rows());
-        versions.add(
-            () ->
-                found(
-                    id, new Write.Splice(0, header.refs(replica.rows()), 0), DroppedLinks.UNKNOWN));
+        versions.add(() -> found(id, header.refs(replica.rows()), DroppedLinks.UNKNOWN));
       } else {
         OldRow old = row.orElseThrow();
         bytes += (long) Long.BYTES * old.middleLength();
-        versions.add(() -> found(id, old.splice(), old.dropped()));
+        versions.add(() -> droppedFrom(id, old.list()));
       }
       if (bytes > request.maxBytes()) {
         return Job.of(new UndoCalls.Replaced(List.of()));
@@ -80,7 +77,11 @@ final class ReplacedReads {
         : Finding.FOUND;
   }
 
-  private static Earlier found(long id, Write.Splice refs, DroppedLinks dropped) {
+  private static Earlier droppedFrom(long id, OldList list) {
+    return found(id, list.droppedIds(), list.dropped());
+  }
+
+  private static Earlier found(long id, long[] refs, DroppedLinks dropped) {
     return new Earlier(id, Finding.FOUND, refs, dropped, new byte[0]);
   }
 

@@ -14,14 +14,17 @@ import winnow.replica.RescueCalls;
 import winnow.runtime.Gauge;
 import winnow.runtime.Network;
 import winnow.store.bulk.ImportReceiver;
+import winnow.store.bulk.ListSource;
 import winnow.store.bulk.ObjectStreamSource;
 import winnow.store.bulk.ReplicaBackfill;
+import winnow.store.bulk.UnknownLists;
 import winnow.store.freeing.Cleaner;
 import winnow.store.freeing.Compaction;
 import winnow.store.freeing.DeadRanges;
 import winnow.store.freeing.Evacuation;
 import winnow.store.freeing.FreeingPlanner;
 import winnow.store.freeing.Purge;
+import winnow.store.objects.EditableLists;
 import winnow.store.objects.OldVersions;
 import winnow.store.repair.Bodies;
 import winnow.store.repair.Damage;
@@ -40,6 +43,7 @@ import winnow.store.repair.Scrub;
 final class Store implements PartitionState<StoreKind.Writes> {
   private final Replica replica;
   private final Contents contents;
+  private final UnknownLists unknownLists;
   private final FreeingPlanner planner;
   private final Purge purge;
   private final ImportReceiver importReceiver;
@@ -54,10 +58,11 @@ final class Store implements PartitionState<StoreKind.Writes> {
   /** A plan takes a header for its object's last, which it may not be while the copy catches up. */
   private boolean planning;
 
-  Store(Replica replica) {
+  Store(Replica replica, EditableLists lists) {
     StoreTuning tuning = replica.tuning(StoreTuning.STANDARD);
     this.replica = replica;
-    contents = Contents.open(replica, tuning);
+    contents = Contents.open(replica, tuning, lists);
+    unknownLists = new UnknownLists(replica, contents);
     planner = new FreeingPlanner(replica, contents);
     purge = new Purge(replica, contents, planner);
     importReceiver = new ImportReceiver(replica, contents);
@@ -77,6 +82,11 @@ final class Store implements PartitionState<StoreKind.Writes> {
     network.serve(StoreCalls.ReadNewest.class, replica.partition(), reads::readNewest);
     network.serve(StoreCalls.ReadWhatFits.class, replica.partition(), reads::readWhatFits);
     network.serve(StoreCalls.Inspect.class, replica.partition(), reads::inspect);
+    network.serve(
+        StoreCalls.TryEdits.class,
+        replica.partition(),
+        new EditTrials(replica, contents, bodies)::answer);
+    new ListSource(replica, contents).serve();
     network.serve(
         UndoCalls.GetReplaced.class,
         replica.partition(),
@@ -99,7 +109,9 @@ final class Store implements PartitionState<StoreKind.Writes> {
 
     files.start();
     Optional<ReplicaBackfill> backfill =
-        replica.filling().map(it -> new ReplicaBackfill(replica, it, contents, purge));
+        replica
+            .filling()
+            .map(it -> new ReplicaBackfill(replica, it, contents, purge, unknownLists));
     boolean catchesUp = backfill.filter(ReplicaBackfill::isCatchingUp).isPresent();
     if (catchesUp) {
       replica.loop().spawn(() -> backfill.orElseThrow().eraseEarly(this::startErasing));
@@ -138,6 +150,7 @@ final class Store implements PartitionState<StoreKind.Writes> {
   @Override
   public void apply(long tid, StoreKind.Writes share) {
     for (Write write : share.writes()) {
+      unknownLists.before(tid, write);
       contents.write(tid, write);
       purge.dropHeadersBeside(write.id());
     }

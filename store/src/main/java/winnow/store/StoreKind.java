@@ -14,14 +14,27 @@ import winnow.model.view.StoreView;
 import winnow.replica.PartitionState;
 import winnow.replica.Replica;
 import winnow.replica.ReplicaKind;
+import winnow.runtime.Heap;
 import winnow.runtime.KeyValueReader;
 import winnow.runtime.RowPage;
 import winnow.store.bulk.ReplicaBackfill;
+import winnow.store.objects.EditableLists;
 
 /** The replicas that hold objects: their references, bodies and recent versions. */
 public final class StoreKind implements ReplicaKind<StoreKind.Writes> {
   /** A partition's share of a commit. */
   public record Writes(List<Write> writes) {}
+
+  private final EditableLists lists;
+
+  /** For a node that opens few copies, or none. */
+  public StoreKind() {
+    this(new Heap(0));
+  }
+
+  public StoreKind(Heap heap) {
+    lists = new EditableLists(heap);
+  }
 
   public static StoreView view(Replica.Checkpoint checkpoint) {
     return new CheckpointView(checkpoint);
@@ -51,7 +64,7 @@ public final class StoreKind implements ReplicaKind<StoreKind.Writes> {
 
   @Override
   public PartitionState<Writes> open(Replica replica) {
-    Store store = new Store(replica);
+    Store store = new Store(replica, lists);
     store.start();
     return store;
   }

@@ -1,5 +1,6 @@
 package winnow.store;
 
+import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +52,18 @@ final class ScriptedLog {
             ? Write.creating(id, refs, body)
             : Write.replacing(id, newest(id).refs(), refs, body));
     versions.put(position() + 1, new Version(position() + 1, refs, body));
+    return this;
+  }
+
+  /** Adds an edit to the next commit. The list must lack the added ids, and have the dropped. */
+  ScriptedLog edit(long id, long[] added, long[] dropped) {
+    Version before = newest(id);
+    long[] refs =
+        LongStream.concat(LongStream.of(before.refs()), LongStream.of(added))
+            .filter(ref -> !Longs.contains(dropped, ref))
+            .toArray();
+    writes.add(Write.editing(id, dropped, added, before.body()));
+    objects.get(id).put(position() + 1, new Version(position() + 1, refs, before.body()));
     return this;
   }
 

@@ -133,13 +133,14 @@ record BackedUpState(
   void readHistory(Consumer<BulkCalls.Version> receiver) {
     Object turn = new Object();
     Consumer<Piece> taker =
-        piece -> {
-          if (piece instanceof Piece.Versions page) {
-            synchronized (turn) {
-              page.versions().stream().filter(it -> it.version() <= tid).forEach(receiver);
-            }
-          }
-        };
+        piece ->
+            piece.forEachPage(
+                _ -> true,
+                page -> {
+                  synchronized (turn) {
+                    page.versions().stream().filter(it -> it.version() <= tid).forEach(receiver);
+                  }
+                });
     sources.forEach(stretch -> readStretch(stretch, taker));
   }
 
@@ -196,6 +197,9 @@ record BackedUpState(
 
   /** Returns the objects that count, but for those that it adds to {@code lost}. */
   private List<BulkCalls.Item> take(Piece piece, Found found, List<BulkCalls.Version> lost) {
+    if (piece instanceof Piece.Edited edited) {
+      return take(edited.through(tid), found, lost);
+    }
     List<BulkCalls.Item> items = new ArrayList<>();
     synchronized (found) {
       if (piece instanceof Piece.Reclaimed gone) {

@@ -1,6 +1,7 @@
 package winnow.backup.continuous;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -41,7 +42,12 @@ record LogTaker(DirectClient cluster, BackupFolder folder, Consumer<String> note
   private static final long FILE_BYTES = 1L << 30;
   private static final long FILE_MS = 600_000;
 
-  private record Wanted(LongArrayList ids, LongArrayList tids) {}
+  private record Wanted(LongArrayList ids, LongArrayList tids) {
+    /** Each object's versions then stand together, so a store can give most of them as edits. */
+    void sort() {
+      LongArrays.quickSort(ids.elements(), tids.elements(), 0, ids.size());
+    }
+  }
 
   /** Begins a stretch at the newest commit, with a base that owes nothing to earlier ones. */
   void beginAnew() {
@@ -163,6 +169,7 @@ record LogTaker(DirectClient cluster, BackupFolder folder, Consumer<String> note
   }
 
   private void copyShare(int partition, Wanted wanted, FrameWriter file, PositionsSeen seen) {
+    wanted.sort();
     while (!wanted.ids().isEmpty()) {
       BulkCalls.Written answer =
           cluster.askStore(
@@ -173,7 +180,8 @@ record LogTaker(DirectClient cluster, BackupFolder folder, Consumer<String> note
           cluster.call(
               transferClient ->
                   LostBodyCheck.on(transferClient, partition, answer.versions(), answer.lost()));
-      file.add(new Piece.Versions(checked.versions(), checked.lost(), 0));
+      var page = new Piece.Versions(checked.versions(), checked.lost(), 0);
+      file.add(answer.edits().isEmpty() ? page : new Piece.Edited(page, answer.edits()));
       Backup.noteLost(checked.lost(), notes);
       wanted.ids().removeElements(0, answer.answered());
       wanted.tids().removeElements(0, answer.answered());

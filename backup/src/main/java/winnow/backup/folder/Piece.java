@@ -1,12 +1,24 @@
 package winnow.backup.folder;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 import winnow.model.IdSet;
 import winnow.model.codec.Tag;
 import winnow.store.BulkCalls;
+import winnow.store.objects.OldList;
 
 /** What one frame of a backup's file holds. A change here changes the folder's format. */
 public sealed interface Piece {
+  /** Hands over every version that it has of the wanted objects, and perhaps others. */
+  default void forEachPage(LongPredicate wanted, Consumer<Versions> receiver) {
+    if (this instanceof Versions page) {
+      receiver.accept(page);
+    }
+  }
+
   /** Comes first in every file: its path in the folder, which no other backup's file has. */
   @Tag(0)
   record Label(String name) implements Piece {}
@@ -19,6 +31,45 @@ public sealed interface Piece {
   record Versions(List<BulkCalls.Version> versions, IdSet lost, long next) implements Piece {
     public boolean isLost(BulkCalls.Version version) {
       return version.isLost(versions, lost);
+    }
+  }
+
+  /**
+   * A page of the log, with more versions that are given as edits of those in it. So a list that is
+   * edited often is stored once for each page, and no page needs another.
+   */
+  @Tag(6)
+  record Edited(Versions page, List<BulkCalls.Edit> edits) implements Piece {
+    /** The page, with each version replaced by the last that its edits make by the TID. */
+    public Versions through(long tid) {
+      List<BulkCalls.Version> versions = new ArrayList<>(page.versions());
+      edits.stream()
+          .filter(edit -> edit.version() <= tid)
+          .collect(Collectors.groupingBy(BulkCalls.Edit::base))
+          .forEach((base, own) -> versions.set(base, after(versions.get(base), own)));
+      return new Versions(versions, page.lost(), page.next());
+    }
+
+    @Override
+    public void forEachPage(LongPredicate wanted, Consumer<Versions> receiver) {
+      receiver.accept(page);
+      List<BulkCalls.Version> newest = new ArrayList<>(page.versions());
+      for (BulkCalls.Edit edit : edits) {
+        if (wanted.test(newest.get(edit.base()).item().id())) {
+          newest.set(edit.base(), after(newest.get(edit.base()), List.of(edit)));
+          receiver.accept(new Versions(List.of(newest.get(edit.base())), new IdSet(), 0));
+        }
+      }
+    }
+
+    private static BulkCalls.Version after(BulkCalls.Version base, List<BulkCalls.Edit> edits) {
+      long[] refs =
+          OldList.Change.applyAll(
+              base.item().refs(), edits.stream().map(BulkCalls.Edit::change).toList());
+      return new BulkCalls.Version(
+          new BulkCalls.Item(base.item().id(), refs, base.item().body()),
+          edits.getLast().version(),
+          base.checksum());
     }
   }
 

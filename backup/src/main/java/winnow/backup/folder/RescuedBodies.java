@@ -57,16 +57,18 @@ public final class RescuedBodies {
       Consumer<BulkCalls.Item> receiver) {
     Map<Key, BulkCalls.Version> left = new LinkedHashMap<>();
     lost.forEach(version -> left.put(new Key(version), version));
+    IdSet ids = idsOf(left.keySet());
     Consumer<Piece> taker =
-        piece -> {
-          if (piece instanceof Piece.Versions page) {
-            for (BulkCalls.Version version : page.versions()) {
-              if (!page.isLost(version) && left.remove(new Key(version)) != null) {
-                receiver.accept(version.item());
-              }
-            }
-          }
-        };
+        piece ->
+            piece.forEachPage(
+                ids::contains,
+                page -> {
+                  for (BulkCalls.Version version : page.versions()) {
+                    if (!page.isLost(version) && left.remove(new Key(version)) != null) {
+                      receiver.accept(version.item());
+                    }
+                  }
+                });
     for (Stretch stretch : catalog.stretches()) {
       if (!left.isEmpty()) {
         new StretchFiles(folder, stretch, catalog.partitions())
@@ -88,9 +90,14 @@ public final class RescuedBodies {
     if (wanted.isEmpty()) {
       return;
     }
+    IdSet ids = idsOf(wanted);
     try (FrameWriter file = FrameWriter.unpublished(folder, base.rescuedFile(), Extent.NONE)) {
       for (StretchFiles files : older) {
-        files.readWhatIsSound(piece -> copyWanted(piece, file, goOn));
+        files.readWhatIsSound(
+            piece -> {
+              goOn.run();
+              piece.forEachPage(ids::contains, page -> copyWanted(page, file));
+            });
       }
       file.publishChecked(goOn);
     } catch (WriteFailed e) {
@@ -98,16 +105,17 @@ public final class RescuedBodies {
     }
   }
 
-  private void copyWanted(Piece piece, FrameWriter file, Runnable goOn) {
-    goOn.run();
-    if (piece instanceof Piece.Versions page) {
-      for (BulkCalls.Version version : page.versions()) {
-        if (!page.isLost(version) && wanted.remove(new Key(version))) {
-          try {
-            file.add(new Piece.Versions(List.of(version), new IdSet(), 0));
-          } catch (BadFile e) {
-            throw new WriteFailed(e);
-          }
+  private static IdSet idsOf(Set<Key> keys) {
+    return IdSet.of(keys.stream().mapToLong(Key::id).toArray());
+  }
+
+  private void copyWanted(Piece.Versions page, FrameWriter file) {
+    for (BulkCalls.Version version : page.versions()) {
+      if (!page.isLost(version) && wanted.remove(new Key(version))) {
+        try {
+          file.add(new Piece.Versions(List.of(version), new IdSet(), 0));
+        } catch (BadFile e) {
+          throw new WriteFailed(e);
         }
       }
     }

@@ -368,7 +368,7 @@ final class Admission {
     drops.admitted(appended.tid(), commit);
     unusedIds.admitted(commit);
     for (Write write : commit.writes()) {
-      recent.written(write.id(), appended.tid());
+      recent.written(write, appended.tid());
     }
     holders.end(commit.request());
     return new CommitCalls.Committed(appended.await());

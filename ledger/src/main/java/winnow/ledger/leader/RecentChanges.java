@@ -10,6 +10,7 @@ import java.util.function.LongUnaryOperator;
 import winnow.ledger.CommitCalls;
 import winnow.model.IdSet;
 import winnow.model.log.RequestKey;
+import winnow.model.log.Write;
 
 /**
  * The leader's memory of what was written and reclaimed lately, which covers the time between a
@@ -50,6 +51,7 @@ final class RecentChanges {
   }
 
   private final Map<RequestKey, WatchedChanges> watches = new HashMap<>();
+  private final RecentEdits edits = new RecentEdits();
   private long watchBytes;
   private Generation older;
   private Generation newer;
@@ -67,6 +69,7 @@ final class RecentChanges {
       long bytes = sets.stream().mapToLong(IdSet::bytes).sum();
       watches.values().forEach(watch -> watch.keep(older.written(), sets, bytes));
     }
+    edits.age();
     older = newer;
     newer = new Generation(tid, older.written().size());
   }
@@ -76,7 +79,8 @@ final class RecentChanges {
    * applied. Slow commits then validate again.
    */
   void ageIfLarge(long tid, long applied, long heapBytes) {
-    if (newer.written().size() > heapBytes / HEAP_PER_WRITE && newer.after() <= applied) {
+    if (newer.written().size() + edits.weight() > heapBytes / HEAP_PER_WRITE
+        && newer.after() <= applied) {
       age(tid);
     }
   }
@@ -107,6 +111,13 @@ final class RecentChanges {
 
   private static long bytesOf(WatchedChanges watch) {
     return BYTES_A_WATCH + BYTES_A_WATCHED_ID * watch.ids();
+  }
+
+  void written(Write write, long tid) {
+    if (write.isEdit()) {
+      edits.admitted(write, tid, lastWrite(write.id()));
+    }
+    written(write.id(), tid);
   }
 
   void written(long id, long tid) {
@@ -140,13 +151,15 @@ final class RecentChanges {
             id -> wasReclaimed(id) || watch.wasReclaimed(id));
   }
 
-  private static boolean unchanged(
+  private boolean unchanged(
       CommitCalls.Propose proposal, LongUnaryOperator lastWrite, LongPredicate wasReclaimed) {
     for (int i = 0; i < proposal.expected().length; i++) {
       long id = proposal.expected()[i];
       long written = lastWrite.applyAsLong(id);
       // Another partition's answer may be older than the very write that this commit builds on.
-      if ((written > proposal.validatedAt() && written != proposal.versions()[i])
+      if ((written > proposal.validatedAt()
+              && written != proposal.versions()[i]
+              && !isEditThatHolds(proposal, i))
           || wasReclaimed.test(id)) {
         return false;
       }
@@ -157,6 +170,16 @@ final class RecentChanges {
       }
     }
     return true;
+  }
+
+  private boolean isEditThatHolds(CommitCalls.Propose proposal, int index) {
+    int edit = index - (proposal.commit().writes().size() - proposal.edits().size());
+    long id = proposal.expected()[index];
+    long since = Math.max(proposal.validatedAt(), proposal.versions()[index]);
+    return edit >= 0
+        && edit < proposal.edits().size()
+        && reachesBackTo(since)
+        && edits.holds(proposal.edits().get(edit), id, since, lastWrite(id));
   }
 
   /**

@@ -64,8 +64,10 @@ public record DroppedLinks(boolean known, List<Run> runs) {
   /**
    * The list with the dropped references that it lacks. Each follows its earlier neighbour or, if
    * that has gone too, stands at its earlier place.
+   *
+   * @param ids the dropped ids, in their earlier order
    */
-  public long[] putBack(Write.Splice earlier, long[] refs) {
+  public long[] putBack(long[] ids, long[] refs) {
     Long2IntOpenHashMap places = new Long2IntOpenHashMap(refs.length);
     for (int i = refs.length - 1; i >= 0; i--) {
       places.put(refs[i], i);
@@ -78,7 +80,9 @@ public record DroppedLinks(boolean known, List<Run> runs) {
         place = places.getOrDefault(run.after(), place - 1) + 1;
       }
       LongArrayList inserted = insertions.computeIfAbsent(place, _ -> new LongArrayList());
-      idsOf(run, earlier).filter(id -> !places.containsKey(id)).forEach(inserted::add);
+      Arrays.stream(ids, droppedBefore, droppedBefore + run.length())
+          .filter(id -> !places.containsKey(id))
+          .forEach(inserted::add);
       droppedBefore += run.length();
     }
     LongArrayList result = new LongArrayList();

@@ -2,13 +2,26 @@ package winnow.model.log;
 
 import java.util.Arrays;
 import winnow.model.ReferenceDiff;
+import winnow.model.codec.Since;
 
 /**
  * One object's new state, with what it takes to know its previous references.
  *
+ * <p>An edit leaves out the references that stay. It reads like a write that replaces the dropped
+ * ids by the added ones, so whoever needs only the difference can treat the two alike.
+ *
+ * @param isEdit whether {@code refs} are appended to the list, which lacks them all, and every
+ *     reference to the {@link #previousRefs} is removed, which it has all
  * @param size the body's length, which stays when the body is left out
  */
-public record Write(long id, boolean creates, long[] refs, Splice undo, int size, byte[] body) {
+public record Write(
+    long id,
+    boolean creates,
+    long[] refs,
+    Splice undo,
+    int size,
+    byte[] body,
+    @Since(4) boolean isEdit) {
   private static final byte[] NO_BODY = {};
 
   /**
@@ -31,6 +44,15 @@ public record Write(long id, boolean creates, long[] refs, Splice undo, int size
     }
   }
 
+  public Write(long id, boolean creates, long[] refs, Splice undo, int size, byte[] body) {
+    this(id, creates, refs, undo, size, body, false);
+  }
+
+  /** The body is the one that the object has. Each version has its own copy of it. */
+  public static Write editing(long id, long[] dropped, long[] added, byte[] body) {
+    return new Write(id, false, added, new Splice(0, dropped, 0), body.length, body, true);
+  }
+
   public static Write creating(long id, long[] refs, byte[] body) {
     return new Write(id, true, refs, new Splice(0, new long[0], 0), body.length, body);
   }
@@ -47,8 +69,8 @@ public record Write(long id, boolean creates, long[] refs, Splice undo, int size
     return ReferenceDiff.of(id, previousRefs(), refs);
   }
 
-  Write withoutBody() {
-    return new Write(id, creates, refs, undo, size, NO_BODY);
+  public Write withoutBody() {
+    return new Write(id, creates, refs, undo, size, NO_BODY, isEdit);
   }
 
   /** An object's size as the limits count it. */

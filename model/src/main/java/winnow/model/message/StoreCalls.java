@@ -131,6 +131,51 @@ public final class StoreCalls {
   /** An object's newest version, without its body. */
   public record Head(State state, long version, int size, long[] refs) {}
 
+  /**
+   * Asks what these edits would do to the newest versions of their objects.
+   *
+   * @param maxBytes of bodies
+   */
+  @RequestId(0xd09fdefea30a398cL)
+  public record TryEdits(int partition, long need, List<Api.Edit> edits, long maxBytes)
+      implements Request<Tried> {
+    @Override
+    public boolean brief() {
+      return edits.stream().mapToLong(it -> 1L + it.add().length + it.drop().length).sum()
+          <= BRIEF_IDS;
+    }
+  }
+
+  /**
+   * In the order asked, all as of {@code position}. There are none if the bodies exceed {@code
+   * maxBytes}, or the lists {@link Api#MAX_REPLACED_REFS}.
+   */
+  public record Tried(long position, List<Effect> effects) {}
+
+  /**
+   * What an edit does to one version. Unless that is present, the rest is zero or empty.
+   *
+   * @param added those of the edit's ids that the list would gain, in order
+   * @param dropped those that it would lose
+   * @param widthBefore the number of references in the list
+   */
+  public record Effect(
+      State state,
+      long version,
+      long[] added,
+      long[] dropped,
+      int widthBefore,
+      int widthAfter,
+      byte[] body) {
+    public static Effect missing(State state) {
+      return new Effect(state, 0, new long[0], new long[0], 0, 0, new byte[0]);
+    }
+
+    public Effect withBody(byte[] bytes) {
+      return new Effect(state, version, added, dropped, widthBefore, widthAfter, bytes);
+    }
+  }
+
   /** Asks for one version's body, for a copy whose own is damaged. */
   @RequestId(0xe287cbc8fbc063c7L)
   public record FetchBody(int partition, long id, long version) implements Request<Fetched> {}

@@ -52,16 +52,18 @@ public final class UndoCalls {
   /** In the order asked. It is empty if they have more than {@code maxBytes}. */
   public record Replaced(List<Earlier> versions) {}
 
-  /** What a store has of one object, from before the commit. */
-  public record Earlier(
-      long id, Finding finding, Write.Splice refs, DroppedLinks dropped, byte[] body) {
+  /**
+   * What a store has of one object, from before the commit.
+   *
+   * @param refs all of them if a whole version is asked for, and otherwise the dropped ones
+   */
+  public record Earlier(long id, Finding finding, long[] refs, DroppedLinks dropped, byte[] body) {
     public static Earlier without(long id, Finding finding) {
-      return new Earlier(
-          id, finding, new Write.Splice(0, new long[0], 0), DroppedLinks.UNKNOWN, new byte[0]);
+      return new Earlier(id, finding, new long[0], DroppedLinks.UNKNOWN, new byte[0]);
     }
 
     public long bytes() {
-      return Write.bytes(refs.middle(), body.length);
+      return Write.bytes(refs, body.length);
     }
   }
 

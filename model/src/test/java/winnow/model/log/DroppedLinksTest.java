@@ -38,7 +38,8 @@ class DroppedLinksTest {
 
   private static long[] putBack(long[] before, long[] after, long[] now) {
     Write write = Write.replacing(100, before, after, new byte[0]);
-    return DroppedLinks.of(write).putBack(write.undo(), now);
+    DroppedLinks dropped = DroppedLinks.of(write);
+    return dropped.putBack(dropped.ids(write.undo()).toArray(), now);
   }
 
   private static long[] ids(long... ids) {

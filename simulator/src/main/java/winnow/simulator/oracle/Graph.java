@@ -6,10 +6,12 @@ import static winnow.simulator.oracle.Violation.Kind.DOUBLE_DELETE;
 import static winnow.simulator.oracle.Violation.Kind.RECLAIMED_IN_WINDOW;
 
 import com.google.common.collect.Sets;
+import com.google.common.primitives.Longs;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -21,6 +23,7 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import winnow.model.Ids;
+import winnow.model.log.Commit;
 import winnow.model.log.Write;
 
 /** The objects at every TID, by brute force. It judges the first two promises. */
@@ -61,6 +64,32 @@ public final class Graph {
 
   public boolean isReachable(long id) {
     return reachable.contains(id);
+  }
+
+  /** The commit with each edit written out as it would change the object now. */
+  Commit withWholeLists(Commit commit) {
+    return new Commit(
+        commit.request(),
+        commit.writes().stream().map(write -> write.isEdit() ? whole(write) : write).toList(),
+        commit.metadata());
+  }
+
+  /** The index relies on an edit's naming only what it changes. */
+  private Write whole(Write edit) {
+    Life life = present.get(edit.id());
+    List<Long> before = life == null ? List.of() : life.newest().refs();
+    List<Long> added = list(edit.refs());
+    List<Long> dropped = list(edit.previousRefs());
+    if (!before.containsAll(dropped) || !Collections.disjoint(before, added)) {
+      throw new Violation(
+          CONFLICTING_COMMIT,
+          "an edit adds %s and drops %s, but %d has %s"
+              .formatted(added, dropped, edit.id(), before));
+    }
+    List<Long> after = new ArrayList<>(before);
+    after.removeAll(dropped);
+    after.addAll(added);
+    return Write.replacing(edit.id(), Longs.toArray(before), Longs.toArray(after), edit.body());
   }
 
   /** Applies a commit, and returns the objects that it leaves as possible orphans. */

@@ -202,7 +202,7 @@ public final class Oracle {
       detaches.apply(order);
     }
     switch (record) {
-      case Commit commit -> judgeCommit(commit);
+      case Commit commit -> judgeCommit(graph.withWholeLists(commit));
       case Notice notice -> judgeNotice(notice);
       case SweepRecord _ when importing -> {} // Ids that were reclaimed in another database.
       case SweepRecord step -> judgeSweep(step);

@@ -83,7 +83,7 @@ final class Requests {
   }
 
   void prepared(long tid, LedgerRecord.Prepared record) {
-    twoSteps.prepared(admitted(tid, record.commit()).transaction, record);
+    twoSteps.prepared(admitted(tid, graph.withWholeLists(record.commit())).transaction, record);
   }
 
   /** An answer to a finish or an abort: the TID of the request id's commit, or 0 for none ever. */

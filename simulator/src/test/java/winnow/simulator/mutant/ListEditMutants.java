@@ -1,5 +1,7 @@
 package winnow.simulator.mutant;
 
+import static winnow.simulator.mutant.Edits.drop;
+import static winnow.simulator.mutant.Edits.never;
 import static winnow.simulator.mutant.Edits.swap;
 
 import java.util.List;
@@ -9,18 +11,50 @@ import winnow.simulator.mutant.ToldMutants.Told;
 final class ListEditMutants {
   private static final String STORIES = "ListEditStoriesTest";
 
+  private static final String DROPPED_FIRST =
+      "anAddOfWhatWasThereIsValidatedAgainIfThatIsDroppedFirst";
+  private static final String RECENT_EDITS = "ledger/leader/RecentEdits";
+  private static final String UNKNOWN = "store/bulk/UnknownLists";
+
   static final List<Told> TOLD =
       List.of(
           new Told(
               new Mutant(
                   "edit_position",
-                  swap(
-                      "gateway/EditedObjects",
-                      "Sighting.of(object, position)",
-                      "Sighting.of(object, new Position(Long.MAX_VALUE, position.term()))")),
+                  swap("gateway/EditedObjects", "found.get(i).position()", "Long.MAX_VALUE")),
               STORIES,
-              "editsOfOneFolderThroughEveryGatewayAllCommit",
+              DROPPED_FIRST,
               "has not the effect of its edits"),
+          new Told(
+              new Mutant(
+                  "edit_of_the_same_id", never(RECENT_EDITS, "edits.changedAt.get(named) > since")),
+              STORIES,
+              DROPPED_FIRST,
+              "has not the effect of its edits"),
+          new Told(
+              new Mutant(
+                  "edit_after_a_write",
+                  never(RECENT_EDITS, "writtenWholeAt(id, lastWrite) > since")),
+              STORIES,
+              "anEditKeepsTheBodyOfAWriteThatCameBetweenTwoOtherEdits",
+              "has not the effect of its edits"),
+          new Told(
+              new Mutant(
+                  "edit_of_a_full_list", drop(RECENT_EDITS, "room -= edits.addedAfter(since);")),
+              STORIES,
+              "twoAddsCannotBothTakeTheLastPlace",
+              "the last place"),
+          new Told(
+              new Mutant(
+                  "edits_while_a_list_is_fetched", never(UNKNOWN, "edit.tid() > found.version()")),
+              "RebootStoriesTest",
+              "listsThatAreEditedBeforeANewCopyHasThemAreWholeInTheEnd",
+              "WRONG_ANSWER"),
+          new Told(
+              new Mutant("guessed_old_lists", drop(UNKNOWN, "mendOld(filling, peers, ids);")),
+              "RebootStoriesTest",
+              "listsThatAreEditedWhileItCatchesUpHaveTheEditsThatItMissed",
+              "WRONG_ANSWER"),
           new Told(
               new Mutant(
                   "edit_locks",

@@ -2,6 +2,7 @@ package winnow.simulator.story;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static winnow.simulator.story.Story.ROOT;
 
@@ -15,6 +16,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import winnow.gateway.Database;
 import winnow.gateway.Refusal;
 import winnow.gateway.Refusal.Code;
+import winnow.ledger.CommitCalls;
+import winnow.model.log.Commit;
 import winnow.model.message.Api;
 import winnow.model.message.Order;
 import winnow.runtime.Promise;
@@ -39,6 +42,88 @@ class ListEditStoriesTest {
 
     assertThat(refs()).containsExactlyInAnyOrder(documents);
     story.settle();
+  }
+
+  @Test
+  void editsOfAWideFolderAreValidatedOnceAndLogOnlyTheirIds() {
+    long[] wide = story.folder(400, 1);
+    long[] documents = story.folder(39, 1);
+    story.world.runFor(500);
+    List<Long> logged = new ArrayList<>();
+    story.oracle.watch(
+        entry -> {
+          if (entry.record() instanceof Commit commit) {
+            logged.add(commit.bytes());
+          }
+        });
+    int[] proposals = {0};
+    story
+        .world
+        .wires()
+        .watch(it -> proposals[0] += it.reply() instanceof CommitCalls.Verdict ? 1 : 0);
+    List<Long> tids = new ArrayList<>();
+    for (int i = 0; i < documents.length; i++) {
+      var edit = new Api.Edit(wide[0], new long[] {documents[i]}, new long[] {wide[1 + 7 * i]});
+      story
+          .client
+          .loop()
+          .spawn(() -> tids.add(story.client.commit(editing("swap-" + edit.add()[0], edit))));
+    }
+    story.world.runUntil(() -> tids.size() == documents.length);
+
+    assertThat(proposals[0]).isEqualTo(documents.length);
+    assertThat(logged).hasSameSizeAs(tids).allMatch(bytes -> bytes < 100);
+    tids.forEach(at -> story.ask(() -> story.client.read(new long[] {wide[0]}, at)));
+    story.settle();
+  }
+
+  @Test
+  void anAddOfWhatWasThereIsValidatedAgainIfThatIsDroppedFirst() {
+    long document = story.child(folder);
+    overtake(adding(document), editing("drop", new Api.Edit(folder, NONE, new long[] {document})));
+
+    assertThat(refs()).containsExactly(document);
+  }
+
+  @Test
+  void anEditKeepsTheBodyOfAWriteThatCameBetweenTwoOtherEdits() {
+    long document = story.child(ROOT);
+    overtake(
+        adding(document),
+        () -> {
+          story.tryOnce(adding(ROOT));
+          story.commit(draft -> draft.write(folder));
+          story.tryOnce(adding(folder));
+        });
+
+    assertThat(refs()).containsExactly(ROOT, folder, document);
+  }
+
+  @Test
+  void twoAddsCannotBothTakeTheLastPlace() {
+    story.order(new Order.SetGrace(600_000));
+    long version = story.oracle.lastCommit();
+    long document = story.child(ROOT);
+    story.fleet.dismissOracle();
+    Rewind direct = new Rewind(story);
+    long[] nearlyFull = new long[Api.MAX_REFS - 1];
+    Arrays.fill(nearlyFull, folder);
+    var fill = new Api.Put(folder, version, nearlyFull, new byte[0]);
+    direct.ask(it -> it.commit(new Api.Transaction("fill", List.of(fill), List.of())));
+    story.world.runFor(1_000);
+    story.world.wires().delay(it -> it.request() instanceof CommitCalls.Propose ? 100 : 0);
+    List<String> outcomes = new ArrayList<>();
+    for (long id : new long[] {ROOT, document}) {
+      direct.begin(
+          gateway ->
+              outcomes.add(
+                  catchThrowable(() -> gateway.commit(adding(id))) instanceof Refusal no
+                      ? no.code().name()
+                      : "taken"));
+    }
+    story.world.runUntil(() -> outcomes.size() == 2);
+
+    assertThat(outcomes).as("the last place").containsExactly("taken", "TOO_LARGE");
   }
 
   @Test
@@ -150,6 +235,30 @@ class ListEditStoriesTest {
     isRefusedUnjudged(adding(ROOT), Code.TOO_LARGE);
     direct.ask(it -> it.commit(editing("clear", new Api.Edit(folder, NONE, new long[] {folder}))));
     isRefusedUnjudged(adding(ROOT), Code.TOO_LARGE);
+  }
+
+  private void overtake(Api.Transaction slow, Api.Transaction fast) {
+    overtake(slow, () -> story.tryOnce(fast));
+  }
+
+  /** The others commit after the slow one has been validated, and before the leader sees it. */
+  private void overtake(Api.Transaction slow, Runnable others) {
+    story.world.runFor(200);
+    boolean[] proposed = {false};
+    story
+        .world
+        .wires()
+        .delay(
+            it -> {
+              boolean first = !proposed[0] && it.request() instanceof CommitCalls.Propose;
+              proposed[0] |= first;
+              return first ? 500 : 0;
+            });
+    Promise<Long> tid = story.client.loop().fork(() -> story.client.commit(slow));
+    story.world.runUntil(() -> proposed[0]);
+    others.run();
+    assertThat(tid.isDone()).isFalse();
+    story.world.runUntil(tid::isDone);
   }
 
   private void isRefused(Api.Transaction transaction, Code code) {

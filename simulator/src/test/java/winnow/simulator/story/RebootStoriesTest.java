@@ -3,9 +3,11 @@ package winnow.simulator.story;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import winnow.collector.index.CollectorTuning;
 import winnow.ledger.placement.LogPatience;
@@ -24,6 +26,7 @@ import winnow.store.BulkCalls;
 import winnow.store.Kinds;
 import winnow.store.SavedObjects;
 import winnow.store.StoreTuning;
+import winnow.store.bulk.ListSource;
 import winnow.world.MemoryDisk;
 
 /** A node is away until the log has been cut past it, and then fetches only what it missed. */
@@ -98,6 +101,64 @@ class RebootStoriesTest {
     assertReadsAlone(snapshots);
     story.order(new Order.ReleaseHold("keep"));
     assertAtRest();
+  }
+
+  @Test
+  void listsThatAreEditedWhileItCatchesUpHaveTheEditsThatItMissed() {
+    story.order(new Order.Hold("keep", 3_600_000));
+    List<Long> snapshots = new ArrayList<>(List.of(editEach(0)));
+    story.world.runFor(3_000);
+    miss(() -> snapshots.addAll(List.of(rewrite(0, 300), editEach(1))));
+    beginCatchingUp();
+    editUntilWhole(snapshots);
+  }
+
+  @Test
+  void listsThatAreEditedBeforeANewCopyHasThemAreWholeInTheEnd() {
+    story.order(new Order.Hold("keep", 3_600_000));
+    List<Long> snapshots = new ArrayList<>(List.of(editEach(0)));
+    miss(() -> snapshots.add(editEach(1)));
+    store.wipe();
+    beginCatchingUp();
+    editUntilWhole(snapshots);
+  }
+
+  private void editUntilWhole(List<Long> snapshots) {
+    story
+        .world
+        .wires()
+        .delay(
+            it ->
+                it.reply() instanceof ListSource.Lists || it.reply() instanceof BulkCalls.Objects
+                    ? 700
+                    : 0);
+    snapshots.add(editEach(snapshots.size()));
+    story.restart(List.of(store));
+    while (store.counter("replicas_caught_up") + store.counter("replicas_copied") == 0) {
+      snapshots.add(editEach(snapshots.size()));
+      story.world.runFor(500);
+    }
+    awaitHealth();
+
+    assertReadsAlone(snapshots);
+    story.order(new Order.ReleaseHold("keep"));
+    assertAtRest();
+  }
+
+  /** Every 40th object gains a reference, and loses that of three turns before. */
+  private long editEach(int turn) {
+    List<Api.Edit> edits =
+        IntStream.rangeClosed(0, DOCUMENTS / 40)
+            .mapToObj(
+                i ->
+                    new Api.Edit(
+                        folder[40 * i],
+                        new long[] {folder[turn + 4]},
+                        new long[] {folder[turn + 1]}))
+            .toList();
+    var transaction =
+        new Api.Transaction("edit-" + turn, List.of(), edits, List.of(), Longs.toByteArray(turn));
+    return story.ask(() -> story.client.commit(transaction));
   }
 
   @Test

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
@@ -21,6 +22,7 @@ import winnow.store.Metering.Job;
 import winnow.store.StoreTuning;
 import winnow.store.objects.Header;
 import winnow.store.objects.HeaderPage;
+import winnow.store.objects.OldList;
 import winnow.store.objects.OldRow;
 import winnow.store.objects.OldVersions;
 import winnow.store.repair.Bodies;
@@ -53,7 +55,7 @@ public final class ObjectStreamSource {
 
   /** It is not paced, since a backup that falls out of the window loses these versions. */
   public BulkCalls.Written written(BulkCalls.GetWritten request) {
-    replica.awaitPosition(request.tids()[request.ids().length - 1]);
+    replica.awaitPosition(Arrays.stream(request.tids()).max().orElseThrow());
     return metered(most -> lookUp(request, most));
   }
 
@@ -154,23 +156,45 @@ public final class ObjectStreamSource {
 
   private Job<BulkCalls.Written> lookUp(BulkCalls.GetWritten request, int most) {
     Answer<Header> answer = new Answer<>(false);
+    List<BulkCalls.Edit> edits = new ArrayList<>();
+    Header last = null;
+    long editBytes = 0;
     int taken = 0;
-    for (; taken < Math.min(request.ids().length, most); taken++) {
+    for (;
+        editBytes < tuning.streamBytes() && taken < Math.min(request.ids().length, most);
+        taken++) {
       Header header = bodies.readable(request.ids()[taken], request.tids()[taken]).orElse(null);
-      if (header != null && !answer.add(header, header.bytes(replica.rows()))) {
+      OldList.Change edit =
+          header == null || last == null ? null : editBetween(last, header).orElse(null);
+      if (edit != null) {
+        edits.add(new BulkCalls.Edit(answer.items.size() - 1, request.tids()[taken], edit));
+        editBytes += (long) Long.BYTES * edit.size();
+      } else if (header != null && !answer.add(header, header.bytes(replica.rows()))) {
         break;
       }
+      last = header;
     }
     int answered = taken;
     Position position = replica.place();
     return new Job<>(
-        answer.bytes,
+        answer.bytes + editBytes,
         () -> {
           List<Header> headers = withRefs(answer.items);
           IdSet lost = lostAmong(headers);
           return new BulkCalls.Written(
-              versions(headers, soundOrEmpty(headers)), answered, position, lost);
+              versions(headers, soundOrEmpty(headers)), edits, answered, position, lost);
         });
+  }
+
+  /** Empty unless one small edit leads from the one to the other, whose body it can stand for. */
+  private Optional<OldList.Change> editBetween(Header earlier, Header later) {
+    boolean follows =
+        earlier.id() == later.id()
+            && earlier.replaced() != null
+            && earlier.replaced().at() == later.version();
+    return follows && !bodies.isLost(earlier)
+        ? contents.oldVersions().replacedAt(later.id(), later.version()).flatMap(OldRow::edit)
+        : Optional.empty();
   }
 
   private Job<BulkCalls.OldVersions> lookUp(BulkCalls.GetOldVersions request, int most) {
@@ -207,8 +231,7 @@ public final class ObjectStreamSource {
               header.id(),
               header.version(),
               old.replacedAt(),
-              old.splice(),
-              old.dropped(),
+              old.list(),
               header.body().checksum(),
               header.version() > since ? bytes.next() : new byte[0]));
     }

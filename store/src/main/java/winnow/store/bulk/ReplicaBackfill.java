@@ -39,13 +39,14 @@ import winnow.store.objects.OldVersions;
 public final class ReplicaBackfill {
   private static final int STRIPES = 4;
   private static final long CALL_TIMEOUT_MS = 20_000;
-  private static final long RETRY_MS = 200;
+  static final long RETRY_MS = 200;
   private static final byte[] FIRST = Keys.of(Kinds.HEADERS, 0);
 
   private final Replica replica;
   private final Replica.Filling filling;
   private final Contents contents;
   private final Purge purge;
+  private final UnknownLists unknownLists;
 
   /** Whether every header from before the absence is known to be its object's newest. */
   private boolean hasNoOutdatedHeaders;
@@ -53,7 +54,13 @@ public final class ReplicaBackfill {
   private boolean hasFoundAllDeaths;
 
   /** It must be made before any of the log is applied. */
-  public ReplicaBackfill(Replica replica, Replica.Filling filling, Contents contents, Purge purge) {
+  public ReplicaBackfill(
+      Replica replica,
+      Replica.Filling filling,
+      Contents contents,
+      Purge purge,
+      UnknownLists unknownLists) {
+    this.unknownLists = unknownLists;
     this.replica = replica;
     this.filling = filling;
     this.contents = contents;
@@ -71,6 +78,7 @@ public final class ReplicaBackfill {
         IntStream.range(0, STRIPES)
             .mapToObj(i -> replica.loop().fork(() -> fill(new BulkCalls.Stripe(i, STRIPES))))
             .toList());
+    unknownLists.mendAll(filling, this::askForLists);
     if (isCatchingUp()) {
       purgeMissedReclaims();
       freeSuperseded();
@@ -273,15 +281,13 @@ public final class ReplicaBackfill {
     OldVersions kept = contents.oldVersions();
     long bytes = 0;
     for (BulkCalls.OldVersion old : answer.versions()) {
-      bytes += new BulkCalls.Item(old.id(), old.refs().middle(), old.body()).bytes();
+      bytes += new BulkCalls.Item(old.id(), old.refs().own(), old.body()).bytes();
       if (replica.time().mayWantReplacedAt(old.replacedAt())
           && !replica.reclaimed().contains(old.id())
           && !kept.has(old.id(), old.replacedAt())) {
         bodyOf(old)
             .map(body -> new Header(old.id(), old.version(), body, null))
-            .map(
-                header ->
-                    new OldVersions.Listed(header, old.replacedAt(), old.refs(), old.dropped()))
+            .map(header -> new OldVersions.Listed(header, old.replacedAt(), old.refs()))
             .ifPresent(kept::keepCopied);
       }
     }
@@ -294,6 +300,12 @@ public final class ReplicaBackfill {
     return old.version() > filling.since()
         ? Optional.of(append(old.id(), old.version(), old.body(), old.checksum()))
         : contents.superseded().take(old.id(), old.version());
+  }
+
+  private ListSource.Lists askForLists(ListSource.GetLists request) {
+    ListSource.Lists answer = ask(request);
+    catchUpWith(answer.position());
+    return answer;
   }
 
   private <R> R ask(Request<R> request) {

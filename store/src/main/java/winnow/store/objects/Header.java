@@ -12,17 +12,23 @@ import winnow.store.Kinds;
  * One version of an object, without the bytes of its body.
  *
  * @param inlineRefs null if they are in rows of their own
+ * @param edited whether {@link EditRows} follow the newest version's row of references
  * @param replaced for an old version whose references are not inline, where to find them
  */
 public record Header(
-    long id, long version, Body body, long @Nullable [] inlineRefs, @Nullable Replaced replaced) {
+    long id,
+    long version,
+    Body body,
+    long @Nullable [] inlineRefs,
+    boolean edited,
+    @Nullable Replaced replaced) {
   /** The TID that replaced a version, and the object's newest header. */
   public record Replaced(long at, Header newest) {}
 
   private static final Codec<long[]> REFS = Codec.of(long[].class);
 
   public Header(long id, long version, Body body, long @Nullable [] inlineRefs) {
-    this(id, version, body, inlineRefs, null);
+    this(id, version, body, inlineRefs, false, null);
   }
 
   static byte[] wideKey(long id) {
@@ -38,6 +44,9 @@ public record Header(
     if (inlineRefs != null) {
       return inlineRefs;
     }
+    if (edited) {
+      return EditRows.read(rows, id).applyTo(REFS.decode(readWideRow(rows)));
+    }
     return replaced == null ? REFS.decode(readWideRow(rows)) : OldRefs.read(rows, replaced);
   }
 
@@ -45,6 +54,9 @@ public record Header(
   public int refCount(KeyValueReader rows) {
     if (inlineRefs != null) {
       return inlineRefs.length;
+    }
+    if (edited) {
+      return EditRows.width(rows, id);
     }
     return replaced == null
         ? new Decoder(readWideRow(rows)).count()

@@ -31,6 +31,11 @@ public final class HeaderPage {
 
   private static final byte[] NO_ROW = {};
 
+  /**
+   * Added to a header's tag, which is twice its slot, and one more if its references are inline.
+   */
+  private static final int EDITED = 2 * SLOTS;
+
   // What is kept for each slot that the row has. A wide object's references end where they start.
   private static final int VERSION = 0;
   private static final int ADDRESS = 1;
@@ -48,13 +53,18 @@ public final class HeaderPage {
   /** A bit for each slot that has a header. */
   private int present;
 
+  /** A bit for each slot whose header is {@link Header#edited}. */
+  private int edited;
+
   private HeaderPage(long number, byte[] row) {
     this.number = number;
     this.row = row;
     fields = new long[row.length == 0 ? 0 : FIELDS * SLOTS];
     Decoder in = new Decoder(row);
     for (long version = 0, address = 0; in.remaining() > 0; ) {
-      int tag = (int) in.number();
+      int flagged = (int) in.number();
+      int tag = flagged % EDITED;
+      edited |= (flagged / EDITED) << (tag / 2);
       int at = FIELDS * (tag / 2);
       present |= 1 << (tag / 2);
       version += in.signed();
@@ -171,8 +181,14 @@ public final class HeaderPage {
     return header == null ? refsLength(slot(id)) == 0 : header.inlineRefs() == null;
   }
 
+  boolean isEdited(long id) {
+    return (edited & (1 << slot(id))) != 0;
+  }
+
   void set(long id, @Nullable Header header) {
     changed[slot(id)] = header;
+    edited =
+        header != null && header.edited() ? edited | (1 << slot(id)) : edited & ~(1 << slot(id));
     present = header == null ? present & ~(1 << slot(id)) : present | (1 << slot(id));
   }
 
@@ -203,7 +219,8 @@ public final class HeaderPage {
       Header header = changed[slot];
       long version = header == null ? fields[FIELDS * slot + VERSION] : header.version();
       Body body = bodyIn(slot);
-      out.number(slot * 2L + (isWide(number * SLOTS + slot) ? 0 : 1));
+      long id = number * SLOTS + slot;
+      out.number(slot * 2L + (isWide(id) ? 0 : 1) + (isEdited(id) ? EDITED : 0));
       out.signed(version - lastVersion).number(body.size());
       lastVersion = version;
       if (body.size() > 0) {
@@ -231,7 +248,7 @@ public final class HeaderPage {
     Decoder in = new Decoder(row);
     in.skip(refsStart(slot));
     long[] refs = isWide(id) ? null : in.numbers(id);
-    return new Header(id, fields[FIELDS * slot + VERSION], bodyIn(slot), refs);
+    return new Header(id, fields[FIELDS * slot + VERSION], bodyIn(slot), refs, isEdited(id), null);
   }
 
   private Body bodyIn(int slot) {

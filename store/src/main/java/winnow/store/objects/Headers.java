@@ -50,6 +50,9 @@ public final class Headers {
   public @Nullable Header write(long id, long version, Body body, long[] refs) {
     boolean wide = refs.length > MAX_INLINE_REFS;
     Header previous = set(id, new Header(id, version, body, wide ? null : refs));
+    if (previous != null && previous.edited()) {
+      totals.removedRowBytes += EditRows.remove(rows, id);
+    }
     if (wide) {
       rows.put(Header.wideKey(id), Header.wideRow(refs));
     } else if (previous != null && previous.inlineRefs() == null) {
@@ -58,9 +61,20 @@ public final class Headers {
     return previous;
   }
 
+  /** Makes a new version, whose edit is to be added to the {@link EditRows}. */
+  void writeEdited(Header previous, long version, Body body) {
+    if (previous.inlineRefs() != null) {
+      rows.put(Header.wideKey(previous.id()), Header.wideRow(previous.inlineRefs()));
+    }
+    set(previous.id(), new Header(previous.id(), version, body, null, true, null));
+  }
+
   /** Points the newest version at another copy of its body. */
   public void move(Header newest, Body body) {
-    set(newest.id(), new Header(newest.id(), newest.version(), body, newest.inlineRefs()));
+    set(
+        newest.id(),
+        new Header(
+            newest.id(), newest.version(), body, newest.inlineRefs(), newest.edited(), null));
   }
 
   /** Returns the body that the header named, if there was one. */
@@ -70,6 +84,9 @@ public final class Headers {
     if (body != null) {
       if (page.isWide(id)) {
         dropWideRefs(id);
+      }
+      if (page.isEdited(id)) {
+        totals.removedRowBytes += EditRows.remove(rows, id);
       }
       page.set(id, null);
       changed[slot(page.number())] = true;

@@ -1,32 +1,26 @@
 package winnow.store.objects;
 
-import com.google.common.base.Suppliers;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.function.Supplier;
 import winnow.runtime.Damaged;
 import winnow.runtime.KeyValueReader;
+import winnow.store.objects.OldList.Shared;
 
 /**
- * Puts a replaced version's references together from the chain of splices that leads to the newest.
- * It goes through the chain oldest first, and copies from each splice what is still missing. So it
- * holds the result and one splice, however long the chain is.
+ * Puts a replaced version's references together from the chain of {@link OldList}s that leads to
+ * the newest. It goes through the chain oldest first, and copies from each what is still missing.
+ * So it holds the result and one of them, however long the chain is.
  */
 final class OldRefs {
-  /**
-   * References that the next version has too.
-   *
-   * @param to their place in the result
-   * @param from their place in that version. A negative one counts from its end
-   */
-  private record Missing(int to, int from, int length) {}
-
   private final long[] refs;
-  private List<Missing> missing;
+
+  /** The places in the result that are still to be filled, and where the next version has them. */
+  private List<Shared> missing;
 
   private OldRefs(int count) {
     refs = new long[count];
-    missing = List.of(new Missing(0, 0, count));
+    missing = List.of(new Shared(0, 0, count));
   }
 
   static int count(KeyValueReader rows, Header.Replaced version) {
@@ -45,7 +39,7 @@ final class OldRefs {
       }
       if (!result.missing.isEmpty()) {
         long[] newest = version.newest().refs(rows);
-        result.take(newest.length, 0, newest.length, () -> newest);
+        result.take(newest, List.of());
       }
       return result.refs;
     }
@@ -63,27 +57,38 @@ final class OldRefs {
   }
 
   private void take(OldRow row) {
-    int tailStart = row.head() + row.middleLength();
-    take(row.refCount(), row.head(), tailStart, Suppliers.memoize(() -> row.splice().middle()));
+    OldList list = row.list();
+    take(list.own(), list.shared());
   }
 
-  /** Takes a version of which only the middle is at hand. Its head and tail are the next one's. */
-  private void take(int count, int head, int tailStart, Supplier<long[]> middle) {
-    List<Missing> still = new ArrayList<>();
-    for (Missing run : missing) {
-      int start = run.from() < 0 ? count + run.from() : run.from();
-      int end = start + run.length();
-      int headEnd = Math.clamp(head, start, end);
-      int middleEnd = Math.clamp(tailStart, start, end);
-      if (start < headEnd) {
-        still.add(new Missing(run.to(), start, headEnd - start));
-      }
-      if (headEnd < middleEnd) {
-        System.arraycopy(
-            middle.get(), headEnd - head, refs, run.to() + headEnd - start, middleEnd - headEnd);
-      }
-      if (middleEnd < end) {
-        still.add(new Missing(run.to() + middleEnd - start, middleEnd - count, end - middleEnd));
+  /** Takes a version of which only its own references are at hand. */
+  private void take(long[] own, List<Shared> shared) {
+    int[] ends = new int[shared.size()];
+    int[] sharedBefore = new int[shared.size() + 1];
+    for (int i = 0; i < ends.length; i++) {
+      ends[i] = shared.get(i).end();
+      sharedBefore[i + 1] = sharedBefore[i] + shared.get(i).length();
+    }
+    int count = own.length + sharedBefore[ends.length];
+    List<Shared> still = new ArrayList<>(missing.size() + 1);
+    for (Shared wanted : missing) {
+      int start = wanted.from() < 0 ? count + wanted.from() : wanted.from();
+      int end = start + wanted.length();
+      // The first run that ends after the start.
+      int i = Math.abs(Arrays.binarySearch(ends, start) + 1);
+      for (int at = start; at < end; i++) {
+        int ownEnd = i == ends.length ? end : Math.clamp(shared.get(i).place(), at, end);
+        if (at < ownEnd) {
+          System.arraycopy(
+              own, at - sharedBefore[i], refs, wanted.place() + at - start, ownEnd - at);
+        }
+        at = ownEnd;
+        if (at < end) {
+          Shared run = shared.get(i);
+          int length = Math.min(end, run.end()) - at;
+          still.add(new Shared(wanted.place() + at - start, run.from() + at - run.place(), length));
+          at += length;
+        }
       }
     }
     missing = still;

@@ -1,5 +1,7 @@
 package winnow.store.objects;
 
+import java.util.List;
+import java.util.Optional;
 import winnow.model.codec.Codec;
 import winnow.model.codec.Decoder;
 import winnow.model.codec.Encoder;
@@ -16,13 +18,19 @@ import winnow.store.Kinds;
 public final class OldRow {
   /**
    * {@code refs} turns the references of the version that replaced this one into its own. Its
-   * {@link DroppedLinks} follow, unless an earlier release wrote the row.
+   * {@link DroppedLinks} follow, unless an earlier release wrote the row. If a {@link Sharing}
+   * follows those, the splice's middle has the version's own references, and its tail only counts
+   * the others.
    */
   record Whole(long version, Body body, Write.Splice refs) {}
 
   /** The fields with which a {@link Whole} begins. */
   record Start(long version, Body body, int head) {}
 
+  /** The rest of an {@link OldList}. */
+  record Sharing(List<OldList.Shared> shared, List<OldList.Change> edit) {}
+
+  private static final Codec<Sharing> SHARING = Codec.of(Sharing.class);
   private static final Codec<Whole> WHOLE = Codec.of(Whole.class);
   private static final Codec<Start> START = Codec.of(Start.class);
   private static final Codec<DroppedLinks> DROPPED = Codec.of(DroppedLinks.class);
@@ -53,10 +61,18 @@ public final class OldRow {
     return rows.scan(key(id, replacedFrom), key(id, Long.MAX_VALUE));
   }
 
-  static byte[] encode(Header header, Write.Splice refs, DroppedLinks dropped) {
+  static byte[] encode(Header header, OldList refs) {
     Encoder out = new Encoder();
-    WHOLE.write(out, new Whole(header.version(), header.body(), refs));
-    DROPPED.write(out, dropped);
+    int shared = 0;
+    for (OldList.Shared run : refs.shared()) {
+      shared += run.length();
+    }
+    WHOLE.write(
+        out, new Whole(header.version(), header.body(), new Write.Splice(0, refs.own(), shared)));
+    DROPPED.write(out, refs.dropped());
+    if (shared > 0 || !refs.edit().isEmpty()) {
+      SHARING.write(out, new Sharing(refs.shared(), refs.edit()));
+    }
     return out.toArray();
   }
 
@@ -77,29 +93,40 @@ public final class OldRow {
     return new Header(id, start.version(), start.body(), null);
   }
 
-  /** The size of the body and the splice, as the limits count it. */
+  /** The size of the body and the list. */
   public long decodedBytes() {
-    return (long) Long.BYTES * middleLength() + start.body().size();
+    return listBytes() + start.body().size();
   }
 
-  public Write.Splice splice() {
-    return WHOLE.read(new Decoder(bytes)).refs();
+  /** Its own references as the limits count them, or the row's size if that is more. */
+  public long listBytes() {
+    return Math.max((long) Long.BYTES * middleLength(), bytes.length - middleAt);
   }
 
-  /** What the commit that replaced it dropped. With the splice, it needs no other version. */
-  public DroppedLinks dropped() {
+  public OldList list() {
+    Decoder in = new Decoder(bytes);
+    Write.Splice splice = WHOLE.read(in).refs();
+    DroppedLinks dropped = in.remaining() == 0 ? DroppedLinks.UNKNOWN : DROPPED.read(in);
+    if (in.remaining() == 0) {
+      return OldList.of(splice, dropped);
+    }
+    Sharing rest = SHARING.read(in);
+    return new OldList(splice.middle(), rest.shared(), dropped, rest.edit());
+  }
+
+  /** What the edit did that replaced it, if that was a small one. */
+  public Optional<OldList.Change> edit() {
     Decoder in = atMiddle();
     in.skipNumbers();
     in.signed();
-    return in.remaining() == 0 ? DroppedLinks.UNKNOWN : DROPPED.read(in);
+    if (in.remaining() > 0) {
+      var _ = DROPPED.read(in);
+    }
+    return in.remaining() == 0 ? Optional.empty() : SHARING.read(in).edit().stream().findAny();
   }
 
   int rowBytes() {
     return bytes.length;
-  }
-
-  int head() {
-    return start.head();
   }
 
   public int middleLength() {
@@ -110,7 +137,7 @@ public final class OldRow {
   int refCount() {
     Decoder in = atMiddle();
     in.skipNumbers();
-    return head() + middleLength() + (int) in.signed();
+    return start.head() + middleLength() + (int) in.signed();
   }
 
   private Decoder atMiddle() {

@@ -3,11 +3,13 @@ package winnow.store.objects;
 import static winnow.store.objects.OldRow.key;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import winnow.model.log.DroppedLinks;
 import winnow.model.log.Notice;
@@ -19,6 +21,7 @@ import winnow.runtime.KeyValueReader;
 import winnow.runtime.Keys;
 import winnow.store.Backlog;
 import winnow.store.Kinds;
+import winnow.store.ListTuning;
 import winnow.store.SavedDueTime;
 import winnow.store.StoreTuning;
 import winnow.store.Totals;
@@ -29,7 +32,7 @@ import winnow.store.segments.Ranges;
 /**
  * Replaced versions, for as long as a snapshot may read them.
  *
- * <p>A wide object's old references are kept as a splice of the next version's, so a hot folder
+ * <p>A wide object's old references share what they can with the next version's, so a hot folder
  * costs its edits, not its width. Versions go oldest first, which never breaks such a chain. The
  * exceptions are {@link KeptVersions}.
  */
@@ -43,7 +46,7 @@ public final class OldVersions {
   record Group(List<Replaced> versions) {}
 
   /** A version, the TID that replaced it, and its references as its row has them. */
-  public record Listed(Header header, long replacedAt, Write.Splice refs, DroppedLinks dropped) {}
+  public record Listed(Header header, long replacedAt, OldList refs) {}
 
   /** Consecutive rows. Unless they reach the end, {@code next} is the key at which to go on. */
   public record Page(List<OldRow> rows, Optional<byte[]> next) {}
@@ -53,6 +56,7 @@ public final class OldVersions {
   private final Totals totals;
   private final DeadRanges deaths;
   private final StoreTuning.Purging tuning;
+  private final ListTuning lists;
   private final Backlog<Group> toPrune;
   private final List<Replaced> recent = new ArrayList<>();
 
@@ -75,6 +79,7 @@ public final class OldVersions {
   public OldVersions(
       Replica replica, Totals totals, DeadRanges deaths, StoreTuning.Purging tuning) {
     this.tuning = tuning;
+    lists = replica.tuning(ListTuning.STANDARD);
     this.replica = replica;
     this.rows = replica.rows();
     this.totals = totals;
@@ -109,10 +114,27 @@ public final class OldVersions {
 
   /** Keeps {@code previous}, which {@code write} replaced at {@code tid}. */
   public void keep(Header previous, long tid, Write write) {
-    boolean whole =
-        previous.inlineRefs() != null || HashCommon.murmurHash3(tid) % tuning.chain() == 0;
-    Write.Splice refs = whole ? new Write.Splice(0, write.previousRefs(), 0) : write.undo();
-    recent.add(put(new Listed(previous, tid, refs, DroppedLinks.of(write))));
+    OldList refs =
+        previous.inlineRefs() != null
+            ? new OldList(write.previousRefs(), List.of(), DroppedLinks.of(write), List.of())
+            : OldList.replacedBy(write, lists.leastRun());
+    keep(previous, tid, refs, write.refs().length, write::refs);
+  }
+
+  /**
+   * Now and then a version keeps all its references, which ends the chain that a read follows. The
+   * more pieces it would be in, the likelier that is.
+   *
+   * @param next the references of the version that replaced it, which are {@code width}
+   */
+  void keep(Header previous, long tid, OldList refs, int width, Supplier<long[]> next) {
+    int pieces = refs.shared().size();
+    boolean endsChain =
+        pieces > 0
+            && HashCommon.murmurHash3(tid)
+                    % Math.max(tuning.chain(), lists.changesKeptApart(width) / pieces)
+                == 0;
+    recent.add(put(new Listed(previous, tid, endsChain ? refs.alone(next.get()) : refs)));
     if (recent.size() == tuning.versionsAnItem()) {
       queueRecent();
     }
@@ -130,6 +152,10 @@ public final class OldVersions {
 
   /** The row of the version that a commit replaced, unless it is pruned or there was none. */
   public Optional<OldRow> replacedAt(long id, long tid) {
+    return replacedAt(rows, id, tid);
+  }
+
+  public static Optional<OldRow> replacedAt(KeyValueReader rows, long id, long tid) {
     try (KeyValueReader.Scan scan = rows.scan(key(id, tid), key(id, tid + 1))) {
       return scan.next() ? Optional.of(new OldRow(scan)) : Optional.empty();
     }
@@ -154,7 +180,8 @@ public final class OldVersions {
           newest.id(),
           row.header().version(),
           row.header().body(),
-          inline ? row.splice().middle() : null,
+          inline ? row.list().own() : null,
+          false,
           new Header.Replaced(row.replacedAt(), newest));
     }
   }
@@ -193,6 +220,33 @@ public final class OldVersions {
     return new Page(found, Optional.empty());
   }
 
+  /** The first TIDs in a range at which versions of the object that are kept were replaced. */
+  public long[] replacements(long id, long after, long through, int most) {
+    LongArrayList tids = new LongArrayList();
+    try (KeyValueReader.Scan scan = rows.scan(key(id, after + 1), key(id, through + 1))) {
+      while (tids.size() < most && scan.next()) {
+        tids.add(Keys.number(scan.key(), 1));
+      }
+    }
+    return tids.toLongArray();
+  }
+
+  /** Gives a version the references that a peer has for it, unless it is pruned. */
+  public void mend(long id, long replacedAt, OldList refs) {
+    replacedAt(id, replacedAt)
+        .ifPresent(
+            old -> {
+              byte[] row = OldRow.encode(old.header(), refs);
+              totals.oldVersionRowBytes += row.length - old.rowBytes();
+              rows.put(old.key(), row);
+            });
+  }
+
+  /** Hides a version that a peer has pruned. Its body goes when its turn comes. */
+  public void forget(long id, long replacedAt) {
+    rows.delete(key(id, replacedAt));
+  }
+
   /** Adds the addresses of all versions of an object that are kept. */
   public void addAddresses(long id, Ranges.Builder addresses) {
     try (KeyValueReader.Scan scan = OldRow.scan(rows, id, 0)) {
@@ -219,7 +273,7 @@ public final class OldVersions {
 
   private Replaced put(Listed version) {
     Header header = version.header();
-    byte[] row = OldRow.encode(header, version.refs(), version.dropped());
+    byte[] row = OldRow.encode(header, version.refs());
     rows.put(key(header.id(), version.replacedAt()), row);
     totals.oldVersions++;
     totals.oldVersionRowBytes += row.length;

@@ -62,6 +62,7 @@ class ScenarioTest {
         "fleet",
         "hold",
         "hub",
+        "folder",
         "rescue",
         "dead-hub",
         "whole-graph",

@@ -1,0 +1,53 @@
+package winnow.store;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import winnow.model.message.Api;
+import winnow.model.message.StoreCalls;
+import winnow.model.message.StoreCalls.Effect;
+import winnow.model.message.StoreCalls.State;
+import winnow.replica.MemoryUse;
+import winnow.replica.Replica;
+import winnow.store.Metering.Job;
+import winnow.store.objects.Header;
+import winnow.store.repair.Bodies;
+
+/** Tells a gateway what edits would do, so that it need not fetch the lists. */
+record EditTrials(Replica replica, Contents contents, Bodies bodies) {
+  StoreCalls.Tried answer(StoreCalls.TryEdits request) {
+    replica.awaitPosition(request.need());
+    return contents.metering().run(MemoryUse.ANSWERS, () -> lookUp(request));
+  }
+
+  private Job<StoreCalls.Tried> lookUp(StoreCalls.TryEdits request) {
+    long position = replica.position();
+    List<Effect> effects = new ArrayList<>();
+    List<Header> present = new ArrayList<>();
+    long bytes = 0;
+    long refs = 0;
+    for (Api.Edit edit : request.edits()) {
+      boolean reclaimed = replica.reclaimed().contains(edit.id());
+      Header header = reclaimed ? null : contents.headers().get(edit.id());
+      if (header == null) {
+        effects.add(Effect.missing(reclaimed ? State.RECLAIMED : State.ABSENT));
+        continue;
+      }
+      present.add(header);
+      effects.add(contents.edits().effectOf(edit, header));
+      bytes += header.body().size();
+      refs += effects.getLast().widthBefore();
+      if (bytes > request.maxBytes() || refs > Api.MAX_REPLACED_REFS) {
+        return Job.of(new StoreCalls.Tried(position, List.of()));
+      }
+    }
+    return new Job<>(
+        bytes,
+        () -> {
+          Iterator<byte[]> read = Arrays.asList(bodies.read(present)).iterator();
+          effects.replaceAll(it -> it.state() == State.PRESENT ? it.withBody(read.next()) : it);
+          return new StoreCalls.Tried(position, effects);
+        });
+  }
+}
