@@ -49,7 +49,7 @@ public record ReplicaTuning(Scans scans, Hedging hedging, Following following, F
    * How much of an executed set a copy takes at each tick. Every copy must use the same values.
    *
    * @param ids ends a step
-   * @param blocks ends it too, since each block costs a row
+   * @param blocks ends it too, since each block costs as much as many ids
    */
   public record Folding(int ids, int blocks) {}
 }

@@ -63,14 +63,14 @@ class FollowingTest {
   }
 
   @Test
-  void aLargeSetOfHashedIdsIsFoldedWithinTwoMinutes() {
+  void aLargeSetOfHashedIdsIsFoldedInSeconds() {
     Scene single = new Scene(1, 1, 1, 0);
     IdSet scattered = new IdSet();
     LongStream.rangeClosed(1, 400_000).forEach(block -> scattered.add(block << Ids.BLOCK_BITS));
     long sweep = single.condemn(scattered);
     single.ledger.append(new SweepRecord.Execute(sweep, 0, 0, new int[] {0}, true));
 
-    single.world.runFor(120_000);
+    single.world.runFor(12_000);
 
     assertThat(single.replica("store-0", 0).reclaimed().unfolded()).isEmpty();
   }
@@ -84,7 +84,7 @@ class FollowingTest {
     long sweep = single.condemn(scattered);
     single.ledger.append(new SweepRecord.Execute(sweep, 0, 0, new int[] {0}, true));
 
-    single.world.runFor(12_000);
+    single.world.runFor(1_000);
 
     assertThat(single.replica("store-0", 0).reclaimed().isFolded(scattered.last())).isTrue();
   }
@@ -109,6 +109,13 @@ class FollowingTest {
   @Test
   void aCopyThatMissedAFoldSavesWhileItMakesUpForIt() {
     Scene single = new Scene(1, 1, 1, 0);
+    ReplicaTuning usual = ReplicaTuning.STANDARD;
+    var slowly = new ReplicaTuning.Folding(256, 256);
+    single.world.tune(new ReplicaTuning(usual.scans(), usual.hedging(), usual.following(), slowly));
+    single.world.machine("store-0").kill();
+    // The fold's rows take three times what may then be unsaved.
+    single.world.machine("store-0").setHeapBytes(8 << 20);
+    single.start("store-0");
     IdSet scattered = new IdSet();
     LongStream.rangeClosed(1, 300_000)
         .forEach(block -> scattered.add((block << Ids.BLOCK_BITS) + 1_000));

@@ -55,6 +55,7 @@ final class Applier<S> implements BatchSplitter.Receiver<S> {
       Parts parts,
       AppliedPosition bookmark,
       ReplicaTuning.Folding folding,
+int partitions,
       LongConsumer onMarker,
       Predicate<Notice> outdates) {
     this.outdates = outdates;
@@ -64,7 +65,7 @@ final class Applier<S> implements BatchSplitter.Receiver<S> {
     this.sweeps = reclaimed.sweeps();
     this.folder =
         new ReclaimedSetMerger(
-            rows, reclaimed, folding, (tid, clockMs, ids) -> state().reclaim(tid, clockMs, ids));
+            rows, reclaimed, folding, partitions, (tid, clockMs, ids) -> state().reclaim(tid, clockMs, ids));
 
     this.onMarker = onMarker;
     this.position = bookmark.position();

@@ -1,5 +1,6 @@
 package winnow.replica.partition;
 
+import winnow.model.Ids;
 import java.util.Arrays;
 import java.util.Optional;
 import winnow.model.IdSet;
@@ -70,8 +71,9 @@ final class BackfillingGeneration implements Replica.Filling {
     return change.value() == null && Arrays.equals(change.key(), KEY);
   }
 
-  static KeyValues.Change missedReclaims(long block, IdSet ids) {
-    return new KeyValues.Change(Keys.of(MISSED_RECLAIMS, block), new Encoder().ids(ids).toArray());
+  /** The ids must share a block. */
+  static KeyValues.Change missedReclaims(IdSet ids) {
+    return new KeyValues.Change(Keys.of(MISSED_RECLAIMS, Ids.block(ids.last())), new Encoder().ids(ids).toArray());
   }
 
   static boolean marks(KeyValueReader table) {

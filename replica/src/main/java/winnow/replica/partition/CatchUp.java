@@ -29,10 +29,11 @@ record CatchUp(Lane<?> lane, PeerRows peer, Generation.Opened old) {
   Generation.Opened run(AppliedPosition theirs) {
     Loop loop = lane.loop();
     KeyValues table = loop.offload(() -> RevertibleTable.begin(old.table())).await();
+    ReclaimedIds before = loop.offload(() -> new ReclaimedIds(new EarlierRows(old.table()))).await();
     for (byte[] next = PeerRows.FIRST_KEY; next.length > 0; ) {
       byte[] from = next;
       RowPage page = peer.read(from, END, table);
-      loop.awaitOffloaded(() -> table.write(changes(from, page)));
+      loop.awaitOffloaded(() -> table.write(changes(from, page, before)));
       next = page.next();
     }
     List<KeyValues.Change> last =
@@ -48,7 +49,7 @@ record CatchUp(Lane<?> lane, PeerRows peer, Generation.Opened old) {
   }
 
   /** Blocks. What makes the rows in the page's range equal to it, apart from the bookmark. */
-  private List<KeyValues.Change> changes(byte[] from, RowPage page) {
+  private List<KeyValues.Change> changes(byte[] from, RowPage page, ReclaimedIds before) {
     Set<byte[]> gone = new TreeSet<>(Arrays::compareUnsigned);
     try (KeyValueReader.Scan scan =
         old.table().scan(from, page.next().length > 0 ? page.next() : END)) {
@@ -63,11 +64,7 @@ record CatchUp(Lane<?> lane, PeerRows peer, Generation.Opened old) {
         continue;
       }
       changes.add(new KeyValues.Change(row.key(), row.value()));
-      if (row.key()[0] == ReclaimedIds.KIND) {
-        changes.add(
-            BackfillingGeneration.missedReclaims(
-                Keys.number(row.key(), 0), ReclaimedIds.added(row, own)));
-      }
+      before.forEachLacking(row, ids -> changes.add(BackfillingGeneration.missedReclaims(ids)));
     }
     gone.forEach(key -> changes.add(new KeyValues.Change(key, null)));
     return changes;

@@ -247,7 +247,7 @@ final class RebuildSession {
     ReclaimedIds reclaimed = new ReclaimedIds(rows);
     Start start = askStore(0);
     while (!start.reclaimed().isEmpty()) {
-      reclaimed.add(start.reclaimed(), rows);
+      reclaimed.add(start.reclaimed(), lane.topology().partitions(), rows);
       scope.awaitOffloaded(() -> save(rows, table));
       long next = Ids.nextBlock(start.reclaimed().last());
       start = next < 0 ? new Start(start.bookmark(), new IdSet()) : askStore(next);

@@ -1,5 +1,8 @@
 package winnow.replica.partition;
 
+import java.util.function.Consumer;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -20,8 +23,9 @@ import winnow.runtime.Keys;
 import winnow.runtime.RowPage;
 
 /**
- * The permanent record of a partition's reclaimed ids: a row of bits for each block that has any.
- * An executed set counts from its Execute on, and is folded into the rows later.
+ * The permanent record of a partition's reclaimed ids. A block in which they are finely mixed with
+ * others has a row of bits. All other blocks are in {@link ReclaimedRuns}, unless a release up to
+ * 0.2.0 last wrote them. An executed set counts from its Execute on, and is folded into the rows later.
  */
 final class ReclaimedIds implements Reclaimed {
   static final char KIND = 'R';
@@ -32,6 +36,7 @@ final class ReclaimedIds implements Reclaimed {
 
   private final KeyValueReader rows;
   private final ReclaimedWindow window;
+  private final ReclaimedRuns runs;
   private final OpenSets sweeps;
   private final List<OpenSet> unfolded;
   private final Long2ObjectLinkedOpenHashMap<BitSet> cache = new Long2ObjectLinkedOpenHashMap<>();
@@ -40,6 +45,7 @@ final class ReclaimedIds implements Reclaimed {
   ReclaimedIds(KeyValueReader rows) {
     this.rows = rows;
     window = new ReclaimedWindow(rows);
+    runs = new ReclaimedRuns(rows);
     sweeps = OpenSets.load(rows);
     unfolded = new ArrayList<>(sweeps.executed());
   }
@@ -48,7 +54,7 @@ final class ReclaimedIds implements Reclaimed {
     return sweeps;
   }
 
-  /** The executed sets that the rows of bits do not hold whole. The applier keeps the list. */
+  /** The executed sets that the rows do not hold whole. The applier keeps the list. */
   @Override
   public List<OpenSet> unfolded() {
     return unfolded;
@@ -66,23 +72,21 @@ final class ReclaimedIds implements Reclaimed {
 
   @Override
   public boolean isFolded(long id) {
-    return bits(Ids.block(id)).get(offset(id));
+    BitSet bits = bits(Ids.block(id));
+    return bits.isEmpty() ? runs.contains(id) : bits.get(offset(id));
   }
 
   @Override
   public IdSet among(IdSet ids) {
     IdSet found = new IdSet();
     unfolded.forEach(set -> found.addAll(ids.and(set.condemned())));
-    (found.isEmpty() ? ids : ids.without(found))
-        .forEachRun(
-            (first, length) ->
-                collect(bits(Ids.block(first)), first, offset(first) + length, found));
+    found.addAll(foldedAmong(found.isEmpty() ? ids : ids.without(found)));
     return found;
   }
 
   @Override
   public IdSet from(long id, int maxBlocks) {
-    IdSet found = new IdSet();
+    IdSet found = runs.from(id, maxBlocks);
     try (KeyValueReader.Scan scan = rows.scan(Keys.of(KIND, Ids.block(id)), Keys.after(KIND))) {
       for (int blocks = 0; blocks < maxBlocks && scan.next(); blocks += found.isEmpty() ? 0 : 1) {
         long first = Math.max(id, Keys.number(scan.key(), 0) << Ids.BLOCK_BITS);
@@ -103,31 +107,105 @@ final class ReclaimedIds implements Reclaimed {
     return sweeps.all();
   }
 
-  /** Marks the ids, writing each block's row once. */
-  void add(IdSet ids, Rows out) {
-    Long2ObjectLinkedOpenHashMap<BitSet> changed = new Long2ObjectLinkedOpenHashMap<>();
-    try (var lookups = new AscendingLookups(rows, KIND)) {
-      LongFunction<BitSet> before =
-          block -> cache.containsKey(block) ? cache.get(block) : decode(lookups.get(block));
-      ids.forEachRun(
-          (first, length) ->
-              changed
-                  .computeIfAbsent(Ids.block(first), before)
-                  .set(offset(first), offset(first) + length));
+  /** Marks the ids, in a database of so many partitions. */
+  void add(IdSet ids, int partitions, Rows out) {
+    Long2ObjectOpenHashMap<BitSet> bitmaps = bitmapsOf(ids);
+    Long2ObjectLinkedOpenHashMap<BitSet> added = new Long2ObjectLinkedOpenHashMap<>();
+    LongFunction<BitSet> empty = _ -> new BitSet(0);
+    ids.forEachRun((first, length) -> set(added.computeIfAbsent(Ids.block(first), empty), first, length));
+    for (Long2ObjectMap.Entry<BitSet> each : added.long2ObjectEntrySet()) {
+      add(each.getLongKey(), each.getValue(), bitmaps.get(each.getLongKey()), partitions, out);
     }
-    changed.forEach((block, bits) -> out.put(Keys.of(KIND, block), bits.toByteArray()));
-    changed.keySet().forEach(window::forget);
+    runs.flush(out);
   }
 
-  /** The ids that a block's row marks, and that an earlier value of it did not. */
-  static IdSet added(RowPage.Row row, byte @Nullable [] earlier) {
-    BitSet bits = BitSet.valueOf(row.value());
-    if (earlier != null) {
-      bits.andNot(BitSet.valueOf(earlier));
+  /** Hands over, block by block, the ids that another copy's row has and that are not folded here. */
+  void forEachLacking(RowPage.Row theirs, Consumer<IdSet> receiver) {
+    Consumer<IdSet> inOneBlock =
+        ids -> {
+          IdSet lacking = ids.without(foldedAmong(ids));
+          if (!lacking.isEmpty()) {
+            receiver.accept(lacking);
+          }
+        };
+    if (theirs.key()[0] == KIND) {
+      IdSet ids = new IdSet();
+      collect(BitSet.valueOf(theirs.value()), Keys.number(theirs.key(), 0) << Ids.BLOCK_BITS, IN_BLOCK + 1, ids);
+      inOneBlock.accept(ids);
+    } else if (theirs.key()[0] == ReclaimedRuns.KIND) {
+      RunRow row = RunRow.decode(Keys.number(theirs.key(), 0), theirs.value());
+      for (long from = 0; from >= 0; ) {
+        IdSet ids = new IdSet();
+        row.forEachRun(from, Long.MAX_VALUE, 1, ids::addRun);
+        inOneBlock.accept(ids);
+        from = ids.isEmpty() ? -1 : Ids.nextBlock(ids.last());
+      }
     }
-    IdSet ids = new IdSet();
-    collect(bits, Keys.number(row.key(), 0) << Ids.BLOCK_BITS, IN_BLOCK + 1, ids);
-    return ids;
+  }
+
+  private IdSet foldedAmong(IdSet ids) {
+    IdSet folded = new IdSet();
+    ids.forEachRun(
+        (first, length) -> {
+          BitSet bits = bits(Ids.block(first));
+          if (bits.isEmpty()) {
+            runs.forEachRunIn(first, length, folded::addRun);
+          } else {
+            collect(bits, first, offset(first) + length, folded);
+          }
+        });
+    return folded;
+  }
+
+  private Long2ObjectOpenHashMap<BitSet> bitmapsOf(IdSet ids) {
+    Long2ObjectOpenHashMap<BitSet> bitmaps = new Long2ObjectOpenHashMap<>();
+    try (var lookups = new AscendingLookups(rows, KIND)) {
+      ids.forEachBlock(
+          id -> {
+            long block = Ids.block(id);
+            BitSet bits = cache.containsKey(block) ? cache.get(block) : decode(lookups.get(block));
+            if (!bits.isEmpty()) {
+              bitmaps.put(block, bits);
+            }
+          });
+    }
+    return bitmaps;
+  }
+
+  private void add(long block, BitSet bits, @Nullable BitSet bitmap, int partitions, Rows out) {
+    BitSet before = bitmap == null ? new BitSet(0) : bitmap;
+    if (bitmap == null) {
+      runs.forEachRunIn(block << Ids.BLOCK_BITS, IN_BLOCK + 1, (first, length) -> set(before, first, length));
+    }
+    bits.or(before);
+    if (bits.equals(before)) {
+      return;
+    }
+    boolean asRuns = hasFewRuns(bits);
+    if (asRuns || (bitmap == null && !before.isEmpty())) {
+      runs.set(block, asRuns ? bits : new BitSet(0), partitions, out);
+    }
+    if (!asRuns) {
+      out.put(Keys.of(KIND, block), bits.toByteArray());
+      cache.replace(block, bits);
+      window.forget(block);
+    } else if (bitmap != null) {
+      out.delete(Keys.of(KIND, block));
+      cache.remove(block);
+      window.forget(block);
+    }
+  }
+
+  private static boolean hasFewRuns(BitSet bits) {
+    int from = bits.nextSetBit(0);
+    for (int left = ReclaimedRuns.MOST_IN_A_BLOCK; from >= 0 && left > 0; left--) {
+      from = bits.nextSetBit(bits.nextClearBit(from));
+    }
+    return from < 0;
+  }
+
+  private static void set(BitSet bits, long first, int length) {
+    bits.set(offset(first), offset(first) + length);
   }
 
   private BitSet bits(long block) {

@@ -26,6 +26,9 @@ final class ReclaimedSetMerger {
 
   private static final int STEPS_WITHOUT_COMMITS = 4;
 
+  /** Ids that each have a block to themselves are folded only so many times slower than others. */
+  private static final int SCATTERED_COST = 4;
+
   /** Hears of each step. */
   interface Receiver {
     void reclaim(long tid, long clockMs, IdSet ids);
@@ -37,10 +40,12 @@ final class ReclaimedSetMerger {
   private final Rows rows;
   private final ReclaimedIds reclaimed;
   private final ReplicaTuning.Folding step;
+  private final int partitions;
   private final Receiver receiver;
 
   ReclaimedSetMerger(
-      Rows rows, ReclaimedIds reclaimed, ReplicaTuning.Folding step, Receiver receiver) {
+      Rows rows, ReclaimedIds reclaimed, ReplicaTuning.Folding step, int partitions, Receiver receiver) {
+this.partitions = partitions;
     this.rows = rows;
     this.reclaimed = reclaimed;
     this.step = step;
@@ -61,8 +66,9 @@ final class ReclaimedSetMerger {
    */
   void tick(Notice.Tick tick) {
     for (OpenSet set : List.copyOf(reclaimed.unfolded())) {
-      long owed = tick.wallMs() == 0 ? 0 : set.condemned().size() / MOST_TICKS;
       int steps = tick.wallMs() != 0 && tick.commitMicros() == 0 ? STEPS_WITHOUT_COMMITS : 1;
+      long least = (long) steps * step.ids() / SCATTERED_COST;
+      long owed = tick.wallMs() == 0 ? 0 : Math.max(least, set.condemned().size() / MOST_TICKS);
       do {
         Progress progress = progress(set);
         IdSet ids = set.condemned().slice(progress.next(), step.ids(), step.blocks());
@@ -82,7 +88,7 @@ final class ReclaimedSetMerger {
 
   private void fold(OpenSet set, IdSet ids, long clockMs, boolean hasProgress) {
     if (!ids.isEmpty()) {
-      reclaimed.add(ids, rows);
+      reclaimed.add(ids, partitions, rows);
       receiver.reclaim(set.executedAt(), clockMs, ids);
     }
     if (ids.last() < set.condemned().last()) {
