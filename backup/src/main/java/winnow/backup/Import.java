@@ -2,7 +2,6 @@ package winnow.backup;
 
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -16,7 +15,9 @@ import winnow.model.IdLine;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.store.BulkCalls;
+import winnow.store.PackedItems;
 import winnow.transfer.Loading;
+import winnow.transfer.ReclaimedSet;
 import winnow.transfer.TransferClient;
 import winnow.transfer.TransferFailure;
 
@@ -44,7 +45,7 @@ public final class Import {
   private final Loading loading;
   private final int partitions;
   private final boolean checks;
-  private final SendWindow window = new SendWindow();
+  private final SendWindow window;
   private final Set<Writer> unflushed = ConcurrentHashMap.newKeySet();
 
   /** Why the first batch that did not reach the stores failed. */
@@ -57,6 +58,7 @@ public final class Import {
     this.cluster = cluster;
     this.loading = loading;
     this.partitions = cluster.call(TransferClient::partitions);
+    this.window = new SendWindow(cluster.call(TransferClient::stores));
   }
 
   /**
@@ -112,14 +114,20 @@ public final class Import {
    *
    * @param objects how many were added by all writers
    * @param nextId above every id
-   * @param reclaimed ids that were not added and must never be used; the set is used up
+   * @param reclaimed ids that were not added and must never be used
    */
   public void finish(long objects, long nextId, IdSet reclaimed) {
-    finish(objects, nextId, reclaimed, IMPORTED);
+    finish(objects, nextId, ReclaimedSet.of(reclaimed), IMPORTED);
   }
 
   /** The same, with the reason that the status gives for the pause. */
-  public synchronized void finish(long objects, long nextId, IdSet reclaimed, String pauseReason) {
+  public void finish(long objects, long nextId, IdSet reclaimed, String pauseReason) {
+    finish(objects, nextId, ReclaimedSet.of(reclaimed), pauseReason);
+  }
+
+  /** The same, for more reclaimed ids than an {@link IdSet} should hold. */
+  public synchronized void finish(
+      long objects, long nextId, ReclaimedSet reclaimed, String pauseReason) {
     requireNoFailure();
     if (!unflushed.isEmpty()) {
       throw new TransferFailure("a writer has objects that may not be durable; flush it first");
@@ -210,11 +218,11 @@ public final class Import {
 
     private void send(int partition) {
       Batch batch = batches.get(partition);
-      List<BulkCalls.Item> items = batch.items;
+      PackedItems items = batch.items.build();
       IdSet lost = batch.lost;
       Runnable answered = window.enter(batch.bytes);
       heldBytes -= batch.bytes;
-      batch.items = new ArrayList<>();
+      batch.items = new PackedItems.Builder();
       batch.lost = new IdSet();
       batch.bytes = 0;
       sent.add(
@@ -241,7 +249,7 @@ public final class Import {
   }
 
   private static final class Batch {
-    List<BulkCalls.Item> items = new ArrayList<>();
+    PackedItems.Builder items = new PackedItems.Builder();
     IdSet lost = new IdSet();
     long bytes;
   }

@@ -43,7 +43,7 @@ public final class ImportFile {
             "checking the newest objects",
             inventory.recount(item -> recounted.add(item.id(), item.refs(), item.body().length)));
       }
-      lost.removeAll(inventory.reclaimed);
+      lost.removeAll(inventory.reclaimed.among(lost));
       missing = inventory.close();
       if (!missing.isEmpty()) {
         findDangling(missing.copy());

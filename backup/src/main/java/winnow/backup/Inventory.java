@@ -12,12 +12,13 @@ import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.message.Safeguards;
 import winnow.store.BulkCalls;
+import winnow.transfer.ReclaimedSet;
 
 /** What a file holds, gathered in file order, and the rules that it must keep as a whole. */
 final class Inventory {
   private static final long MAX_RUN = 1 << 20;
 
-  final IdSet reclaimed = new IdSet();
+  final ReclaimedSet reclaimed = new ReclaimedSet();
   final IdSet defined = new IdSet();
   private IdSet referenced = new IdSet();
 
@@ -100,7 +101,7 @@ final class Inventory {
 
   /** For one more reading, which forgets the references of objects that were replaced. */
   Consumer<Format.Placed> recount(Consumer<BulkCalls.Item> receiver) {
-    defined.removeAll(reclaimed);
+    defined.removeAll(reclaimed.among(defined));
     referenced = new IdSet();
     return counting(
         (_, item) -> {

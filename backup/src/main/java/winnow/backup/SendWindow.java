@@ -2,6 +2,7 @@ package winnow.backup;
 
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
+import winnow.runtime.Heap;
 
 /**
  * How many bytes an import has on their way to the stores. It starts small, and grows only while
@@ -10,11 +11,20 @@ import java.util.concurrent.Semaphore;
  */
 final class SendWindow {
   private static final int LEAST_BYTES = 8 << 20;
-  private static final int MOST_BYTES = 192 << 20;
+  private static final int USUAL_BYTES = 192 << 20;
+  private static final long BYTES_A_STORE = 24 << 20;
   private static final Duration PROMPT = Duration.ofSeconds(3);
 
   private final Semaphore room = new Semaphore(LEAST_BYTES, true);
+  private final int mostBytes;
   private int size = LEAST_BYTES;
+
+  /** Each answer waits for a save, so it takes a larger window to keep more stores busy. */
+  SendWindow(int stores) {
+    // A batch is on the heap up to four times: once as it is, and once in each copy's request.
+    long wanted = Math.min(stores * BYTES_A_STORE, Heap.ofThisJvm().part(8));
+    mostBytes = Math.clamp(wanted, USUAL_BYTES, Integer.MAX_VALUE - LEAST_BYTES);
+  }
 
   /** Waits for room, and returns what must be run once the batch is answered. */
   Runnable enter(long bytes) {
@@ -25,7 +35,7 @@ final class SendWindow {
   }
 
   private synchronized void leave(int taken, boolean prompt) {
-    int resized = Math.clamp(size + (prompt ? taken : -taken) / 2, LEAST_BYTES, MOST_BYTES);
+    int resized = Math.clamp(size + (prompt ? taken : -taken) / 2, LEAST_BYTES, mostBytes);
     room.release(taken + resized - size);
     size = resized;
   }

@@ -9,6 +9,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import winnow.backup.DirectClient;
+import winnow.backup.continuous.Assistant;
 import winnow.backup.continuous.Backup;
 import winnow.backup.folder.Catalog;
 import winnow.transfer.TransferClient;
@@ -46,8 +47,35 @@ final class BackupCommand extends TransferCommand {
       description = "Stops once it has every commit so far, and any base that is due.")
   boolean once;
 
+  @Option(
+      names = "--assist",
+      description =
+          "Copies a part of each base for the backup that runs in this folder, until it is stopped. Run one on each of several machines.")
+  boolean assist;
+
   @Override
   public void run() {
+    if (assist) {
+      assist();
+    } else {
+      backUp();
+    }
+  }
+
+  private void assist() {
+    if (givenKeep != null || baseEvery != null) {
+      throw new ParameterException(
+          spec.commandLine(), "give --keep and --base-every to the backup, not to --assist");
+    }
+    Assistant assistant = new Assistant(visit(), folder, this::say);
+    say("Assisting the backup in %s.".formatted(folder));
+    do {
+      awaitAnswer(assistant::copyWhatIsLeft, this::say);
+      Uninterruptibles.sleepUninterruptibly(PAUSE.multipliedBy(4));
+    } while (!once);
+  }
+
+  private void backUp() {
     Backup.Retention retention = retention();
     DirectClient cluster = visit();
     if (!once) {

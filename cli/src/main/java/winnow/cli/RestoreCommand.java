@@ -3,17 +3,23 @@ package winnow.cli;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import winnow.backup.DirectClient;
 import winnow.backup.continuous.Restore;
+import winnow.backup.continuous.Share;
 import winnow.model.IdSet;
 import winnow.transfer.TransferFailure;
 
 @Command(name = "restore", description = "Restores a backup into a new cluster, paused.")
 final class RestoreCommand extends TransferCommand {
+  private static final Pattern SHARE = Pattern.compile("([1-9][0-9]{0,3})/([1-9][0-9]{0,3})");
+
   @Option(
       names = "--from",
       required = true,
@@ -32,10 +38,70 @@ final class RestoreCommand extends TransferCommand {
       description = "Only checks the files, and says which TIDs they cover. It needs no cluster.")
   boolean checkOnly;
 
+  @Option(
+      names = "--share",
+      paramLabel = "I/N",
+      description =
+          "Loads only the Ith of N shares, so that N machines can load at once. It needs --at.")
+  @Nullable String share;
+
+  @Option(
+      names = "--finish",
+      paramLabel = "OBJECTS",
+      description = "Opens the database after all shares. Give the sum of their objects, and --at.")
+  @Nullable Long finish;
+
   @Mixin Losses losses = new Losses();
 
   @Override
   public void run() {
+    if (share == null && finish == null) {
+      restoreAll();
+    } else if (at == null
+        || checkOnly
+        || losses.missingAsLost
+        || (share != null && finish != null)) {
+      throw new ParameterException(
+          spec.commandLine(),
+          "give one of --share and --finish, with --at, and without --check or --missing-as-lost");
+    } else if (share != null) {
+      loadShare(at, parse(share));
+    } else if (finish != null) {
+      DirectClient cluster = visit();
+      Restore restore = new Restore(folder, OptionalLong.of(at), Share.NONE, progress());
+      sayRestored(
+          "%,d objects as of TID %d".formatted(finish, at), restore.finish(cluster, finish));
+    }
+  }
+
+  private Share parse(String given) {
+    Matcher parts = SHARE.matcher(given);
+    if (parts.matches()) {
+      var parsed = new Share(Integer.parseInt(parts.group(1)), Integer.parseInt(parts.group(2)));
+      if (parsed.number() <= parsed.count()) {
+        return parsed;
+      }
+    }
+    throw new ParameterException(spec.commandLine(), "--share is from 1/N to N/N, such as 3/16");
+  }
+
+  private void loadShare(long tid, Share own) {
+    DirectClient cluster = visit();
+    Restore restore = new Restore(folder, OptionalLong.of(tid), own, progress());
+    restore.notes().forEach(this::say);
+    say(
+        "Loaded this share's %d objects. When all shares are loaded, give their sum to --finish."
+            .formatted(restore.loadShare(cluster)));
+    Losses.failIfAny(restore.lost(), "An earlier TID may have them");
+  }
+
+  private void sayRestored(String state, List<String> settings) {
+    say("Restored " + state + ". The index is being built.");
+    say("Reclaiming is paused, as after every restore. Start it with 'winnow resume'.");
+    settings.forEach(this::say);
+  }
+
+  private void restoreAll() {
     DirectClient cluster = checkOnly ? null : visit();
     OptionalLong tid = at == null ? OptionalLong.empty() : OptionalLong.of(at);
     Restore restore =
@@ -51,10 +117,7 @@ final class RestoreCommand extends TransferCommand {
       say("The backup is sound for %s; %s.".formatted(state, restore.describeCoverage()));
     } else {
       say("Loading " + state + ".");
-      List<String> settings = restore.loadWithMissingAsLost(cluster);
-      say("Restored " + state + ". The index is being built.");
-      say("Reclaiming is paused, as after every restore. Start it with 'winnow resume'.");
-      settings.forEach(this::say);
+      sayRestored(state, restore.loadWithMissingAsLost(cluster));
     }
     if (restore.dangling().length > 0) {
       say(Losses.MISSING + " " + TransferFailure.some(IdSet.of(restore.dangling())));

@@ -30,7 +30,7 @@ public final class BulkCalls {
    * @param lost those of the items whose body is lost, and is given as empty
    */
   @RequestId(0x6949af443eff8c5bL)
-  public record Load(int partition, long tid, List<Item> items, IdSet lost)
+  public record Load(int partition, long tid, PackedItems items, IdSet lost)
       implements Request<Loaded> {}
 
   /** Asks a copy that holds all the {@code objects} of an import for some, ascending from an id. */

@@ -11,6 +11,7 @@ import winnow.model.message.Request;
 import winnow.runtime.Loop;
 import winnow.runtime.Unavailable;
 import winnow.store.BulkCalls;
+import winnow.store.PackedItems;
 
 /**
  * An import that is under way. Any number of loops and processes may send objects for it. Failures
@@ -18,7 +19,7 @@ import winnow.store.BulkCalls;
  *
  * @param tid where it began in the log, which is also the version of all that it loads
  */
-public record Loading(long tid) {
+public record Loading(long tid, SlowStores slowStores) {
   private static final int RECLAIMED_A_RECORD = 1 << 20;
 
   /**
@@ -29,10 +30,11 @@ public record Loading(long tid) {
    */
   public static Loading begin(TransferClient transferClient, long load, long aboveTid) {
     transferClient.partitions();
-    return new Loading(order(transferClient, new ImportCalls.Begin(load, aboveTid)));
+    return new Loading(
+        order(transferClient, new ImportCalls.Begin(load, aboveTid)), new SlowStores());
   }
 
-  /** Makes objects of one partition durable on its copies. */
+  /** Makes objects of one partition durable on its copies, or at least on two. */
   public void send(TransferClient transferClient, int partition, List<BulkCalls.Item> items) {
     send(transferClient, partition, items, new IdSet());
   }
@@ -40,6 +42,11 @@ public record Loading(long tid) {
   /** The same, where some have a body that is lost. They stay so until they are written again. */
   public void send(
       TransferClient transferClient, int partition, List<BulkCalls.Item> items, IdSet lost) {
+    send(transferClient, partition, PackedItems.of(items), lost);
+  }
+
+  /** The same for objects that are packed already. */
+  public void send(TransferClient transferClient, int partition, PackedItems items, IdSet lost) {
     load(transferClient, new BulkCalls.Load(partition, tid, items, lost));
   }
 
@@ -48,17 +55,20 @@ public record Loading(long tid) {
    * reference would dangle, the database stays closed, and the objects that it lacks can be sent.
    *
    * @param objects how many were sent, the root included
-   * @param reclaimed ids that must stay dead, so new ones begin above them; the set is used up
+   * @param reclaimed ids that must stay dead, so new ones begin above them
    */
   public void finish(
       TransferClient transferClient,
       long objects,
       long nextId,
-      IdSet reclaimed,
+      ReclaimedSet reclaimed,
       String pauseReason) {
     List<List<BulkCalls.Loaded>> held =
         transferClient.forEachPartition(
-            p -> load(transferClient, new BulkCalls.Load(p, tid, List.of(), new IdSet())));
+            p ->
+                load(
+                    transferClient,
+                    new BulkCalls.Load(p, tid, PackedItems.of(List.of()), new IdSet())));
     long[] counts = new long[held.size()];
     Arrays.setAll(counts, partition -> agreedCount(transferClient, partition, held.get(partition)));
     long total = LongStream.of(counts).sum();
@@ -69,35 +79,62 @@ public record Loading(long tid) {
     }
     requireWhole(transferClient, counts, nextId, reclaimed);
     long unused = Math.max(nextId, reclaimed.last() + 1);
-    for (long done = 0; !reclaimed.isEmpty(); done += RECLAIMED_A_RECORD) {
-      order(transferClient, new ImportCalls.Reclaim(tid, done, reclaimed.take(RECLAIMED_A_RECORD)));
-    }
+    long[] done = {0};
+    reclaimed.forEachBatch(
+        RECLAIMED_A_RECORD,
+        ids -> {
+          order(transferClient, new ImportCalls.Reclaim(tid, done[0], ids));
+          done[0] += RECLAIMED_A_RECORD;
+        });
     order(
         transferClient, new ImportCalls.Finish(tid, new Notice.Base(unused, counts), pauseReason));
   }
 
+  /** The same, with few reclaimed ids. */
+  public void finish(
+      TransferClient transferClient,
+      long objects,
+      long nextId,
+      IdSet reclaimed,
+      String pauseReason) {
+    finish(transferClient, objects, nextId, ReclaimedSet.of(reclaimed), pauseReason);
+  }
+
   /** Goes by what the stores hold, since no sender need know what the others have sent. */
   private void requireWhole(
-      TransferClient transferClient, long[] counts, long nextId, IdSet reclaimed) {
-    IdSet objects = new IdSet();
-    IdSet wanted = IdSet.of(Ids.ROOT);
+      TransferClient transferClient, long[] counts, long nextId, ReclaimedSet reclaimed) {
+    SharedIds objects = new SharedIds();
+    SharedIds wanted = new SharedIds();
+    wanted.addAll(IdSet.of(Ids.ROOT));
     transferClient.forEachPartition(
         partition -> {
           for (long from = 0; from >= 0; ) {
             BulkCalls.Links page =
                 transferClient.askAnyCopy(
                     new BulkCalls.GetLinks(partition, tid, counts[partition], from));
-            objects.addAll(page.objects());
-            wanted.addAll(page.referenced());
+            transferClient
+                .loop()
+                .awaitOffloaded(
+                    () -> {
+                      objects.addAll(page.objects());
+                      wanted.addAll(page.referenced());
+                    });
             from = page.next();
           }
           return true;
         });
-    wanted.removeAll(objects);
-    requireNone(wanted, "these ids are referred to, or are the root, and were not added");
-    requireNone(reclaimed.and(objects), "these objects are also given as reclaimed");
-    if (objects.last() >= nextId) {
-      throw new TransferFailure("the next id must be above object " + objects.last());
+    IdSet missing = new IdSet();
+    IdSet dead = new IdSet();
+    long highest = 0;
+    for (int i = 0; i < SharedIds.PARTS; i++) {
+      missing.addAll(wanted.part(i).without(objects.part(i)));
+      dead.addAll(reclaimed.among(objects.part(i)));
+      highest = Math.max(highest, objects.part(i).last());
+    }
+    requireNone(missing, "these ids are referred to, or are the root, and were not added");
+    requireNone(dead, "these objects are also given as reclaimed");
+    if (highest >= nextId) {
+      throw new TransferFailure("the next id must be above object " + highest);
     }
   }
 
@@ -127,7 +164,7 @@ public record Loading(long tid) {
     long deadline = loop.millis() + TransferClient.PATIENCE_MS;
     while (loop.millis() < deadline) {
       List<BulkCalls.Loaded> answers =
-          transferClient.askEveryCopy(request, deadline - loop.millis());
+          new BatchDelivery(transferClient, slowStores, request, deadline).run();
       // Each copy keeps what reached it first, so they may now differ.
       for (BulkCalls.Loaded copy : answers) {
         requireNone(

@@ -1,7 +1,6 @@
 package winnow.transfer;
 
 import java.util.List;
-import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import winnow.model.PositionsSeen;
@@ -33,15 +32,6 @@ public record TransferClient(Loop loop, Network network, Cluster cluster) {
     return cluster.askCopy(Role.STORE, request, PATIENCE_MS);
   }
 
-  /** The answers of all copies, except those that are down or out of reach for the whole time. */
-  <R> List<R> askEveryCopy(Request<R> request, long timeoutMs) {
-    List<Promise<Optional<R>>> answers =
-        copies(request.partition()).stream()
-            .map(copy -> loop.fork(() -> insist(copy, request, loop.millis() + timeoutMs)))
-            .toList();
-    return Promise.awaitAll(answers).stream().flatMap(Optional::stream).toList();
-  }
-
   /** Runs the work for all partitions at once. */
   <R> List<R> forEachPartition(IntFunction<R> work) {
     return Promise.awaitAll(
@@ -60,23 +50,18 @@ public record TransferClient(Loop loop, Network network, Cluster cluster) {
     return cluster.topology().partitions();
   }
 
-  List<Topology.Node> copies(int partition) {
-    return cluster.topology().copies(Role.STORE, partition);
+  /** How many stores hold a partition. */
+  public int stores() {
+    return (int)
+        IntStream.range(0, partitions())
+            .mapToObj(this::copies)
+            .flatMap(List::stream)
+            .map(Topology.Node::member)
+            .distinct()
+            .count();
   }
 
-  private <R> Optional<R> insist(Topology.Node copy, Request<R> request, long deadline) {
-    while (loop.millis() < deadline) {
-      long timeoutMs = Math.min(PATIENCE_MS / 3, deadline - loop.millis());
-      try {
-        return Optional.of(network.call(copy.member().address(), request, timeoutMs).await());
-      } catch (Unavailable e) {
-        loop.sleep(RETRY_MS);
-        if (copies(request.partition()).stream()
-            .noneMatch(now -> now.up() && now.member().equals(copy.member()))) {
-          break;
-        }
-      }
-    }
-    return Optional.empty();
+  List<Topology.Node> copies(int partition) {
+    return cluster.topology().copies(Role.STORE, partition);
   }
 }

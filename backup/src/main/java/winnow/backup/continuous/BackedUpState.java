@@ -18,7 +18,9 @@ import winnow.backup.folder.Piece;
 import winnow.backup.folder.RescuedBodies;
 import winnow.backup.folder.Stretch;
 import winnow.model.IdSet;
+import winnow.model.Ids;
 import winnow.store.BulkCalls;
+import winnow.transfer.ReclaimedSet;
 import winnow.transfer.TransferFailure;
 
 /**
@@ -38,7 +40,7 @@ record BackedUpState(
       ". An earlier base and the log are used instead. Rename that file, so that the backup notices it.";
 
   /** What one reading found. {@code lost} have an empty body in place of their own. */
-  record Found(IdSet objects, IdSet reclaimed, IdSet lost) {}
+  record Found(IdSet objects, ReclaimedSet reclaimed, IdSet lost) {}
 
   static BackedUpState of(Path folder, Catalog catalog, OptionalLong at) {
     Stream<Catalog.Covered> ranges =
@@ -97,22 +99,28 @@ record BackedUpState(
 
   /** Hands over every object once, in batches, on up to {@link #THREADS} threads at once. */
   Found read(Consumer<List<BulkCalls.Item>> receiver) {
-    return read(receiver, _ -> true);
+    return read(Share.ALL, receiver);
+  }
+
+  /** The same for the objects of some partitions. It finds the reclaimed ids of all. */
+  Found read(Share share, Consumer<List<BulkCalls.Item>> receiver) {
+    return read(share, receiver, _ -> true);
   }
 
   /** The same, for one who knows from an earlier reading which bodies are lost. */
-  void readAgain(IdSet knownAsLost, Consumer<List<BulkCalls.Item>> receiver) {
-    read(receiver, knownAsLost::contains);
+  void readAgain(Share share, IdSet knownAsLost, Consumer<List<BulkCalls.Item>> receiver) {
+    read(share, receiver, knownAsLost::contains);
   }
 
-  private Found read(Consumer<List<BulkCalls.Item>> receiver, LongPredicate mayBeLost) {
-    Found found = new Found(new IdSet(), new IdSet(), new IdSet());
+  private Found read(
+      Share share, Consumer<List<BulkCalls.Item>> receiver, LongPredicate mayBeLost) {
+    Found found = new Found(new IdSet(), new ReclaimedSet(), new IdSet());
     List<BulkCalls.Version> lost = new ArrayList<>();
-    Consumer<Piece> taker = piece -> receiver.accept(take(piece, found, lost));
+    Consumer<Piece> taker = piece -> receiver.accept(take(piece, share, found, lost));
     // A scan's reclaimed ids are newer than the first part of its stretch's log.
     scans().forEach(stretch -> FrameReader.readWhole(folder, stretch.reclaimedFile(), taker));
     for (Stretch stretch : sources.reversed()) {
-      readStretch(stretch, taker);
+      readStretch(stretch, share, taker);
     }
     for (BulkCalls.Version version :
         RescuedBodies.search(folder, catalog, lost, sound -> receiver.accept(List.of(sound)))) {
@@ -141,7 +149,7 @@ record BackedUpState(
                     page.versions().stream().filter(it -> it.version() <= tid).forEach(receiver);
                   }
                 });
-    sources.forEach(stretch -> readStretch(stretch, taker));
+    sources.forEach(stretch -> readStretch(stretch, Share.ALL, taker));
   }
 
   /**
@@ -158,14 +166,18 @@ record BackedUpState(
         true);
   }
 
-  private void readStretch(Stretch stretch, Consumer<Piece> taker) {
+  private void readStretch(Stretch stretch, Share share, Consumer<Piece> taker) {
     readLog(stretch, taker);
     if (stretch.isScanned() && stretch.hasObjects() && isNeeded(stretch)) {
       RescuedBodies.read(folder, stretch, taker);
       Workers.each(
           catalog.partitions(),
           THREADS,
-          partition -> FrameReader.readWhole(folder, stretch.objectsFile(partition), taker));
+          partition -> {
+            if (share.has(partition, catalog.partitions())) {
+              FrameReader.readWhole(folder, stretch.objectsFile(partition), taker);
+            }
+          });
     }
   }
 
@@ -196,9 +208,10 @@ record BackedUpState(
   }
 
   /** Returns the objects that count, but for those that it adds to {@code lost}. */
-  private List<BulkCalls.Item> take(Piece piece, Found found, List<BulkCalls.Version> lost) {
+  private List<BulkCalls.Item> take(
+      Piece piece, Share share, Found found, List<BulkCalls.Version> lost) {
     if (piece instanceof Piece.Edited edited) {
-      return take(edited.through(tid), found, lost);
+      return take(edited.through(tid), share, found, lost);
     }
     List<BulkCalls.Item> items = new ArrayList<>();
     synchronized (found) {
@@ -208,6 +221,7 @@ record BackedUpState(
         for (BulkCalls.Version version : page.versions().reversed()) {
           long id = version.item().id();
           if (version.version() <= tid
+              && share.has(Ids.partition(id, catalog.partitions()), catalog.partitions())
               && !found.reclaimed().contains(id)
               && found.objects().add(id)) {
             if (page.isLost(version)) {

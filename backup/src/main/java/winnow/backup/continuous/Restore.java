@@ -9,6 +9,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import winnow.backup.DirectClient;
 import winnow.backup.Import;
@@ -30,6 +31,7 @@ public final class Restore {
   private record Checked(BackedUpState state, BackedUpState.Found ids) {}
 
   private final BackedUpState state;
+  private final Share share;
   private final Progress progress;
   private final BackedUpState.Found ids;
   private final List<String> notes = new ArrayList<>();
@@ -38,6 +40,15 @@ public final class Restore {
 
   /** Checks the newest state, or that at a TID. A flaw is a {@link BadFile}, which names it. */
   public Restore(Path folder, OptionalLong at, Progress progress) {
+    this(folder, at, Share.ALL, progress);
+  }
+
+  /**
+   * The same for one process's share of the objects. Its references are checked only when all
+   * shares are {@link #finish finished}.
+   */
+  public Restore(Path folder, OptionalLong at, Share share, Progress progress) {
+    this.share = share;
     this.progress = progress;
     Checked checked =
         BackedUpState.of(folder, Catalog.read(folder, notes::add), at)
@@ -74,7 +85,9 @@ public final class Restore {
   }
 
   public IdSet reclaimed() {
-    return ids.reclaimed().copy();
+    IdSet all = new IdSet();
+    ids.reclaimed().forEachBatch(Integer.MAX_VALUE, all::addAll);
+    return all;
   }
 
   /** The objects whose body was damaged in every copy, and is restored as lost. */
@@ -107,7 +120,7 @@ public final class Restore {
 
   /** Hands over every object once, in batches, on several threads at once. */
   public void read(Consumer<List<BulkCalls.Item>> receiver) {
-    state.readAgain(lost(), receiver);
+    state.readAgain(share, lost(), receiver);
   }
 
   /** Loads it, or finishes a load of the same state that was interrupted. Reclaiming is paused. */
@@ -121,19 +134,58 @@ public final class Restore {
    * what became of the old database's settings.
    */
   public List<String> loadWithMissingAsLost(DirectClient cluster) {
-    Stretch.Head newest = state.catalog().stretches().getLast().head();
-    Import load = Import.beginUnchecked(cluster, loadName(), newest.place().position());
+    return inAnImport(
+        cluster,
+        load -> {
+          List<String> settings = RestoredSafeguards.apply(cluster, state.catalog().safeguards());
+          send(load);
+          load.addMissing(dangling);
+          open(cluster, load, objects() + dangling.size());
+          return settings;
+        });
+  }
+
+  /** Loads its share, and leaves the database closed. Returns how many objects that has. */
+  public long loadShare(DirectClient cluster) {
+    return inAnImport(
+        cluster,
+        load -> {
+          send(load);
+          return objects();
+        });
+  }
+
+  /**
+   * Opens the database, if the shares have loaded exactly so many objects, and none that they refer
+   * to is missing. Returns what became of the old database's settings.
+   */
+  public List<String> finish(DirectClient cluster, long objects) {
+    return inAnImport(
+        cluster,
+        load -> {
+          List<String> settings = RestoredSafeguards.apply(cluster, state.catalog().safeguards());
+          open(cluster, load, objects);
+          return settings;
+        });
+  }
+
+  private void open(DirectClient cluster, Import load, long objects) {
+    cluster.declare(state.catalog().bodiesHoldIds());
+    load.finish(
+        objects,
+        Import.idAfterRestore(newest().nextId(), newest().place().position(), load.tid()),
+        ids.reclaimed().without(dangling),
+        "the database was restored from a backup, as of TID " + tid());
+  }
+
+  private Stretch.Head newest() {
+    return state.catalog().stretches().getLast().head();
+  }
+
+  private <T> T inAnImport(DirectClient cluster, Function<Import, T> work) {
+    Import load = Import.beginUnchecked(cluster, loadName(), newest().place().position());
     try {
-      List<String> settings = RestoredSafeguards.apply(cluster, state.catalog().safeguards());
-      send(load);
-      load.addMissing(dangling);
-      cluster.declare(state.catalog().bodiesHoldIds());
-      load.finish(
-          objects() + dangling.size(),
-          Import.idAfterRestore(newest.nextId(), newest.place().position(), load.tid()),
-          ids.reclaimed().without(dangling),
-          "the database was restored from a backup, as of TID " + tid());
-      return settings;
+      return work.apply(load);
     } catch (TransferFailure | BadFile e) {
       throw new TransferFailure(
           "%s. The restore is incomplete: run it again, or restore into another new cluster"
@@ -153,12 +205,14 @@ public final class Restore {
   private Checked check(BackedUpState candidate) {
     dangling = new IdSet();
     bytes = 0;
-    return new Checked(candidate, candidate.read(this::note));
+    return new Checked(candidate, candidate.read(share, this::note));
   }
 
   private synchronized void note(List<BulkCalls.Item> items) {
     for (BulkCalls.Item item : items) {
-      LongStream.of(item.refs()).forEach(dangling::add);
+      if (share.equals(Share.ALL)) {
+        LongStream.of(item.refs()).forEach(dangling::add);
+      }
       bytes += item.bytes();
     }
     progress.at("checking", bytes, 0);

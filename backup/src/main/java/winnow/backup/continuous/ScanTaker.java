@@ -1,18 +1,22 @@
 package winnow.backup.continuous;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import winnow.backup.DirectClient;
 import winnow.backup.Workers;
 import winnow.backup.folder.BackupFolder;
+import winnow.backup.folder.BadFile;
 import winnow.backup.folder.Extent;
-import winnow.backup.folder.FrameReader;
 import winnow.backup.folder.FrameWriter;
 import winnow.backup.folder.Piece;
+import winnow.backup.folder.SeenFile;
 import winnow.backup.folder.Stretch;
 import winnow.model.Position;
 import winnow.model.message.LedgerCalls;
-import winnow.platform.Folders;
-import winnow.store.BulkCalls;
 import winnow.transfer.Pass;
 import winnow.transfer.Passes;
 import winnow.transfer.TransferFailure;
@@ -26,14 +30,13 @@ import winnow.transfer.TransferFailure;
  * @param goOn is run before each call to a store, and throws if the backup has been stopped
  */
 record ScanTaker(DirectClient cluster, BackupFolder folder, Consumer<String> notes, Runnable goOn) {
-  private static final long CONFIRM_EVERY_NANOS = 2_000_000_000;
+  private static final Duration ASSISTANTS_POLL = Duration.ofMillis(500);
 
   void take(Stretch stretch) {
     Pass pass = stretch.pass();
     stretch.scan().seen().forEach(pass.seen()::add);
-    int partitions = folder.catalog().partitions();
     if (stretch.hasObjects()) {
-      Workers.each(partitions, Workers.READERS, partition -> copyObjects(stretch, pass, partition));
+      copyObjects(stretch, pass);
     }
     long marker = cluster.call(Passes::mark);
     LedgerCalls.Newest newest = cluster.askLedger(new LedgerCalls.GetNewest());
@@ -55,7 +58,7 @@ record ScanTaker(DirectClient cluster, BackupFolder folder, Consumer<String> not
     folder.update(
         stretch,
         it -> {
-          requireWanted(it);
+          requireAmong(folder.catalog().toScan(), it);
           return it.scanned(wholeFrom, System.currentTimeMillis(), marker, clockMs);
         });
     if (stretch.start().base()) {
@@ -67,42 +70,56 @@ record ScanTaker(DirectClient cluster, BackupFolder folder, Consumer<String> not
     }
   }
 
-  private void copyObjects(Stretch stretch, Pass pass, int partition) {
-    String name = stretch.objectsFile(partition);
-    if (Folders.exists(folder.path().resolve(name))) {
-      return;
+  private void copyObjects(Stretch stretch, Pass pass) {
+    var scan =
+        new PartitionScan(
+            cluster,
+            folder.path(),
+            pass,
+            notes,
+            () -> {
+              goOn.run();
+              requireAmong(folder.catalog().toScan(), stretch);
+            });
+    while (!copyWhatIsLeft(scan, stretch)) {
+      scan.goOn().run();
+      Uninterruptibles.sleepUninterruptibly(ASSISTANTS_POLL);
     }
-    long[] next = {0};
-    Extent kept =
-        FrameReader.readUnpublished(
-            folder.path(), name, piece -> next[0] = ((Piece.Versions) piece).next());
-    try (FrameWriter file = FrameWriter.unpublished(folder.path(), name, kept)) {
-      long confirmedNanos = System.nanoTime();
-      while (next[0] >= 0) {
-        goOn.run();
-        requireWanted(stretch);
-        BulkCalls.Objects page =
-            cluster.call(transferClient -> pass.read(transferClient, partition, next[0]));
-        file.add(new Piece.Versions(page.versions(), page.lost(), page.next()));
-        Backup.noteLost(page.lost(), notes);
-        next[0] = page.next();
-        if (next[0] >= 0 && System.nanoTime() - confirmedNanos >= CONFIRM_EVERY_NANOS) {
-          saveSeen(stretch, pass);
-          file.confirm();
-          confirmedNanos = System.nanoTime();
-        }
-      }
-      saveSeen(stretch, pass);
-      file.publishChecked(goOn);
+    List<SeenFile> ofAssistants =
+        IntStream.range(0, folder.catalog().partitions())
+            .mapToObj(partition -> new SeenFile(folder.path(), stretch, partition))
+            .toList();
+    try {
+      ofAssistants.forEach(file -> file.readInto(pass.seen()));
+    } catch (BadFile e) {
+      folder.update(stretch, Stretch::withDamage);
+      throw new TransferFailure(String.valueOf(e.getMessage()));
     }
+    saveSeen(stretch, pass);
+    ofAssistants.forEach(SeenFile::delete);
+  }
+
+  /** False if an {@link Assistant} is still at some partition. */
+  private boolean copyWhatIsLeft(PartitionScan scan, Stretch stretch) {
+    AtomicBoolean done = new AtomicBoolean(true);
+    Workers.each(
+        folder.catalog().partitions(),
+        Workers.READERS,
+        partition -> {
+          if (!scan.copy(
+              partition, stretch.objectsFile(partition), () -> saveSeen(stretch, scan.pass()))) {
+            done.set(false);
+          }
+        });
+    return done.get();
   }
 
   private void saveSeen(Stretch stretch, Pass pass) {
     folder.update(stretch, it -> it.scanning(pass.seen().bounds()));
   }
 
-  private void requireWanted(Stretch stretch) {
-    if (folder.catalog().toScan().stream().noneMatch(it -> it.start().equals(stretch.start()))) {
+  static void requireAmong(List<Stretch> wanted, Stretch stretch) {
+    if (wanted.stream().noneMatch(it -> it.start().equals(stretch.start()))) {
       throw new TransferFailure("a new base takes the place of a scan");
     }
   }

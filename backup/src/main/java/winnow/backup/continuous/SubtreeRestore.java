@@ -87,7 +87,7 @@ public final class SubtreeRestore {
           timer.scheduleWithFixedDelay(() -> renew(hold), everyMs, everyMs, TimeUnit.MILLISECONDS);
       createEmpty();
       onceNumbered.run();
-      subtree.state.readAgain(subtree.lostInState, this::write);
+      subtree.state.readAgain(Share.ALL, subtree.lostInState, this::write);
       send();
       tid = tryToLink(parent, again);
     }

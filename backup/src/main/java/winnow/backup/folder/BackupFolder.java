@@ -283,7 +283,7 @@ public final class BackupFolder implements AutoCloseable {
     catalog = next;
   }
 
-  private static boolean tryLock(FileChannel file) throws IOException {
+  static boolean tryLock(FileChannel file) throws IOException {
     try {
       return file.tryLock() != null;
     } catch (OverlappingFileLockException e) {

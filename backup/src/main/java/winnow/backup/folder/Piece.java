@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import winnow.model.IdSet;
+import winnow.model.Position;
 import winnow.model.codec.Tag;
 import winnow.store.BulkCalls;
 import winnow.store.objects.OldList;
@@ -87,4 +88,8 @@ public sealed interface Piece {
   /** In a scan's file: an fsync has confirmed all that comes before. */
   @Tag(5)
   record Synced() implements Piece {}
+
+  /** See {@link SeenFile}. */
+  @Tag(100)
+  record Seen(List<Position> bounds) implements Piece {}
 }

@@ -111,7 +111,7 @@ public record Stretch(
     return new Stretch(start, wholeFrom, scannedMs, next, newLog, scan, damaged, hasRescued);
   }
 
-  Stretch withDamage() {
+  public Stretch withDamage() {
     return new Stretch(start, wholeFrom, scannedMs, head, log, scan, true, hasRescued);
   }
 

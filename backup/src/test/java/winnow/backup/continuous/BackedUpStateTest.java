@@ -192,7 +192,7 @@ class BackedUpStateTest {
     Files.delete(path.resolve(folder.catalog().stretches().getFirst().logFile(0)));
 
     List<BulkCalls.Item> items = new ArrayList<>();
-    assertThatThrownBy(() -> state.readAgain(lost, items::addAll))
+    assertThatThrownBy(() -> state.readAgain(Share.ALL, lost, items::addAll))
         .hasMessageContaining("lost the body of object " + DRAFT);
     assertThat(items).isEmpty();
   }

@@ -55,7 +55,7 @@ final class Applier<S> implements BatchSplitter.Receiver<S> {
       Parts parts,
       AppliedPosition bookmark,
       ReplicaTuning.Folding folding,
-int partitions,
+      int partitions,
       LongConsumer onMarker,
       Predicate<Notice> outdates) {
     this.outdates = outdates;
@@ -65,7 +65,11 @@ int partitions,
     this.sweeps = reclaimed.sweeps();
     this.folder =
         new ReclaimedSetMerger(
-            rows, reclaimed, folding, partitions, (tid, clockMs, ids) -> state().reclaim(tid, clockMs, ids));
+            rows,
+            reclaimed,
+            folding,
+            partitions,
+            (tid, clockMs, ids) -> state().reclaim(tid, clockMs, ids));
 
     this.onMarker = onMarker;
     this.position = bookmark.position();

@@ -1,9 +1,9 @@
 package winnow.replica.partition;
 
-import winnow.model.Ids;
 import java.util.Arrays;
 import java.util.Optional;
 import winnow.model.IdSet;
+import winnow.model.Ids;
 import winnow.model.codec.Decoder;
 import winnow.model.codec.Encoder;
 import winnow.replica.ErasurePatience;
@@ -73,7 +73,8 @@ final class BackfillingGeneration implements Replica.Filling {
 
   /** The ids must share a block. */
   static KeyValues.Change missedReclaims(IdSet ids) {
-    return new KeyValues.Change(Keys.of(MISSED_RECLAIMS, Ids.block(ids.last())), new Encoder().ids(ids).toArray());
+    return new KeyValues.Change(
+        Keys.of(MISSED_RECLAIMS, Ids.block(ids.last())), new Encoder().ids(ids).toArray());
   }
 
   static boolean marks(KeyValueReader table) {

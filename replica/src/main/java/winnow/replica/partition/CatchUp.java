@@ -29,7 +29,8 @@ record CatchUp(Lane<?> lane, PeerRows peer, Generation.Opened old) {
   Generation.Opened run(AppliedPosition theirs) {
     Loop loop = lane.loop();
     KeyValues table = loop.offload(() -> RevertibleTable.begin(old.table())).await();
-    ReclaimedIds before = loop.offload(() -> new ReclaimedIds(new EarlierRows(old.table()))).await();
+    ReclaimedIds before =
+        loop.offload(() -> new ReclaimedIds(new EarlierRows(old.table()))).await();
     for (byte[] next = PeerRows.FIRST_KEY; next.length > 0; ) {
       byte[] from = next;
       RowPage page = peer.read(from, END, table);

@@ -96,7 +96,7 @@ final class LocalReplica<S> implements Replica, Saver.Source, Applier.Parts {
             this,
             opened.bookmark(),
             tuning(ReplicaTuning.STANDARD).folding(),
-partitions(),
+            partitions(),
             this::keepCheckpoint,
             lane.kind()::isOutdatedBy);
 

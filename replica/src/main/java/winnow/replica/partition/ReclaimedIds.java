@@ -1,14 +1,14 @@
 package winnow.replica.partition;
 
-import java.util.function.Consumer;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import winnow.gate.OpenSet;
@@ -25,7 +25,8 @@ import winnow.runtime.RowPage;
 /**
  * The permanent record of a partition's reclaimed ids. A block in which they are finely mixed with
  * others has a row of bits. All other blocks are in {@link ReclaimedRuns}, unless a release up to
- * 0.2.0 last wrote them. An executed set counts from its Execute on, and is folded into the rows later.
+ * 0.2.0 last wrote them. An executed set counts from its Execute on, and is folded into the rows
+ * later.
  */
 final class ReclaimedIds implements Reclaimed {
   static final char KIND = 'R';
@@ -112,14 +113,17 @@ final class ReclaimedIds implements Reclaimed {
     Long2ObjectOpenHashMap<BitSet> bitmaps = bitmapsOf(ids);
     Long2ObjectLinkedOpenHashMap<BitSet> added = new Long2ObjectLinkedOpenHashMap<>();
     LongFunction<BitSet> empty = _ -> new BitSet(0);
-    ids.forEachRun((first, length) -> set(added.computeIfAbsent(Ids.block(first), empty), first, length));
+    ids.forEachRun(
+        (first, length) -> set(added.computeIfAbsent(Ids.block(first), empty), first, length));
     for (Long2ObjectMap.Entry<BitSet> each : added.long2ObjectEntrySet()) {
       add(each.getLongKey(), each.getValue(), bitmaps.get(each.getLongKey()), partitions, out);
     }
     runs.flush(out);
   }
 
-  /** Hands over, block by block, the ids that another copy's row has and that are not folded here. */
+  /**
+   * Hands over, block by block, the ids that another copy's row has and that are not folded here.
+   */
   void forEachLacking(RowPage.Row theirs, Consumer<IdSet> receiver) {
     Consumer<IdSet> inOneBlock =
         ids -> {
@@ -130,7 +134,11 @@ final class ReclaimedIds implements Reclaimed {
         };
     if (theirs.key()[0] == KIND) {
       IdSet ids = new IdSet();
-      collect(BitSet.valueOf(theirs.value()), Keys.number(theirs.key(), 0) << Ids.BLOCK_BITS, IN_BLOCK + 1, ids);
+      collect(
+          BitSet.valueOf(theirs.value()),
+          Keys.number(theirs.key(), 0) << Ids.BLOCK_BITS,
+          IN_BLOCK + 1,
+          ids);
       inOneBlock.accept(ids);
     } else if (theirs.key()[0] == ReclaimedRuns.KIND) {
       RunRow row = RunRow.decode(Keys.number(theirs.key(), 0), theirs.value());
@@ -175,7 +183,8 @@ final class ReclaimedIds implements Reclaimed {
   private void add(long block, BitSet bits, @Nullable BitSet bitmap, int partitions, Rows out) {
     BitSet before = bitmap == null ? new BitSet(0) : bitmap;
     if (bitmap == null) {
-      runs.forEachRunIn(block << Ids.BLOCK_BITS, IN_BLOCK + 1, (first, length) -> set(before, first, length));
+      runs.forEachRunIn(
+          block << Ids.BLOCK_BITS, IN_BLOCK + 1, (first, length) -> set(before, first, length));
     }
     bits.or(before);
     if (bits.equals(before)) {

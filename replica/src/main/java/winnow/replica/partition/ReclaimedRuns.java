@@ -104,7 +104,10 @@ final class ReclaimedRuns {
   private RunRow read(long block) {
     RunRow row;
     try (KeyValueReader.Scan scan = rows.scan(Keys.of(KIND, block), Keys.after(KIND))) {
-      row = scan.next() ? RunRow.decode(Keys.number(scan.key(), 0), scan.value()) : new RunRow(0, LAST_BLOCK);
+      row =
+          scan.next()
+              ? RunRow.decode(Keys.number(scan.key(), 0), scan.value())
+              : new RunRow(0, LAST_BLOCK);
     }
     // The lowest ids are the oldest, and passes go upward.
     if (cache.size() == CACHED_ROWS) {

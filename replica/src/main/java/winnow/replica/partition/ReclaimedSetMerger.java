@@ -44,8 +44,12 @@ final class ReclaimedSetMerger {
   private final Receiver receiver;
 
   ReclaimedSetMerger(
-      Rows rows, ReclaimedIds reclaimed, ReplicaTuning.Folding step, int partitions, Receiver receiver) {
-this.partitions = partitions;
+      Rows rows,
+      ReclaimedIds reclaimed,
+      ReplicaTuning.Folding step,
+      int partitions,
+      Receiver receiver) {
+    this.partitions = partitions;
     this.rows = rows;
     this.reclaimed = reclaimed;
     this.step = step;

@@ -86,7 +86,9 @@ final class RunRow {
     for (int i = indexOf(from); i < size() && firsts.getLong(i) <= through; i++) {
       int partition = Ids.partition(firsts.getLong(i), partitions);
       long last = Math.min(through, lasts.getLong(i));
-      for (long id = Math.max(from, firsts.getLong(i)); id >= 0 && id <= last; id = Ids.nextBlock(id)) {
+      for (long id = Math.max(from, firsts.getLong(i));
+          id >= 0 && id <= last;
+          id = Ids.nextBlock(id)) {
         if (Ids.partition(id, partitions) != partition) {
           continue;
         }
@@ -150,7 +152,11 @@ final class RunRow {
   }
 
   private void joinToPrevious(int i) {
-    if (i > 0 && i < size() && isWhole(i) && isWhole(i - 1) && nextOwnBlock(lasts.getLong(i - 1)) == firsts.getLong(i)) {
+    if (i > 0
+        && i < size()
+        && isWhole(i)
+        && isWhole(i - 1)
+        && nextOwnBlock(lasts.getLong(i - 1)) == firsts.getLong(i)) {
       firsts.removeLong(i);
       lasts.removeLong(i - 1);
     }

@@ -1,23 +1,23 @@
 package winnow.replica.partition;
 
-import java.util.List;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.stream.Collectors;
-import java.util.stream.LongStream;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import winnow.runtime.Keys;
-import winnow.runtime.RowPage;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.runtime.Host;
 import winnow.runtime.KeyValueReader;
+import winnow.runtime.Keys;
+import winnow.runtime.RowPage;
 import winnow.world.World;
 
 class ReclaimedIdsTest {

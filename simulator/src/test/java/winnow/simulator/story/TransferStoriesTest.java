@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -27,6 +28,7 @@ import winnow.runtime.Promise;
 import winnow.simulator.cluster.Node;
 import winnow.simulator.oracle.Exported;
 import winnow.simulator.workload.Exporter;
+import winnow.store.BulkCalls;
 import winnow.store.BulkCalls.Item;
 import winnow.store.Kinds;
 import winnow.store.objects.Body;
@@ -152,6 +154,62 @@ class TransferStoriesTest {
     story.fleet.node("store-2").retire();
     story.fleet.node("store-3").retire();
     assertThat(story.present(ids())).hasSize(40);
+  }
+
+  @Test
+  void anImportGoesAtTheSpeedOfTwoCopiesAndTheSlowThirdIsFilledAfterwards() {
+    Loading loading = begin();
+    delayLoads(store -> store.equals("store-1") ? 4_000 : 0);
+    long beganMs = transferClient.loop().millis();
+
+    sendOneByOneAndFinish(loading, items);
+
+    assertThat(transferClient.loop().millis() - beganMs).isLessThan(40_000);
+    story.settle();
+    assertThat(story.fleet.node("store-1").counter("replicas_copied")).isPositive();
+    story.fleet.node("store-2").retire();
+    story.fleet.node("store-3").retire();
+    assertThat(story.present(ids())).hasSize(40);
+  }
+
+  @Test
+  void aStoreThatIsOnlyTheSlowestIsWaitedFor() {
+    Loading loading = begin();
+    delayLoads(store -> store.equals("store-1") ? 2_000 : 1_500);
+
+    sendOneByOneAndFinish(loading, items);
+
+    story.settle();
+    assertThat(story.fleet.node("store-1").counter("replicas_copied")).isZero();
+  }
+
+  @Test
+  void aSlowStoreIsWaitedForIfAnotherHasMissedSomething() {
+    Loading loading = begin();
+    story.fleet.node("store-2").machine().crash();
+    send(loading, items.subList(0, 10));
+    story.fleet.node("store-2").start();
+    delayLoads(store -> store.equals("store-1") ? 4_000 : 0);
+
+    sendOneByOneAndFinish(loading, items.subList(10, 40));
+
+    assertThat(story.present(ids())).hasSize(40);
+  }
+
+  private void delayLoads(ToLongFunction<String> msByStore) {
+    story
+        .world
+        .wires()
+        .delay(
+            it ->
+                it.request() instanceof BulkCalls.Load && it.reply() == null
+                    ? msByStore.applyAsLong(it.to())
+                    : 0);
+  }
+
+  private void sendOneByOneAndFinish(Loading loading, List<Item> some) {
+    some.forEach(item -> run(() -> loading.send(transferClient, partitionOf(item), List.of(item))));
+    run(() -> loading.finish(transferClient, 40, NEXT_ID, new IdSet(), "imported"));
   }
 
   @Test

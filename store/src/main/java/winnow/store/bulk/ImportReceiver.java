@@ -48,28 +48,36 @@ public final class ImportReceiver {
     awaitTurn(tid);
     IdSet differing = new IdSet();
     contents.totals().importedTwice.ifPresent(differing::add);
-    for (BulkCalls.Item item : request.items()) {
-      Header present = contents.headers().get(item.id());
-      if (present != null && present.version() == tid) {
-        if (!isSame(present, item, request.lost().contains(item.id()))) {
-          differing.add(item.id());
-          contents.totals().importedTwice = OptionalLong.of(item.id());
-        }
-        continue;
-      }
-      Write write =
-          present == null
-              ? Write.creating(item.id(), item.refs(), item.body())
-              : Write.replacing(item.id(), present.refs(replica.rows()), item.refs(), item.body());
-      if (request.lost().contains(item.id())) {
-        contents.writeLost(tid, write);
-      } else {
-        contents.write(tid, write);
-      }
-    }
+    request
+        .items()
+        .forEach(
+            item -> {
+              if (!load(tid, item, request.lost().contains(item.id()))) {
+                differing.add(item.id());
+                contents.totals().importedTwice = OptionalLong.of(item.id());
+              }
+            });
     long objects = loaded();
     replica.awaitSaved();
     return new BulkCalls.Loaded(objects, differing);
+  }
+
+  /** False if the object was loaded before, with other content. */
+  private boolean load(long tid, BulkCalls.Item item, boolean lost) {
+    Header present = contents.headers().get(item.id());
+    if (present != null && present.version() == tid) {
+      return isSame(present, item, lost);
+    }
+    Write write =
+        present == null
+            ? Write.creating(item.id(), item.refs(), item.body())
+            : Write.replacing(item.id(), present.refs(replica.rows()), item.refs(), item.body());
+    if (lost) {
+      contents.writeLost(tid, write);
+    } else {
+      contents.write(tid, write);
+    }
+    return true;
   }
 
   /** A restore that is run again may have found a body that it had lost, or the reverse. */

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -21,10 +22,14 @@ import org.junit.jupiter.api.io.TempDir;
 import winnow.backup.DirectClient;
 import winnow.backup.folder.BackupFolder;
 import winnow.backup.folder.Catalog;
+import winnow.backup.folder.SeenFile;
 import winnow.backup.folder.Stretch;
 import winnow.model.Position;
+import winnow.model.PositionsSeen;
 import winnow.model.message.LedgerCalls;
+import winnow.platform.Folders;
 import winnow.testkit.TestCluster;
+import winnow.testkit.Time;
 
 /** A backup doubts its clock, its files and its positions. Each test begins with one base. */
 class BackupProofsTest {
@@ -217,6 +222,53 @@ class BackupProofsTest {
     runOnce(Backup.Retention.STANDARD);
 
     assertThat(catalog().stretches()).map(Stretch::isScanned).containsExactly(true, false, true);
+  }
+
+  @Test
+  void aBaseKeepsWhatAnAssistantCopied() throws IOException {
+    long tid = commit();
+    runOnce(Backup.Retention.STANDARD);
+    withFolder(BackupFolder::beginBase);
+    Stretch base = catalog().stretches().getLast();
+
+    new Assistant(visit, path, notes::add).copyWhatIsLeft();
+    var copiedAt = Files.getLastModifiedTime(path.resolve(base.objectsFile(1)));
+    runOnce(new Backup.Retention(Duration.ZERO, Duration.ofDays(1)));
+
+    assertThat(catalog().stretches()).map(Stretch::start).containsExactly(base.start());
+    assertThat(Files.getLastModifiedTime(path.resolve(base.objectsFile(1)))).isEqualTo(copiedAt);
+    assertThat(path.resolve(base.folder())).isDirectoryNotContaining("glob:**.{seen,lock}");
+    assertThat(restore(OptionalLong.empty()).tid()).isGreaterThanOrEqualTo(tid);
+    assertThat(restore(OptionalLong.empty()).objects())
+        .isEqualTo(1 + live.client().read(0).getRefsCount());
+  }
+
+  @Test
+  void aScanWaitsForAnAssistantAndDoesNotCountIfThatReadALostHistory() {
+    PositionsSeen lost = new PositionsSeen();
+    lost.add(new Position(newest().position(), newest().term() + 1));
+    withFolder(BackupFolder::beginBase);
+    Stretch base = catalog().stretches().getLast();
+    var scan =
+        new FutureTask<>(
+            () ->
+                withFolder(folder -> new ScanTaker(visit, folder, notes::add, () -> {}).take(base)),
+            true);
+
+    new PartitionScan(visit, path, base.pass(), notes::add, () -> {})
+        .copy(
+            0,
+            base.objectsFile(0),
+            () -> {
+              Thread.startVirtualThread(scan);
+              Time.await(
+                  Duration.ofMinutes(2),
+                  () -> "the other partition",
+                  () -> Folders.exists(path.resolve(base.objectsFile(1))));
+              new SeenFile(path, base, 0).add(lost);
+            });
+
+    assertThatThrownBy(scan::get).hasMessageContaining("history changed");
   }
 
   private void runOnce(Backup.Retention retention) {

@@ -1,0 +1,86 @@
+package winnow.transfer;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import winnow.model.Topology;
+import winnow.runtime.Loop;
+import winnow.runtime.Promise;
+import winnow.runtime.Unavailable;
+import winnow.store.BulkCalls;
+
+/** One attempt to give a batch of an import to every copy of its partition. It runs in a fiber. */
+final class BatchDelivery {
+  private final TransferClient client;
+  private final Loop loop;
+  private final SlowStores slowStores;
+  private final BulkCalls.Load request;
+  private final long deadlineMs;
+  private final List<Topology.Node> copies;
+
+  BatchDelivery(
+      TransferClient client, SlowStores slowStores, BulkCalls.Load request, long deadlineMs) {
+    this.client = client;
+    this.slowStores = slowStores;
+    this.request = request;
+    this.deadlineMs = deadlineMs;
+    loop = client.loop();
+    copies = client.copies(request.partition());
+  }
+
+  /** The answers of all copies, except those that are down, left out, or silent until the end. */
+  List<BulkCalls.Loaded> run() {
+    List<Promise<Optional<BulkCalls.Loaded>>> calls =
+        copies.stream().map(copy -> loop.fork(() -> insist(copy))).toList();
+    List<BulkCalls.Loaded> answers = new ArrayList<>();
+    for (int i = 0; i < copies.size(); i++) {
+      await(copies.get(i), calls.get(i)).ifPresent(answers::add);
+    }
+    return answers;
+  }
+
+  private Optional<BulkCalls.Loaded> await(
+      Topology.Node copy, Promise<Optional<BulkCalls.Loaded>> call) {
+    while (!call.doneWithin(TransferClient.RETRY_MS)) {
+      if (isLeftOut(copy)) {
+        return Optional.empty();
+      }
+    }
+    return call.await();
+  }
+
+  private Optional<BulkCalls.Loaded> insist(Topology.Node copy) {
+    while (loop.millis() < deadlineMs && !isLeftOut(copy)) {
+      try {
+        return Optional.of(call(copy));
+      } catch (Unavailable e) {
+        loop.sleep(TransferClient.RETRY_MS);
+        if (client.copies(request.partition()).stream()
+            .noneMatch(now -> now.up() && now.member().equals(copy.member()))) {
+          break;
+        }
+      }
+    }
+    slowStores.noteMissed(request.partition(), name(copy));
+    return Optional.empty();
+  }
+
+  private BulkCalls.Loaded call(Topology.Node copy) {
+    long timeoutMs = Math.min(TransferClient.PATIENCE_MS / 3, deadlineMs - loop.millis());
+    slowStores.countCall(name(copy), 1, loop.millis());
+    try {
+      return client.network().call(copy.member().address(), request, timeoutMs).await();
+    } finally {
+      slowStores.countCall(name(copy), -1, loop.millis());
+    }
+  }
+
+  private boolean isLeftOut(Topology.Node copy) {
+    List<String> names = copies.stream().map(BatchDelivery::name).toList();
+    return slowStores.isLeftOut(request.partition(), name(copy), names, loop.millis());
+  }
+
+  private static String name(Topology.Node copy) {
+    return copy.member().name();
+  }
+}
