@@ -22,6 +22,7 @@ import winnow.platform.net.Address;
 import winnow.platform.security.Secret;
 import winnow.server.local.LocalCluster;
 import winnow.testkit.TestCluster;
+import winnow.testkit.bench.ColdFiles;
 import winnow.testkit.bench.Scenario;
 import winnow.testkit.bench.Settings;
 import winnow.testkit.bench.Victim;
@@ -153,6 +154,11 @@ final class BenchCommand implements Runnable {
   boolean noAudit;
 
   @Option(
+      names = "--cold",
+      description = "Keeps the stores' and collectors' files out of the page cache.")
+  boolean cold;
+
+  @Option(
       names = "--window",
       paramLabel = "TIME",
       description = "The grace window of the cluster that it starts (10m for a burst).")
@@ -174,7 +180,8 @@ final class BenchCommand implements Runnable {
     Scenario scenario = Scenario.named(name);
     Settings settings = settings(scenario);
     var report = new Report(new PrintWriter(System.out, true, StandardCharsets.UTF_8));
-    try (TestCluster cluster = cluster(scenario)) {
+    try (TestCluster cluster = cluster(scenario);
+        var _ = cold ? new ColdFiles(cluster, report) : null) {
       scenario.run(cluster, settings, report);
     }
     report.print();

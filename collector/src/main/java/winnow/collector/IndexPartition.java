@@ -1,5 +1,6 @@
 package winnow.collector;
 
+import java.util.List;
 import winnow.collector.analyser.Share;
 import winnow.collector.explain.ExplainService;
 import winnow.collector.explain.ReclaimHistory;
@@ -63,6 +64,11 @@ final class IndexPartition implements PartitionState<Share> {
   @Override
   public void apply(long tid, Share share) {
     applyInParts(tid, share, () -> {});
+  }
+
+  @Override
+  public Runnable readingAhead(List<Share> shares, IdSet dying) {
+    return index.ahead().forRecords(shares, dying);
   }
 
   @Override
@@ -135,6 +141,8 @@ final class IndexPartition implements PartitionState<Share> {
   private IndexCalls.Referrers referrers(IndexCalls.GetReferrers request) {
     replica.awaitPosition(request.need());
     long id = request.id();
+    index.ahead().rows(id);
+    replica.rows().readAhead(() -> index.referrers().spilled(id, request.from(), request.limit()));
     Row row = replica.reclaimed().contains(id) ? null : index.row(id);
     long[] ids =
         row == null

@@ -5,6 +5,7 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -18,10 +19,16 @@ import java.util.List;
 public final class Libc {
   private static final int O_RDONLY = 0;
   private static final int O_WRONLY = 1;
+  private static final int FADV_RANDOM = 1;
   private static final int FADV_DONTNEED = 4;
   private static final int KEEP_SIZE = 0x01;
   private static final int KEEP_SIZE_AND_PUNCH_HOLE = KEEP_SIZE | 0x02;
   private static final int EINTR = 4;
+  private static final int EAGAIN = 11;
+  private static final int RWF_NOWAIT = 8;
+  private static final int RUSAGE_THREAD = 1;
+  private static final int RUSAGE_BYTES = 144;
+  private static final int RU_INBLOCK_OFFSET = 88;
   private static final int GROUP_AND_OTHERS = 0b000_111_111;
   private static final int AT_FDCWD = -100;
   private static final int STATX_BLOCKS = 0x400;
@@ -36,8 +43,50 @@ public final class Libc {
   private static final Call CLOSE = new Call("close", JAVA_INT);
   private static final Call STATX =
       new Call("statx", JAVA_INT, ADDRESS, JAVA_INT, JAVA_INT, ADDRESS);
+  private static final Call GETRUSAGE = new Call("getrusage", JAVA_INT, ADDRESS);
+  private static final Call PREADV2 =
+      new Call("preadv2", JAVA_INT, ADDRESS, JAVA_INT, JAVA_LONG, JAVA_INT);
 
   private Libc() {}
+
+  /** How much the calling thread has had devices read, in all its life. */
+  public static long blocksReadByThread() {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment usage = arena.allocate(RUSAGE_BYTES, Long.BYTES);
+      GETRUSAGE.make(arena, RUSAGE_THREAD, usage);
+      return usage.get(JAVA_LONG, RU_INBLOCK_OFFSET);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Returns a descriptor, which the caller must {@link #close}. */
+  public static int openToRead(Path file) throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      int descriptor = OPEN.make(arena, arena.allocateFrom(file.toString()), O_RDONLY);
+      FADVISE.make(arena, descriptor, 0L, 0L, FADV_RANDOM);
+      return descriptor;
+    }
+  }
+
+  public static void close(int descriptor) throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      CLOSE.makeOnce(arena, descriptor);
+    }
+  }
+
+  /**
+   * Fills the buffer for as far as the page cache has the bytes, and returns how many those are. It
+   * throws on a file system that cannot do that.
+   */
+  public static int readWithoutWaiting(int descriptor, MemorySegment buffer, long offset)
+      throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment vector = arena.allocateFrom(JAVA_LONG, buffer.address(), buffer.byteSize());
+      return Math.max(
+          0, PREADV2.makeAllowing(EAGAIN, arena, descriptor, vector, 1, offset, RWF_NOWAIT));
+    }
+  }
 
   /** What the file takes up on its disk, which is less than its size if it has holes. */
   public static long allocatedBytes(Path file) throws IOException {
@@ -138,9 +187,14 @@ public final class Libc {
      * second close could hit a file that another thread has just opened.
      */
     int makeOnce(Arena arena, Object... arguments) throws IOException {
+      return makeAllowing(EINTR, arena, arguments);
+    }
+
+    /** Negative if the call failed with this errno. */
+    int makeAllowing(int allowed, Arena arena, Object... arguments) throws IOException {
       MemorySegment errno = arena.allocate(Linker.Option.captureStateLayout());
       int result = invoke(errno, arguments);
-      if (result < 0 && errno.get(JAVA_INT, 0) != EINTR) {
+      if (result < 0 && errno.get(JAVA_INT, 0) != allowed) {
         throw new IOException(name + " failed with errno " + errno.get(JAVA_INT, 0));
       }
       return result;

@@ -1,5 +1,6 @@
 package winnow.replica;
 
+import java.util.List;
 import winnow.gate.OpenSet;
 import winnow.model.IdSet;
 import winnow.model.log.Notice;
@@ -14,6 +15,17 @@ import winnow.model.message.Waits;
  */
 public interface PartitionState<S> {
   void apply(long tid, S share);
+
+  /**
+   * Called if the table is cold, with the shares that are about to be applied, and ids that {@link
+   * #reclaim} may soon be given.
+   *
+   * @return work for a fiber, which {@link Rows#readAhead reads ahead} for them. It should not keep
+   *     the shares in memory
+   */
+  default Runnable readingAhead(List<S> shares, IdSet dying) {
+    return () -> {};
+  }
 
   /** The share's size, if it can be {@link #applyInParts applied in parts}; otherwise 0. */
   default long divisibleBytes(S share) {

@@ -1,6 +1,8 @@
 package winnow.replica;
 
+import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import winnow.model.IdSet;
 import winnow.model.Position;
@@ -10,6 +12,7 @@ import winnow.runtime.Disk;
 import winnow.runtime.KeyValueReader;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
+import winnow.runtime.Promise;
 
 /** One copy of one partition, as its {@link PartitionState} sees it. All of it is on one loop. */
 public interface Replica {
@@ -120,6 +123,12 @@ public interface Replica {
    * Throws Unavailable if too many requests wait. Turns of one use must not nest.
    */
   <T> T withMemory(MemoryUse use, long bytes, Supplier<T> work);
+
+  /**
+   * Runs a blocking read for each piece of the list, several at once and off the loop. Long lists
+   * take turns, so that a short one never waits behind them.
+   */
+  <T> Promise<Boolean> readOffLoop(List<T> places, Consumer<List<T>> read);
 
   /** The checkpoint at a marker, once reached. Each call renews its lease; Unavailable if gone. */
   Checkpoint checkpoint(long markerTid);

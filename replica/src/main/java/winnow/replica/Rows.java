@@ -1,5 +1,6 @@
 package winnow.replica;
 
+import java.util.function.LongConsumer;
 import winnow.runtime.KeyValueReader;
 
 /**
@@ -16,4 +17,30 @@ public interface Rows extends KeyValueReader {
 
   /** In a fiber: gives back the space of rows in the range whose removal has been saved. */
   void compact(byte[] from, byte[] to);
+
+  /** Whether reads have lately waited for the disk. If not, reading ahead gains nothing. */
+  default boolean isCold() {
+    return false;
+  }
+
+  /**
+   * In a fiber: brings into memory what the look-ups read for these ids, so that they will not stop
+   * the loop when they are made in earnest. It waits only if the table {@link #isCold is cold}.
+   *
+   * <p>A look-up may be skipped, be repeated, or be ended by an exception at any of its reads. So
+   * it may change nothing but caches. The reads of one are made in turn, and all else side by side.
+   */
+  default void readAhead(long[] ids, LongConsumer... lookUps) {}
+
+  /** In a fiber: the same for one look-up. */
+  default void readAhead(Runnable lookUp) {
+    if (isCold()) {
+      readAhead(new long[1], _ -> lookUp.run());
+    }
+  }
+
+  /** Tries such a look-up, and says whether it got through without the disk. */
+  default boolean isInMemory(long id, LongConsumer lookUp) {
+    return true;
+  }
 }

@@ -3,6 +3,7 @@ package winnow.runtime;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** A file of raw bytes. A crash may drop any write or punch since the last {@link #sync}. */
 public interface DataFile extends AutoCloseable {
@@ -14,6 +15,11 @@ public interface DataFile extends AutoCloseable {
 
   /** Holes, and whatever lies past the end, read as zeros. */
   byte[] read(long offset, int length);
+
+  /** Like {@link #read}, but null if that would wait for the disk, or fail. */
+  default byte @Nullable [] readIfInMemory(long offset, int length) {
+    return null;
+  }
 
   /** Like {@link #read}, but a page that the disk cannot read is zeros too, and is reported. */
   default byte[] readOrZeros(long offset, int length, LongConsumer onUnreadablePage) {

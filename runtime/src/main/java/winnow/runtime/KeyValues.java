@@ -23,6 +23,15 @@ public interface KeyValues extends KeyValueReader, AutoCloseable {
    */
   default void forbidGoingBack() {}
 
+  /** Whether reads have lately waited for the disk, so that it pays to make them off the loop. */
+  boolean isCold();
+
+  /**
+   * The same rows, for a reader that must not wait. While the table is cold, a read throws {@link
+   * NotInMemory} unless the table's own cache can answer it.
+   */
+  KeyValueReader inMemory();
+
   Snapshot snapshot();
 
   /** Gives back the space of removed and replaced rows in a range. Blocks, perhaps for long. */

@@ -60,20 +60,25 @@ public final class Simulation {
   /** One seed in so many has many rebuilds, and previews while its faults go on. */
   private static final int REBUILDING_EVERY = 8;
 
+  /** In one seed in so many, every machine's page cache is emptied each second. */
+  private static final int COLD_EVERY = 3;
+
+  private static final long MISS_MICROS = 200;
+
   private Simulation() {}
 
   /** Throws {@link Failure}. The listener, if any, hears the whole story. */
   public static Result run(long seed, @Nullable Consumer<String> listener) {
     World world = new World(seed);
     try {
-      return run(
-          world, new Trace(world, listener), seed % REBUILDING_EVERY == REBUILDING_EVERY - 1);
+      return run(world, new Trace(world, listener), seed);
     } catch (RuntimeException | AssertionError | StackOverflowError e) {
       throw new Failure(seed, world.millis(), e);
     }
   }
 
-  private static Result run(World world, Trace trace, boolean manyRebuilds) {
+  private static Result run(World world, Trace trace, long seed) {
+    boolean manyRebuilds = seed % REBUILDING_EVERY == REBUILDING_EVERY - 1;
     Recipe recipe = Recipe.draw(new Dice(world.random()));
     trace.note(recipe::toString);
     recipe.tunings().forEach(world::tune);
@@ -103,6 +108,9 @@ public final class Simulation {
     for (long ms = 0; ms < recipe.busyMs(); ms += 1_000) {
       if (manyRebuilds) {
         preview.run();
+      }
+      if (seed % COLD_EVERY == 1) {
+        fleet.nodes().forEach(node -> node.machine().disk().cache().evict(MISS_MICROS));
       }
       if (ms == rebootMs) {
         nemesis.reboot();

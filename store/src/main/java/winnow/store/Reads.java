@@ -24,15 +24,17 @@ final class Reads {
   private final Replica replica;
   private final Contents contents;
   private final Bodies bodies;
+  private final ObjectsAhead ahead;
 
   Reads(Replica replica, Contents contents, Bodies bodies) {
     this.replica = replica;
     this.contents = contents;
     this.bodies = bodies;
+    ahead = new ObjectsAhead(replica, contents);
   }
 
   StoreCalls.ReadResult read(StoreCalls.Read request) {
-    replica.awaitPosition(request.need());
+    prepare(request);
     return contents.metering().run(MemoryUse.ANSWERS, () -> lookUp(request));
   }
 
@@ -42,10 +44,19 @@ final class Reads {
   }
 
   StoreCalls.ReadResult readWhatFits(StoreCalls.ReadWhatFits request) {
-    replica.awaitPosition(request.read().need());
+    prepare(request.read());
     return contents
         .metering()
         .run(MemoryUse.ANSWERS, () -> lookUp(narrow(request.read(), request.largest())));
+  }
+
+  private void prepare(StoreCalls.Read request) {
+    replica.awaitPosition(request.need());
+    if (request.whole()) {
+      ahead.objects(request.ids(), request.at());
+    } else {
+      ahead.headers(request.ids(), request.at());
+    }
   }
 
   private StoreCalls.Read narrow(StoreCalls.Read read, long largest) {
@@ -114,6 +125,8 @@ final class Reads {
 
   StoreCalls.Inspected inspect(StoreCalls.Inspect request) {
     replica.awaitPosition(request.need());
+    ahead.references(request.withRefs());
+    ahead.headers(request.withoutRefs(), Long.MAX_VALUE);
     return contents.metering().run(MemoryUse.ANSWERS, () -> lookUp(request));
   }
 

@@ -34,6 +34,7 @@ final class ReplacedReads {
 
   UndoCalls.Replaced read(UndoCalls.GetReplaced request) {
     replica.awaitPosition(request.need());
+    new ObjectsAhead(replica, contents).objects(request.ids(), request.tid() - 1);
     return contents.metering().run(MemoryUse.ANSWERS, () -> lookUp(request));
   }
 

@@ -1,5 +1,6 @@
 package winnow.store;
 
+import java.util.List;
 import java.util.Optional;
 import winnow.gate.OpenSet;
 import winnow.model.IdSet;
@@ -154,6 +155,15 @@ final class Store implements PartitionState<StoreKind.Writes> {
       contents.write(tid, write);
       purge.dropHeadersBeside(write.id());
     }
+  }
+
+  @Override
+  public Runnable readingAhead(List<StoreKind.Writes> shares, IdSet dying) {
+    long[] ids = shares.stream().flatMap(it -> it.writes().stream()).mapToLong(Write::id).toArray();
+    return () -> {
+      new ObjectsAhead(replica, contents).references(ids);
+      replica.rows().readAhead(dying.toArray(), replica.reclaimed()::isFolded);
+    };
   }
 
   @Override

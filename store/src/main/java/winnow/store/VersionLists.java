@@ -15,6 +15,11 @@ import winnow.store.objects.OldRow;
 record VersionLists(Replica replica, Contents contents) {
   StoreCalls.Versions list(StoreCalls.ListVersions request) {
     replica.awaitPosition(request.need());
+    replica.rows().readAhead(() -> lookUp(request));
+    return lookUp(request);
+  }
+
+  private StoreCalls.Versions lookUp(StoreCalls.ListVersions request) {
     long id = request.id();
     long oldest = replica.time().oldestSnapshot();
     if (replica.reclaimed().contains(id)) {

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import winnow.gate.OpenSet;
@@ -253,6 +254,11 @@ final class ScriptedReplica implements Replica, Rows, Reclaimed, Cluster {
   @Override
   public long roomForRows(long keptBytes) {
     return disk().freeBytes() - keptBytes;
+  }
+
+  @Override
+  public <T> Promise<Boolean> readOffLoop(List<T> places, Consumer<List<T>> read) {
+    return loop().startOffloaded(() -> read.accept(places));
   }
 
   @Override

@@ -35,6 +35,23 @@ final class Handle {
     }
   }
 
+  boolean isCold() {
+    return disk.cache().isCold();
+  }
+
+  /** A part is a row's key, or a page's number. */
+  boolean isInMemory(byte[] part) {
+    return disk.cache().has(path, part);
+  }
+
+  void noteRead(byte[] part) {
+    disk.cache().read(path, part, !disk.isInOffloadedWork());
+  }
+
+  void noteWritten(byte[] part) {
+    disk.cache().hold(path, part);
+  }
+
   void beforeRead() {
     check();
     disk.beforeRead();

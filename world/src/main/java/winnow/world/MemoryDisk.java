@@ -44,6 +44,7 @@ public final class MemoryDisk implements Disk {
 
   private final RandomGenerator random;
   private final Runnable crashMachine;
+  private final DiskCache cache = new DiskCache();
   private NavigableMap<String, Stored> contents = new TreeMap<>();
   private Set<String> unopenable = Set.of();
   private long totalBytes = 1L << 40;
@@ -139,6 +140,10 @@ public final class MemoryDisk implements Disk {
   /** The paths of the tables in a folder, at any depth. */
   public List<String> tables(String path) {
     return under(path).stream().filter(name -> stored(name) instanceof StoredTable).toList();
+  }
+
+  public DiskCache cache() {
+    return cache;
   }
 
   public void setTotalBytes(long bytes) {
@@ -269,6 +274,10 @@ public final class MemoryDisk implements Disk {
     } finally {
       this.stall = null;
     }
+  }
+
+  boolean isInOffloadedWork() {
+    return stall != null;
   }
 
   void access() {

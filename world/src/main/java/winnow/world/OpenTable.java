@@ -4,7 +4,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import winnow.runtime.KeyValueReader;
 import winnow.runtime.KeyValues;
+import winnow.runtime.NotInMemory;
 import winnow.runtime.Unavailable;
 
 /** A program's use of a table. */
@@ -20,6 +22,29 @@ record OpenTable(StoredTable table, Handle handle) implements KeyValues {
   }
 
   @Override
+  public boolean isCold() {
+    return handle.isCold();
+  }
+
+  @Override
+  public KeyValueReader inMemory() {
+    return new KeyValueReader() {
+      @Override
+      public byte @Nullable [] get(byte[] key) {
+        if (Treap.get(table.rows(), key) != null && !handle.isInMemory(key)) {
+          throw new NotInMemory(key);
+        }
+        return OpenTable.this.get(key);
+      }
+
+      @Override
+      public Scan scan(byte[] from, byte[] to) {
+        return new Cursor(OpenTable.this, table.rows(), from.clone(), to.clone(), false);
+      }
+    };
+  }
+
+  @Override
   public void write(List<Change> changes) {
     check();
     long bytes = 0;
@@ -28,6 +53,7 @@ record OpenTable(StoredTable table, Handle handle) implements KeyValues {
     }
     handle.step(bytes);
     changes.forEach(table::apply);
+    changes.forEach(change -> handle.noteWritten(change.key()));
   }
 
   @Override
@@ -67,12 +93,17 @@ record OpenTable(StoredTable table, Handle handle) implements KeyValues {
     public byte @Nullable [] get(byte[] key) {
       byte[] value = Treap.get(rows(), key);
       source.table.checkRow(key);
-      return value == null ? null : value.clone();
+      if (value == null) {
+        // A filter in memory says so.
+        return null;
+      }
+      source.handle.noteRead(key);
+      return value.clone();
     }
 
     @Override
     public Scan scan(byte[] from, byte[] to) {
-      return new Cursor(source, rows(), from.clone(), to.clone());
+      return new Cursor(source, rows(), from.clone(), to.clone(), true);
     }
 
     @Override
@@ -94,10 +125,13 @@ record OpenTable(StoredTable table, Handle handle) implements KeyValues {
     private final @Nullable Treap rows;
     private final byte[] from;
     private final byte[] to;
+    private final boolean mayWait;
+    private long rowsPassed;
     private @Nullable Treap row;
     private boolean closed;
 
-    Cursor(OpenTable source, @Nullable Treap rows, byte[] from, byte[] to) {
+    Cursor(OpenTable source, @Nullable Treap rows, byte[] from, byte[] to, boolean mayWait) {
+      this.mayWait = mayWait;
       this.source = source;
       this.rows = rows;
       this.from = from;
@@ -119,6 +153,11 @@ record OpenTable(StoredTable table, Handle handle) implements KeyValues {
         return false;
       }
       source.table.checkRow(next.key());
+      if (!mayWait && !source.handle.isInMemory(next.key())) {
+        throw new NotInMemory(from, to, rowsPassed);
+      }
+      source.handle.noteRead(next.key());
+      rowsPassed++;
       row = next;
       return true;
     }

@@ -14,6 +14,7 @@ final class SeededLoop implements Loop {
   private final RandomGenerator random;
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
   private boolean offered;
+  private boolean blocked;
 
   SeededLoop(Program program, Scheduler scheduler, RandomGenerator random) {
     this.program = program;
@@ -78,7 +79,7 @@ final class SeededLoop implements Loop {
 
   void takeTurn() {
     offered = false;
-    if (program.isAlive() && !program.isPaused()) {
+    if (program.isAlive() && !program.isPaused() && !blocked) {
       try {
         tasks.remove().run();
       } catch (MemoryDisk.PowerCut _) {
@@ -89,8 +90,28 @@ final class SeededLoop implements Loop {
         }
         program.machine().kill();
       }
-      askForTurn();
+      waitForTheDisk();
     }
+  }
+
+  /** The loop stands still for as long as its last task's misses take. */
+  private void waitForTheDisk() {
+    long nanos = missNanos();
+    if (nanos == 0) {
+      askForTurn();
+      return;
+    }
+    blocked = true;
+    scheduler.after(
+        nanos,
+        () -> {
+          blocked = false;
+          askForTurn();
+        });
+  }
+
+  private long missNanos() {
+    return program.machine().disk().cache().takeOwedNanos();
   }
 
   /** Stands for the operating system taking the processor from an offloaded thread. */
@@ -103,7 +124,7 @@ final class SeededLoop implements Loop {
   }
 
   private void afterOffloadDelay(Runnable task) {
-    scheduler.after(program.machine().offloadNanos(), () -> execute(task));
+    scheduler.after(program.machine().offloadNanos() + missNanos(), () -> execute(task));
   }
 
   /** It can be cancelled until it runs, even when it is already among the waiting tasks. */

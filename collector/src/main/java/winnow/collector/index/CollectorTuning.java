@@ -64,6 +64,14 @@ public record CollectorTuning(
   }
 
   public CollectorTuning with(Spreading other) {
+    return with(other, storage);
+  }
+
+  public CollectorTuning with(Storage other) {
+    return with(spreading, other);
+  }
+
+  private CollectorTuning with(Spreading newSpreading, Storage newStorage) {
     return new CollectorTuning(
         inlineLinks,
         chunkLinks,
@@ -78,8 +86,8 @@ public record CollectorTuning(
         searching,
         sweeping,
         early,
-        other,
-        storage);
+        newSpreading,
+        newStorage);
   }
 
   /** After so many references of wide rows, a partition visits no more rows for one request. */

@@ -61,6 +61,7 @@ public final class Index {
   private final DeadRows released;
   private final ParkedReleases parked;
   private final ReleaseParking parking;
+  private final IndexAhead ahead;
   private final Consumer<Row> beforeUse;
   private final Departures departures;
   private @Nullable OpenCommit open;
@@ -98,7 +99,9 @@ public final class Index {
     parking =
         new ReleaseParking(
             replica, parked, rows, marks, List.of(dead, released), limits.purgeIds());
-    new RowRemoval(replica, dead, released, parking, census, this::purge, departures::batchEnded)
+    ahead = new IndexAhead(replica, rows, this);
+    new RowRemoval(
+            replica, dead, released, parking, ahead, census, this::purge, departures::batchEnded)
         .start();
   }
 
@@ -113,6 +116,10 @@ public final class Index {
    */
   public long idsOfBlock(long from, LongConsumer visitor) {
     return rows.idsOfBlock(from, visitor);
+  }
+
+  public IndexAhead ahead() {
+    return ahead;
   }
 
   public SearchCache searchCache() {

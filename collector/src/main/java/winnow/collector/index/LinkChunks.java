@@ -49,12 +49,14 @@ public final class LinkChunks {
   }
 
   /**
-   * Visits all of the owner's references, some thousands at a time. The visitor may wait; a
+   * Visits all of the owner's references, some thousands at a time. Both callbacks may wait; a
    * reference that is added or dropped meanwhile may be missed.
    */
-  public void forEachPage(long owner, Links links, Consumer<long[]> visitor) {
+  public void forEachPage(
+      long owner, Links links, LongConsumer beforePage, Consumer<long[]> visitor) {
     visitor.accept(links.inline());
     for (long from = 0; !links.isWhole(); ) {
+      beforePage.accept(from);
       long[] page = spilled(owner, from, pageIds);
       visitor.accept(page);
       if (page.length < pageIds) {
@@ -68,6 +70,7 @@ public final class LinkChunks {
     forEachPage(
         owner,
         links,
+        _ -> {},
         page -> {
           for (long id : page) {
             visitor.accept(id);
@@ -112,7 +115,7 @@ public final class LinkChunks {
   }
 
   /** Whole chunks from {@code from} on, until there are {@code enough} ids. */
-  private long[] spilled(long owner, long from, int enough) {
+  public long[] spilled(long owner, long from, int enough) {
     LongArrayList found = new LongArrayList();
     try (KeyValueReader.Scan scan = scan(owner, from)) {
       while (found.size() < enough && scan.next()) {

@@ -3,6 +3,7 @@ package winnow.collector.index;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongPredicate;
 import winnow.gate.OpenSet;
 import winnow.model.IdSet;
 import winnow.model.log.CollectorRecord.Released;
@@ -50,6 +51,11 @@ public final class ReleaseParking {
       return survivors.size();
     }
     return Arrays.stream(survivors.toArray()).filter(marks.filter()::mayBeMarked).count();
+  }
+
+  /** Tells the same of each survivor. */
+  LongPredicate readsAtOnce(long due) {
+    return isOfLargeSet(due) ? marks.filter()::mayBeMarked : _ -> true;
   }
 
   /** Parks what it can of one record, and returns the releases that must be applied now. */

@@ -8,6 +8,7 @@ import java.util.function.LongConsumer;
 import winnow.model.IdSet;
 import winnow.model.message.Heartbeat;
 import winnow.replica.Replica;
+import winnow.replica.RowsAhead;
 import winnow.replica.pacing.RowRoom;
 import winnow.replica.pacing.Slice;
 
@@ -30,6 +31,7 @@ final class RowRemoval {
   private final DeadRows unreleased;
   private final DeadRows released;
   private final ReleaseParking parking;
+  private final IndexAhead blocks;
   private final IndexHeader census;
   private final Compaction compaction;
   private final LongConsumer removeRow;
@@ -40,6 +42,7 @@ final class RowRemoval {
       DeadRows unreleased,
       DeadRows released,
       ReleaseParking parking,
+      IndexAhead blocks,
       IndexHeader census,
       LongConsumer removeRow,
       Runnable afterBatch) {
@@ -47,6 +50,7 @@ final class RowRemoval {
     this.unreleased = unreleased;
     this.released = released;
     this.parking = parking;
+    this.blocks = blocks;
     this.census = census;
     this.removeRow = removeRow;
     this.afterBatch = afterBatch;
@@ -130,7 +134,9 @@ final class RowRemoval {
   private boolean rewrite(IdSet dead, IdSet survivors, long sinceMs) {
     IdSet rest = dead.copy();
     rest.addAll(survivors);
+    RowsAhead ahead = blocks.over(rest);
     while (!rest.isEmpty()) {
+      ahead.reach(rest.next(0));
       Slice slice = Slice.await(replica, sinceMs + Replica.LAZY_MS, STEPS_A_SLICE);
       boolean cramped = replica.disk().space() != Heartbeat.Space.AMPLE;
       if (cramped && !awaitRoom()) {
@@ -140,7 +146,7 @@ final class RowRemoval {
         IdSet step = rest.take(ROWS_A_STEP);
         step.and(survivors).forEach(parking::write);
         step.and(dead).forEach(removeRow);
-      } while (!rest.isEmpty() && !cramped && slice.hasRoom());
+      } while (!rest.isEmpty() && ahead.covers(rest.next(0)) && !cramped && slice.hasRoom());
     }
     return true;
   }

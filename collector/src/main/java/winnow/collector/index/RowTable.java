@@ -29,6 +29,7 @@ final class RowTable {
   /** The cache has this much for each block that is read ahead, which is over twice the largest. */
   private static final int BYTES_A_ROW_AHEAD = 128;
 
+  private final Rows stored;
   private final BlockStore store;
   private final CollectorTuning.Storage limits;
   private final int cacheBytes;
@@ -51,6 +52,7 @@ final class RowTable {
    */
   RowTable(
       Rows stored, CollectorTuning limits, Counters counters, Function<Row, @Nullable Row> update) {
+    this.stored = stored;
     this.update = update;
     blocksRead = counters.get("index_blocks_read");
     blocksWritten = counters.get("index_blocks_written");
@@ -107,6 +109,21 @@ final class RowTable {
     return row;
   }
 
+  BlockStore store() {
+    return store;
+  }
+
+  boolean isCached(long id) {
+    return id < 0 || (open != null && open.covers(id)) || cache.containsKey(store.boundOf(id));
+  }
+
+  /** The row as it is stored, without its parked releases. It changes nothing. */
+  @Nullable Row peek(long id) {
+    long bound = store.boundOf(id);
+    Block block = cache.get(bound);
+    return (block == null ? new Block(store, store.read(bound)) : block).row(id);
+  }
+
   /** Lets the cache be larger than usual by so much. */
   void setExtraBytes(long bytes) {
     extraBytes = bytes;
@@ -131,7 +148,7 @@ final class RowTable {
     if (open == null || !open.covers(id)) {
       shrink();
       long bound = store.boundOf(id);
-      if (!cache.containsKey(bound)) {
+      if (!cache.containsKey(bound) && !stored.isCold()) {
         readAheadIfInOrder(bound);
       }
       open = load(bound);
@@ -163,10 +180,10 @@ final class RowTable {
     streak = before <= lastRead && lastRead < bound ? Math.min(streak + 1, mostAhead) : 0;
     lastRead = bound;
     if (streak >= LEAST_STREAK) {
-      for (BlockStore.Stored stored : store.readFrom(bound, streak)) {
-        lastRead = stored.bound();
+      for (BlockStore.Stored ahead : store.readFrom(bound, streak)) {
+        lastRead = ahead.bound();
         if (cache.getAndMoveToLast(lastRead) == null) {
-          hold(stored);
+          hold(ahead);
         }
       }
       streak *= 2;

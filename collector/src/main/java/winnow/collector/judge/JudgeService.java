@@ -150,7 +150,7 @@ public final class JudgeService {
 
   private JudgeCalls.DatedRows rows(
       IdSet ids, Viewpoint view, long after, Long2ObjectMap<Row> read) {
-    Reading reading = new Reading(replica, index, view);
+    Reading reading = new Reading(replica, index, view).expecting(ids);
     List<JudgeCalls.DatedRow> rows = new ArrayList<>();
     ids.forEach(
         id -> {
@@ -232,7 +232,7 @@ public final class JudgeService {
   }
 
   private JudgeCalls.Supports supports(JudgeCalls.GetSupports request) {
-    Reading reading = new Reading(replica, index, request.view());
+    Reading reading = new Reading(replica, index, request.view()).expecting(request.ids());
     IdSet lacking = new IdSet();
     Long2ObjectMap<Rank> lowest = new Long2ObjectRBTreeMap<>();
     request
@@ -258,6 +258,7 @@ public final class JudgeService {
 
   private JudgeCalls.Fallen fallen(JudgeCalls.FindFallen request) {
     Reading reading = new Reading(replica, index, request.view());
+    reading.expecting(request.supports().stream().mapToLong(JudgeCalls.Resting::support).toArray());
     IdSet fallen = new IdSet();
     for (JudgeCalls.Resting resting : request.supports()) {
       if (resting.support() != Ids.ROOT) {

@@ -164,7 +164,9 @@ public final class Purger {
         if (names.size() >= batches.size() && (isNearlyFull() || replica.loop().millis() > endMs)) {
           break;
         }
-        index.dead().ids(batch.name()).forEach(id -> collect(reading, id));
+        IdSet dead = index.dead().ids(batch.name());
+        reading.expecting(dead);
+        dead.forEach(id -> collect(reading, id));
         names.add(batch.name());
       }
       replica.awaitPosition(release(names.toLongArray()));

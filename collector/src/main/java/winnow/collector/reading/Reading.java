@@ -6,11 +6,14 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import winnow.collector.index.CollectorTuning;
 import winnow.collector.index.Index;
+import winnow.collector.index.LinkChunks;
 import winnow.collector.index.Links;
 import winnow.collector.index.PastLinks;
 import winnow.collector.index.Row;
+import winnow.model.IdSet;
 import winnow.model.log.JudgeRecord;
 import winnow.replica.Replica;
+import winnow.replica.RowsAhead;
 import winnow.runtime.Unavailable;
 
 /**
@@ -22,6 +25,7 @@ public final class Reading {
 
   private static final int LINKS_AS_A_ROW = 8;
   private static final int STEPS_TO_DOUBLE = 256;
+  private static final IdSet NOTHING = new IdSet();
 
   private final Replica replica;
   private final Index index;
@@ -29,6 +33,8 @@ public final class Reading {
   private final Viewpoint view;
   private final LongAdder rowsRead;
   private @Nullable PastLinks lastPast;
+  private IdSet expected = NOTHING;
+  private @Nullable RowsAhead ahead;
   private long linksRead;
   private int work;
   private int checks;
@@ -50,6 +56,18 @@ public final class Reading {
     sliceBegan = replica.loop().nanos();
   }
 
+  /** Says that these rows will be read next, in their order, so that cold ones come in batches. */
+  public Reading expecting(IdSet ids) {
+    expected = ids;
+    ahead = index.ahead().over(ids);
+    return this;
+  }
+
+  /** The same, for ids in a list. */
+  public Reading expecting(long[] ids) {
+    return replica.rows().isCold() ? expecting(IdSet.of(ids)) : this;
+  }
+
   /**
    * The object's row with its mark, or null if it {@link #isGone is gone} or its row is missing.
    * Nothing waits between reading and returning.
@@ -69,7 +87,7 @@ public final class Reading {
    * than the row, so they may name an object that this copy has yet to hear of.
    */
   public @Nullable Row findIfAnalysed(long id) {
-    spend(1);
+    spendOn(id);
     Row row = !view.judges() && isReclaimed(id) ? null : readForLens(id);
     return row == null || !isShown(row) ? null : throughLens(row);
   }
@@ -104,6 +122,8 @@ public final class Reading {
   /** One page of the object's references as the lens shows them, which must be of the past. */
   public PastLinks.Page page(long id, boolean ofReferrers, long from, int limit) {
     spend(1 + limit / LINKS_AS_A_ROW);
+    index.ahead().rows(id);
+    readAhead(ofReferrers, id, from, limit);
     readForLens(id);
     return past(id).page(ofReferrers, from, limit);
   }
@@ -165,14 +185,14 @@ public final class Reading {
 
   /** Like {@link #findIfAnalysed}, but null only if there is no row. */
   public @Nullable Row dead(long id) {
-    spend(1);
+    spendOn(id);
     Row row = readForLens(id);
     return row == null ? null : throughLens(row);
   }
 
   /** The row as it is now, whatever the lens; null if there is none. */
   public @Nullable Row stored(long id) {
-    spend(1);
+    spendOn(id);
     return read(id);
   }
 
@@ -227,12 +247,15 @@ public final class Reading {
           linksRead += page.length;
           spend(page.length / LINKS_AS_A_ROW);
         };
+    LongConsumer beforePage = from -> readAhead(ofReferrers, owner, from, paging.linkIds());
     if (!view.judges()) {
-      (ofReferrers ? index.referrers() : index.referents()).forEachPage(owner, links, visitPage);
+      (ofReferrers ? index.referrers() : index.referents())
+          .forEachPage(owner, links, beforePage, visitPage);
       return;
     }
     PastLinks past = past(owner);
     for (long from = 0; from >= 0; ) {
+      beforePage.accept(from);
       requireDates();
       PastLinks.Page page = past.page(ofReferrers, from, paging.linkIds());
       visitPage.accept(page.ids());
@@ -244,6 +267,27 @@ public final class Reading {
     for (long id : ids) {
       visitor.accept(id);
     }
+  }
+
+  private void spendOn(long id) {
+    spend(1);
+    if (!index.ahead().mayMiss(id)) {
+      return;
+    }
+    long began = replica.loop().nanos();
+    if (ahead != null && expected.contains(id)) {
+      ahead.reach(id);
+    } else {
+      index.ahead().rows(id);
+    }
+    // Others have run meanwhile, so this is no part of the slice.
+    sliceBegan += replica.loop().nanos() - began;
+  }
+
+  /** In a fiber: brings a page of a wide row's references into memory. */
+  private void readAhead(boolean ofReferrers, long owner, long from, int limit) {
+    LinkChunks chunks = ofReferrers ? index.referrers() : index.referents();
+    replica.rows().readAhead(() -> chunks.spilled(owner, from, limit));
   }
 
   private void spend(int rows) {

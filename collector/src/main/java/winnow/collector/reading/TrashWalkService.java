@@ -57,7 +57,8 @@ public final class TrashWalkService {
   }
 
   private Visited visit(Visit request) {
-    Reading reading = new Reading(replica, index, request.view(), "due_rows_read");
+    Reading reading =
+        new Reading(replica, index, request.view(), "due_rows_read").expecting(request.ids());
     IdSet read = new IdSet();
     IdSet next = new IdSet();
     IdSet left = request.ids().copy();

@@ -148,6 +148,7 @@ public final class HintSetter {
     Pairs level = Objects.requireNonNullElseGet(levels.remove(request.level()), Pairs::new);
     putOffIds -= request.level() < 0 ? level.ids.size() : 0;
     LongArrays.radixSort(level.ids.elements(), level.parents.elements(), 0, level.ids.size());
+    walk.reading.expecting(level.ids.toLongArray());
     long visitedBefore = visited.size();
     for (int i = 0; i < level.ids.size(); i++) {
       walk.visit(level.ids.getLong(i), level.parents.getLong(i));
@@ -166,7 +167,7 @@ public final class HintSetter {
   }
 
   private boolean note(SetHints request) {
-    Reading reading = reading(request.marker());
+    Reading reading = reading(request.marker()).expecting(request.ids());
     for (int i = 0; i < request.ids().length; i++) {
       if (reading.findIfAnalysed(request.ids()[i]) != null) {
         index.noteParent(request.ids()[i], request.parents()[i]);

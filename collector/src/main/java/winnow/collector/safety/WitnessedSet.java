@@ -108,9 +108,9 @@ final class WitnessedSet {
       while (examinedThrough < set.condemned().last()
           && referrers.size() < BATCHES_A_QUESTION * batch) {
         requireOpen();
-        set.condemned()
-            .slice(examinedThrough + 1, batch, batch)
-            .forEach(id -> examine(id, reading, referrers));
+        IdSet ids = set.condemned().slice(examinedThrough + 1, batch, batch);
+        reading.expecting(ids);
+        ids.forEach(id -> examine(id, reading, referrers));
       }
       outsiders.addAll(findOutsiders(referrers.toSet().without(set.condemned()), view));
     }
@@ -147,6 +147,7 @@ final class WitnessedSet {
     for (IdSet rest = set.spared().without(cleared); !rest.isEmpty(); ) {
       IdSet spared = rest.take(index.limits().condemnIds());
       IdBits referents = new IdBits();
+      reading.expecting(spared);
       spared.forEach(
           id -> {
             Row row = reading.living(id);

@@ -59,7 +59,9 @@ final class LocalWalk {
   }
 
   SearchCalls.Followed run(VisitedSets trails) {
+    reading.expecting(request.leads());
     request.leads().forEach(this::walkFrom);
+    reading.expecting(request.ids());
     request.ids().forEach(this::walkFrom);
     if (halt == Halt.NONE && request.along().isContested() && !request.view().judges()) {
       contest(trails);

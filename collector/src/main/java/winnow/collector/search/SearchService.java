@@ -57,7 +57,7 @@ public final class SearchService {
   }
 
   private SearchCalls.Sketches read(SearchCalls.Read request) {
-    Reading reading = new Reading(replica, index, request.view());
+    Reading reading = new Reading(replica, index, request.view()).expecting(request.ids());
     List<SearchCalls.Sketch> rows = new ArrayList<>();
 
     IdSet claimed = new IdSet();

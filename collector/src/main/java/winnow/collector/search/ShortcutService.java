@@ -95,6 +95,7 @@ final class ShortcutService {
   private Shortcuts.Links read(GetReferrers request) {
     takeTurn(request.walker());
     Reading reading = new Reading(replica, index, request.view(), "survey_rows_read");
+    reading.expecting(request.ids());
     List<Shortcuts.Linked> objects = new ArrayList<>();
     for (long id : request.ids().toArray()) {
       Row row = reading.findIfAnalysed(id);

@@ -62,6 +62,11 @@ final class RocksHandle {
     }
   }
 
+  /** Whether a read failed only because it was kept to the cache. */
+  static boolean isMiss(RocksDBException failure) {
+    return failure.getStatus() != null && failure.getStatus().getCode() == Status.Code.Incomplete;
+  }
+
   private RuntimeException translate(RocksDBException failure) {
     String message = "the table in " + folder + ": " + failure.getMessage();
     if (closing) {

@@ -2,21 +2,26 @@ package winnow.platform.disk;
 
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
 import winnow.runtime.KeyValueReader;
+import winnow.runtime.NotInMemory;
 
 /** A scan of a {@link RocksTable}. */
 final class RocksScan implements KeyValueReader.Scan {
   private final RocksIterator rows;
   private final RocksHandle.Part part;
   private final byte[] from;
+  private final byte[] to;
+  private long rowsPassed;
   private boolean started;
   private boolean onRow;
 
   /** Made inside a use of the handle. It owns the options. */
   RocksScan(RocksHandle handle, RocksDB db, ReadOptions options, byte[] from, byte[] to) {
     this.from = from;
+    this.to = to;
     // With the bound, RocksDB does not step over deletions beyond the range.
     Slice bound = new Slice(to);
     RocksIterator iterator = db.newIterator(options.setIterateUpperBound(bound));
@@ -35,16 +40,19 @@ final class RocksScan implements KeyValueReader.Scan {
   public boolean next() {
     return part.use(
         _ -> {
+          long began = System.nanoTime();
           if (!started) {
             started = true;
             rows.seek(from);
           } else if (onRow) {
             rows.next();
           }
+          Coldness.OF_THE_PROCESS.noteScanStep(began);
           onRow = rows.isValid();
-          if (!onRow) {
-            // Damage also ends an iterator, and must not pass for the end of the range.
-            rows.status();
+          if (onRow) {
+            rowsPassed++;
+          } else {
+            requireTrueEnd();
           }
           return onRow;
         });
@@ -63,6 +71,18 @@ final class RocksScan implements KeyValueReader.Scan {
   @Override
   public void close() {
     part.close();
+  }
+
+  /** Damage and a miss also end an iterator, and must not pass for the end of the range. */
+  private void requireTrueEnd() throws RocksDBException {
+    try {
+      rows.status();
+    } catch (RocksDBException e) {
+      if (RocksHandle.isMiss(e)) {
+        throw new NotInMemory(from, to, rowsPassed);
+      }
+      throw e;
+    }
   }
 
   private RocksIterator row() {

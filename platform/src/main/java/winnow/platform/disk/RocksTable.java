@@ -17,13 +17,16 @@ import org.rocksdb.FlushOptions;
 import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
+import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 import winnow.platform.Folders;
 import winnow.runtime.Damaged;
+import winnow.runtime.KeyValueReader;
 import winnow.runtime.KeyValues;
+import winnow.runtime.NotInMemory;
 import winnow.runtime.Unavailable;
 
 /** A table in a RocksDB of its own. */
@@ -36,6 +39,8 @@ final class RocksTable implements KeyValues {
 
   /** The files that a table has only once it has been created whole. */
   private static final Pattern HOLDS_ROWS = Pattern.compile(".*\\.(sst|log)|" + HighWater.FILE);
+
+  private static final Coldness COLDNESS = Coldness.OF_THE_PROCESS;
 
   private final Path folder;
   private final RocksHandle handle;
@@ -102,7 +107,24 @@ final class RocksTable implements KeyValues {
 
   @Override
   public byte @Nullable [] get(byte[] key) {
-    return handle.<byte @Nullable []>use(db -> db.get(key));
+    long began = System.nanoTime();
+    byte[] row = handle.<byte @Nullable []>use(db -> db.get(key));
+    COLDNESS.noteRead(began);
+    return row;
+  }
+
+  @Override
+  public boolean isCold() {
+    return COLDNESS.isCold();
+  }
+
+  @Override
+  public KeyValueReader inMemory() {
+    return isCold() ? cached() : this;
+  }
+
+  KeyValueReader cached() {
+    return new Cached(handle);
   }
 
   @Override
@@ -244,6 +266,39 @@ final class RocksTable implements KeyValues {
   public void close() {
     handle.close();
     onClose.accept(this);
+  }
+
+  /** What the write buffers and the block cache can answer. */
+  private record Cached(RocksHandle handle) implements KeyValueReader {
+    private static final ReadOptions OPTIONS =
+        new ReadOptions().setReadTier(ReadTier.BLOCK_CACHE_TIER);
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+      Optional<byte[]> row = handle.use(db -> lookUp(db, key));
+      // RocksDB reports some misses as an empty row.
+      if (row.isPresent() && row.get().length == 0) {
+        throw new NotInMemory(key);
+      }
+      COLDNESS.noteHit();
+      return row.orElse(null);
+    }
+
+    private static Optional<byte[]> lookUp(RocksDB db, byte[] key) throws RocksDBException {
+      try {
+        return Optional.ofNullable(db.get(OPTIONS, key));
+      } catch (RocksDBException e) {
+        if (RocksHandle.isMiss(e)) {
+          throw new NotInMemory(key);
+        }
+        throw e;
+      }
+    }
+
+    @Override
+    public Scan scan(byte[] from, byte[] to) {
+      return handle.use(db -> new RocksScan(handle, db, new ReadOptions(OPTIONS), from, to));
+    }
   }
 
   private final class Frozen implements Snapshot {

@@ -8,6 +8,7 @@ import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import org.jspecify.annotations.Nullable;
 import winnow.platform.Libc;
 import winnow.runtime.DataFile;
 import winnow.runtime.Unavailable;
@@ -26,6 +27,7 @@ final class SparseFile implements DataFile {
 
   private final Path path;
   private final FileChannel channel;
+  private final PageCacheReader cached;
 
   SparseFile(Path path) throws IOException {
     this(
@@ -37,6 +39,7 @@ final class SparseFile implements DataFile {
   SparseFile(Path path, FileChannel channel) {
     this.path = path;
     this.channel = channel;
+    cached = new PageCacheReader(path);
   }
 
   @Override
@@ -70,6 +73,17 @@ final class SparseFile implements DataFile {
       done += count;
     }
     return bytes;
+  }
+
+  /** A file system that cannot tell, such as tmpfs, is taken to have everything in memory. */
+  @Override
+  public byte @Nullable [] readIfInMemory(long offset, int length) {
+    byte[] bytes = cached.read(offset, length);
+    try {
+      return bytes != null || cached.isUsable() ? bytes : read(offset, length);
+    } catch (UncheckedIOException _) {
+      return null;
+    }
   }
 
   @Override
@@ -130,6 +144,7 @@ final class SparseFile implements DataFile {
         "close",
         () -> {
           channel.close();
+          cached.close();
           return 0;
         });
   }

@@ -2,6 +2,7 @@ package winnow.replica.partition;
 
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -135,6 +136,12 @@ final class Applier<S> implements BatchSplitter.Receiver<S> {
 
   Upkeep upkeep() {
     return state().upkeep();
+  }
+
+  Runnable readingAhead(Consumer<BatchSplitter.Receiver<S>> deliver) {
+    RecordsAhead<S> records = new RecordsAhead<>(sweeps);
+    deliver.accept(records);
+    return state().readingAhead(records.shares(), records.dying());
   }
 
   /** The log holds nothing more for this partition up to {@code tid}. */

@@ -138,8 +138,11 @@ final class Follower<S> {
   }
 
   private void apply(Records records, List<LocalReplica<S>> group) {
+    List<Promise<Boolean>> reads = group.stream().map(it -> it.readAheadFor(records)).toList();
     long sliceEnd = loop.millis() + 1;
-    for (LocalReplica<S> replica : group) {
+    for (int i = 0; i < group.size(); i++) {
+      LocalReplica<S> replica = group.get(i);
+      reads.get(i).await();
       replica.apply(records, upstream.isBehind());
       afterApply.accept(replica);
       if (loop.millis() > sliceEnd) {

@@ -39,7 +39,7 @@ public final class Lane<S> {
   private static final long LAST_QUESTION_MS = 500;
   private static final long NODE_UNSAVED_BYTES = 192 << 20;
   private static final long NODE_EXCESS_BYTES = 32 << 20;
-  private static final long NODE_CACHE_BYTES = 96 << 20;
+  private static final int HEAP_PARTS_TO_ONE_OF_CACHE = 10;
   private static final long LEAST_UNSAVED_BYTES = 2 << 20;
   private static final long MOST_UNSAVED_BYTES = 32 << 20;
 
@@ -52,6 +52,7 @@ public final class Lane<S> {
   private final BatchSplitter<S> pieces;
   private final Pacer pacer;
   private final NodeMemory memory;
+  private final DiskReads diskReads = new DiskReads();
   private final IndexRoom indexRoom;
   private final Follower<S> current;
   private final Follower<S> catchingUp;
@@ -199,7 +200,9 @@ public final class Lane<S> {
   }
 
   long cacheLimit() {
-    return host.heap().scaled(NODE_CACHE_BYTES) / host.lanes() / Math.max(1, keepers.size());
+    return host.heap().part(HEAP_PARTS_TO_ONE_OF_CACHE)
+        / host.lanes()
+        / Math.max(1, keepers.size());
   }
 
   private Follower<S> follower(Consumer<LocalReplica<S>> afterApply) {
@@ -260,6 +263,10 @@ public final class Lane<S> {
 
   NodeMemory memory() {
     return memory;
+  }
+
+  DiskReads diskReads() {
+    return diskReads;
   }
 
   IndexRoom indexRoom() {

@@ -1,6 +1,8 @@
 package winnow.replica.partition;
 
+import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import winnow.model.Position;
 import winnow.model.Role;
@@ -73,6 +75,7 @@ final class LocalReplica<S> implements Replica, Saver.Source, Applier.Parts {
   private final CopySource copies;
   private final Optional<BackfillingGeneration> unfinished;
   private final Promise<Stop> stopped = new Promise<>();
+  private Promise<Boolean> readingAhead = Promise.of(true);
   private boolean confirmed;
   private boolean caughtUpOnce;
   private boolean onlyGeneration;
@@ -86,7 +89,7 @@ final class LocalReplica<S> implements Replica, Saver.Source, Applier.Parts {
     this.onlyGeneration = Generation.all(folder.disk(), folder.partition()).size() == 1;
     this.table = opened.table();
     this.scope = new Scope(lane.loop(), lane.network(), this::damaged);
-    this.rows = new Overlay(scope, table, lane::cacheLimit);
+    this.rows = new Overlay(scope, table, lane::cacheLimit, this::fetchRows);
     this.saver = new Saver(scope, table, rows, this, opened.bookmark(), lane.host().counters());
     this.checkpoints = new Leases(scope, CHECKPOINT_LEASE_MS);
     this.unfinished = BackfillingGeneration.in(this, keeper, rows);
@@ -136,6 +139,7 @@ final class LocalReplica<S> implements Replica, Saver.Source, Applier.Parts {
     scope.close();
     lane.memory().forget(scope);
     stopped.complete(reason);
+    readingAhead.complete(true);
   }
 
   boolean isStopped() {
@@ -160,6 +164,26 @@ final class LocalReplica<S> implements Replica, Saver.Source, Applier.Parts {
 
   boolean isAwaited() {
     return !waiters.isEmpty();
+  }
+
+  /** Completes once the rows that these records need are in memory, or the copy has stopped. */
+  Promise<Boolean> readAheadFor(StreamCalls.Records records) {
+    if (!rows.isCold() || isStopped() || records.bytesFor(partition()) == 0) {
+      return Promise.of(true);
+    }
+    Promise<Boolean> done = new Promise<>();
+    readingAhead = done;
+    scope
+        .fork(
+            () -> {
+              applier
+                  .readingAhead(
+                      to -> lane.pieces().deliver(records.pieces(), partition(), position(), to))
+                  .run();
+              return true;
+            })
+        .whenDone(() -> done.complete(true));
+    return done;
   }
 
   /** In a fiber of the lane: applies an answer to a pull that named this copy's position. */
@@ -238,6 +262,11 @@ final class LocalReplica<S> implements Replica, Saver.Source, Applier.Parts {
       lane.loop().sleep(ROOM_POLL_MS);
     }
     saver.holdBack(false);
+  }
+
+  private Promise<Boolean> fetchRows(List<Integer> numbers, Consumer<List<Integer>> read) {
+    counters().get("rows_read_ahead").add(numbers.size());
+    return readOffLoop(numbers, read);
   }
 
   private void keepCheckpoint(long marker) {
@@ -516,6 +545,11 @@ final class LocalReplica<S> implements Replica, Saver.Source, Applier.Parts {
   @Override
   public <T> T withMemory(MemoryUse use, long bytes, Supplier<T> work) {
     return lane.memory().inTurn(scope, use, bytes, work);
+  }
+
+  @Override
+  public <T> Promise<Boolean> readOffLoop(List<T> places, Consumer<List<T>> read) {
+    return lane.diskReads().start(scope, places, read);
   }
 
   @Override

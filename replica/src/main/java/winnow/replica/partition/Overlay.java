@@ -8,11 +8,17 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import winnow.replica.Rows;
+import winnow.runtime.KeyValueReader;
 import winnow.runtime.KeyValues;
 import winnow.runtime.Loop;
+import winnow.runtime.NotInMemory;
+import winnow.runtime.Promise;
 
 /**
  * A table with its unsaved changes on top. Changes go into the newest layer. A save freezes that
@@ -41,15 +47,32 @@ final class Overlay implements Rows {
     }
   }
 
+  /** As {@link winnow.replica.Replica#readOffLoop}. */
+  interface Fetcher {
+    Promise<Boolean> start(List<Integer> numbers, Consumer<List<Integer>> read);
+  }
+
   private final Loop loop;
+  private final Fetcher fetcher;
   private final KeyValues table;
   private final RowCache cache;
 
   /** Newest first. */
   private final List<Layer> layers = new ArrayList<>(List.of(new Layer()));
 
+  private long layersDropped;
+
+  /** During a look-up that may not wait for the disk: what it and those before it have missed. */
+  private @Nullable Map<byte[], NotInMemory> missed;
+
+  /** It reads ahead on one thread. */
   Overlay(Loop loop, KeyValues table, LongSupplier cacheBytes) {
+    this(loop, table, cacheBytes, (all, read) -> loop.startOffloaded(() -> read.accept(all)));
+  }
+
+  Overlay(Loop loop, KeyValues table, LongSupplier cacheBytes, Fetcher fetcher) {
     this.cache = new RowCache(cacheBytes);
+    this.fetcher = fetcher;
     this.loop = loop;
     this.table = table;
   }
@@ -75,18 +98,82 @@ final class Overlay implements Rows {
   }
 
   private byte[] lookUp(byte[] key) {
+    byte[] value = unsaved(key);
+    if (value != null) {
+      return value;
+    }
+    NotInMemory known = missed == null ? null : missed.get(key);
+    if (known != null) {
+      throw known;
+    }
+    return Objects.requireNonNullElse(saved().get(key), REMOVED);
+  }
+
+  private KeyValueReader saved() {
+    return missed == null ? table : table.inMemory();
+  }
+
+  private byte @Nullable [] unsaved(byte[] key) {
     for (Layer layer : layers) {
       byte[] value = layer.rows.get(key);
       if (value != null) {
         return value;
       }
     }
-    return Objects.requireNonNullElse(table.get(key), REMOVED);
+    return null;
+  }
+
+  @Override
+  public boolean isCold() {
+    return table.isCold();
+  }
+
+  @Override
+  public void readAhead(long[] ids, LongConsumer... lookUps) {
+    Rehearsal.run(loop, this, ids, lookUps);
+  }
+
+  @Override
+  public boolean isInMemory(long id, LongConsumer lookUp) {
+    return attempt(id, lookUp, new TreeMap<>(Arrays::compareUnsigned));
+  }
+
+  /** Runs a look-up against memory. At a miss it adds that to the others, and returns false. */
+  boolean attempt(long id, LongConsumer lookUp, Map<byte[], NotInMemory> misses) {
+    missed = misses;
+    try {
+      lookUp.accept(id);
+      return true;
+    } catch (NotInMemory miss) {
+      misses.put(miss.key(), miss);
+      return false;
+    } finally {
+      missed = null;
+    }
+  }
+
+  /** In a fiber: reads what was missed, off the loop. */
+  void fetch(List<NotInMemory> misses) {
+    byte[] @Nullable [] values = new byte[misses.size()][];
+    long droppedBefore = layersDropped;
+    fetcher
+        .start(
+            IntStream.range(0, values.length).boxed().toList(),
+            piece -> piece.forEach(i -> values[i] = misses.get(i).readFrom(table)))
+        .await();
+    // If a save has ended meanwhile, it may have changed a row after that was read. The table's own
+    // cache then has to do.
+    for (int i = 0; i < values.length && layersDropped == droppedBefore; i++) {
+      byte[] key = misses.get(i).key();
+      if (!misses.get(i).isOfAScan() && cache.get(key) == null && unsaved(key) == null) {
+        cache.add(key, Objects.requireNonNullElse(values[i], REMOVED));
+      }
+    }
   }
 
   @Override
   public Scan scan(byte[] from, byte[] to) {
-    Scan scan = table.scan(from, to);
+    Scan scan = saved().scan(from, to);
     if (Arrays.compareUnsigned(from, to) < 0) {
       for (Layer layer : layers.reversed()) {
         Iterator<Map.Entry<byte[], byte[]>> changes =
@@ -148,5 +235,6 @@ final class Overlay implements Rows {
   /** The table now has the oldest frozen layer. */
   void dropOldest() {
     layers.removeLast();
+    layersDropped++;
   }
 }

@@ -133,6 +133,16 @@ final class RevertibleTable implements KeyValues {
   }
 
   @Override
+  public boolean isCold() {
+    return table.isCold();
+  }
+
+  @Override
+  public KeyValueReader inMemory() {
+    return table.inMemory();
+  }
+
+  @Override
   public void forbidGoingBack() {
     table.forbidGoingBack();
   }

@@ -62,6 +62,10 @@ final class Scope implements Loop, Network {
     return serving && !closed;
   }
 
+  boolean isClosed() {
+    return closed;
+  }
+
   void close() {
     closed = true;
     List.copyOf(handlers).forEach(Handler::close);
@@ -106,12 +110,18 @@ final class Scope implements Loop, Network {
 
   @Override
   public <T> Promise<T> offload(Supplier<T> work) {
+    return offload(work, () -> {});
+  }
+
+  /** {@code onEnd} runs on the lane, even if the scope has been closed meanwhile. */
+  <T> Promise<T> offload(Supplier<T> work, Runnable onEnd) {
     offloaded++;
     Promise<T> done = lane.offload(work);
     Promise<T> result = confine(done);
     done.whenDone(
         () -> {
           offloaded--;
+          onEnd.run();
           noteQuiet();
         });
     return result;

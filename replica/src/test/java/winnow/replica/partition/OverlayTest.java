@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -13,6 +14,8 @@ import winnow.replica.Rows;
 import winnow.runtime.KeyValueReader;
 import winnow.runtime.KeyValues;
 import winnow.runtime.Keys;
+import winnow.runtime.Loop;
+import winnow.runtime.Promise;
 import winnow.world.World;
 
 class OverlayTest {
@@ -45,6 +48,41 @@ class OverlayTest {
       assertThat(value == null ? null : value.length).isEqualTo(lengths.get(number + 1));
       assertThat(scan(overlay, number - 9, number + 9))
           .containsExactlyEntriesOf(lengths.subMap(number - 9, number + 9));
+    }
+  }
+
+  @Test
+  void aRowThatChangesWhileItIsReadAheadKeepsItsNewValue() {
+    for (boolean saved : new boolean[] {false, true}) {
+      World world = new World(1);
+      Loop loop = world.host("a").newLoop("rows");
+      KeyValues table = world.host("a").disk().openKeyValues("rows");
+      byte[] key = Keys.of('k', 1);
+      table.write(List.of(new KeyValues.Change(key, new byte[1])));
+      world.machine("a").disk().cache().evict(100);
+      Promise<Boolean> delivered = new Promise<>();
+      Overlay overlay =
+          new Overlay(
+              loop,
+              table,
+              () -> 2_000,
+              (all, read) -> {
+                read.accept(all);
+                return delivered;
+              });
+      loop.spawn(() -> overlay.readAhead(() -> overlay.get(key)));
+      world.runFor(10);
+
+      overlay.put(key, new byte[2]);
+      if (saved) {
+        table.write(overlay.freeze().changes());
+        overlay.dropOldest();
+      }
+      delivered.complete(true);
+      world.runFor(10);
+
+      assertThat(world.machine("a").disk().cache().misses()).isOne();
+      assertThat(overlay.get(key)).hasSize(2);
     }
   }
 

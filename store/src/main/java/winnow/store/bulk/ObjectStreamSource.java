@@ -6,6 +6,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ import winnow.runtime.Unavailable;
 import winnow.store.BulkCalls;
 import winnow.store.Contents;
 import winnow.store.Metering.Job;
+import winnow.store.ObjectsAhead;
 import winnow.store.StoreTuning;
 import winnow.store.objects.Header;
 import winnow.store.objects.HeaderPage;
@@ -35,6 +37,9 @@ import winnow.store.repair.Bodies;
 public final class ObjectStreamSource {
   private static final int MAX_BLOCKS = 256;
 
+  /** About so many, in an aged database. */
+  private static final int OBJECTS_A_PAGE = 8;
+
   private final Replica replica;
   private final Contents contents;
   private final Bodies bodies;
@@ -49,6 +54,7 @@ public final class ObjectStreamSource {
 
   public BulkCalls.Objects objects(BulkCalls.GetObjects request) {
     replica.awaitPosition(request.at());
+    readAhead(ahead -> ahead.pages(request.from(), tuning.streamObjects() / OBJECTS_A_PAGE));
     replica.paceIdly();
     return metered(most -> lookUp(request, most));
   }
@@ -56,6 +62,12 @@ public final class ObjectStreamSource {
   /** It is not paced, since a backup that falls out of the window loses these versions. */
   public BulkCalls.Written written(BulkCalls.GetWritten request) {
     replica.awaitPosition(Arrays.stream(request.tids()).max().orElseThrow());
+    readAhead(
+        ahead ->
+            ahead.objects(
+                Arrays.copyOf(
+                    request.ids(), Math.min(request.ids().length, tuning.streamObjects())),
+                Long.MAX_VALUE));
     return metered(most -> lookUp(request, most));
   }
 
@@ -75,6 +87,13 @@ public final class ObjectStreamSource {
   public BulkCalls.Gone reclaimed(BulkCalls.GetReclaimed request) {
     Reclaimed reclaimed = replica.checkpoint(request.marker()).reclaimed();
     return new BulkCalls.Gone(reclaimed.from(request.from(), MAX_BLOCKS));
+  }
+
+  /** Damaged rows are left to {@link #intact}. */
+  private void readAhead(Consumer<ObjectsAhead> read) {
+    if (!replica.isDamaged()) {
+      read.accept(new ObjectsAhead(replica, contents));
+    }
   }
 
   private <T> T metered(IntFunction<Job<T>> lookUp) {

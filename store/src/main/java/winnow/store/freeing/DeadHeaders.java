@@ -6,6 +6,7 @@ import winnow.model.codec.Encoder;
 import winnow.model.message.Heartbeat;
 import winnow.model.message.Upkeep;
 import winnow.replica.Replica;
+import winnow.replica.RowsAhead;
 import winnow.replica.pacing.RowRoom;
 import winnow.replica.pacing.Slice;
 import winnow.runtime.Gauge;
@@ -111,9 +112,12 @@ final class DeadHeaders {
       itemsInPass = backlog.size();
       save();
     }
-    long[] ids = backlog.get(0).work().toArray();
+    IdSet item = backlog.get(0).work();
+    long[] ids = item.toArray();
+    RowsAhead ahead = contents.headers().ahead(item);
     for (int next = 0; next < ids.length; ) {
-      next = removeSome(ids, next, awaitSlice());
+      ahead.reach(ids[next]);
+      next = removeSome(ids, next, ahead, awaitSlice());
     }
     backlog.removeOldest(1);
     count = backlog.size() == 0 ? 0 : count;
@@ -155,7 +159,7 @@ final class DeadHeaders {
    * Returns where to go on. Each page is read first, even one that had no survivor: an object may
    * have been created there since.
    */
-  private int removeSome(long[] ids, int first, Slice slice) {
+  private int removeSome(long[] ids, int first, RowsAhead ahead, Slice slice) {
     Headers headers = contents.headers();
     long room = RowRoom.forRewriting(replica);
     int next = first;
@@ -167,7 +171,7 @@ final class DeadHeaders {
         removed += headers.remove(ids[next]) == null ? 0 : 1;
       }
       room -= HeaderPage.MAX_ROW_BYTES;
-    } while (next < ids.length && slice.hasRoom() && room > 0);
+    } while (next < ids.length && ahead.covers(ids[next]) && slice.hasRoom() && room > 0);
     if (room < Headers.MAX_CACHED_BYTES) {
       headers.flush();
     }

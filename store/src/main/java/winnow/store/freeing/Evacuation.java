@@ -10,11 +10,13 @@ import winnow.replica.MemoryUse;
 import winnow.replica.Replica;
 import winnow.store.Contents;
 import winnow.store.Metering.Job;
+import winnow.store.ObjectsAhead;
 import winnow.store.StoreTuning;
 import winnow.store.objects.Body;
 import winnow.store.objects.Header;
 import winnow.store.objects.HeaderPage;
 import winnow.store.segments.Ranges;
+import winnow.store.segments.RegionMap;
 import winnow.store.segments.SegmentFiles;
 
 /**
@@ -51,6 +53,7 @@ public final class Evacuation {
     LongSet sparse = new LongOpenHashSet();
     for (long segment : segments) {
       replica.paceBriefly(-Replica.LAZY_MS);
+      replica.rows().readAhead(RegionMap.regionsOf(segment).toArray(), contents.space()::region);
       if (contents.space().liveBytes(segment) < SPARSE_BYTES) {
         sparse.add(segment);
       }
@@ -69,6 +72,7 @@ public final class Evacuation {
   }
 
   private long evacuateSome(LongSet sparse, long from) {
+    new ObjectsAhead(replica, contents).pages(from, PAGES_A_SLICE);
     replica.pace(-Replica.LAZY_MS);
     return contents.metering().run(MemoryUse.BACKGROUND, () -> lookUp(sparse, from));
   }

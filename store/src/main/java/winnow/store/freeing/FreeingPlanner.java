@@ -7,6 +7,7 @@ import java.util.Optional;
 import winnow.gate.OpenSet;
 import winnow.model.IdSet;
 import winnow.replica.Replica;
+import winnow.replica.RowsAhead;
 import winnow.replica.pacing.Slice;
 import winnow.runtime.AscendingLookups;
 import winnow.store.Contents;
@@ -141,15 +142,18 @@ public final class FreeingPlanner {
 
   /** An id that is spared after this look-up is excluded later. */
   private void findSome(Plan plan) {
-    long[] ids = plan.unfound(tuning.planning().idsAStep()).toArray();
+    IdSet step = plan.unfound(tuning.planning().idsAStep());
+    long[] ids = step.toArray();
+    RowsAhead ahead = contents.headers().ahead(step);
     for (int next = 0; next < ids.length; ) {
+      ahead.reach(ids[next]);
       Slice slice = Slice.await(replica, plan.dueMs(), tuning.purging().pagesASlice());
       Ranges.Builder addresses = new Ranges.Builder();
       try (var lookups = new AscendingLookups(replica.rows(), Kinds.HEADERS)) {
         do {
           HeaderPage page = contents.headers().peek(ids[next], lookups);
           next = findOnPage(plan, page, ids, next, addresses);
-        } while (next < ids.length && slice.hasRoom());
+        } while (next < ids.length && ahead.covers(ids[next]) && slice.hasRoom());
       }
       plan.found(ids[next - 1], addresses.build());
     }

@@ -4,6 +4,7 @@ import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import winnow.model.IdSet;
 import winnow.replica.Replica;
+import winnow.replica.RowsAhead;
 import winnow.replica.pacing.RowRoom;
 import winnow.replica.pacing.Slice;
 import winnow.store.Backlog;
@@ -165,7 +166,9 @@ public final class Purge {
   private IdSet remove(IdSet reclaimed, long dueMs) {
     IdSet left = new IdSet();
     long[] ids = reclaimed.toArray();
+    RowsAhead ahead = contents.headers().ahead(reclaimed);
     for (int next = 0; next < ids.length; ) {
+      ahead.reach(ids[next]);
       Slice slice = Slice.await(replica, dueMs, tuning.pagesASlice());
       Ranges.Builder bodies = new Ranges.Builder();
       long room = RowRoom.forRewriting(replica);
@@ -189,7 +192,10 @@ public final class Purge {
           }
         }
         room -= HeaderPage.MAX_ROW_BYTES;
-      } while (next < ids.length && slice.hasRoom() && (room > 0 || !rewrites));
+      } while (next < ids.length
+          && ahead.covers(ids[next])
+          && slice.hasRoom()
+          && (room > 0 || !rewrites));
       if (rewrites && room < Headers.MAX_CACHED_BYTES) {
         contents.headers().flush();
       }

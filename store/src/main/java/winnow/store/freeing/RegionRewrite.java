@@ -111,7 +111,9 @@ final class RegionRewrite {
   }
 
   private int change(List<Long> regions, Function<Region, Repack> repacks) {
-    replica.rows().put(MARK_KEY, MARK.encode(regions.stream().mapToLong(it -> it).toArray()));
+    long[] numbers = regions.stream().mapToLong(it -> it).toArray();
+    replica.rows().readAhead(numbers, region -> replica.rows().get(RegionMap.key(region)));
+    replica.rows().put(MARK_KEY, MARK.encode(numbers));
     long room = Math.min(tuning.movedBytesAVisit(), replica.disk().freeBytes() / FREE_SPACE_SHARE);
     long endMs = replica.loop().millis() + tuning.longestMovingMs();
     int visited = 0;

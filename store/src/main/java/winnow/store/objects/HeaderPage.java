@@ -87,6 +87,25 @@ public final class HeaderPage {
     return id >>> BITS;
   }
 
+  static long lastIdBeside(long id) {
+    return id | (SLOTS - 1);
+  }
+
+  /** Reads the row of this id's page, and decodes nothing. */
+  public static void touch(KeyValueReader rows, long id) {
+    rows.get(key(numberOf(id)));
+  }
+
+  /** The same for so many pages from this id on, by a scan. */
+  public static void touchFrom(KeyValueReader rows, long id, int count) {
+    try (KeyValueReader.Scan scan = rows.scan(key(numberOf(id)), Keys.after(Kinds.HEADERS))) {
+      int left = count;
+      while (left >= 0 && scan.next()) {
+        left--;
+      }
+    }
+  }
+
   public static HeaderPage read(KeyValueReader rows, long number) {
     return of(number, rows.get(key(number)));
   }

@@ -4,13 +4,18 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Objects;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
+import winnow.model.IdSet;
 import winnow.replica.Rows;
+import winnow.replica.RowsAhead;
 import winnow.runtime.AscendingLookups;
 import winnow.store.Totals;
 
 /**
  * The newest header of every object that is not purged, behind a small cache of pages. Any call may
  * write a page back to the rows, so none may be made during a scan.
+ *
+ * <p>It scans for neighbouring pages only while the table is warm. In a cold one, those that nobody
+ * has read ahead would stop the loop.
  */
 public final class Headers {
   /** More references than this would make every change to a neighbour costly. */
@@ -108,7 +113,7 @@ public final class Headers {
    */
   public void expect(long[] ids, int next) {
     long number = HeaderPage.numberOf(ids[next]);
-    if (isCached(number)) {
+    if (isCached(number) || rows.isCold()) {
       return;
     }
     int wanted = 1;
@@ -157,13 +162,24 @@ public final class Headers {
   /** Like {@link #page}, for a pass that only reads. It leaves the cache as it is. */
   public HeaderPage peek(long id, AscendingLookups lookups) {
     long number = HeaderPage.numberOf(id);
-    return isCached(number) ? page(id) : HeaderPage.of(number, lookups.get(number));
+    if (isCached(number)) {
+      return page(id);
+    }
+    return rows.isCold()
+        ? HeaderPage.read(rows, number)
+        : HeaderPage.of(number, lookups.get(number));
+  }
+
+  /** For a pass over the pages of these ids. */
+  public RowsAhead ahead(IdSet ids) {
+    return new RowsAhead(
+        rows, ids::next, HeaderPage::lastIdBeside, id -> HeaderPage.touch(rows, id));
   }
 
   private void fetch(long number) {
     long step = number - lastFetched;
     missesInOrder = step > 0 && step <= MAX_STEP_PAGES ? missesInOrder + 1 : 0;
-    if (missesInOrder < MISSES_IN_ORDER) {
+    if (missesInOrder < MISSES_IN_ORDER || rows.isCold()) {
       admit(HeaderPage.read(rows, number));
       lastFetched = number;
     } else {

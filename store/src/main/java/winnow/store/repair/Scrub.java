@@ -73,6 +73,7 @@ public final class Scrub {
     do {
       replica.pace(-Replica.LAZY_MS);
       int most = (int) Math.min(left, tuning.bodiesASlice());
+      readAhead(totals.scrubFrom, most);
       Batch batch =
           metered(() -> currentBodies(totals.scrubFrom, most), it -> bodies.check(it, true));
       totals.scrubFrom = batch.next().map(key -> Keys.number(key, 0)).orElse(0L);
@@ -86,6 +87,11 @@ public final class Scrub {
     byte[] from = damage.awaitCheck();
     replica.pace(0);
     boolean current = from[0] == Kinds.HEADERS;
+    if (current) {
+      readAhead(Keys.number(from, 0), tuning.bodiesASlice());
+    } else {
+      replica.rows().readAhead(() -> oldBodies(from));
+    }
     Batch batch =
         metered(
             () ->
@@ -98,6 +104,16 @@ public final class Scrub {
     } else {
       damage.checkedAll();
     }
+  }
+
+  private void readAhead(long from, int limit) {
+    replica
+        .rows()
+        .readAhead(
+            () ->
+                currentBodies(from, limit)
+                    .headers()
+                    .forEach(it -> contents.space().touch(it.body())));
   }
 
   /** In a fiber: works on a batch once there is memory for its bodies. */

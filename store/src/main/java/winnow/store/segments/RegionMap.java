@@ -107,6 +107,15 @@ public final class RegionMap {
     return spans;
   }
 
+  /** Reads the rows that {@link #locate} needs for a body. */
+  public void touch(Body body) {
+    for (long number = body.address() / Region.BYTES;
+        number * Region.BYTES < body.end();
+        number++) {
+      rows.get(key(number));
+    }
+  }
+
   /** The size of the freed addresses that have a map. It reads them all. */
   public long freedBytes() {
     long bytes = 0;

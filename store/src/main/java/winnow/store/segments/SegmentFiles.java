@@ -4,10 +4,12 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import winnow.runtime.DataFile;
 import winnow.runtime.Disk;
 
@@ -37,6 +39,10 @@ public final class SegmentFiles implements AutoCloseable {
     long end() {
       return position + length;
     }
+  }
+
+  private interface Source {
+    byte @Nullable [] read(DataFile file, long offset, int length);
   }
 
   private final Disk disk;
@@ -103,22 +109,45 @@ public final class SegmentFiles implements AutoCloseable {
    */
   public boolean read(List<Span> spans) {
     LongArrayList unreadable = new LongArrayList();
-    for (int first = 0, next = 1; first < spans.size(); first = next++) {
-      long from = spans.get(first).position();
-      while (next < spans.size()
-          && follows(spans.get(next - 1), spans.get(next), DataFile.PAGE_BYTES)
-          && spans.get(next).end() - from <= MAX_READ_BYTES) {
-        next++;
+    fill(spans, (file, offset, length) -> file.readOrZeros(offset, length, unreadable::add));
+    return unreadable.isEmpty();
+  }
+
+  /** Fills spans until one is not in memory, and returns that one and the rest. */
+  List<Span> readWhileInMemory(List<Span> spans) {
+    return fill(spans, DataFile::readIfInMemory);
+  }
+
+  private List<Span> fill(List<Span> spans, Source source) {
+    int filled = 0;
+    for (List<Span> neighbours : byRead(spans)) {
+      long from = neighbours.getFirst().position();
+      int length = (int) (neighbours.getLast().end() - from);
+      byte[] all = source.read(file(from / SEGMENT_BYTES), from % SEGMENT_BYTES, length);
+      if (all == null) {
+        break;
       }
-      int length = (int) (spans.get(next - 1).end() - from);
-      byte[] all =
-          file(from / SEGMENT_BYTES).readOrZeros(from % SEGMENT_BYTES, length, unreadable::add);
-      for (Span span : spans.subList(first, next)) {
+      for (Span span : neighbours) {
         System.arraycopy(
             all, (int) (span.position() - from), span.bytes(), span.offset(), span.length());
       }
+      filled += neighbours.size();
     }
-    return unreadable.isEmpty();
+    return spans.subList(filled, spans.size());
+  }
+
+  /** Cuts the spans into runs that one read fetches. */
+  static List<List<Span>> byRead(List<Span> spans) {
+    List<List<Span>> reads = new ArrayList<>();
+    for (int first = 0, next = 1; first < spans.size(); first = next++) {
+      while (next < spans.size()
+          && follows(spans.get(next - 1), spans.get(next), DataFile.PAGE_BYTES)
+          && spans.get(next).end() - spans.get(first).position() <= MAX_READ_BYTES) {
+        next++;
+      }
+      reads.add(spans.subList(first, next));
+    }
+    return reads;
   }
 
   /** Writes and fsyncs. */

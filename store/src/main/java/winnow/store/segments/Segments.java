@@ -3,6 +3,7 @@ package winnow.store.segments;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -147,12 +148,25 @@ public final class Segments {
       }
     }
     List<Span> spans = space.locate(onDisk, blanks);
-    if (mayUseOpenFiles && size <= tuning.inlineBytes() && spans.size() <= tuning.inlineSpans()) {
-      files.read(spans);
-    } else if (!spans.isEmpty()) {
-      offload(own -> own.read(spans));
+    boolean onTheLoop =
+        mayUseOpenFiles && size <= tuning.inlineBytes() && spans.size() <= tuning.inlineSpans();
+    List<Span> left = onTheLoop ? files.readWhileInMemory(spans) : spans;
+    if (!left.isEmpty()) {
+      readOffLoop(left);
     }
     return bytes;
+  }
+
+  private void readOffLoop(List<Span> spans) {
+    awaitRunning(
+        replica.readOffLoop(
+            SegmentFiles.byRead(
+                spans.stream().sorted(Comparator.comparingLong(Span::position)).toList()),
+            reads -> {
+              try (SegmentFiles own = opener.get()) {
+                reads.forEach(own::read);
+              }
+            }));
   }
 
   /** In a fiber: writes bodies again, wherever they lie now. What has been freed is left out. */
@@ -214,7 +228,7 @@ public final class Segments {
 
   /** In a fiber: like {@link #offload}, for work that says whether it succeeded. */
   public boolean attempt(Predicate<SegmentFiles> work) {
-    Promise<Boolean> done =
+    return awaitRunning(
         replica
             .loop()
             .offload(
@@ -222,7 +236,10 @@ public final class Segments {
                   try (SegmentFiles own = opener.get()) {
                     return work.test(own);
                   }
-                });
+                }));
+  }
+
+  private boolean awaitRunning(Promise<Boolean> done) {
     running.add(done);
     done.whenDone(() -> running.remove(done));
     return done.await();

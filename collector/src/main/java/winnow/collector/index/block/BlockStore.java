@@ -90,6 +90,16 @@ public final class BlockStore {
         bound, open(stored.get(Keys.of(BASE, bound))), open(stored.get(Keys.of(DELTA, bound))));
   }
 
+  /** Reads a block's base, and decodes nothing. */
+  public void touchBase(long bound) {
+    stored.get(Keys.of(BASE, bound));
+  }
+
+  /** The same for its delta. */
+  public void touchDelta(long bound) {
+    stored.get(Keys.of(DELTA, bound));
+  }
+
   /** Up to so many blocks from this one on. A scan reads the disk in long pieces. */
   public List<Stored> readFrom(long bound, int most) {
     int first = indexOf(bound);

@@ -16,6 +16,7 @@ import winnow.model.Ids;
 import winnow.model.message.Request;
 import winnow.model.message.RequestId;
 import winnow.replica.Replica;
+import winnow.replica.RowsAhead;
 import winnow.replica.Slices;
 import winnow.replica.chain.Joiner;
 import winnow.replica.chain.Shortcuts;
@@ -64,8 +65,10 @@ public final class ChainService {
       Index index, Reading reading, long first, int every, Predicate<Row> test) {
     IdSet samples = new IdSet();
     long from = first;
+    RowsAhead ahead = index.ahead().overAll();
     for (long passed = 0; from >= 0 && passed < index.limits().followRows(); ) {
       LongArrayList ids = new LongArrayList();
+      ahead.reach(from);
       from = index.idsOfBlock(from, ids::add);
       passed += ids.size() + 1;
       for (long id : ids.toLongArray()) {
@@ -96,6 +99,7 @@ public final class ChainService {
 
   private Above step(Step request) {
     Reading reading = new Reading(replica, index, request.view(), "survey_rows_read");
+    reading.expecting(request.ids());
     LongArrayList all = new LongArrayList();
     request
         .ids()

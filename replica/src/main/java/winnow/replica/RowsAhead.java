@@ -1,0 +1,57 @@
+package winnow.replica;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.function.LongConsumer;
+import java.util.function.LongUnaryOperator;
+
+/** {@link Rows#readAhead Reads ahead} of a long pass over ascending ids, one stretch at a time. */
+public final class RowsAhead {
+  /** Few enough that they are still in the caches when the pass comes to them. */
+  private static final int ROWS_A_STRETCH = 128;
+
+  private final Rows rows;
+  private final LongUnaryOperator nextId;
+  private final LongUnaryOperator lastInRow;
+  private final LongConsumer[] lookUps;
+  private long first;
+  private long last = -1;
+
+  /**
+   * @param nextId gives the first id of the pass at or above an id, or -1
+   * @param lastInRow gives the highest id that is stored together with an id
+   */
+  public RowsAhead(
+      Rows rows, LongUnaryOperator nextId, LongUnaryOperator lastInRow, LongConsumer... lookUps) {
+    this.rows = rows;
+    this.nextId = nextId;
+    this.lastInRow = lastInRow;
+    this.lookUps = lookUps;
+  }
+
+  /** Whether the pass may go on to this id without a call to {@link #reach}. */
+  public boolean covers(long id) {
+    return (id >= first && id <= last) || !rows.isCold();
+  }
+
+  /** In a fiber: reads the stretch that begins at this id, unless it is covered. */
+  public void reach(long id) {
+    if (covers(id)) {
+      return;
+    }
+    long[] wanted = oneOfEachRow(id, ROWS_A_STRETCH);
+    first = id;
+    last = lastInRow.applyAsLong(wanted[wanted.length - 1]);
+    rows.readAhead(wanted, lookUps);
+  }
+
+  /** An id in each of the next so many rows of the pass, from this id on. */
+  public long[] oneOfEachRow(long id, int most) {
+    LongArrayList found = new LongArrayList();
+    for (long next = id; next >= 0 && found.size() < most; ) {
+      found.add(next);
+      long end = lastInRow.applyAsLong(next);
+      next = end == Long.MAX_VALUE ? -1 : nextId.applyAsLong(end + 1);
+    }
+    return found.toLongArray();
+  }
+}
