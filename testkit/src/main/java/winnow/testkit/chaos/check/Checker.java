@@ -16,6 +16,7 @@ import winnow.v1.CommitRequest;
 import winnow.v1.ExplainReply;
 import winnow.v1.ExplainRequest;
 import winnow.v1.Failure;
+import winnow.v1.FetchRequest;
 import winnow.v1.IdsReply;
 import winnow.v1.PrepareReply;
 import winnow.v1.PreviewReply;
@@ -130,6 +131,8 @@ public final class Checker {
               javaCall(call, committing);
             }
             switch (call.reply()) {
+              case ReadReply reply when call.request() instanceof FetchRequest fetch ->
+                  new FetchCheck(reads, verdict).fetched(call, fetch, reply);
               case ReadReply reply ->
                   reads.read(call, (ReadRequest) call.request(), reply, call.sent() >= lastLook);
               case CommitReply reply ->
@@ -177,6 +180,8 @@ public final class Checker {
     switch (call.request()) {
       case CommitRequest request -> commits.refused(call, request, failure);
       case ReadRequest request -> reads.refusedRead(call, request, failure);
+      case FetchRequest request ->
+          reads.refusedRead(call, FetchCheck.asRead(request).build(), failure);
       case ChangesRequest request -> feed.refused(call, request, failure);
       default ->
           verdict.test(

@@ -13,6 +13,7 @@ import winnow.testkit.chaos.record.Entry;
 import winnow.v1.Check;
 import winnow.v1.CommitReply;
 import winnow.v1.CommitRequest;
+import winnow.v1.Edit;
 import winnow.v1.Failure;
 import winnow.v1.Write;
 
@@ -126,12 +127,18 @@ final class CommitCheck {
   }
 
   private static Stream<Long> referenced(CommitRequest request) {
-    return request.getWritesList().stream().flatMap(write -> write.getRefsList().stream());
+    return Stream.concat(
+        request.getWritesList().stream().flatMap(write -> write.getRefsList().stream()),
+        request.getEditsList().stream().flatMap(edit -> edit.getAddList().stream()));
+  }
+
+  static Stream<Long> written(CommitRequest request) {
+    return Stream.concat(
+        request.getWritesList().stream().map(Write::getId),
+        request.getEditsList().stream().map(Edit::getId));
   }
 
   static Stream<Long> versioned(CommitRequest request) {
-    return Stream.concat(
-        request.getWritesList().stream().map(Write::getId),
-        request.getChecksList().stream().map(Check::getId));
+    return Stream.concat(written(request), request.getChecksList().stream().map(Check::getId));
   }
 }

@@ -5,7 +5,6 @@ import winnow.testkit.chaos.record.Entry;
 import winnow.v1.ChangesReply;
 import winnow.v1.ChangesRequest;
 import winnow.v1.Failure;
-import winnow.v1.Write;
 
 /** Compares the change feed with the committed requests, which are in the order of their TIDs. */
 record FeedCheck(List<Outcomes.Request> committed, History history, Verdict verdict) {
@@ -50,7 +49,7 @@ record FeedCheck(List<Outcomes.Request> committed, History history, Verdict verd
   }
 
   private static ChangesReply.Commit change(Outcomes.Request commit) {
-    List<Long> ids = commit.content().getWritesList().stream().map(Write::getId).sorted().toList();
+    List<Long> ids = CommitCheck.written(commit.content()).sorted().toList();
     return ChangesReply.Commit.newBuilder().setTid(commit.tid).addAllWritten(ids).build();
   }
 

@@ -1,8 +1,10 @@
 package winnow.testkit.chaos.check;
 
 import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -14,6 +16,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import winnow.testkit.chaos.record.Digest;
 import winnow.v1.CommitRequest;
+import winnow.v1.Edit;
 import winnow.v1.StoredObject;
 import winnow.v1.Write;
 
@@ -62,7 +65,7 @@ final class History {
       return List.of();
     }
     var ids = new LongOpenHashSet();
-    for (Write write : commits.get(count - 1).content().getWritesList()) {
+    for (Write write : writesOf(commits.get(count - 1).content(), tid)) {
       Life.Version before = version(write.getId(), tid - 1);
       if (before == null) {
         ids.add(write.getId());
@@ -106,9 +109,32 @@ final class History {
   private void apply(CommitRequest commit, long tid) {
     commit.getWritesList().forEach(write -> requireCurrent(write.getId(), write.getVersion(), tid));
     commit.getChecksList().forEach(check -> requireCurrent(check.getId(), check.getVersion(), tid));
+    for (Edit edit : commit.getEditsList()) {
+      verdict.test(
+          Promise.DEAD_REFUSED,
+          lives.get(edit.getId()) != null,
+          () -> "commit %d edits %d, which was never created".formatted(tid, edit.getId()));
+    }
     // All are written first, since one may refer to another that the commit creates.
-    List<Life> written = commit.getWritesList().stream().map(write -> write(write, tid)).toList();
+    List<Life> written = writesOf(commit, tid).stream().map(write -> write(write, tid)).toList();
     written.forEach(life -> use(life, tid));
+  }
+
+  /** With a write for each edit, of the version that was current just before the commit. */
+  private List<Write> writesOf(CommitRequest commit, long tid) {
+    List<Write> writes = new ArrayList<>(commit.getWritesList());
+    for (Edit edit : commit.getEditsList()) {
+      Life.Version before = version(edit.getId(), tid - 1);
+      if (before != null) {
+        List<Long> refs = new ArrayList<>(Longs.asList(before.refs()));
+        refs.addAll(
+            edit.getAddList().stream().distinct().filter(id -> !before.refersTo(id)).toList());
+        refs.removeAll(edit.getDropList());
+        ByteString digest = ByteString.copyFrom(Longs.toByteArray(before.digest()));
+        writes.add(Write.newBuilder().setId(edit.getId()).addAllRefs(refs).setData(digest).build());
+      }
+    }
+    return writes;
   }
 
   private void requireCurrent(long id, long named, long tid) {

@@ -1,5 +1,7 @@
 package winnow.testkit.chaos.check;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
@@ -65,6 +67,8 @@ final class Outcomes {
   private final Verdict verdict;
   private final Map<String, Request> byId = new HashMap<>();
 
+  private final ListMultimap<Long, Request> editors = ArrayListMultimap.create();
+
   /** Nearly in the order of their TIDs, which makes sorting millions of them cheap. */
   private final List<Request> all = new ArrayList<>();
 
@@ -84,6 +88,7 @@ final class Outcomes {
     if (!earlier.contains(request)) {
       byId.put(sent.getRequestId(), request);
       all.add(request);
+      sent.getEditsList().forEach(edit -> editors.put(edit.getId(), request));
     }
     request.firstSent = Math.min(request.firstSent, call.sent());
     long tid = call.reply() instanceof CommitReply reply ? reply.getTid() : 0;
@@ -144,6 +149,11 @@ final class Outcomes {
                 all.stream().filter(request -> request.unanswered).count() - open.size(),
                 open.stream().filter(request -> request.tid != 0).count(),
                 open.stream().filter(request -> request.tid == 0).count()));
+    verdict.figure(
+        "edits: %,d, of which %,d committed"
+            .formatted(
+                editors.size(),
+                editors.values().stream().filter(request -> request.tid != 0).count()));
     return all.stream()
         .filter(request -> request.tid != 0)
         .sorted(Comparator.comparingLong(request -> request.tid))
@@ -154,7 +164,13 @@ final class Outcomes {
     return reply instanceof Failure failure && failure.getError() == Failure.Error.UNAVAILABLE;
   }
 
-  private static void settleByReads(List<Request> open, Checker.Source record) {
+  /** An edit keeps the body, so the version need not be that of the body's writer. */
+  private boolean mayBeAnEdit(StoredObject seen) {
+    return editors.get(seen.getId()).stream()
+        .anyMatch(it -> it.tid == seen.getVersion() || (it.tid == 0 && !it.refused));
+  }
+
+  private void settleByReads(List<Request> open, Checker.Source record) {
     Map<Body, Request> writers = new HashMap<>();
     open.forEach(
         request ->
@@ -173,7 +189,10 @@ final class Outcomes {
                   object.hasVersion()
                       ? writers.get(new Body(object.getId(), Digest.value(object.getData())))
                       : null;
-              if (writer != null && writer.tid == 0 && !writer.replaces(object)) {
+              if (writer != null
+                  && writer.tid == 0
+                  && !writer.replaces(object)
+                  && !mayBeAnEdit(object)) {
                 writer.tid = object.getVersion();
                 writer.firstKnown = call.received();
               }

@@ -8,6 +8,7 @@ public enum Promise {
   DEAD_REFUSED("2  a commit that names a reclaimed or uncreated object is refused"),
   READS_EXACT("3  a read shows exactly the acknowledged commits up to its TID"),
   READS_FRESH("3  the newest state includes all that was acknowledged or read before"),
+  REFERENTS_AS_ASKED("3  a fetch brings only referents, each once and within its bounds"),
   TID_ORDER("3  TIDs are distinct, and in real-time order"),
   SERIAL("3  every version that a commit names is current at its TID"),
   AT_MOST_ONCE("3  a request id has one outcome, however often it is sent"),

@@ -174,6 +174,7 @@ final class TwoStepCheck {
     return CommitRequest.newBuilder()
         .setRequestId(prepare.getRequestId())
         .addAllWrites(prepare.getWritesList())
+        .addAllEdits(prepare.getEditsList())
         .addAllChecks(prepare.getChecksList())
         .build();
   }

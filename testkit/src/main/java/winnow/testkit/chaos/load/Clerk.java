@@ -7,6 +7,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import winnow.v1.Check;
 import winnow.v1.CommitRequest;
+import winnow.v1.Edit;
 import winnow.v1.ReferrersRequest;
 import winnow.v1.StoredObject;
 import winnow.v1.WinnowGrpc;
@@ -122,8 +123,33 @@ final class Clerk {
     StoredObject from = take ? board : folder;
     StoredObject to = take ? folder : board;
     long document = anyOf(from);
+    if (client.chance(50)) {
+      tradeByEdit(folder, board.getId(), document, take);
+      return;
+    }
     List<Long> left = client.chance(20) ? from.getRefsList() : without(from, document);
     client.commit(List.of(client.rewrite(from, left), client.rewrite(to, with(to, document))));
+  }
+
+  /** The board may have changed since it was read, and may have the document or have lost it. */
+  private void tradeByEdit(StoredObject folder, long board, long document, boolean take) {
+    Edit.Builder edit = Edit.newBuilder().setId(board);
+    client.commit(
+        CommitRequest.newBuilder()
+            .addWrites(
+                client.rewrite(folder, take ? with(folder, document) : without(folder, document)))
+            .addEdits(take ? edit.addDrop(document) : edit.addAdd(document)));
+  }
+
+  /** An edit leaves no body of its own, so the folder is written too, as a sign for the checker. */
+  private void editUnread(long id) {
+    StoredObject folder = client.read(List.of(folderId)).getFirst();
+    client.commit(
+        CommitRequest.newBuilder()
+            .addWrites(client.rewrite(folder, folder.getRefsList()))
+            .addEdits(
+                Edit.newBuilder().setId(id).addAdd(office.asset(client.random)).addDrop(id + 1)));
+    present(id);
   }
 
   private void touchIfUnchanged(StoredObject folder, StoredObject other) {
@@ -150,6 +176,8 @@ final class Clerk {
     } else if (dice < 54) {
       client.later(Duration.ZERO, client.shared.beat(), () -> client.explain(document));
       client.atWindowsEnd(() -> client.explain(document + client.random.nextInt(SPAN)));
+    } else if (dice < 62) {
+      client.atWindowsEnd(() -> editUnread(document));
     }
   }
 
@@ -174,7 +202,7 @@ final class Clerk {
     }
   }
 
-  /** Looks until the object is reclaimed, and then tries to link, write or check it. */
+  /** Looks until the object is reclaimed, and then tries to link, write, edit or check it. */
   private void followToTheGrave(long id, int looks) {
     StoredObject object = client.read(List.of(id)).getFirst();
     if (isPresent(object)) {
@@ -188,9 +216,10 @@ final class Clerk {
         Duration.ZERO,
         Duration.ofSeconds(client.chance(50) ? 0 : 60),
         () -> {
-          switch (client.random.nextInt(4)) {
+          switch (client.random.nextInt(5)) {
             case 0 -> client.commit(List.of(client.write(id, 0, List.of())));
             case 1 -> touchIfUnchanged(client.read(List.of(folderId)).getFirst(), object);
+            case 2 -> editUnread(id);
             default -> relink(id);
           }
         });

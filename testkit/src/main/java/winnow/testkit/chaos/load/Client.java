@@ -1,6 +1,7 @@
 package winnow.testkit.chaos.load;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import java.time.Duration;
@@ -18,6 +19,7 @@ import winnow.testkit.chaos.record.Entry;
 import winnow.v1.CommitReply;
 import winnow.v1.CommitRequest;
 import winnow.v1.ExplainRequest;
+import winnow.v1.FetchRequest;
 import winnow.v1.IdsReply;
 import winnow.v1.IdsRequest;
 import winnow.v1.OperatorGrpc;
@@ -56,6 +58,7 @@ final class Client {
   private record Errand(long due, Runnable work) {}
 
   private static final Duration LATEST_REPEAT = Duration.ofMinutes(4);
+  private static final int MOST_FETCHED = 8;
 
   final SplittableRandom random;
   final Shared shared;
@@ -131,15 +134,39 @@ final class Client {
       throw new NoAnswer(reply);
     }
     if (chance(8)) {
-      Runnable again =
-          () -> caller.call(WinnowGrpc.getReadMethod(), request.setAt(read.getTid()).build());
-      if (chance(50)) {
-        atWindowsEnd(again);
-      } else {
-        later(Duration.ZERO, shared.window, again);
-      }
+      revisit(() -> caller.call(WinnowGrpc.getReadMethod(), request.setAt(read.getTid()).build()));
     }
+    sometimesFetch(ids, read.getTid(), read.getHistory());
     return read.getObjectsList();
+  }
+
+  private void revisit(Runnable again) {
+    if (chance(50)) {
+      atWindowsEnd(again);
+    } else {
+      later(Duration.ZERO, shared.window, again);
+    }
+  }
+
+  /** Either at once, when gateways and stores may not have heard of the TID, or later. */
+  private void sometimesFetch(List<Long> ids, long tid, String history) {
+    if (history.isEmpty() || ids.size() > MOST_FETCHED || !chance(12)) {
+      return;
+    }
+    var request = FetchRequest.newBuilder().addAllIds(ids).setAt(tid).setHistory(history);
+    request.setReferents(chance(25) ? 0 : random.nextInt(40));
+    if (chance(30)) {
+      request
+          .setReferentBytes(random.nextInt(1, 2_000))
+          .setLargestReferent(random.nextInt(1, 200))
+          .addSkip(ids.getLast() + 1);
+    }
+    Runnable fetch = () -> caller.call(WinnowGrpc.getFetchMethod(), request.build());
+    if (chance(50)) {
+      fetch.run();
+    } else {
+      revisit(fetch);
+    }
   }
 
   void explain(long id) {
@@ -215,15 +242,20 @@ final class Client {
       shared.wire.attempt(
           WinnowGrpc.getCommitMethod(), request, Duration.ofMillis(random.nextInt(1, 20)));
     }
-    boolean committed = send(request) instanceof CommitReply;
+    Message reply = send(request);
     Parallel.join(twin);
-    if (committed) {
-      acknowledged++;
-      if (chance(2)) {
-        planRepeat(request);
-      }
+    if (!(reply instanceof CommitReply committed)) {
+      return false;
     }
-    return committed;
+    acknowledged++;
+    if (chance(2)) {
+      planRepeat(request);
+    }
+    sometimesFetch(
+        Lists.transform(request.getWritesList(), Write::getId),
+        committed.getTid(),
+        committed.getHistory());
+    return true;
   }
 
   private void planRepeat(CommitRequest request) {

@@ -32,6 +32,7 @@ record Coordinator(Client client, Caller caller) {
         PrepareRequest.newBuilder()
             .setRequestId(content.getRequestId())
             .addAllWrites(content.getWritesList())
+            .addAllEdits(content.getEditsList())
             .addAllChecks(content.getChecksList())
             .setKeepLocks(client.chance(50))
             .setLeaseMs(client.random.nextInt(1_000, 8_000));

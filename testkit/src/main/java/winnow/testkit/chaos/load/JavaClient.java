@@ -10,6 +10,7 @@ import winnow.v1.AbortReply;
 import winnow.v1.AbortRequest;
 import winnow.v1.CommitReply;
 import winnow.v1.CommitRequest;
+import winnow.v1.FetchRequest;
 import winnow.v1.FinishRequest;
 import winnow.v1.IdsReply;
 import winnow.v1.IdsRequest;
@@ -39,6 +40,7 @@ record JavaClient(WinnowClient client, Recorder recorder) implements Caller {
         case AbortRequest abort ->
             AbortReply.newBuilder().setTid(client.abort(abort.getRequestId()).orElse(0)).build();
         case ReadRequest read -> client.read(read);
+        case FetchRequest fetch -> client.fetch(fetch);
         case IdsRequest ids ->
             IdsReply.newBuilder()
                 .setFirst(client.allocate(ids.getCount()))

@@ -29,6 +29,7 @@ import winnow.v1.Done;
 import winnow.v1.ExplainReply;
 import winnow.v1.ExplainRequest;
 import winnow.v1.Failure;
+import winnow.v1.FetchRequest;
 import winnow.v1.FinishRequest;
 import winnow.v1.IdsReply;
 import winnow.v1.IdsRequest;
@@ -97,7 +98,8 @@ public final class RecordFile {
           AbortRequest.getDefaultInstance(),
           AbortReply.getDefaultInstance(),
           StageRequest.getDefaultInstance(),
-          StageReply.getDefaultInstance());
+          StageReply.getDefaultInstance(),
+          FetchRequest.getDefaultInstance());
 
   private RecordFile() {}
 
