@@ -124,14 +124,16 @@ final class ExplainCheck {
             <= orphansBelow(history.possibleTops(commit), reach, commit, through);
   }
 
-  /** The tops included. */
+  /** The tops included. It also looks below what was an orphan at first, and is linked again. */
   private long orphansBelow(List<Life> tops, Reach reach, long from, long through) {
     Set<Life> seen = new HashSet<>(tops);
+    var atFirst = new Reach(from, from);
     long orphans = 0;
     for (var queue = new ArrayDeque<>(seen); !queue.isEmpty(); ) {
       Life life = queue.remove();
-      if (reach.path(life).isEmpty()) {
-        orphans++;
+      boolean isOrphan = reach.path(life).isEmpty();
+      orphans += isOrphan ? 1 : 0;
+      if (isOrphan || (life.created() <= from && atFirst.path(life).isEmpty())) {
         life.during(from, through).stream()
             .flatMapToLong(version -> LongStream.of(version.refs()))
             .mapToObj(history::life)

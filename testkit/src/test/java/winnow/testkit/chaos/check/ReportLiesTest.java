@@ -83,6 +83,20 @@ class ReportLiesTest {
   }
 
   @Test
+  void aRowKeepsWhatWasDeletedBelowItsRelinkedTopButNotTheTop() {
+    var row = PreviewReply.Subtree.newBuilder().setTop(3).setDetachedBy(20).setCounted(true);
+    catches(
+        Promise.PREVIEWS_TRULY,
+        lie ->
+            new Story()
+                .commit(request("delete", write(2, 10)), 30)
+                .commit(request("relink", write(1, 20, 2)), 40)
+                .call(
+                    PreviewRequest.getDefaultInstance(),
+                    PreviewReply.newBuilder().addSubtrees(row.setObjects(lie ? 2 : 1)).build()));
+  }
+
+  @Test
   void aPathThatIsCutShortDoesNotLeadOnToTheRoot() {
     catches(
         Promise.EXPLAINS_TRULY,
