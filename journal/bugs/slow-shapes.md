@@ -45,6 +45,8 @@ The tester's script for the history expects 441 orphans too few, since it takes 
 
 See [the judge](../judge.md). It cured four of these: the live list that got new ranks, the chain in use under a limit, the tangle beside a live tree, and survivors that were queued for want of supports. The last now cost the judge a climb each instead.
 
+A slow machine [now loses its share](../slow-collectors.md).
+
 ## The judge climbed again from what a sift had left
 
 A change elsewhere moved the order of replies, and one random history in `SlowShapesTest` went from 0.6 of its bound to 2.4 times it. A sift had found all but 91 of the dead. Seven more climbs then each

@@ -246,7 +246,6 @@ class SlowShapesTest {
    * It answers just soon enough not to be given up, and each of its partitions has two more copies.
    */
   @Test
-  @ExpectedToFail(value = OPEN, withExceptions = AssertionError.class)
   void oneSlowMachineHoldsUpNoSweep() {
     long[] links = chain(8_000, 1);
     scene.settle();

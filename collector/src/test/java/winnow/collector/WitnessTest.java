@@ -148,7 +148,11 @@ class WitnessTest {
   private Evidence gather() {
     Replica asker = scene.replica(0);
     var gatherer =
-        new EvidenceGatherer(asker, new IndexClient(asker, CollectorTuning.STANDARD), close);
+        new EvidenceGatherer(
+            asker,
+            new IndexClient(asker, CollectorTuning.STANDARD),
+            close,
+            CollectorTuning.STANDARD);
     var view = new Viewpoint(scene.ledger.position(), close.horizon(), false, 0);
     return scene.world.call(asker.loop(), () -> gatherer.gather(view));
   }

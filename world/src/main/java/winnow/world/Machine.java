@@ -17,6 +17,7 @@ public final class Machine {
   private @Nullable Program program;
   private long clockErrorMicros;
   private long slowestOffloadMicros = 2_000;
+  private long timersLateMs;
   private int lanes = 2;
   private long heapBytes = Long.MAX_VALUE;
   private boolean preempts;
@@ -90,6 +91,11 @@ public final class Machine {
     slowestOffloadMicros = millis * 1_000;
   }
 
+  /** Every timer rings so much later, as on a crowded machine. That slows all paced work. */
+  public void setTimersLate(long millis) {
+    timersLateMs = millis;
+  }
+
   /** Before the first start: lets other tasks run between the disk accesses of offloaded work. */
   public void preemptOffloadedWork() {
     preempts = true;
@@ -117,6 +123,10 @@ public final class Machine {
 
   Record tuning(Record standard) {
     return tunings.getOrDefault(standard.getClass(), standard);
+  }
+
+  long timersLateMs() {
+    return timersLateMs;
   }
 
   boolean preempts() {

@@ -48,8 +48,8 @@ final class SeededLoop implements Loop {
   @Override
   public Timer after(long millis, Runnable task) {
     Alarm alarm = new Alarm(task);
-    scheduler.after(
-        Math.min(millis, Long.MAX_VALUE / 4 / Scheduler.MILLI) * Scheduler.MILLI, alarm::ring);
+    long dueMs = Math.min(millis, Long.MAX_VALUE / 4 / Scheduler.MILLI);
+    scheduler.after((dueMs + program.machine().timersLateMs()) * Scheduler.MILLI, alarm::ring);
     return alarm;
   }
 

@@ -159,7 +159,12 @@ public record CollectorTuning(
       long quickTimeoutMs,
       int buildCalls,
       int judgedEvents,
-      int condemnPieces) {}
+      int condemnPieces) {
+    /** Work leaves a slow collector only to save more time than this. */
+    public long patienceMs() {
+      return quickTimeoutMs / 2;
+    }
+  }
 
   /**
    * What is swept inside its window.

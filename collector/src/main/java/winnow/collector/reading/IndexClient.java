@@ -25,8 +25,8 @@ import winnow.runtime.Unavailable;
 /**
  * A coordinator's way to the index partitions.
  *
- * <p>It asks the first copy that is up and has not just failed, and never two at once, because
- * requests can be long and a copy keeps soft state between them.
+ * <p>It asks the first copy that is up, has not just failed and is not slow. It never asks two at
+ * once, because requests can be long and a copy keeps soft state between them.
  */
 public final class IndexClient {
   public static final long BACKGROUND_TIMEOUT_MS = 30_000;
@@ -35,10 +35,15 @@ public final class IndexClient {
   /** A copy that is further behind, on the log's clock, does not count as serving. */
   private static final long WITNESS_MAY_LAG_MS = 10_000;
 
+  /** A reply is late if it takes over this fraction of its timeout. */
+  private static final int LATE_DIVISOR = 20;
+
   private final Replica replica;
   private final long run;
   private final long quickTimeoutMs;
   private final Map<String, Long> shunnedUntil;
+  private final SlowNodes slow;
+  private final SearchOrder order;
 
   /** For each partition, the copies that have been chosen for this coordinator's requests. */
   private final Map<Integer, Set<String>> chosen = new TreeMap<>();
@@ -50,20 +55,29 @@ public final class IndexClient {
         replica,
         replica.loop().random().nextLong(),
         limits.sweeping().quickTimeoutMs(),
-        new HashMap<>());
+        new HashMap<>(),
+        new SlowNodes(replica, limits.sweeping().quickTimeoutMs() / LATE_DIVISOR),
+        new SearchOrder());
   }
 
   private IndexClient(
-      Replica replica, long run, long quickTimeoutMs, Map<String, Long> shunnedUntil) {
+      Replica replica,
+      long run,
+      long quickTimeoutMs,
+      Map<String, Long> shunnedUntil,
+      SlowNodes slow,
+      SearchOrder order) {
     this.replica = replica;
     this.run = run;
     this.quickTimeoutMs = quickTimeoutMs;
     this.shunnedUntil = shunnedUntil;
+    this.slow = slow;
+    this.order = order;
   }
 
   /** A way that has asked no copy yet, and that knows of the same failures. */
   public IndexClient forOneSweep() {
-    return new IndexClient(replica, run, quickTimeoutMs, shunnedUntil);
+    return new IndexClient(replica, run, quickTimeoutMs, shunnedUntil, slow, order);
   }
 
   /** Differs for each copy that coordinates, and each time that it starts. */
@@ -86,6 +100,11 @@ public final class IndexClient {
     shunnedUntil.put(address, replica.loop().millis() + SHUN_MS);
   }
 
+  /** Those that it asks only where no other copy will do. */
+  public SlowNodes slow() {
+    return slow;
+  }
+
   public boolean isUp(int partition, String address) {
     return up(partition).anyMatch(address::equals);
   }
@@ -105,23 +124,42 @@ public final class IndexClient {
    * serves.
    */
   public List<String> chooseWitnesses(int partition, Set<String> searched) {
-    List<String> others = up(partition).filter(copy -> !searched.contains(copy)).toList();
-    Optional<String> fresh =
-        others.stream()
-            .filter(copy -> shunnedForMs(copy, replica.loop().millis()) == 0)
-            .findFirst()
-            .or(() -> serving(partition, others).findFirst());
-    if (fresh.isPresent()) {
-      return List.of(fresh.get());
-    }
-    List<String> pair = serving(partition, up(partition).toList()).limit(2).toList();
-    if (pair.isEmpty()) {
+    List<String> witnesses = witnessesAmong(partition, up(partition).toList(), searched);
+    if (witnesses.isEmpty()) {
       throw new Unavailable("no copy of index partition " + partition + " is left as a witness");
     }
-    if (pair.size() == 1) {
+    if (!areIndependent(witnesses, searched)) {
       replica.counters().get("evidence_from_searched_copy").increment();
     }
-    return pair;
+    return witnesses;
+  }
+
+  /**
+   * In a fiber: like {@link #chooseWitnesses}, but without a copy that is slow. That one still
+   * serves, so a lone searcher will not do.
+   */
+  public Optional<List<String>> otherWitnesses(
+      int partition, Set<String> searched, String without) {
+    List<String> rest = up(partition).filter(copy -> !copy.equals(without)).toList();
+    return Optional.of(rest)
+        .filter(all -> areIndependent(all, searched))
+        .map(all -> witnessesAmong(partition, all, searched))
+        .filter(witnesses -> areIndependent(witnesses, searched));
+  }
+
+  private static boolean areIndependent(List<String> witnesses, Set<String> searched) {
+    return witnesses.size() > 1 || !searched.containsAll(witnesses);
+  }
+
+  private List<String> witnessesAmong(int partition, List<String> copies, Set<String> searched) {
+    List<String> quickFirst = copies.stream().sorted(Comparator.comparing(slow::contains)).toList();
+    List<String> others = quickFirst.stream().filter(copy -> !searched.contains(copy)).toList();
+    return others.stream()
+        .filter(copy -> shunnedForMs(copy, replica.loop().millis()) == 0)
+        .findFirst()
+        .or(() -> serving(partition, others).findFirst())
+        .map(List::of)
+        .orElseGet(() -> serving(partition, quickFirst).limit(2).toList());
   }
 
   /** If a copy fails, the next is asked, until each has had its turn. */
@@ -150,7 +188,26 @@ public final class IndexClient {
   }
 
   public <R> Promise<R> ask(String address, Request<R> request, Viewpoint view) {
-    long timeout = view.background() ? BACKGROUND_TIMEOUT_MS : quickTimeoutMs;
+    if (view.background()) {
+      return call(address, request, BACKGROUND_TIMEOUT_MS);
+    }
+    long askedAtMs = replica.loop().millis();
+    Promise<R> reply = call(address, request, quickTimeoutMs);
+    reply.whenDone(
+        () -> {
+          if (reply.succeeded()) {
+            slow.answered(address, askedAtMs);
+          }
+        });
+    return reply;
+  }
+
+  /** For a request that the copy holds while it has no news, so that its time says nothing. */
+  public <R> Promise<R> longPoll(String address, Request<R> request) {
+    return call(address, request, quickTimeoutMs);
+  }
+
+  private <R> Promise<R> call(String address, Request<R> request, long timeout) {
     calls++;
     Promise<R> reply = replica.network().call(address, request, timeout);
     reply.whenDone(
@@ -187,7 +244,11 @@ public final class IndexClient {
   private List<String> byPreference(int partition) {
     long now = replica.loop().millis();
     List<String> copies =
-        up(partition).sorted(Comparator.comparingLong(copy -> shunnedForMs(copy, now))).toList();
+        order.of(replica.cluster().topology(), partition).stream()
+            .sorted(
+                Comparator.<String>comparingLong(copy -> shunnedForMs(copy, now))
+                    .thenComparing(slow::contains))
+            .toList();
     if (copies.isEmpty()) {
       throw new Unavailable("no copy of index partition " + partition + " is up");
     }

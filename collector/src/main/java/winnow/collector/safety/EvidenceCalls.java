@@ -18,14 +18,20 @@ final class EvidenceCalls {
   record Report(int partition, Viewpoint view, long sweep) implements Request<Testimony> {}
 
   /** The answer to a {@link Report}. */
-  sealed interface Testimony {}
+  sealed interface Testimony {
+    WitnessProgress progress();
+  }
 
   /** The witness is still reading. Ask again. */
   @Tag(0)
-  record Pending() implements Testimony {}
+  record Pending(WitnessProgress progress) implements Testimony {}
 
   @Tag(1)
-  record Reported(Evidence evidence) implements Testimony {}
+  record Reported(Evidence evidence, WitnessProgress progress) implements Testimony {}
+
+  /** Tells a witness that another has finished first. It stops reading, and forgets the set. */
+  @RequestId(0x7be4c0915ad3f268L)
+  record Excuse(int partition, long sweep) implements Request<Request.Done> {}
 
   /** Asks which of these ids the sweep never condemned, and no other has reclaimed. */
   @RequestId(0x42266245bddf1bc5L)

@@ -7,6 +7,7 @@ import winnow.collector.index.Index;
 import winnow.collector.index.Row;
 import winnow.collector.reading.IndexClient;
 import winnow.collector.reading.Viewpoint;
+import winnow.collector.safety.EvidenceCalls.Excuse;
 import winnow.collector.safety.EvidenceCalls.FindMembers;
 import winnow.collector.safety.EvidenceCalls.FindOutsiders;
 import winnow.collector.safety.EvidenceCalls.Found;
@@ -16,6 +17,7 @@ import winnow.collector.safety.EvidenceCalls.Reported;
 import winnow.collector.safety.EvidenceCalls.Testimony;
 import winnow.gate.OpenSet;
 import winnow.model.IdSet;
+import winnow.model.message.Request;
 import winnow.replica.Reclaimed;
 import winnow.replica.Replica;
 import winnow.runtime.Network;
@@ -51,6 +53,7 @@ public final class Witness {
     network.serve(Report.class, partition, request -> report(request, index, copies));
     network.serve(FindOutsiders.class, partition, this::findOutsiders);
     network.serve(FindMembers.class, partition, this::findMembers);
+    network.serve(Excuse.class, partition, this::excuse);
   }
 
   /** Called with an object's old row, whenever a commit uses it. */
@@ -87,13 +90,25 @@ public final class Witness {
     Promise<Boolean> reading = open.catchingUp;
     if (!reading.doneWithin(index.limits().sweeping().quickTimeoutMs() / 4)
         || !reading.equals(open.catchingUp)) {
-      return new Pending();
+      return new Pending(open.watch.progress());
     }
     open.catchingUp = null;
     reading.await();
     index.alarm().requireSilent();
     open.watch.requireOpen();
-    return open.position < view.position() ? new Pending() : new Reported(open.watch.evidence());
+    WitnessProgress progress = open.watch.progress();
+    return open.position < view.position()
+        ? new Pending(progress)
+        : new Reported(open.watch.evidence(), progress);
+  }
+
+  private Request.Done excuse(Excuse request) {
+    replica
+        .reclaimed()
+        .openSet(request.sweep())
+        .map(cases::remove)
+        .ifPresent(open -> open.watch.abandon());
+    return new Request.Done();
   }
 
   /** A watch that failed halfway through a row may lack its referrers, so it is dropped. */

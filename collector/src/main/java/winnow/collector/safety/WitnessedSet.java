@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import winnow.collector.index.Index;
@@ -43,6 +44,7 @@ final class WitnessedSet {
   private final Index index;
   private final IndexClient copies;
   private final OpenSet set;
+  private final long beganMs;
   private final IdSet used = new IdSet();
   private final IdSet reclaimed = new IdSet();
 
@@ -59,12 +61,16 @@ final class WitnessedSet {
   private IdSet reached = new IdSet();
   private long examinedThrough = -1;
   private long bytes;
+  private long examined;
+  private OptionalLong examinedAllAtMs = OptionalLong.empty();
+  private boolean abandoned;
 
   WitnessedSet(Replica replica, Index index, IndexClient copies, OpenSet set) {
     this.replica = replica;
     this.index = index;
     this.copies = copies;
     this.set = set;
+    beganMs = replica.loop().millis();
   }
 
   /** Called with an object's old row, whenever a commit uses it. */
@@ -86,6 +92,7 @@ final class WitnessedSet {
     Reading reading = new Reading(replica, index, view);
     outsiders = findOutsiders(outsiders, view);
     examine(reading, view);
+    examinedAllAtMs = OptionalLong.of(examinedAllAtMs.orElse(replica.loop().millis()));
     followSpared(reading, view);
   }
 
@@ -99,6 +106,16 @@ final class WitnessedSet {
         set.membersAmong(used),
         set.membersAmong(reclaimed),
         reached.copy());
+  }
+
+  WitnessProgress progress() {
+    long tookMs = examinedAllAtMs.orElse(replica.loop().millis()) - beganMs;
+    return new WitnessProgress(examined, set.condemned().size(), tookMs);
+  }
+
+  /** It is told of no more uses, so it must give no more evidence. */
+  void abandon() {
+    abandoned = true;
   }
 
   private void examine(Reading reading, Viewpoint view) {
@@ -117,8 +134,10 @@ final class WitnessedSet {
   }
 
   private void examine(long id, Reading reading, IdBits referrers) {
+    requireWanted();
     Row row = reading.living(id);
     examinedThrough = id;
+    examined++;
     if (row == null || row.used() > set.horizon()) {
       (row == null ? reclaimed : used).add(id);
       uncounted.add(id);
@@ -212,7 +231,14 @@ final class WitnessedSet {
     }
   }
 
+  private void requireWanted() {
+    if (abandoned) {
+      throw new Unavailable("this copy no longer witnesses sweep " + set.sweep());
+    }
+  }
+
   void requireOpen() {
+    requireWanted();
     if (replica.reclaimed().openSet(set.sweep()).filter(set::equals).isEmpty()) {
       throw new Unavailable("sweep " + set.sweep() + " has ended");
     }

@@ -65,7 +65,7 @@ final class Reclamation {
     this.close = close;
     this.steps = steps;
     replica = context.replica();
-    gatherer = new EvidenceGatherer(replica, context.copies(), close);
+    gatherer = new EvidenceGatherer(replica, context.copies(), close, context.limits());
     large = close.objects() > context.limits().quickRows();
     repairAllowanceMs = context.limits().sweeping().sealedRepairMs();
   }

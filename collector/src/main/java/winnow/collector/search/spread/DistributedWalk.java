@@ -2,13 +2,17 @@ package winnow.collector.search.spread;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.collector.index.CollectorTuning;
+import winnow.collector.reading.SlowNodes;
 import winnow.collector.search.ScanPermit;
 import winnow.collector.search.SearchCalls.Along;
 import winnow.collector.search.SearchCalls.Followed;
@@ -26,7 +30,8 @@ import winnow.runtime.Unavailable;
  *
  * <p>It polls all workers, again and again. The flood has run out when two polls in a row find
  * every worker idle and unchanged: a sender is not idle until its receiver has counted the change.
- * A worker that does not answer is replaced, and the others send the new one its share again.
+ * A worker that does not answer, or is far slower than the others, is replaced, and the others send
+ * the new ones its share again.
  */
 public final class DistributedWalk {
   private static final Logger LOG = LoggerFactory.getLogger(DistributedWalk.class);
@@ -53,6 +58,10 @@ public final class DistributedWalk {
   private final ScanPermit scan;
   private final boolean mayJump;
   private final Joiner joiner;
+
+  /** The partitions that have left a slow node. Once is enough: their rows may be the cause. */
+  private final BitSet moved = new BitSet();
+
   private boolean surveys;
   private Plan plan;
   private boolean planConfirmed;
@@ -102,7 +111,8 @@ public final class DistributedWalk {
                   0,
                   context.view(),
                   context.walker(true),
-                  workers);
+                  workers,
+                  List.of());
             });
     plan = first.next(context.view(), context.walker(true), first.workers());
     seeds = new Outbox(context.replica(), context.limits(), () -> running);
@@ -191,9 +201,12 @@ public final class DistributedWalk {
     }
     IdSet lost = IdSet.of(seeds.unreachable());
     List<Report> reports = new ArrayList<>();
+    Map<String, Effort> efforts = new TreeMap<>();
     for (int i = 0; i < replies.size(); i++) {
-      long worker = plan.workers().get(i).id();
-      Roster.answer(replies.get(i)).ifPresentOrElse(reports::add, () -> lost.add(worker));
+      Plan.Contact worker = plan.workers().get(i);
+      Optional<Report> report = Roster.answer(replies.get(i));
+      report.ifPresentOrElse(reports::add, () -> lost.add(worker.id()));
+      report.ifPresent(own -> efforts.merge(worker.address(), own.effort(), Effort::beside));
     }
     for (Report report : reports) {
       if (report.sweep() != context.sweep() || report.version() != plan.version()) {
@@ -204,6 +217,12 @@ public final class DistributedWalk {
     }
     jumpAlongChains(reports);
     mostWaiting = reports.stream().mapToLong(Report::waiting).max().orElse(0);
+    plan.workers().stream()
+        .filter(worker -> lost.contains(worker.id()))
+        .forEach(worker -> context.copies().shun(worker.address()));
+    if (!reports.stream().allMatch(Report::idle)) {
+      lost.addAll(tooSlow(efforts, isNarrow(reports)));
+    }
     planConfirmed = lost.isEmpty();
     if (!planConfirmed) {
       replace(lost);
@@ -211,13 +230,41 @@ public final class DistributedWalk {
     return reports;
   }
 
+  /**
+   * The workers whose partitions are to move to quicker copies. A wide flood waits for the node
+   * that reads slowest, and a narrow one also for the node that answers latest.
+   */
+  private IdSet tooSlow(Map<String, Effort> efforts, boolean narrow) {
+    SlowNodes slow = context.copies().slow();
+    List<String> readSlowly = Effort.slowAmong(efforts, context.limits().sweeping().patienceMs());
+    readSlowly.forEach(slow::add);
+    IdSet leaving = new IdSet();
+    for (Plan.Contact worker : plan.workers()) {
+      boolean holdsUp =
+          narrow ? slow.contains(worker.address()) : readSlowly.contains(worker.address());
+      if (holdsUp && Arrays.stream(worker.partitions()).allMatch(this::mayMove)) {
+        leaving.add(worker.id());
+        Arrays.stream(worker.partitions()).forEach(moved::set);
+      }
+    }
+    return leaving;
+  }
+
+  private boolean mayMove(int partition) {
+    return !moved.get(partition)
+        && !context.copies().slow().contains(context.copies().choose(partition));
+  }
+
+  private boolean isNarrow(List<Report> reports) {
+    long visited = reports.stream().mapToLong(Report::visited).sum();
+    return visited / NARROW / context.limits().spreading().sampleEvery() < depth;
+  }
+
   private void jumpAlongChains(List<Report> reports) {
     CollectorTuning.Spreading limits = context.limits().spreading();
-    long visited = reports.stream().mapToLong(Report::visited).sum();
-    boolean narrow = visited / NARROW / limits.sampleEvery() < depth;
     if (mayJump
         && !surveys
-        && narrow
+        && isNarrow(reports)
         && depth > limits.roundTrips()
         && scan.isGiven(context, depth)) {
       surveys = true;
@@ -234,7 +281,6 @@ public final class DistributedWalk {
     List<Integer> orphaned = new ArrayList<>();
     for (Plan.Contact worker : plan.workers()) {
       if (lost.contains(worker.id())) {
-        context.copies().shun(worker.address());
         dismiss(worker, false);
         Arrays.stream(worker.partitions()).forEach(orphaned::add);
       } else {
@@ -276,7 +322,7 @@ public final class DistributedWalk {
   }
 
   private void noteCopies() {
-    for (Plan.Contact worker : plan.workers()) {
+    for (Plan.Contact worker : plan.everyWorker()) {
       Arrays.stream(worker.partitions())
           .forEach(partition -> context.copies().noteAsked(partition, worker.address()));
     }

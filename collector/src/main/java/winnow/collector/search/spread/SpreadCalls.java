@@ -53,6 +53,7 @@ final class SpreadCalls {
       long visited,
       long waiting,
       long depth,
+      Effort effort,
       long[] unreachable,
       List<Followed> halted,
       ChainSampler.News news) {}

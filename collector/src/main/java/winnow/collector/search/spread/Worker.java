@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import winnow.collector.index.CollectorTuning;
@@ -76,6 +77,9 @@ final class Worker {
   /** It does not pause before it has taken so many: all that waited when it last began. */
   private long passEndsAt;
 
+  private long busyMs;
+  private OptionalLong stepBeganMs = OptionalLong.empty();
+
   private boolean resting = true;
   private boolean walking;
   private boolean surveying;
@@ -125,6 +129,7 @@ final class Worker {
         visited.size(),
         waiting() + visiting,
         depth,
+        effort(),
         outbox.unreachable(),
         halted,
         survey == null ? ChainSampler.News.none() : survey.takeNews());
@@ -272,6 +277,7 @@ final class Worker {
     List<Inbox> asked = inboxes.values().stream().filter(inbox -> !inbox.isEmpty()).toList();
     List<Promise<Followed>> replies = new ArrayList<>();
     long before = waiting();
+    stepBeganMs = OptionalLong.of(replica.loop().millis());
     for (Inbox inbox : asked) {
       var request = inbox.take(current.view(), current.walker(), current.name().along(), budget);
       replies.add(replica.network().call(address, request, IndexClient.BACKGROUND_TIMEOUT_MS));
@@ -286,6 +292,13 @@ final class Worker {
       replica.loop().giveWay();
     }
     visiting = 0;
+    busyMs = effort().busyMs();
+    stepBeganMs = OptionalLong.empty();
+  }
+
+  private Effort effort() {
+    long now = replica.loop().millis();
+    return new Effort(Math.max(visited.size(), taken), busyMs + now - stepBeganMs.orElse(now));
   }
 
   private void absorb(Followed reply, Plan current) {

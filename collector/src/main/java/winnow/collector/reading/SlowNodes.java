@@ -1,0 +1,73 @@
+package winnow.collector.reading;
+
+import com.google.common.math.Quantiles;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import winnow.replica.Replica;
+
+/** The collectors that one copy has lately found to be much slower than the others. */
+public final class SlowNodes {
+  /** It outlasts most large sweeps, and nothing measures a node while it is avoided. */
+  private static final long AVOID_MS = 120_000;
+
+  private static final int LATE_IN_A_ROW = 3;
+  private static final int TIMES_THE_USUAL = 10;
+
+  private static final class Replies {
+    long lastTookMs;
+    long lastLateAtMs = Long.MIN_VALUE;
+    int lateInARow;
+  }
+
+  private final Replica replica;
+  private final long lateMs;
+  private final Map<String, Replies> replies = new HashMap<>();
+  private final Map<String, Long> slowUntil = new HashMap<>();
+
+  /**
+   * @param lateMs a quicker reply is never held against a node
+   */
+  SlowNodes(Replica replica, long lateMs) {
+    this.replica = replica;
+    this.lateMs = lateMs;
+  }
+
+  public boolean contains(String address) {
+    Long until = slowUntil.get(address);
+    return until != null && replica.loop().millis() < until;
+  }
+
+  public void add(String address) {
+    if (!contains(address)) {
+      replica.counters().get("collectors_found_slow").increment();
+    }
+    slowUntil.put(address, replica.loop().millis() + AVOID_MS);
+  }
+
+  /** Notes the reply to a request that takes little work. */
+  void answered(String address, long askedAtMs) {
+    long now = replica.loop().millis();
+    Replies own = replies.computeIfAbsent(address, _ -> new Replies());
+    own.lastTookMs = now - askedAtMs;
+    if (own.lastTookMs <= lateMs) {
+      own.lateInARow = 0;
+    } else if (askedAtMs >= own.lastLateAtMs) {
+      // Requests that were under way together count once, since one pause delays them all.
+      own.lastLateAtMs = now;
+      if (++own.lateInARow >= LATE_IN_A_ROW && isFarBehindTheOthers(own)) {
+        add(address);
+      }
+    }
+  }
+
+  private boolean isFarBehindTheOthers(Replies own) {
+    List<Long> others =
+        replies.values().stream()
+            .filter(other -> !other.equals(own))
+            .map(other -> other.lastTookMs)
+            .toList();
+    return !others.isEmpty()
+        && own.lastTookMs > TIMES_THE_USUAL * Quantiles.median().compute(others);
+  }
+}

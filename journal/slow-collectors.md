@@ -1,0 +1,31 @@
+# Work leaves a slow collector
+
+**Problem.** On 64 machines [one slow collector](pacing.md#the-slowest-machine-decides) took a burst of 50M from an expected 79 s to 267 s. The first copy of a partition always searched, and the second always witnessed.
+And [a dead collector's whole share fell to one other](fleet-runs.md#the-burst).
+
+| option | verdict |
+| --- | --- |
+| Nodes report a speed in their heartbeats, and the leader orders the copies | Not built. An idle node does not know how fast it would read, and each change of order is a topology for the whole fleet |
+| Hand a worker's marks to its successor | Not built. A slow node shows within seconds, when it has few marks. And the successor's result would rest on two copies' rows |
+| **Replace a slow worker as if it were lost** | Chosen. The others already send a lost worker's share again |
+| Replace a slow witness too | Not built. A wrong guess would lose all its reading |
+| **Give a slow witness a rival** | Chosen. A wrong guess costs only CPU, and the loser is told to stop |
+| Leave a slow node part of its share | Not built. By arithmetic, with four partitions and two neighbours it gains nothing at a third of the speed |
+
+**What counts as slow.** A wide search compares milliseconds a row, with the pacer's rests, over the whole search. So a node that turns slow late is left alone until waiting has cost as much as walking its share again.
+A chain reads few rows and waits for replies, so there three late replies in a row count. They do not move a wide search, since a few pauses near its end would throw away most of a share.
+
+**Safety.** A replaced worker has sent ids to the others, so it counts as a searcher. Before, a lost worker did not. A rival is never a lone searcher, although a witness that is down may be replaced by one.
+
+**Measured.** `bench burst --size 4000000 --live 1 --rate 0`, with a 5 s window and 12 partitions. One of three collectors was stopped for 40 ms in every 60. One run each, on six cores of a crowded machine.
+The index build before each, which this change does not touch, took 65 and 49 s, so up to a quarter of the gain may be noise.
+
+| | before | after |
+| --- | --- | --- |
+| the walk | 13.4 s | 7.3 s, with 4 partitions moved |
+| until the verdict | 20.3 s | 11.8 s |
+| witnesses | 7.8 s | 5.8 s, with 4 rivals |
+| reclaimed, after the window | 24.7 s | 14.3 s |
+| rows read for each dead object | 2.30 | 2.40 |
+
+**Left.** The judge and a sweep's coordinator stay on their leading copies, however slow. So does a partition's purge. A node that is less than twice as slow as the median keeps its work.
