@@ -3,15 +3,19 @@ package winnow.collector.rebuild;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.collector.index.CollectorTuning;
+import winnow.collector.rebuild.HintSetter.Task;
 import winnow.model.Ids;
 import winnow.model.Role;
 import winnow.model.Topology;
@@ -46,7 +50,7 @@ final class HintFlood {
 
   private final List<String> walkers = new ArrayList<>();
   private final SortedSet<Integer> reached = new TreeSet<>();
-  private final List<Long> memories = new ArrayList<>();
+  private final Map<Integer, Long> memories = new HashMap<>();
 
   /** For each level, the partitions that have put objects off there. */
   private final NavigableMap<Integer, SortedSet<Integer>> putOff = new TreeMap<>();
@@ -66,28 +70,51 @@ final class HintFlood {
    * @param caughtUp whether a copy that does not serve by now is not worth waiting for
    */
   void run(Topology topology, BooleanSupplier caughtUp) {
+    List<Integer> all = IntStream.range(0, topology.partitions()).boxed().toList();
+    attempt(
+        () -> {
+          chooseWalkers(topology);
+          fanout.forEach(all, partition -> enlist(partition, caughtUp));
+          fanout.forAllAtOnce(all, partition -> perform(Task.FIND_LEAVES, 0, 0, partition));
+          walkFromTheRoot();
+          fanout.forEach(
+              all,
+              partition ->
+                  copies.get(partition).forEach(copy -> awaitServing(copy, partition, caughtUp)));
+        });
+    fanout.forAllAtOnce(
+        all.stream().filter(memories::containsKey).toList(),
+        partition -> attempt(() -> perform(Task.WRITE_SUPPORTS, 0, 0, partition)));
+    LOG.info("the supports of the new index are written");
+  }
+
+  private static void attempt(Runnable work) {
     try {
-      chooseWalkers(topology);
-      for (int partition = 0; partition < copies.size(); partition++) {
-        awaitServing(partition, caughtUp);
-      }
-      for (int partition = 0; partition < walkers.size(); partition++) {
-        var enlist = new HintSetter.Enlist(partition, walkers);
-        memories.add(fanout.ask(walkers.get(partition), enlist).memory());
-      }
-      int top = Ids.partition(Ids.ROOT, walkers.size());
-      long[] root = {Ids.ROOT};
-      fanout.ask(walkers.get(top), new HintSetter.Reach(top, marker, 0, root, root));
-      reached.add(top);
-      for (int level = 0, narrow = 0;
-          !(reached.isEmpty() && putOff.isEmpty()) && narrow < narrowLevels;
-          level++) {
-        walkLevel(level);
-        narrow += levelIds < NARROW_IDS ? 1 : 0;
-      }
+      work.run();
     } catch (Unavailable e) {
       LOG.warn("some hints of the new index are left for sweeps to repair: {}", e.getMessage());
     }
+  }
+
+  private void enlist(int partition, BooleanSupplier caughtUp) {
+    String walker = walkers.get(partition);
+    awaitServing(walker, partition, caughtUp);
+    memories.put(partition, fanout.ask(walker, new HintSetter.Enlist(partition, walkers)).memory());
+  }
+
+  private void walkFromTheRoot() {
+    long beganMs = fanout.loop().millis();
+    int top = Ids.partition(Ids.ROOT, walkers.size());
+    long[] root = {Ids.ROOT};
+    fanout.ask(walkers.get(top), new HintSetter.Reach(top, marker, 0, root, root));
+    reached.add(top);
+    int level = 0;
+    for (int narrow = 0; !(reached.isEmpty() && putOff.isEmpty()) && narrow < narrowLevels; ) {
+      walkLevel(level++);
+      narrow += levelIds < NARROW_IDS ? 1 : 0;
+    }
+    LOG.info(
+        "the flood of supports took {} ms for {} levels", fanout.loop().millis() - beganMs, level);
   }
 
   private void chooseWalkers(Topology topology) {
@@ -107,11 +134,9 @@ final class HintFlood {
     }
   }
 
-  private void awaitServing(int partition, BooleanSupplier caughtUp) {
-    for (String copy : copies.get(partition)) {
-      while (!caughtUp.getAsBoolean() && !serves(copy, partition)) {
-        fanout.loop().sleep(PROBE_MS);
-      }
+  private void awaitServing(String copy, int partition, BooleanSupplier caughtUp) {
+    while (!caughtUp.getAsBoolean() && !serves(copy, partition)) {
+      fanout.loop().sleep(PROBE_MS);
     }
   }
 
@@ -139,7 +164,7 @@ final class HintFlood {
     }
   }
 
-  private void walk(int level, int nextLevel, int partition) {
+  private HintSetter.Stepped perform(Task task, int level, int nextLevel, int partition) {
     List<String> own = copies.get(partition);
     var step =
         new HintSetter.Step(
@@ -147,6 +172,7 @@ final class HintFlood {
             marker,
             memories.get(partition),
             ++steps,
+            task,
             level,
             nextLevel,
             own.subList(1, own.size()));
@@ -154,7 +180,11 @@ final class HintFlood {
     while (result.isEmpty()) {
       result = fanout.ask(own.getFirst(), step).result();
     }
-    HintSetter.Stepped reply = result.getFirst();
+    return result.getFirst();
+  }
+
+  private void walk(int level, int nextLevel, int partition) {
+    HintSetter.Stepped reply = perform(Task.WALK_A_LEVEL, level, nextLevel, partition);
     levelIds += reply.ids();
     if (level >= 0 && reply.putOff()) {
       putOff.computeIfAbsent(level, _ -> new TreeSet<>()).add(partition);

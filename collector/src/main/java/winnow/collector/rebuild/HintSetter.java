@@ -3,7 +3,6 @@ package winnow.collector.rebuild;
 import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectSortedMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -12,6 +11,7 @@ import java.util.Set;
 import winnow.collector.index.CollectorTuning;
 import winnow.collector.index.Index;
 import winnow.collector.index.Row;
+import winnow.collector.index.sort.PairSort;
 import winnow.collector.reading.Lens;
 import winnow.collector.reading.Reading;
 import winnow.collector.reading.Viewpoint;
@@ -21,15 +21,22 @@ import winnow.model.message.Request;
 import winnow.model.message.RequestId;
 import winnow.replica.RefillCalls;
 import winnow.replica.Replica;
+import winnow.replica.RowsAhead;
+import winnow.runtime.Promise;
 import winnow.runtime.Unavailable;
 
 /**
  * An index copy's part in a {@link HintFlood}. It reads each level in the order of ids, and as of
  * the build's base, which is where the judge starts. It keeps a bounded share of a level, so the
  * widest levels of a huge graph get no supports.
+ *
+ * <p>Most objects are leaves that have their support already. One scan finds them beforehand, and
+ * they take no room in a level. Each level touches nearly every block, so the supports of many
+ * levels are written together.
  */
 public final class HintSetter {
   private static final long FORGET_CHECK_MS = 5_000;
+  private static final Stepped NO_LEVEL = new Stepped(0, new long[0], false);
 
   /** Each id was reached from the parent beside it, and belongs to this level. */
   @RequestId(0x10080d321978eba0L)
@@ -46,8 +53,15 @@ public final class HintSetter {
 
   record Enlisted(long memory) {}
 
+  /** What a walker does, in this order. */
+  enum Task {
+    FIND_LEAVES,
+    WALK_A_LEVEL,
+    WRITE_SUPPORTS
+  }
+
   /**
-   * Walks a level. It is repeated until it has a result.
+   * Has a task done. It is repeated until it has a result.
    *
    * @param number rises with each step
    * @param level or its complement, for the objects that were put off there
@@ -60,6 +74,7 @@ public final class HintSetter {
       long marker,
       long memory,
       long number,
+      Task task,
       int level,
       int nextLevel,
       List<String> siblings)
@@ -82,6 +97,10 @@ public final class HintSetter {
       ids.add(id);
       parents.add(parent);
     }
+
+    void sort() {
+      PairSort.sort(ids.elements(), parents.elements(), ids.size());
+    }
   }
 
   private final Replica replica;
@@ -96,6 +115,7 @@ public final class HintSetter {
   private final Set<String> lostSiblings = new HashSet<>();
 
   private IdSet visited = new IdSet();
+  private Pairs unwritten = new Pairs();
   private List<String> walkers = List.of();
   private long memory;
   private int putOffIds;
@@ -129,9 +149,11 @@ public final class HintSetter {
   private Request.Done reach(Reach request) {
     requireBuild(request.marker());
     Pairs level = levels.computeIfAbsent(request.level(), (int _) -> new Pairs());
-    int kept = Math.min(request.ids().length, limits.levelIds() - level.ids.size());
-    level.ids.addElements(level.ids.size(), request.ids(), 0, kept);
-    level.parents.addElements(level.parents.size(), request.parents(), 0, kept);
+    for (int i = 0; i < request.ids().length && level.ids.size() < limits.levelIds(); i++) {
+      if (!visited.contains(request.ids()[i])) {
+        level.add(request.ids()[i], request.parents()[i]);
+      }
+    }
     return new Request.Done();
   }
 
@@ -140,14 +162,82 @@ public final class HintSetter {
     if (request.memory() != memory) {
       throw new Unavailable("partition " + replica.partition() + " has forgotten the flood");
     }
-    return new Stepping(steps.attend(request.number(), () -> walkLevel(request)));
+    return new Stepping(steps.attend(request.number(), () -> perform(request)));
+  }
+
+  private Stepped perform(Step step) {
+    return switch (step.task()) {
+      case FIND_LEAVES -> findLeaves(step);
+      case WALK_A_LEVEL -> walkLevel(step);
+      case WRITE_SUPPORTS -> writeSupports(step);
+    };
+  }
+
+  private Stepped findLeaves(Step step) {
+    Reading reading = reading(step.marker());
+    IdSet leaves = visited;
+    RowsAhead ahead = index.ahead().overAll();
+    for (long from = 0; from >= 0 && step.memory() == memory; ) {
+      LongArrayList ids = new LongArrayList();
+      ahead.reach(from);
+      from = index.idsOfBlock(from, ids::add);
+      for (long id : ids.toLongArray()) {
+        Row row = reading.findIfAnalysed(id);
+        if (row != null && isSupportedLeaf(row)) {
+          leaves.add(id);
+        }
+      }
+    }
+    return NO_LEVEL;
+  }
+
+  /** Its sole referrer supports it, and it refers to no other object. */
+  private static boolean isSupportedLeaf(Row row) {
+    return row.id() != Ids.ROOT
+        && row.referrers().count() == 1
+        && row.isSupported()
+        && row.referents().count() == (refersTo(row, row.hints().support()) ? 1 : 0);
+  }
+
+  private static boolean refersTo(Row row, long id) {
+    return Arrays.binarySearch(row.referents().inline(), id) >= 0;
+  }
+
+  private Stepped writeSupports(Step step) {
+    Pairs all = unwritten;
+    unwritten = new Pairs();
+    all.sort();
+    for (int from = 0; from < all.ids.size(); from += limits.stepIds()) {
+      int to = Math.min(from + limits.stepIds(), all.ids.size());
+      var hints =
+          new SetHints(
+              replica.partition(),
+              step.marker(),
+              ++batchesSent,
+              all.ids.subList(from, to).toLongArray(),
+              all.parents.subList(from, to).toLongArray());
+      Promise<Boolean> noted = replica.loop().fork(() -> note(hints));
+      fanout.forAllAtOnce(step.siblings(), sibling -> tell(sibling, hints));
+      noted.await();
+    }
+    return NO_LEVEL;
+  }
+
+  private void tell(String sibling, SetHints hints) {
+    try {
+      if (!lostSiblings.contains(sibling)) {
+        fanout.askUntilDone(sibling, hints);
+      }
+    } catch (Unavailable e) {
+      lostSiblings.add(sibling);
+    }
   }
 
   private Stepped walkLevel(Step request) {
     Walk walk = new Walk(request, reading(request.marker()));
     Pairs level = Objects.requireNonNullElseGet(levels.remove(request.level()), Pairs::new);
     putOffIds -= request.level() < 0 ? level.ids.size() : 0;
-    LongArrays.radixSort(level.ids.elements(), level.parents.elements(), 0, level.ids.size());
+    level.sort();
     walk.reading.expecting(level.ids.toLongArray());
     long visitedBefore = visited.size();
     for (int i = 0; i < level.ids.size(); i++) {
@@ -195,6 +285,7 @@ public final class HintSetter {
       memory = 0;
       walkers = List.of();
       visited = new IdSet();
+      unwritten = new Pairs();
     }
   }
 
@@ -205,7 +296,6 @@ public final class HintSetter {
     private final List<String> walkers = HintSetter.this.walkers;
     private final Reading reading;
     private final Int2ObjectSortedMap<Pairs> below = new Int2ObjectAVLTreeMap<>();
-    private Pairs changed = new Pairs();
     private int unsent;
 
     Walk(Step step, Reading reading) {
@@ -223,9 +313,10 @@ public final class HintSetter {
         putOffIds++;
       } else if (visited.add(id)) {
         if (!row.isSupported() || row.hints().support() != parent) {
-          index.noteParent(id, parent);
-          changed.add(id, parent);
-          countUnsent();
+          unwritten.add(id, parent);
+        }
+        if (unwritten.ids.size() >= limits.levelIds()) {
+          writeSupports(step);
         }
         reading.referents(
             row,
@@ -240,10 +331,6 @@ public final class HintSetter {
     private static boolean mayHaveBetter(Row row, long parent) {
       return !refersTo(row, parent)
           && Arrays.stream(row.referrers().inline()).anyMatch(other -> refersTo(row, other));
-    }
-
-    private static boolean refersTo(Row row, long id) {
-      return Arrays.binarySearch(row.referents().inline(), id) >= 0;
     }
 
     private void pass(long id, long parent) {
@@ -274,28 +361,7 @@ public final class HintSetter {
                     pairs.ids.toLongArray(),
                     pairs.parents.toLongArray()));
           });
-      if (!changed.ids.isEmpty()) {
-        var hints =
-            new SetHints(
-                replica.partition(),
-                step.marker(),
-                ++batchesSent,
-                changed.ids.toLongArray(),
-                changed.parents.toLongArray());
-        fanout.forAllAtOnce(step.siblings(), sibling -> tell(sibling, hints));
-      }
-      changed = new Pairs();
       unsent = 0;
-    }
-
-    private void tell(String sibling, SetHints hints) {
-      try {
-        if (!lostSiblings.contains(sibling)) {
-          fanout.askUntilDone(sibling, hints);
-        }
-      } catch (Unavailable e) {
-        lostSiblings.add(sibling);
-      }
     }
   }
 }
