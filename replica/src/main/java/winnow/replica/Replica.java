@@ -3,6 +3,8 @@ package winnow.replica;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import winnow.model.IdSet;
 import winnow.model.Position;
@@ -123,6 +125,11 @@ public interface Replica {
    * Throws Unavailable if too many requests wait. Turns of one use must not nest.
    */
   <T> T withMemory(MemoryUse use, long bytes, Supplier<T> work);
+
+  /** The same for work that tells, once it knows, how many of those bytes it still needs. */
+  default <T> T withMemory(MemoryUse use, long bytes, Function<LongConsumer, T> work) {
+    return withMemory(use, bytes, () -> work.apply(_ -> {}));
+  }
 
   /**
    * Runs a blocking read for each piece of the list, several at once and off the loop. Long lists

@@ -1,11 +1,14 @@
 package winnow.replica;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import winnow.model.view.View;
 
 /** Reads a replica's checkpoint off its loop, in small steps that are paced as background work. */
@@ -20,15 +23,16 @@ public final class Slices<V extends View<R>, R extends View.Item> {
   private final ReplicaTuning.Scans tuning;
   private final Function<Replica.Checkpoint, V> view;
 
-  /** Whether the caller has a turn for memory that covers its steps. */
-  private final boolean charged;
+  /** Shrinks the caller's turn for memory, if it has one that covers its steps. */
+  private final @Nullable LongConsumer turn;
 
   public Slices(Replica replica, Function<Replica.Checkpoint, V> view) {
-    this(replica, view, false);
+    this(replica, view, null);
   }
 
-  private Slices(Replica replica, Function<Replica.Checkpoint, V> view, boolean charged) {
-    this.charged = charged;
+  private Slices(
+      Replica replica, Function<Replica.Checkpoint, V> view, @Nullable LongConsumer turn) {
+    this.turn = turn;
     this.replica = replica;
     this.view = view;
     tuning = replica.tuning(ReplicaTuning.STANDARD).scans();
@@ -47,13 +51,20 @@ public final class Slices<V extends View<R>, R extends View.Item> {
 
   /** In a fiber: a step that reads too few rows to be worth a turn of the pacer. */
   public <T> T glance(long marker, Function<V, T> work) {
-    return charged ? offload(marker, work) : holding(STEP_BYTES, own -> own.glance(marker, work));
+    return turn != null
+        ? offload(marker, work)
+        : holding(STEP_BYTES, own -> own.glance(marker, work));
   }
 
   /** In a fiber: one turn for memory, for work that keeps what its steps have read. */
   public <T> T holding(long bytes, Function<Slices<V, R>, T> work) {
     return replica.withMemory(
-        MemoryUse.BACKGROUND, bytes, () -> work.apply(new Slices<>(replica, view, true)));
+        MemoryUse.BACKGROUND, bytes, own -> work.apply(new Slices<>(replica, view, own)));
+  }
+
+  /** Inside {@link #holding}, after the last step: gives back all memory but so much. */
+  public void keepOnly(long bytes) {
+    Objects.requireNonNull(turn).accept(bytes);
   }
 
   private <T> T offload(long marker, Function<V, T> work) {

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -12,9 +11,10 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.LongFunction;
+import winnow.collector.index.BuildPart;
 import winnow.collector.index.CollectorTuning;
-import winnow.collector.index.IndexBuilder;
 import winnow.model.Ids;
 import winnow.model.message.Request;
 import winnow.model.message.RequestId;
@@ -30,7 +30,7 @@ import winnow.replica.Slices;
 public final class GraphSender {
   /**
    * A slice ends with the step that takes it to {@link View#SCAN_REFS} references, so it has up to
-   * twice as many and one whole object. Each is held as read, in lists, and encoded.
+   * twice as many and one whole object. Each is held as read, and packed twice.
    */
   private static final long SLICE_BYTES = 64L * (2 * View.SCAN_REFS + 1_000_000);
 
@@ -38,6 +38,9 @@ public final class GraphSender {
    * A call that has waited this long for memory is answered with an empty slice, and comes again.
    */
   private static final long PATIENCE_MS = 20_000;
+
+  /** A part is held once by itself, and once in the message to each copy. */
+  private static final int COPIES_IN_FLIGHT = 4;
 
   private static final long FORGET_MS = 60_000;
 
@@ -66,22 +69,11 @@ public final class GraphSender {
   /**
    * One slice is with its receivers.
    *
-   * @param sums for each index partition, the {@link IndexBuilder.Part#sum} of its share
+   * @param sums for each index partition, the {@link BuildPart.Packer#sum} of its share
    * @param failed may have missed this slice, and must not be finished
    * @param needsBriefing the copy does not know the receivers, and has sent nothing
    */
   record Sent(long next, long[] sums, List<Receiver> failed, boolean needsBriefing) {}
-
-  private record Gathered(
-      List<IndexBuilder.Own> objects, LongArrayList targets, LongArrayList referrers) {
-    Gathered() {
-      this(new ArrayList<>(), new LongArrayList(), new LongArrayList());
-    }
-
-    IndexBuilder.Part toPart() {
-      return new IndexBuilder.Part(objects, targets.toLongArray(), referrers.toLongArray());
-    }
-  }
 
   private final Replica replica;
   private final Function<Replica.Checkpoint, StoreView> view;
@@ -144,9 +136,11 @@ public final class GraphSender {
       Send request, List<Receiver> receivers, Slices<StoreView, StoreView.Header> own) {
     LongAdder refs = new LongAdder();
     int partitions = replica.partitions();
-    Int2ObjectMap<Gathered> shares = new Int2ObjectOpenHashMap<>();
-    LongFunction<Gathered> shareOf =
-        id -> shares.computeIfAbsent(Ids.partition(id, partitions), (int _) -> new Gathered());
+    CollectorTuning limits = replica.tuning(CollectorTuning.STANDARD);
+    Int2ObjectMap<BuildPart.Packer> shares = new Int2ObjectOpenHashMap<>();
+    IntFunction<BuildPart.Packer> newShare = _ -> new BuildPart.Packer(limits);
+    LongFunction<BuildPart.Packer> shareOf =
+        id -> shares.computeIfAbsent(Ids.partition(id, partitions), newShare);
     long next =
         own.scan(
             request.marker(),
@@ -154,14 +148,9 @@ public final class GraphSender {
             header -> {
               long[] referents = header.referents();
               refs.add(referents.length);
-              shareOf
-                  .apply(header.id())
-                  .objects()
-                  .add(new IndexBuilder.Own(header.id(), header.size(), referents));
+              shareOf.apply(header.id()).addObject(header.id(), header.size(), referents);
               for (long referent : referents) {
-                Gathered share = shareOf.apply(referent);
-                share.targets().add(referent);
-                share.referrers().add(header.id());
+                shareOf.apply(referent).addEdge(referent, header.id());
               }
             },
             () -> refs.sum() < View.SCAN_REFS);
@@ -172,17 +161,15 @@ public final class GraphSender {
         .awaitOffloaded(
             () -> {
               for (int partition : shares.keySet().toIntArray()) {
-                IndexBuilder.Part part = shares.remove(partition).toPart();
+                BuildPart.Packer part = shares.remove(partition);
                 sums[partition] = part.sum();
-                parts.put(partition, IndexBuilder.PARTS.encode(part));
+                parts.put(partition, part.toBytes());
               }
             });
 
-    Fanout fanout =
-        new Fanout(
-            replica.loop(),
-            replica.network(),
-            replica.tuning(CollectorTuning.STANDARD).sweeping().buildCalls());
+    // Another slice may be read while this one waits for its slowest receiver.
+    own.keepOnly(COPIES_IN_FLIGHT * parts.values().stream().mapToLong(part -> part.length).sum());
+    Fanout fanout = new Fanout(replica.loop(), replica.network(), limits.sweeping().buildCalls());
     return new Sent(next, sums, fanout.deliver(receivers, request.partition(), next, parts), false);
   }
 

@@ -129,7 +129,7 @@ public final class IndexRebuild {
     marker = from.marker();
     takeovers = from.takeovers();
     hints = new HintFlood(fanout, marker, limits);
-    window = new WindowSender(fanout, cluster, disk, build, limits.storage().runEdges());
+    window = new WindowSender(fanout, cluster, disk, build, limits);
     receivers = new ArrayList<>(from.receivers());
     briefings = new Briefings(cluster, receivers, fanout.callsAtOnce());
     next = from.next().clone();

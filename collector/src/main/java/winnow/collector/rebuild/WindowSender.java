@@ -10,7 +10,8 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import winnow.collector.analyser.Analyser;
-import winnow.collector.index.IndexBuilder;
+import winnow.collector.index.BuildPart;
+import winnow.collector.index.CollectorTuning;
 import winnow.collector.index.WindowReplay;
 import winnow.model.Role;
 import winnow.model.codec.Codec;
@@ -49,7 +50,7 @@ final class WindowSender implements AutoCloseable {
    * The shares of some whole commits.
    *
    * @param next the TID at which the next slice begins, or {@link Slices#END}
-   * @param sums for each index partition, the {@link IndexBuilder.Part#sum} of its part
+   * @param sums for each index partition, the {@link BuildPart.Packer#sum} of its part
    */
   record Slice(long next, Map<Integer, byte[]> parts, long[] sums) {}
 
@@ -59,16 +60,17 @@ final class WindowSender implements AutoCloseable {
   private final Disk disk;
   private final BuildCalls.Build build;
   private final int partitions;
-  private final int sliceLinks;
+  private final CollectorTuning limits;
   private @Nullable KeyValues table;
   private boolean failedHere;
 
-  WindowSender(Fanout fanout, Cluster cluster, Disk disk, BuildCalls.Build build, int sliceLinks) {
+  WindowSender(
+      Fanout fanout, Cluster cluster, Disk disk, BuildCalls.Build build, CollectorTuning limits) {
     this.fanout = fanout;
     this.cluster = cluster;
     this.disk = disk;
     this.build = build;
-    this.sliceLinks = sliceLinks;
+    this.limits = limits;
     loop = fanout.loop();
     partitions = cluster.topology().partitions();
   }
@@ -153,11 +155,11 @@ final class WindowSender implements AutoCloseable {
   }
 
   private Slice analyse(KeyValues sorted, long from) {
-    Map<Integer, List<WindowReplay.Step>> steps = new HashMap<>();
+    Map<Integer, BuildPart.Packer> steps = new HashMap<>();
     long next;
     try (KeyValueReader.Scan scan = sorted.scan(Keys.of(EDIT, from), Keys.after(EDIT))) {
       Edit edit = read(scan);
-      for (long links = 0; edit != null && links < sliceLinks; ) {
+      for (long links = 0; edit != null && links < limits.storage().runEdges(); ) {
         long tid = edit.tid();
         List<Write> writes = new ArrayList<>();
         for (; edit != null && edit.tid() == tid; edit = read(scan)) {
@@ -169,17 +171,16 @@ final class WindowSender implements AutoCloseable {
             partitions,
             (partition, share) ->
                 steps
-                    .computeIfAbsent(partition, _ -> new ArrayList<>())
-                    .add(WindowReplay.Step.of(tid, share)));
+                    .computeIfAbsent(partition, _ -> new BuildPart.Packer(limits))
+                    .addCommit(WindowReplay.Step.of(tid, share)));
       }
       next = edit == null ? Slices.END : edit.tid();
     }
     var slice = new Slice(next, new HashMap<>(), new long[partitions]);
     steps.forEach(
-        (partition, own) -> {
-          var part = IndexBuilder.Part.ofWindow(own);
+        (partition, part) -> {
           slice.sums()[partition] = part.sum();
-          slice.parts().put(partition, IndexBuilder.PARTS.encode(part));
+          slice.parts().put(partition, part.toBytes());
         });
     return slice;
   }

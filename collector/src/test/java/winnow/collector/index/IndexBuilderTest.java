@@ -3,7 +3,6 @@ package winnow.collector.index;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.reflect.Proxy;
-import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import winnow.runtime.DataFile;
@@ -21,10 +20,10 @@ class IndexBuilderTest {
     IndexBuilder builder =
         new IndexBuilder(new Unbuffered(), watched(), 1, 1, CollectorTuning.STANDARD);
     long[] below = LongStream.range(0, WIDTH).toArray();
-    var folder = new IndexBuilder.Own(WIDTH, 10, below);
-    long[] referrers = LongStream.generate(folder::id).limit(WIDTH).toArray();
-    var part = new IndexBuilder.Part(List.of(folder), below, referrers);
-    builder.add(IndexBuilder.PARTS.encode(part), -1);
+    var part = new BuildPart.Packer(CollectorTuning.STANDARD);
+    part.addObject(WIDTH, 10, below);
+    LongStream.of(below).forEach(id -> part.addEdge(id, WIDTH));
+    builder.add(part.toBytes(), -1);
 
     builder.writeSome();
     assertThat(largestRead).isLessThan(WIDTH);

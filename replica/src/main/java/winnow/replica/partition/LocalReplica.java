@@ -3,6 +3,8 @@ package winnow.replica.partition;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import winnow.model.Position;
 import winnow.model.Role;
@@ -544,6 +546,11 @@ final class LocalReplica<S> implements Replica, Saver.Source, Applier.Parts {
 
   @Override
   public <T> T withMemory(MemoryUse use, long bytes, Supplier<T> work) {
+    return lane.memory().inTurn(scope, use, bytes, work);
+  }
+
+  @Override
+  public <T> T withMemory(MemoryUse use, long bytes, Function<LongConsumer, T> work) {
     return lane.memory().inTurn(scope, use, bytes, work);
   }
 

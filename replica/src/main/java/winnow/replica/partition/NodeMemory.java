@@ -3,6 +3,8 @@ package winnow.replica.partition;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import winnow.replica.MemoryUse;
 import winnow.runtime.Host;
@@ -26,6 +28,11 @@ public final class NodeMemory {
 
   /** In a fiber of {@code loop}: waits for room, and runs the work. */
   <T> T inTurn(Loop loop, MemoryUse use, long bytes, Supplier<T> work) {
+    return inTurn(loop, use, bytes, _ -> work.get());
+  }
+
+  /** The same for work that tells, once it knows, how many of those bytes it still needs. */
+  <T> T inTurn(Loop loop, MemoryUse use, long bytes, Function<LongConsumer, T> work) {
     return Objects.requireNonNull(turns.get(use)).inTurn(loop, bytes, work);
   }
 

@@ -10,8 +10,8 @@ import java.util.LongSummaryStatistics;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import winnow.collector.index.BuildPart;
 import winnow.collector.index.CollectorTuning;
-import winnow.collector.index.IndexBuilder;
 import winnow.ledger.CommitCalls;
 import winnow.model.Role;
 import winnow.model.message.Order;
@@ -73,7 +73,9 @@ class MemoryStoriesTest {
         .watch(
             it -> {
               if (it.request() instanceof RefillCalls.Add add && it.reply() == null) {
-                refs.accept(IndexBuilder.PARTS.decode(add.part()).targets().length);
+                long[] edges = {0};
+                BuildPart.decode(add.part()).forEachEdge((_, _) -> edges[0]++);
+                refs.accept(edges[0]);
               }
             });
 

@@ -9,8 +9,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import winnow.collector.index.BuildPart;
 import winnow.collector.index.CollectorTuning;
-import winnow.collector.index.IndexBuilder;
 import winnow.collector.rebuild.GraphSender;
 import winnow.model.IdSet;
 import winnow.model.Role;
@@ -92,9 +92,7 @@ class WrongIndexStoriesTest {
             message -> {
               if (message.request() instanceof RefillCalls.Add add && !forged[0]) {
                 forged[0] = true;
-                byte[] nothing =
-                    IndexBuilder.PARTS.encode(
-                        new IndexBuilder.Part(List.of(), new long[0], new long[0]));
+                byte[] nothing = new BuildPart.Packer(CollectorTuning.STANDARD).toBytes();
                 story.world.after(
                     0,
                     () ->

@@ -1,7 +1,6 @@
 package winnow.collector.index.sort;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.objects.ObjectHeapPriorityQueue;
 import winnow.model.codec.Decoder;
 import winnow.model.codec.Encoder;
@@ -71,7 +70,7 @@ public final class EdgeSorter {
     }
     long[] to = targets.elements();
     long[] from = referrers.elements();
-    LongArrays.radixSort(to, from, 0, targets.size());
+    PairSort.sort(to, from, targets.size());
     Run run = new Run(new Spool(scratch));
     for (int i = 0; i < targets.size(); ) {
       Encoder frame = new Encoder(frameEdges * Long.BYTES);
