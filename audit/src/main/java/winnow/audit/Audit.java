@@ -43,7 +43,7 @@ final class Audit {
     Topology topology = cluster.topology();
     try (var _ = new Checkpoints(loop, network, topology, marker, Role.STORE, Role.COLLECTOR)) {
       Comparison comparison =
-          new Comparison(loop, new Panel(loop, network, topology, marker, tuning, true));
+          new Comparison(loop, new Panel(loop, network, topology, marker, tuning, true), true);
       Verdicts verdicts = comparison.verdicts();
       Mark mark = new Mark(loop, marker, marker, comparison.soundStores(), tuning);
       long reachable = mark.from(IdSet.of(Ids.ROOT));
@@ -90,7 +90,7 @@ final class Audit {
     Topology topology = cluster.topology();
     try (var _ = new Checkpoints(loop, network, topology, marker, Role.STORE, Role.COLLECTOR)) {
       var comparison =
-          new Comparison(loop, new Panel(loop, network, topology, marker, tuning, true));
+          new Comparison(loop, new Panel(loop, network, topology, marker, tuning, true), false);
       AuditCalls.Findings findings =
           findings(
               marker,

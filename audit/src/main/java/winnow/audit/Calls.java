@@ -29,7 +29,8 @@ final class Calls {
   record StoreSums(long next, long objects, long contents, long rows, long[] edges) {}
 
   @RequestId(0x325f7880c22a38b0L)
-  record SumIndex(int partition, long marker, long from) implements Request<IndexSums> {}
+  record SumIndex(int partition, long marker, long from, boolean sampled)
+      implements Request<IndexSums> {}
 
   /**
    * Of the living rows in one slice.

@@ -24,6 +24,7 @@ final class Comparison {
   private record IndexTotals(long rows, long edges, long marks) {}
 
   private final Panel panel;
+  private final boolean sampled;
   private final long[] objects;
   private final long[] expectedRows;
   private final long[] expectedEdges;
@@ -35,8 +36,13 @@ final class Comparison {
   private final RankCheck ranks;
   private final List<Witness> soundStores = new ArrayList<>();
 
-  /** In a fiber. */
-  Comparison(Loop loop, Panel panel) {
+  /**
+   * In a fiber.
+   *
+   * @param sampled whether {@link #unsupported} will be asked
+   */
+  Comparison(Loop loop, Panel panel, boolean sampled) {
+    this.sampled = sampled;
     this.panel = panel;
     ranks = new RankCheck(panel, verdicts);
     objects = new long[panel.partitions()];
@@ -157,7 +163,8 @@ final class Comparison {
     long rows = 0;
     long edges = 0;
     for (long from = 0; from != Slices.END; ) {
-      Calls.IndexSums slice = copy.ask(new Calls.SumIndex(copy.partition(), panel.marker(), from));
+      Calls.IndexSums slice =
+          copy.ask(new Calls.SumIndex(copy.partition(), panel.marker(), from, sampled));
       rows += slice.rows();
       edges += slice.edges();
       marks += slice.marks();

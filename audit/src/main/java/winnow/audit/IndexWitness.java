@@ -75,8 +75,9 @@ public final class IndexWitness {
                 }
                 if (row.used() > judged) {
                   unjudged.add(row.id());
-                } else if ((request.from() == 0 && sample.size() < SAMPLED_FIRST)
-                    || Hashes.edge(request.marker(), row.id()) % SAMPLED_ONE_IN == 0) {
+                } else if (request.sampled()
+                    && ((request.from() == 0 && sample.size() < SAMPLED_FIRST)
+                        || Hashes.edge(request.marker(), row.id()) % SAMPLED_ONE_IN == 0)) {
                   addToSample(row, sample);
                 }
                 return;

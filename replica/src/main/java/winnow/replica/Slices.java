@@ -19,6 +19,12 @@ public final class Slices<V extends View<R>, R extends View.Item> {
   /** A step may end with an object of a million references, which it holds in several forms. */
   public static final long STEP_BYTES = 32 << 20;
 
+  /**
+   * Work with this deadline is sure of a third of the time. A store and a collector that share a
+   * core then leave a third of it to commits.
+   */
+  private static final long DUE_IN_MS = 135_000;
+
   private final Replica replica;
   private final ReplicaTuning.Scans tuning;
   private final Function<Replica.Checkpoint, V> view;
@@ -45,7 +51,7 @@ public final class Slices<V extends View<R>, R extends View.Item> {
 
   /** In a fiber. */
   public <T> T step(long marker, Function<V, T> work) {
-    replica.paceIdly();
+    replica.pace(-DUE_IN_MS);
     return glance(marker, work);
   }
 

@@ -70,7 +70,7 @@ public final class WindowReplay {
   /** The copy may be saved meanwhile, in the middle of a commit. Nobody reads it yet. */
   private void pace() {
     if (++uses % USES_A_SLICE == 0) {
-      replica.paceIdly();
+      replica.pace(0);
     }
   }
 }

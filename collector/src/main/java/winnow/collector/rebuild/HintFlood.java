@@ -1,11 +1,11 @@
 package winnow.collector.rebuild;
 
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -50,7 +50,7 @@ final class HintFlood {
 
   private final List<String> walkers = new ArrayList<>();
   private final SortedSet<Integer> reached = new TreeSet<>();
-  private final Map<Integer, Long> memories = new HashMap<>();
+  private final Int2LongMap memories = new Int2LongOpenHashMap();
 
   /** For each level, the partitions that have put objects off there. */
   private final NavigableMap<Integer, SortedSet<Integer>> putOff = new TreeMap<>();
@@ -83,7 +83,7 @@ final class HintFlood {
                   copies.get(partition).forEach(copy -> awaitServing(copy, partition, caughtUp)));
         });
     fanout.forAllAtOnce(
-        all.stream().filter(memories::containsKey).toList(),
+        List.copyOf(memories.keySet()),
         partition -> attempt(() -> perform(Task.WRITE_SUPPORTS, 0, 0, partition)));
     LOG.info("the supports of the new index are written");
   }

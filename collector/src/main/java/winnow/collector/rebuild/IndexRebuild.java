@@ -337,13 +337,18 @@ public final class IndexRebuild {
     }
   }
 
-  /** The new copies must first replay the window, for which they get its length, and catch up. */
+  /**
+   * The new copies must first replay the window, for which they get its length, and catch up. The
+   * time counts from the first failure, since an attempt takes longer the larger the database is.
+   */
   private <T> T insist(Supplier<T> step) {
-    long deadline = loop.millis() + AUDIT_PATIENCE_MS + (marker - build.base()) / 1_000;
+    long patienceMs = AUDIT_PATIENCE_MS + (marker - build.base()) / 1_000;
+    long deadline = Long.MAX_VALUE;
     while (true) {
       try {
         return step.get();
       } catch (Unavailable e) {
+        deadline = Math.min(deadline, loop.millis() + patienceMs);
         if (takenOver || loop.millis() > deadline || isReplaced()) {
           throw e;
         }

@@ -32,6 +32,8 @@ import winnow.runtime.Unavailable;
 /**
  * One attempt to build a partition into a new generation, from parts. Its place in the log and its
  * reclaimed ids come from the checkpoint of the store partition with the same number.
+ *
+ * <p>Nothing is reclaimed until a build ends, so it is paced as work that is due.
  */
 final class RebuildSession {
   private static final Logger LOG = LoggerFactory.getLogger(RebuildSession.class);
@@ -217,7 +219,7 @@ final class RebuildSession {
     opened.complete(new RefillCalls.Session(session));
 
     while (inbox.awaitPart()) {
-      lane.pacer().paceIdly();
+      lane.pacer().pace(0);
       List<PartInbox.Part> parts = inbox.take();
       step(
           () -> {
@@ -227,7 +229,7 @@ final class RebuildSession {
     }
     long unsavedLimit = lane.unsavedLimit();
     do {
-      lane.pacer().paceIdly();
+      lane.pacer().pace(0);
     } while (step(
         () -> {
           boolean more = builder.writeSome();
