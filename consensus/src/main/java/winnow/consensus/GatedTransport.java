@@ -133,6 +133,15 @@ final class GatedTransport implements RaftServerRpc {
     return reply;
   }
 
+  /** Blocks. Opens the connection that an election would need, which takes longer than the vote. */
+  void greet(RaftPeerId voter) {
+    try {
+      askVoter(voter, RaftMessageFilter.greeting(voter));
+    } catch (IOException | StatusRuntimeException e) {
+      // It is down, or this log has closed.
+    }
+  }
+
   private RequestVoteReplyProto askVoter(RaftPeerId voter, RequestVoteRequestProto request)
       throws IOException {
     try {

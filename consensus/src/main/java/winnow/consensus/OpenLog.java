@@ -14,6 +14,7 @@ import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -243,6 +244,13 @@ final class OpenLog implements Closeable {
       } catch (ReflectiveOperationException e) {
         throw new Unavailable("this member cannot stand for election: " + e);
       }
+    }
+  }
+
+  /** Blocks. */
+  void greet(RaftPeerId voter) {
+    if (division.getInfo().isFollower()) {
+      ((GatedTransport) server.getServerRpc()).greet(voter);
     }
   }
 

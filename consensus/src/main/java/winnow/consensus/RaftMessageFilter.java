@@ -102,7 +102,17 @@ final class RaftMessageFilter {
         : leaders.index() < applied.index() && leaders.term() > applied.term();
   }
 
+  /** A request that names no candidate. It is answered with nothing, and Ratis does not see it. */
+  static RequestVoteRequestProto greeting(RaftPeerId voter) {
+    return RequestVoteRequestProto.newBuilder()
+        .setServerRequest(RaftRpcRequestProto.newBuilder().setReplyId(voter.toByteString()))
+        .build();
+  }
+
   synchronized RequestVoteReplyProto vote(RequestVoteRequestProto request) throws IOException {
+    if (request.getServerRequest().getRequestorId().isEmpty()) {
+      return RequestVoteReplyProto.getDefaultInstance();
+    }
     RejoinTerms terms = admit(request.getServerRequest());
     if (!terms.allows(Terms.place(request.getCandidateLastEntry()))) {
       throw new IOException("this member restarted, and gives no vote below " + terms);

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.consensus.disk.SlowLeaderWatch;
+import winnow.consensus.restart.LeaderExitWatch;
 import winnow.consensus.restart.Losses;
 import winnow.consensus.restart.MemberCalls;
 import winnow.consensus.restart.Participant;
@@ -133,6 +134,13 @@ public final class RatisConsensus implements Consensus, Closeable {
     saved = from;
     databaseOf = listener::databaseOf;
     rule.start();
+    new LeaderExitWatch(
+            loop,
+            network,
+            settings.self(),
+            settings.members(),
+            new RatisVoter(loop, this::log, settings))
+        .start();
     network.serve(
         MemberCalls.Stand.class,
         _ -> {

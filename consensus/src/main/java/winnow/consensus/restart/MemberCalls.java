@@ -20,6 +20,10 @@ public final class MemberCalls {
   @RequestId(0x6c1e93b7a40fd258L)
   public record Stand() implements Request<Request.Done> {}
 
+  /** Is answered only after some seconds, so that the caller hears at once if the callee ends. */
+  @RequestId(0x8ad4a0ea0165ff20L)
+  public record Linger() implements Request<Request.Done> {}
+
   /** Asks a leader to commit a fresh entry. */
   @RequestId(0xf6d748d4967b5becL)
   public record Vouch() implements Request<Place> {}

@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import winnow.gateway.Database;
 import winnow.gateway.Refusal;
 import winnow.model.Ids;
@@ -64,6 +67,39 @@ class CommitPathStoriesTest {
           .isInstanceOfSatisfying(
               Refusal.class, it -> assertThat(it.code()).isEqualTo(Refusal.Code.INVALID));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void readsAndCommitsGoOnAsSoonAsThereIsANewLeader(int seed) {
+    Story story = new Story(seed, 3, 3);
+    long[] documents = story.folder(7, 16);
+    long[] lastCommitMs = new long[documents.length];
+    for (int i = 0; i < documents.length; i++) {
+      int editor = i;
+      story
+          .client
+          .loop()
+          .repeat(
+              5,
+              () -> {
+                story.client.insist(() -> story.client.read(new long[] {documents[editor]}, 0));
+                var save = story.transaction(16, draft -> draft.write(documents[editor]));
+                story.client.insist(() -> story.client.commit(save));
+                lastCommitMs[editor] = story.world.millis();
+              });
+    }
+    story.world.runFor(1_000);
+    story.fleet.node(story.fleet.quorum().leader().orElseThrow()).machine().kill();
+
+    story.runUntil(record -> record instanceof Notice.NewLeader);
+    long electedMs = story.world.millis();
+    for (int round = 0; round < 2; round++) {
+      long since = story.world.millis();
+      story.world.runUntil(() -> Arrays.stream(lastCommitMs).allMatch(at -> at > since));
+    }
+
+    assertThat(story.world.millis() - electedMs).as("virtual ms").isLessThan(80);
   }
 
   @Test
