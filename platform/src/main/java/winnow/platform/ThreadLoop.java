@@ -46,6 +46,7 @@ final class ThreadLoop implements Loop {
   private final Queue<Runnable> ready = new ArrayDeque<>();
   private final NavigableSet<Alarm> alarms = new TreeSet<>();
   private final Queue<Runnable> toOffload = new ArrayDeque<>();
+  private final Handoffs handoffs = new Handoffs();
   private volatile boolean asleep;
   private volatile boolean stopped;
   private long alarmsSet;
@@ -78,6 +79,11 @@ final class ThreadLoop implements Loop {
   @Override
   public long cpuNanos() {
     return THREADS.getCurrentThreadCpuTime();
+  }
+
+  @Override
+  public void sendWhatWaits() {
+    handoffs.wakeAll();
   }
 
   @Override
@@ -147,18 +153,22 @@ final class ThreadLoop implements Loop {
   }
 
   private void run() {
+    handoffs.adoptThisThread();
     while (!stopped) {
       emptyInbox();
       // Tasks that these add wait for the next turn, so busy fibers cannot starve the timers.
       for (int left = ready.size(); left > 0 && !stopped; left--) {
         ready.remove().run();
+        handoffs.wakeIfOverdue();
       }
       ringAlarms();
       if (ready.isEmpty()) {
+        sendWhatWaits();
         napIfBusy();
         waitForWork();
       }
     }
+    sendWhatWaits();
   }
 
   private void emptyInbox() {

@@ -41,6 +41,9 @@ public interface Loop extends Executor {
     return nanos();
   }
 
+  /** On the loop, before a long task: messages may otherwise wait until the loop has no more. */
+  default void sendWhatWaits() {}
+
   default long millis() {
     return Math.floorDiv(nanos(), 1_000_000);
   }
@@ -89,6 +92,7 @@ public interface Loop extends Executor {
   default void giveWay() {
     Fiber.current().wake();
     Fiber.park();
+    sendWhatWaits();
   }
 
   /**

@@ -8,6 +8,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+import winnow.platform.Handoffs;
 import winnow.runtime.Heap;
 
 /**
@@ -49,7 +50,7 @@ final class Outbox {
     } else {
       small.add(message);
     }
-    wake();
+    Handoffs.soon(this::wake);
     return true;
   }
 

@@ -55,6 +55,7 @@ final class Turns {
       loop.spawn(this::grant);
     }
     turn.granted().await();
+    loop.sendWhatWaits();
   }
 
   private void grant() {

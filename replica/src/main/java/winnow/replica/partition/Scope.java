@@ -89,6 +89,11 @@ final class Scope implements Loop, Network {
   }
 
   @Override
+  public void sendWhatWaits() {
+    lane.sendWhatWaits();
+  }
+
+  @Override
   public long wallMicros() {
     return lane.wallMicros();
   }

@@ -18,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.reactivestreams.Subscriber;
 import org.reactivestreams.Subscription;
+import winnow.platform.Handoffs;
 import winnow.server.api.clients.ClientConnection;
 import winnow.v1.PipedCall;
 
@@ -131,7 +132,11 @@ final class Pipe implements Subscriber<HttpObject> {
           (PipedCall)
               GRPC.decode(Arrays.copyOfRange(bytes, from, to), PipedCall.getDefaultInstance());
       open++;
-      calls.start(context, call, length, answer -> eventLoop.execute(() -> send(answer)));
+      calls.start(
+          context,
+          call,
+          length,
+          answer -> Handoffs.soon(() -> eventLoop.execute(() -> send(answer))));
       from = to;
     }
     unread = Arrays.copyOfRange(bytes, from, bytes.length);
