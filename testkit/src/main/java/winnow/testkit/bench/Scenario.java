@@ -28,6 +28,7 @@ public final class Scenario {
           new Scenario("hold", Bursts::hold, 10_000_000, 60, 30),
           new Scenario("hub", Contention::hub, 3_000_000, 80, 1),
           new Scenario("folder", SharedFolder::run, 100_000, 20, 5),
+          new Scenario("uploads", Uploads::run, 0, 60, 30),
           new Scenario("race", Contention::race, 0, 300, 30),
           new Scenario("rescue", Contention::rescue, 50_000_000, 0, 600),
           new Scenario("failover", Failures::failover, 0, 20, 30),
