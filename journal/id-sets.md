@@ -26,4 +26,4 @@ have no cliff. Walks that test single ids use `IdBits`, a hash table of the same
 A guess that the word lies at its distance from the leaf's first, with a branch-free search among leaves, took shuffled `contains` from 201 to 103 ns. It did nothing for the other layouts, so what remains is
 probably cache misses: leaf, ids and masks are three objects.
 
-The form on the wire and on disk did not change.
+The form on the wire and on disk did not change then. It later gained [bitmaps](reclaimed-ids-as-runs.md#time-to-space).

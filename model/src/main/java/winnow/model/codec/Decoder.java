@@ -1,5 +1,6 @@
 package winnow.model.codec;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import winnow.model.IdSet;
 import winnow.model.Ids;
@@ -87,6 +88,11 @@ public final class Decoder {
     long end = 0;
     for (long length = number(); length != 0; length = number()) {
       long first = end + number();
+      if (length == Encoder.BITMAP) {
+        addBitmap(first, ids);
+        end = Ids.nextBlock(first);
+        continue;
+      }
       end = first + length;
       if (first < 0 || length < 0 || Ids.block(first) != Ids.block(end - 1)) {
         throw new Malformed("a run of " + length + " ids from " + first + " leaves its block");
@@ -94,6 +100,18 @@ public final class Decoder {
       ids.addRun(first, (int) length);
     }
     return ids;
+  }
+
+  private void addBitmap(long start, IdSet ids) {
+    ByteBuffer bits = ByteBuffer.wrap(bytes());
+    if (start < 0
+        || start % Encoder.BLOCK_IDS != 0
+        || bits.remaining() != Encoder.BLOCK_IDS / Byte.SIZE) {
+      throw new Malformed("the bits of the ids from " + start + " are not those of one block");
+    }
+    for (long word = start / Long.SIZE; bits.hasRemaining(); word++) {
+      ids.addWord(word, bits.getLong());
+    }
   }
 
   public byte[] bytes() {

@@ -1,10 +1,17 @@
 package winnow.model.codec;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import winnow.model.IdSet;
+import winnow.model.Ids;
 
 /** A growing buffer of variable-length numbers, id lists and bytes. {@link Decoder} reads it. */
 public final class Encoder {
+  static final int BLOCK_IDS = 1 << Ids.BLOCK_BITS;
+
+  /** A length that no run of ids has. Schemas before 4 never wrote it. */
+  static final int BITMAP = BLOCK_IDS + 1;
+
   private byte[] buffer;
   private int size;
   private int schema = Codec.BASE_SCHEMA;
@@ -53,14 +60,13 @@ public final class Encoder {
     return this;
   }
 
-  /** Runs as (length, gap since the last run), closed by a length of zero. */
+  /**
+   * Runs as (length, gap since the last run), closed by a length of zero. A block whose runs would
+   * take more room than its bits is {@link #BITMAP}, the gap to its start, and those bits.
+   */
   public Encoder ids(IdSet ids) {
-    long[] end = {0};
-    ids.forEachRun(
-        (first, length) -> {
-          number(length).number(first - end[0]);
-          end[0] = first + length;
-        });
+    var runs = new RunWriter(ids);
+    ids.forEachRun(runs);
     return number(0);
   }
 
@@ -87,6 +93,47 @@ public final class Encoder {
   private void reserve(int more) {
     if (buffer.length - size < more) {
       buffer = Arrays.copyOf(buffer, Math.max(buffer.length * 2, size + more + 64));
+    }
+  }
+
+  /** Writes runs, and goes back to write a bitmap once a block's have become too many. */
+  private final class RunWriter implements IdSet.RunConsumer {
+    private static final int MOST_BYTES_A_BLOCK = BLOCK_IDS / Byte.SIZE + 16;
+
+    private final IdSet ids;
+    private long end;
+    private long block = -1;
+    private long endBeforeBlock;
+    private int sizeBeforeBlock;
+
+    RunWriter(IdSet ids) {
+      this.ids = ids;
+    }
+
+    @Override
+    public void accept(long first, int length) {
+      if (Ids.block(first) != block) {
+        block = Ids.block(first);
+        endBeforeBlock = end;
+        sizeBeforeBlock = size;
+      } else if (end == Ids.nextBlock(first)) {
+        return;
+      }
+      number(length).number(first - end);
+      end = first + length;
+      if (size - sizeBeforeBlock > MOST_BYTES_A_BLOCK) {
+        replaceByBitmap(block << Ids.BLOCK_BITS);
+      }
+    }
+
+    private void replaceByBitmap(long start) {
+      ByteBuffer bits = ByteBuffer.allocate(BLOCK_IDS / Byte.SIZE);
+      for (long word = start / Long.SIZE; bits.hasRemaining(); word++) {
+        bits.putLong(ids.maskOf(word));
+      }
+      size = sizeBeforeBlock;
+      number(BITMAP).number(start - endBeforeBlock).bytes(bits.array());
+      end = Ids.nextBlock(start);
     }
   }
 }
