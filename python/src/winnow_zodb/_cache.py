@@ -112,6 +112,13 @@ class Cache:
             self._records.move_to_end(id)
             return record
 
+    def has_any_version(self, id: int) -> bool:
+        with self._lock.get():
+            return id in self._records
+
+    def is_nearly_full(self) -> bool:
+        return self._bytes >= 0.9 * self._capacity
+
     def those_current(self, ids: Iterable[int]) -> list[int]:
         with self._lock.get():
             return [id for id in ids if (it := self._records.get(id)) and it.replaced == _NEVER]

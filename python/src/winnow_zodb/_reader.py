@@ -13,6 +13,7 @@ from winnow_zodb._serials import is_migrated, tid_of
 _log = logging.getLogger("winnow_zodb")
 
 _RECENT_PARENTS = 16
+_REFERENTS_WHEN_COLD = 1000
 _REFERENTS = 32
 _LARGEST_REFERENT = 16 << 10
 
@@ -107,13 +108,16 @@ class Reader:
     def _fetch(self, id: int, view: View) -> Record | None:
         """ZODB loads one object at a time, and mostly goes on to its referents or its siblings.
         Asking for its parent again brings the siblings, within the same bounds."""
+        # A rewritten object's neighbours have come before, and in a full cache guesses evict.
+        warm = self._cache.has_any_version(id) or self._cache.is_nearly_full()
+        referents = _REFERENTS if warm else _REFERENTS_WHEN_COLD
         ids, skip = [id], []
         for parent, refs in self._recent_parents:
             if id in refs:
                 ids, skip = [id, parent], self._cache.those_current(refs)
                 break
         reply = self._client.fetch(
-            ids, view.snapshot, skip=skip, referents=_REFERENTS, largest_referent=_LARGEST_REFERENT
+            ids, view.snapshot, skip=skip, referents=referents, largest_referent=_LARGEST_REFERENT
         )
         return self._keep(reply.objects, view).get(id)
 

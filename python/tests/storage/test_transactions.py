@@ -365,9 +365,26 @@ def test_a_load_brings_siblings_and_referents_from_its_own_snapshot(databases: D
         children = [it["child"] for it in reader.root["all"]]
 
     assert 0 < fetches.call_count < 100
+    assert fetches.call_args.kwargs["referents"] == 1000
     assert [it() for it in children] == list(range(200))
     with reader.manager:
         assert [it() for it in children] == [-1] * 200
+
+    writer.put(more=1)
+    with spy("fetch") as fetches, reader.manager:
+        assert reader.root["more"] == 1
+    assert fetches.call_args.kwargs["referents"] == 32
+
+
+def test_a_commit_reads_nothing_while_it_holds_its_locks(databases: Databases) -> None:
+    session = databases.session()
+
+    def commits_without_a_read() -> bool:  # One is needed just after an election.
+        with spy("read") as reads:
+            session.put(at=time.time())
+        return not reads.called
+
+    until(commits_without_a_read)
 
 
 def test_the_size_the_count_and_the_times_are_those_of_the_cluster(databases: Databases) -> None:
