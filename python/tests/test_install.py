@@ -29,11 +29,12 @@ def install(folder: Path, *what: object) -> Path:
     return folder / "venv/bin/python"
 
 
-def assert_zodb_finds_the_section(python: Path) -> None:
+def assert_has_the_section_and_the_command(python: Path) -> None:
     section = "%import winnow_zodb\n<winnow/>"
     program = f"import ZODB.config; ZODB.config.storageFromString({section!r})"
     with pytest.raises(AssertionError, match="<winnow> needs 'cluster'"):
         run(python, "-c", program, cwd=python.parent)
+    assert "--finish" in run(python.with_name("winnow-zodb-migrate"), "--help")
 
 
 def test_the_manual_runs_from_a_wheel_on_the_oldest_protobuf(
@@ -42,7 +43,7 @@ def test_the_manual_runs_from_a_wheel_on_the_oldest_protobuf(
     run(sys.executable, "-m", "pip", "wheel", "--no-deps", "-w", tmp_path, sources / "python")
     shutil.rmtree(sources)
     python = install(tmp_path, *tmp_path.glob("*.whl"), "protobuf==4.25.*")
-    assert_zodb_finds_the_section(python)
+    assert_has_the_section_and_the_command(python)
     manual = (CHECKOUT / "docs/python.md").read_text()
     program = "".join(re.findall(r"```python\n(.*?)```", manual, re.DOTALL))
     (tmp_path / "manual.py").write_text(program.replace("~/winnow-data", str(cluster.folder)))
@@ -62,5 +63,5 @@ def test_one_from_git_does_not_hide_stubs_for_the_stock_grpc_library(
     example = CHECKOUT / "examples/python/documents.py"
 
     run(python, "-c", "from winnow import Client", cwd=tmp_path)
-    assert_zodb_finds_the_section(python)
+    assert_has_the_section_and_the_command(python)
     assert "says Hello" in run(python, example, f"127.0.0.1:{cluster.ports[0]}", env=environment)

@@ -3,6 +3,7 @@
 import itertools
 import random
 import signal
+import zlib
 from pathlib import Path
 
 import pytest
@@ -110,6 +111,8 @@ def test_flaws_are_listed_and_those_that_lose_data_stop_it(
         old.put(holder=holder, broken=broken, lost=lost, kept=kept, text=text)
         Path(lost.committed()).unlink()
         store_raw(old, broken._p_oid, broken._p_serial, b"no pickle")
+        packed = b".z" + zlib.compress(old.db.storage.loadSerial(text._p_oid, text._p_serial))
+        store_raw(old, text._p_oid, text._p_serial, packed)
 
         move.run(first=GARBLING, code=1)
         assert move.listed("failed").keys() == {id_of(broken), id_of(kept), id_of(text)}
@@ -153,6 +156,10 @@ def test_a_damaged_older_or_other_file_is_refused(cluster: Cluster, tmp_path: Pa
         move.run("--blob-dir=blobs")
         path.write_bytes(earlier)
         assert "has lost transactions" in move.run("--finish", code=1)
+        restored = move.old()
+        restored.put(other=1)
+        restored.db.close()
+        assert "has lost transactions" in move.run("--finish", code=1)
         (tmp_path / "Other.fs").write_bytes(whole)
         for source, refusal in (
             ("Other.fs", "is for the migration of"),
@@ -163,6 +170,8 @@ def test_a_damaged_older_or_other_file_is_refused(cluster: Cluster, tmp_path: Pa
 
         path.write_bytes(whole)
         move.source = ["zope.conf"]
+        move.client.operator.undo(move.client.status().tid)
+        assert "has lost commits" in move.run("--finish", code=1)
         move.run("--finish")
         assert move.new().root["more"] == 1
 

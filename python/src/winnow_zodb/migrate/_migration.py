@@ -78,21 +78,19 @@ class Migration:
     def _note(self, source: Source) -> None:
         checklist = self._checklist
         through = checklist["through"] or 0
-        if source.last < through:
-            raise MigrationError(
-                "the old database has lost transactions that were read from it, as after a"
-                " restore; migrate into a new cluster"
-            )
         if source.last == through:
             return
+        begun = through
         with Progress("reading", "revisions") as progress:
-            for revision in source.revisions(through + 1, source.last, whole=True):
+            for revision in source.revisions_after(through):
+                if revision.serial != begun:
+                    through, begun = begun, revision.serial
                 if revision.id > HIGHEST_OID:
                     raise MigrationError(f"oid {revision.id:#x} is above {HIGHEST_OID:#x}")
                 checklist.note(revision)
                 progress.add(len(revision.data))
                 if progress.count % _REVISIONS_A_SAVE == 0:
-                    checklist["through"] = revision.serial - 1
+                    checklist["through"] = through
                     checklist.save()
         checklist["through"] = source.last
         checklist.save()

@@ -41,6 +41,8 @@ def open_source(path: Path, blob_dir: Path | None, downloads: Path) -> Iterator[
         settings = settings.base.config
     if settings.getSectionType() == "filestorage":
         yield FileSource(Path(settings.path), folder)
+    elif settings is not factory.config:
+        raise MigrationError("a <blobstorage> can be read only around a <filestorage>")
     else:
         with _connected(factory, downloads) as source:
             yield source
@@ -65,6 +67,7 @@ def _connected(factory: Any, downloads: Path) -> Iterator[Source]:
     downloading = not (settings.blob_dir and getattr(settings, "shared_blob_dir", True))
     changes: dict[str, object] = dict.fromkeys(["client", "cache_path", "cache_local_dir"])
     changes |= {"read_only": True, "create_schema": False, "blob_cache_size": None}
+    changes["ro_replica_conf"] = None  # A replica may lack the last commits.
     if downloading:
         shutil.rmtree(downloads, ignore_errors=True)
         changes |= {"blob_dir": str(downloads), "shared_blob_dir": False}

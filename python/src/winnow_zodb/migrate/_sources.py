@@ -41,23 +41,30 @@ class Source(abc.ABC):
     last: int
     """The serial of its last transaction."""
 
-    def revisions(self, first: int, last: int, *, whole: bool = False) -> Iterator[Revision]:
-        """Oldest first. ZODB's iterators end quietly at damage, which `whole` makes an error."""
+    def revisions(self, first: int, last: int) -> Iterator[Revision]:
+        """Oldest first."""
+        for transaction in self._through(first, last):
+            yield from self._revisions_in(transaction)
+
+    def revisions_after(self, known: int) -> Iterator[Revision]:
+        """All that follow a transaction which was read earlier, or an error."""
         reached = 0
-        for transaction in self._transactions(first, last):
-            reached = id_of(transaction.tid)
-            for record in self._records(transaction):
-                data = bytes(record.data or b"")
-                if data.startswith(b".z"):  # As zc.zlibstorage writes it.
-                    with contextlib.suppress(zlib.error):
-                        data = zlib.decompress(data[2:])
-                yield Revision(id_of(record.oid), reached, data)
-            if reached == last:  # The next may be half written.
-                return
-        if whole:
+        for transaction in self._through(known or 1, self.last) if known <= self.last else ():
+            serial = id_of(transaction.tid)
+            if known and not reached and serial != known and transaction.status != "p":
+                break  # It has gone, and not in a pack.
+            reached = serial
+            if serial != known:
+                yield from self._revisions_in(transaction)
+        if known and not reached:
+            raise MigrationError(
+                "the old database has lost transactions that were read from it, as after a"
+                " restore; migrate into a new cluster"
+            )
+        if reached != self.last:  # ZODB's iterators end quietly at damage.
             raise MigrationError(
                 f"the old database cannot be read past transaction {reached:#x}, though its last"
-                f" is {last:#x}; it may be damaged"
+                f" is {self.last:#x}; it may be damaged"
             )
 
     @abc.abstractmethod
@@ -66,6 +73,20 @@ class Source(abc.ABC):
     def is_open_elsewhere(self) -> bool:
         """False also if that cannot be known."""
         return False
+
+    def _through(self, first: int, last: int) -> Iterator[Any]:
+        for transaction in self._transactions(first, last):
+            yield transaction
+            if id_of(transaction.tid) == last:  # The next may be half written.
+                return
+
+    def _revisions_in(self, transaction: Any) -> Iterator[Revision]:
+        for record in self._records(transaction):
+            data = bytes(record.data or b"")
+            if data.startswith(b".z"):  # As zc.zlibstorage writes it.
+                with contextlib.suppress(zlib.error):
+                    data = zlib.decompress(data[2:])
+            yield Revision(id_of(record.oid), id_of(transaction.tid), data)
 
     @abc.abstractmethod
     def _transactions(self, first: int, last: int) -> Iterator[Any]: ...

@@ -114,8 +114,7 @@ class Target:
         root, marker = self._root()
         marker.commits += 1
         marker.end_of_oids = self.end_of_oids
-        created = [it.id for it in writes if not it.version]
-        anchor = api.Write(id=self.client.new_id(), refs=[*root.refs, *created])
+        anchor = api.Write(id=self.client.new_id(), refs=[*root.refs, *(it.id for it in writes)])
         top = api.Write(id=winnow.ROOT, version=root.version, refs=[anchor.id], data=marker.body())
         self.client.commit([*writes, *pieces, anchor, top], request_id=f"own-ids/{uuid.uuid4()}")
         self._checklist["commits"] = marker.commits

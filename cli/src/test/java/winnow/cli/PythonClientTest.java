@@ -21,12 +21,7 @@ class PythonClientTest {
     check("tests/storage");
   }
 
-  @Test
-  void zodbDatabasesMigrate() throws Exception {
-    check("tests/migration");
-  }
-
-  private static void check(String... pytestArguments) throws Exception {
+  static void check(String... pytestArguments) throws Exception {
     SharedCluster.needs(SharedCluster.onPath("python3").isPresent(), "python3, with venv");
 
     List<String> command = new ArrayList<>(List.of("../python/check"));
