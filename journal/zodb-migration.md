@@ -18,6 +18,7 @@ The options below were weighed by reading; only the chosen ones were built.
 
 - Raising the counter of ids was expected to be enough. The first run was refused at oid 1.
 - `FileIterator` stops at damage with only a log line. So the command finds the last transaction from the file's end, and insists on reaching it.
+- A first version noticed a restored database only while its last transaction was older. Now the last one that was read must still be there, or a packed one in its place.
 - `yield from` over RelStorage's iterator crashed Python 3.11.7 with a segmentation fault. A `for` loop does not.
 
 ## A Plone site

@@ -34,12 +34,46 @@ The front page of a Plone 6.2.4 site of 79 items, for an anonymous visitor, with
 | 512 | 278 (2.0) | not run |
 
 More referents were expected to help steadily. At 128 they did not, [as a replay also found](reads-at-a-known-tid.md#measured), and asking for the parent removed that.
-The replay favours 1,000. The storage takes 32, since a warm process mostly misses single objects that others have rewritten, and each miss pays for the walk. That cost was not measured.
+The replay favours 1,000. The storage first took 32, since a warm process mostly misses single objects that others have rewritten, and each miss pays for the walk. That cost was not measured.
+
+That missed the target of 200. On a migrated site of 633 items, with the number fixed, one run each:
+
+| `referents` | front page: calls (MB) | a folder | a search |
+| --- | --- | --- | --- |
+| 32 | 299 (3.0) | 133 (2.0) | 406 (4.5) |
+| 128 | 253 (3.3) | 69 (2.2) | 318 (5.3) |
+| **1,000** | **164 (5.4)** | 94 (4.3) | 315 (7.2) |
+
+The cache can tell the two cases apart, since it keeps a rewritten object's old version. So a load now asks for 1,000, and for 32 only then or if the cache is nearly full.
 
 ## Commits
 
 One comparison, on four cores of a machine with a load over 200, shared by eight clients and nine nodes; medians of three rounds. Small transactions: 290 a second (284 to 358) with three copies, against 167 (115 to 195) for ZEO with one.
 The servers took 7.9 ms of CPU for each, and ZEO's 1.7.
 
-One round on nodes that had just started gave 18 against 222 for one client, and 26 against 117 for a contended BTree. It was not repeated on warm nodes. A contended object stays locked for a conflict's reply, a second prepare and a finish,
-two of which go through the log. That is the likely limit, and it is still open.
+One round on nodes that had just started gave 18 against 222 for one client, and 26 against 117 for a contended BTree.
+
+After its vote, the storage asked for the cluster's history, with its locks held. The prepare's reply now has it, so a small transaction makes three calls in place of four. That gain was not timed alone.
+Then, on six cores shared with other work under a load of about 100, with the storages taking turns; medians and ranges of three rounds of 4 s:
+
+| 8 clients | Winnow, 3 copies | RelStorage 4.3, PostgreSQL 15 | ZEO 6.3 |
+| --- | --- | --- | --- |
+| Small transactions a second | 273 (190 to 399) | 157 (106 to 230) | 210 (159 to 278) |
+| The servers' CPU for each | 10.8 ms | 5.9 ms | 1.6 ms |
+| One contended BTree | 51 (48 to 52) | 76 (74 to 88) | 149 (146 to 224) |
+
+**Both targets are missed**: twice the better peer, and level with it. Nodes warm up for minutes: the same ones had given 118 and 27 just after their start.
+
+Small transactions are bound by the servers' CPU. A contended object is bound by the steps that pass, one after another, while it is locked:
+
+| step | waits for |
+| --- | --- |
+| The locks are given, and the ledger confirms that the request has not committed | the log |
+| The gateway validates again | stores |
+| The ledger confirms the same once more | the log |
+| The gateway reads the conflicting objects | the ledger and stores |
+| The client merges, and prepares again | the log |
+| The client finishes, which frees the locks | nothing |
+
+The third step tells nothing if a version had already been replaced at the first. Without it, a conflict's reply took 1.3 to 1.5 times as long as a plain commit, against 2.4 to 2.6.
+That trial passed 200 seeds and the stories of prepare. It is not in, because the whole hunt for mutants was not run on it. It saves one round of three, so it would not reach ZEO, which merges in its server and waits for one fsync.
