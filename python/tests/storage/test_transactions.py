@@ -343,7 +343,8 @@ def test_a_transaction_in_parts_resolves_conflicts_and_has_one_tid(
 
 def test_prefetched_objects_take_one_read(databases: Databases) -> None:
     written = [Length(n) for n in range(300)]
-    databases.session().put(deep=PersistentMapping(deeper=PersistentMapping(all=written)))
+    # Too large to come along with the root.
+    databases.session().put(large=PersistentMapping(all=written, padding=bytes(20_000)))
     oids, connection = [it._p_oid for it in written], databases.session().connection
 
     with spy("read") as reads:
@@ -355,20 +356,21 @@ def test_prefetched_objects_take_one_read(databases: Databases) -> None:
 
 def test_a_load_brings_siblings_and_referents_from_its_own_snapshot(databases: Databases) -> None:
     writer = databases.session()
-    writer.put(all=[PersistentMapping(child=Length(n)) for n in range(200)])
+    items = [PersistentMapping(child=Length(n)) for n in range(1600)]  # More than one load brings.
+    writer.put(all=[PersistentMapping(some=items[n : n + 200]) for n in range(0, 1600, 200)])
     reader = databases.session()
     with writer.manager:
-        for it in writer.root["all"]:
+        for it in items:
             it["child"].set(-1)
 
     with spy("fetch") as fetches:
-        children = [it["child"] for it in reader.root["all"]]
+        children = [it["child"] for group in reader.root["all"] for it in group["some"]]
 
     assert 0 < fetches.call_count < 100
     assert fetches.call_args.kwargs["referents"] == 1000
-    assert [it() for it in children] == list(range(200))
+    assert [it() for it in children] == list(range(1600))
     with reader.manager:
-        assert [it() for it in children] == [-1] * 200
+        assert [it() for it in children] == [-1] * 1600
 
     writer.put(more=1)
     with spy("fetch") as fetches, reader.manager:
