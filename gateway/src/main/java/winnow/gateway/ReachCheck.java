@@ -1,18 +1,13 @@
 package winnow.gateway;
 
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
-import winnow.model.Role;
 import winnow.model.message.ReachCalls;
 import winnow.replica.Cluster;
 import winnow.replica.Membership;
-import winnow.replica.routing.RoutingCalls;
 import winnow.runtime.Gauge;
 import winnow.runtime.Host;
 import winnow.runtime.Loop;
-import winnow.runtime.Promise;
 import winnow.runtime.Unavailable;
 
 /**
@@ -28,12 +23,14 @@ public final class ReachCheck {
 
   private final Loop loop;
   private final Cluster cluster;
+  private final StoreProbes stores;
   private final Gauge ledger;
   private final Gauge partitions;
 
   private ReachCheck(Host host, Membership membership) {
     loop = host.newLoop("reach");
     cluster = membership.cluster(loop);
+    stores = new StoreProbes(loop, host.network(loop), cluster);
     ledger = new Gauge(host.counters(), ReachCalls.LEDGER_UNREACHED);
     partitions = new Gauge(host.counters(), ReachCalls.PARTITIONS_UNREACHED);
     ledger.show(1);
@@ -54,8 +51,7 @@ public final class ReachCheck {
   private Optional<ReachCalls.Reading> tryAll() {
     int count = cluster.topology().partitions();
     Optional<ReachCalls.Reading> began = report(0);
-    List<Promise<Boolean>> stores = IntStream.range(0, count).mapToObj(this::tryStores).toList();
-    long unreached = Promise.awaitAll(stores).stream().filter(reached -> !reached).count();
+    int unreached = stores.unreached(count, TIMEOUT_MS);
     Optional<ReachCalls.Reading> ended =
         unreached == 0 ? began.flatMap(it -> report(it.clockMs())) : began;
     partitions.show(unreached);
@@ -65,12 +61,6 @@ public final class ReachCheck {
 
   private Optional<ReachCalls.Reading> report(long reachedAfterMs) {
     return answer(() -> cluster.askLedger(new ReachCalls.Report(reachedAfterMs), TIMEOUT_MS));
-  }
-
-  private Promise<Boolean> tryStores(int partition) {
-    var probe = new RoutingCalls.Probe(partition);
-    return loop.fork(
-        () -> answer(() -> cluster.askCopy(Role.STORE, probe, TIMEOUT_MS)).isPresent());
   }
 
   private static <R> Optional<R> answer(Supplier<R> call) {

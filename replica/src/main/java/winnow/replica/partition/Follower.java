@@ -3,6 +3,7 @@ package winnow.replica.partition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import winnow.model.Position;
 import winnow.model.Role;
 import winnow.replica.stream.StreamCalls;
@@ -55,6 +56,10 @@ final class Follower<S> {
 
   void remove(LocalReplica<S> replica) {
     replicas.remove(replica);
+  }
+
+  Stream<LocalReplica<S>> replicas() {
+    return replicas.stream();
   }
 
   boolean isBehind() {

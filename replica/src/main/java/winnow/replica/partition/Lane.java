@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import winnow.model.Member;
 import winnow.model.Role;
@@ -20,6 +21,7 @@ import winnow.replica.ReplicaKind;
 import winnow.replica.pacing.IndexRoom;
 import winnow.replica.pacing.Pacer;
 import winnow.replica.routing.Routes;
+import winnow.replica.routing.RoutingCalls;
 import winnow.replica.stream.BatchSplitter;
 import winnow.replica.stream.Upstream;
 import winnow.runtime.Disk;
@@ -124,6 +126,21 @@ public final class Lane<S> {
 
   void follow(LocalReplica<S> replica) {
     catchingUp.add(replica);
+  }
+
+  /** A copy that is no further in the same term accepts every caller that the asked one does. */
+  RoutingCalls.Serving servingWith(LocalReplica<S> asked) {
+    int[] partitions =
+        Stream.concat(Stream.of(asked), current.replicas())
+            .filter(
+                copy ->
+                    copy.isServing()
+                        && copy.place().term() == asked.place().term()
+                        && copy.position() <= asked.position())
+            .mapToInt(LocalReplica::partition)
+            .distinct()
+            .toArray();
+    return new RoutingCalls.Serving(self().address(), asked.partition(), partitions);
   }
 
   void noteDemand(long tid, boolean waits) {

@@ -120,6 +120,7 @@ final class LocalReplica<S> implements Replica, Saver.Source, Applier.Parts {
           PartitionState<S> state = lane.kind().open(this);
           applier.attach(state);
           scope.serve(RoutingCalls.Probe.class, partition(), _ -> standing());
+          scope.serve(RoutingCalls.ProbeLane.class, partition(), _ -> lane.servingWith(this));
           copies.serve();
           doChores();
           RebuildSession.serveStarts(this);

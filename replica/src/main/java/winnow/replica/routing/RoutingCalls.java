@@ -40,6 +40,13 @@ public final class RoutingCalls {
   @RequestId(0xb4f669151cf41f66L)
   public record Probe(int partition) implements Request<Standing> {}
 
+  /** Asks a copy that serves which others do on the same loop, and in the same history. */
+  @RequestId(0x3d7f20b9c6e1845aL)
+  public record ProbeLane(int partition) implements Request<Serving> {}
+
+  /** {@code partitions} includes the one that was asked. */
+  public record Serving(String address, int asked, int[] partitions) {}
+
   /**
    * A copy's condition.
    *
