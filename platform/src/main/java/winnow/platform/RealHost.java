@@ -48,6 +48,7 @@ public final class RealHost implements Host, AutoCloseable {
 
   private final int lanes;
   private final UncaughtExceptionHandler onFatal;
+  private final Heap heap = Heap.ofThisJvm();
   private final Counters counters = new Counters();
   private final Map<Loop, Network> networks = new ConcurrentHashMap<>();
   private final ExecutorService blocking;
@@ -83,7 +84,7 @@ public final class RealHost implements Host, AutoCloseable {
 
   @Override
   public Heap heap() {
-    return Heap.ofThisJvm();
+    return heap;
   }
 
   @Override

@@ -19,6 +19,7 @@ final class DrainMark {
   private final Member self;
   private final boolean usedBefore;
   private boolean set;
+  private long checkedVersion = -1;
 
   DrainMark(Disk disk, Loop loop, Member self) {
     this.disk = disk;
@@ -30,7 +31,11 @@ final class DrainMark {
 
   /** Whether this topology, or any that the folder has known, drains the node. */
   boolean isSet(@Nullable Topology topology) {
-    if (!set && topology != null && drains(topology)) {
+    if (set || topology == null || topology.version() == checkedVersion) {
+      return set;
+    }
+    checkedVersion = topology.version();
+    if (drains(topology)) {
       set = true;
       loop.spawn(() -> loop.offload(this::save).await());
     }

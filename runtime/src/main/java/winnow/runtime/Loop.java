@@ -107,8 +107,13 @@ public interface Loop extends Executor {
             } catch (Unavailable e) {
               // The next turn is the retry.
             }
-            sleep(pauseMillis);
+            pauseBetweenTurns(pauseMillis);
           }
         });
+  }
+
+  /** In a fiber: the pause of {@link #repeat}, which a loop may shorten. */
+  default void pauseBetweenTurns(long millis) {
+    sleep(millis);
   }
 }

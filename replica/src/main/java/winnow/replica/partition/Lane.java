@@ -53,6 +53,7 @@ public final class Lane<S> {
   private final ReplicaKind<S> kind;
   private final BatchSplitter<S> pieces;
   private final Pacer pacer;
+  private final Chores chores;
   private final NodeMemory memory;
   private final DiskReads diskReads = new DiskReads();
   private final IndexRoom indexRoom;
@@ -84,6 +85,7 @@ public final class Lane<S> {
     this.kind = kind;
     this.pieces = new BatchSplitter<>(kind);
     this.pacer = new Pacer(loop, host.lanes(), host::machineLoad, host.counters());
+    this.chores = new Chores(loop);
     this.current = follower(this::adjustPace);
     this.catchingUp = follower(this::promoteIfCaughtUp);
     loop.repeat(DISK_CHECK_MS, () -> pacer.observe(host.disk()));
@@ -288,6 +290,10 @@ public final class Lane<S> {
 
   IndexRoom indexRoom() {
     return indexRoom;
+  }
+
+  Chores chores() {
+    return chores;
   }
 
   Pacer pacer() {

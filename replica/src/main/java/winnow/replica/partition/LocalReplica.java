@@ -43,7 +43,6 @@ import winnow.runtime.Unavailable;
  * BackfillingGeneration}.
  */
 final class LocalReplica<S> implements Replica, Saver.Source, Applier.Parts {
-  private static final long CHORES_MS = 100;
   private static final long ROOM_POLL_MS = 2;
   private static final long CHECKPOINT_LEASE_MS = 60_000;
   private static final long STALLED_MS = 50;
@@ -78,6 +77,7 @@ final class LocalReplica<S> implements Replica, Saver.Source, Applier.Parts {
   private final Optional<BackfillingGeneration> unfinished;
   private final Promise<Stop> stopped = new Promise<>();
   private Promise<Boolean> readingAhead = Promise.of(true);
+  private long tasksAtLastBeat;
   private boolean confirmed;
   private boolean caughtUpOnce;
   private boolean onlyGeneration;
@@ -123,6 +123,7 @@ final class LocalReplica<S> implements Replica, Saver.Source, Applier.Parts {
           scope.serve(RoutingCalls.ProbeLane.class, partition(), _ -> lane.servingWith(this));
           copies.serve();
           doChores();
+          lane.chores().add(this);
           RebuildSession.serveStarts(this);
           scope.spawn(
               () -> {
@@ -255,7 +256,7 @@ final class LocalReplica<S> implements Replica, Saver.Source, Applier.Parts {
   /** A copy that cannot save falls behind, so that a sibling leads in its place. */
   private void awaitDiskRoom() {
     while (!isStopped() && saver.lacksRoom()) {
-      lane.loop().sleep(CHORES_MS);
+      lane.loop().sleep(Chores.BEAT_MS);
     }
   }
 
@@ -278,9 +279,16 @@ final class LocalReplica<S> implements Replica, Saver.Source, Applier.Parts {
     }
   }
 
+  boolean mayHaveChores() {
+    return scope.tasksRun() != tasksAtLastBeat || !waiters.isEmpty() || saver.isWanted();
+  }
+
+  void takeBeat() {
+    scope.run(this::doChores);
+    tasksAtLastBeat = scope.tasksRun();
+  }
+
   private void doChores() {
-    // All copies keep the same beat, so an idle lane wakes once for them all.
-    scope.after(CHORES_MS - Math.floorMod(scope.millis(), CHORES_MS), this::doChores);
     saver.saveIfDue();
     waiters.expire();
     checkpoints.expire();

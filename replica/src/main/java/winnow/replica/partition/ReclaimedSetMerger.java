@@ -84,10 +84,10 @@ final class ReclaimedSetMerger {
 
   /** The log's clock at the oldest Execute that is not folded yet. */
   OptionalLong oldestMs() {
-    return reclaimed.unfolded().stream()
-        .limit(1)
-        .mapToLong(set -> progress(set).clockMs())
-        .findAny();
+    List<OpenSet> sets = reclaimed.unfolded();
+    return sets.isEmpty()
+        ? OptionalLong.empty()
+        : OptionalLong.of(progress(sets.getFirst()).clockMs());
   }
 
   private void fold(OpenSet set, IdSet ids, long clockMs, boolean hasProgress) {

@@ -112,6 +112,11 @@ final class Saver {
     }
   }
 
+  /** Whether more than the position waits for a save. */
+  boolean isWanted() {
+    return awaited != null || overlay.freshBytes() > 0;
+  }
+
   /** Whether no save is under way. */
   boolean isIdle() {
     return queue.isEmpty();

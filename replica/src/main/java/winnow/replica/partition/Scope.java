@@ -21,12 +21,15 @@ import winnow.runtime.Unavailable;
  * fiber and handler that the copy started, so no role needs code to stop its own.
  */
 final class Scope implements Loop, Network {
+  private static final long SECOND_MS = 1_000;
+
   private final Loop lane;
   private final Network network;
   private final Consumer<Damaged> onDamage;
   private final List<Handler> handlers = new ArrayList<>();
   private final Set<Promise<?>> answering = new LinkedHashSet<>();
   private final Promise<Boolean> quiet = new Promise<>();
+  private long tasksRun;
   private int offloaded;
   private boolean serving;
   private boolean closed;
@@ -42,12 +45,17 @@ final class Scope implements Loop, Network {
     if (closed) {
       return;
     }
+    tasksRun++;
     try {
       task.run();
     } catch (Damaged damage) {
       close();
       onDamage.accept(damage);
     }
+  }
+
+  long tasksRun() {
+    return tasksRun;
   }
 
   /** Puts the handlers into service, which until now were only noted. */
@@ -111,6 +119,13 @@ final class Scope implements Loop, Network {
   @Override
   public Timer after(long millis, Runnable task) {
     return lane.after(millis, () -> run(task));
+  }
+
+  /** Pauses of whole seconds end on a second, so that a lane wakes once for all of them. */
+  @Override
+  public void pauseBetweenTurns(long millis) {
+    boolean wholeSeconds = millis > 0 && millis % SECOND_MS == 0;
+    sleep(wholeSeconds ? millis - Math.floorMod(millis(), SECOND_MS) : millis);
   }
 
   @Override

@@ -21,6 +21,14 @@ final class Siblings {
   private long nextLeadCheckAt = Long.MIN_VALUE;
   private int checksWithoutLeader;
 
+  /**
+   * The holders that are up and come before this node, in the topology of {@link #notedVersion}.
+   */
+  private List<Topology.Node> before = List.of();
+
+  private boolean placedHere;
+  private long notedVersion = -1;
+
   Siblings(Lane<?> lane, int partition) {
     this.lane = lane;
     this.partition = partition;
@@ -59,19 +67,28 @@ final class Siblings {
    * is being repaired or is far behind, so those before are asked, in the background.
    */
   boolean leads(long clockMs) {
-    List<Topology.Node> before =
-        holders().stream().takeWhile(node -> !isSelf(node)).filter(Topology.Node::up).toList();
+    noteTopology();
     if (before.isEmpty()) {
-      return includesSelf();
+      return placedHere;
     }
     if (lane.loop().millis() >= nextLeadCheckAt) {
       nextLeadCheckAt = Long.MAX_VALUE;
-      lane.loop().spawn(() -> checkLead(before, clockMs));
+      lane.loop().spawn(() -> checkLead(clockMs));
     }
-    return checksWithoutLeader >= 2 && includesSelf();
+    return checksWithoutLeader >= 2 && placedHere;
   }
 
-  private void checkLead(List<Topology.Node> before, long clockMs) {
+  private void noteTopology() {
+    long version = lane.topology().version();
+    if (version != notedVersion) {
+      notedVersion = version;
+      before =
+          holders().stream().takeWhile(node -> !isSelf(node)).filter(Topology.Node::up).toList();
+      placedHere = includesSelf();
+    }
+  }
+
+  private void checkLead(long clockMs) {
     boolean led =
         probe(before).stream()
             .anyMatch(other -> other.standing().clockMs() >= clockMs - LEADER_MAY_LAG_MS);

@@ -91,7 +91,11 @@ public final class DeadRanges {
 
   /** {@code nowMs}, or else when the oldest work fell due that has yet to add its deaths. */
   private long sourcesSettledMs(long nowMs) {
-    return sources.stream().mapToLong(source -> source.applyAsLong(nowMs)).min().orElse(nowMs);
+    long oldestMs = sources.isEmpty() ? nowMs : Long.MAX_VALUE;
+    for (LongUnaryOperator source : sources) {
+      oldestMs = Math.min(oldestMs, source.applyAsLong(nowMs));
+    }
+    return oldestMs;
   }
 
   /**
