@@ -50,7 +50,7 @@ final class IndexPartition implements PartitionState<Share> {
 
     SurvivorLookup.serve(replica, index);
     HintSetter.serve(replica, index);
-    JudgeService.serve(replica, index);
+    JudgeService.serve(replica, index, trash::hasUses);
     SearchService.serve(replica, index);
     replica.network().serve(IndexCalls.GetReferrers.class, replica.partition(), this::referrers);
     IndexClient copies = new IndexClient(replica, limits);

@@ -49,10 +49,11 @@ final class DetachReporter {
         judge
             .progress()
             .filter(it -> it.commit() > through && it.objects() >= DetachCalls.LEAST_LISTED);
-    if (through != askedThrough || !marked.equals(Summary.NOTHING)) {
+    if (!judge.ordinaryCommits().include(askedThrough, through)
+        || !marked.equals(Summary.NOTHING)) {
       marked = gather(through, walk);
-      askedThrough = through;
     }
+    askedThrough = through;
     Summary summary = walk.map(this::withWalk).orElse(marked);
     replica.cluster().askLedger(new DetachCalls.Report(summary));
   }

@@ -64,6 +64,11 @@ public final class TrashService {
     }
   }
 
+  /** Whether it may have uses to report. */
+  public boolean hasUses() {
+    return !used.isEmpty();
+  }
+
   private void await(Questions.AsOf asOf) {
     replica.awaitPosition(asOf.position());
     index.marks().requireBuiltBy(asOf.position());

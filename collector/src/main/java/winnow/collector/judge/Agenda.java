@@ -12,6 +12,7 @@ final class Agenda {
   private final Long2LongRBTreeMap created = new Long2LongRBTreeMap();
   private long through;
   private long large;
+  private boolean orphansInUse;
 
   Agenda(long through) {
     this.through = through;
@@ -32,7 +33,12 @@ final class Agenda {
     return objects.headMap(tid, true);
   }
 
+  boolean orphansInUse() {
+    return orphansInUse;
+  }
+
   void add(JudgeCalls.Events events) {
+    orphansInUse |= events.orphansInUse();
     endAt(events.through());
     if (events.large() != 0) {
       endBeforeLarge(events.large());

@@ -62,6 +62,10 @@ final class CommitBatch {
     return (double) rows.weight() / context.limits().quickRows();
   }
 
+  boolean orphansInUse() {
+    return agenda.orphansInUse();
+  }
+
   /** In a fiber. */
   JudgeRecord.Verdict judge(long name) {
     List<Promise<Boolean>> rehearsals = new ArrayList<>();

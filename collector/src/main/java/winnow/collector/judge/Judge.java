@@ -19,6 +19,7 @@ import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.Rank;
 import winnow.model.log.JudgeRecord;
+import winnow.model.message.DetachCalls;
 import winnow.model.message.LedgerCalls;
 import winnow.replica.Replica;
 import winnow.runtime.Unavailable;
@@ -58,6 +59,7 @@ public final class Judge {
   private final Index index;
   private final IndexClient copies;
   private final Reclaimer reclaimer;
+  private final OrdinaryCommits ordinary;
   private @Nullable LargeCommit large;
   private long largeSinceMs;
 
@@ -72,6 +74,8 @@ public final class Judge {
     this.index = index;
     this.copies = copies;
     this.reclaimer = reclaimer;
+    ordinary =
+        new OrdinaryCommits(Math.min(DetachCalls.LEAST_LISTED, index.limits().early().objects()));
   }
 
   /** Runs for as long as the copy lives. */
@@ -95,6 +99,10 @@ public final class Judge {
         .map(
             commit ->
                 new Progress(commit.tid(), Math.max(0, commit.tops().next(0)), commit.progress()));
+  }
+
+  public OrdinaryCommits ordinaryCommits() {
+    return ordinary;
   }
 
   public boolean isOnALongWalk() {
@@ -142,6 +150,7 @@ public final class Judge {
     JudgeRecord.Verdict verdict = batch.judge(verdicts.newName());
     if (verdict.result().through() > after) {
       verdicts.add(verdict);
+      ordinary.note(after, verdict, batch.orphansInUse());
     }
     if (batch.large() != 0) {
       judgeLarge(verdicts, batch.large());

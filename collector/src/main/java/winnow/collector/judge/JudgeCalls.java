@@ -34,6 +34,7 @@ final class JudgeCalls {
    * @param ids an object to look at, for each of {@code tids}
    * @param created how many objects were created here, for each of {@code creators}
    * @param rows of those of the objects that are in this partition; none if it ends early
+   * @param orphansInUse whether a commit has lately used an orphan here whose window was over
    */
   record Events(
       long through,
@@ -42,7 +43,8 @@ final class JudgeCalls {
       long[] ids,
       long[] creators,
       int[] created,
-      List<DatedRow> rows) {}
+      List<DatedRow> rows,
+      boolean orphansInUse) {}
 
   /** Rows of reclaimed objects that have been purged are left out. */
   @RequestId(0xf59177105642b875L)

@@ -10,6 +10,7 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import winnow.collector.index.Dates;
 import winnow.collector.index.Hints;
 import winnow.collector.index.Index;
@@ -32,14 +33,16 @@ public final class JudgeService {
 
   private final Replica replica;
   private final Index index;
+  private final BooleanSupplier orphansInUse;
 
-  private JudgeService(Replica replica, Index index) {
+  private JudgeService(Replica replica, Index index, BooleanSupplier orphansInUse) {
     this.replica = replica;
     this.index = index;
+    this.orphansInUse = orphansInUse;
   }
 
-  public static void serve(Replica replica, Index index) {
-    JudgeService service = new JudgeService(replica, index);
+  public static void serve(Replica replica, Index index, BooleanSupplier orphansInUse) {
+    JudgeService service = new JudgeService(replica, index, orphansInUse);
     Network network = replica.network();
     int partition = replica.partition();
     network.serve(JudgeCalls.GetEvents.class, partition, ask -> service.new EventScan(ask).run());
@@ -144,7 +147,8 @@ public final class JudgeService {
           ids.toLongArray(),
           creators.toLongArray(),
           created.toIntArray(),
-          rows(own, request.view(), request.after(), read).rows());
+          rows(own, request.view(), request.after(), read).rows(),
+          orphansInUse.getAsBoolean());
     }
   }
 
