@@ -3,9 +3,6 @@
 An independent tester (a model) measured 0.09% of a core for each idle copy, and 8 MB/s of writes by three idle ledger members.
 Nothing had counted messages by kind, so `ScaleTest` now does.
 
-Four of the changes below are measured but not merged: the gateways' probes, `GetNews`, `GetEvents` and the lanes' timers. They change the order of tasks in every
-simulated story, and have not had a whole run of the tests. The figures for idle copies include them.
-
 ## Messages
 
 In the simulator, with 1,000 nodes (486 stores, 486 collectors, 16 relays, 7 gateways) and 1,024 partitions. The load is 48 commits a second, each of which orphans one object.

@@ -82,6 +82,14 @@ public interface Replica {
   /** In a fiber: waits until the log is applied through {@code tid}, or throws Unavailable. */
   void awaitPosition(long tid);
 
+  /**
+   * In a fiber: at least those partitions of this role that have a share of a commit after one TID
+   * and through another. Empty if that is not cheap to learn.
+   */
+  default Optional<int[]> partitionsWritten(long after, long through) {
+    return Optional.empty();
+  }
+
   /** In a fiber: waits until every change made before the call is durable. */
   void awaitSaved();
 

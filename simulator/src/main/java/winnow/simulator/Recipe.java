@@ -2,6 +2,7 @@ package winnow.simulator;
 
 import java.util.List;
 import winnow.replica.ErasurePatience;
+import winnow.collector.judge.JudgeTuning;
 import winnow.simulator.cluster.Layout;
 import winnow.simulator.fault.Mischief;
 import winnow.simulator.workload.Habits;
@@ -35,6 +36,7 @@ record Recipe(
             Tunings.collector(dice));
     List<Record> tunings =
         List.of(
+            new JudgeTuning(2),
             Tunings.replica(dice),
             Tunings.audit(dice),
             Tunings.store(dice),

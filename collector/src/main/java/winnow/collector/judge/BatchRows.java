@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import winnow.collector.index.PastLinks;
 import winnow.collector.judge.JudgeCalls.DatedRow;
 import winnow.collector.reading.IndexClient;
@@ -51,12 +52,12 @@ final class BatchRows {
   }
 
   /**
-   * In a fiber: asks every partition what there is to look at, and keeps the rows that come along.
+   * In a fiber: asks the partitions what there is to look at, and keeps the rows that come along.
    */
   Agenda listEvents(boolean everyDrop) {
     int enough = Math.ceilDiv(judgedEvents, Math.min(replica.partitions(), BUSY_PARTITIONS));
     List<Promise<JudgeCalls.Events>> replies = new ArrayList<>();
-    for (int to = 0; to < replica.partitions(); to++) {
+    for (int to : partitionsToAsk()) {
       replies.add(copies.ask(new JudgeCalls.GetEvents(to, view, after, enough, everyDrop), view));
     }
     Agenda agenda = new Agenda(view.lens().asOf());
@@ -65,6 +66,13 @@ final class BatchRows {
       hold(events.rows());
     }
     return agenda;
+  }
+
+  private int[] partitionsToAsk() {
+    boolean few = replica.partitions() <= replica.tuning(JudgeTuning.STANDARD).askAllUpTo();
+    Optional<int[]> written =
+        few ? Optional.empty() : replica.partitionsWritten(after, view.lens().asOf());
+    return written.orElseGet(() -> IntStream.range(0, replica.partitions()).toArray());
   }
 
   /** How many rows it holds. Many references count as one more. */

@@ -2,6 +2,7 @@ package winnow.replica.partition;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import winnow.model.Position;
@@ -60,6 +61,10 @@ final class Follower<S> {
 
   Stream<LocalReplica<S>> replicas() {
     return replicas.stream();
+  }
+
+  Optional<int[]> written(Position asker, long after, long through) {
+    return upstream.written(new StreamCalls.GetWritten(role, asker, after, through));
   }
 
   boolean isBehind() {

@@ -4,6 +4,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
@@ -12,6 +13,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import winnow.model.Member;
+import winnow.model.Position;
 import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.model.message.LedgerCalls;
@@ -143,6 +145,10 @@ public final class Lane<S> {
             .distinct()
             .toArray();
     return new RoutingCalls.Serving(self().address(), asked.partition(), partitions);
+  }
+
+  Optional<int[]> written(Position asker, long after, long through) {
+    return current.written(asker, after, through);
   }
 
   void noteDemand(long tid, boolean waits) {

@@ -511,6 +511,11 @@ final class LocalReplica<S> implements Replica, Saver.Source, Applier.Parts {
   }
 
   @Override
+  public Optional<int[]> partitionsWritten(long after, long through) {
+    return lane.written(place(), after, through);
+  }
+
+  @Override
   public void awaitSaved() {
     saver.next().await();
   }

@@ -1,6 +1,7 @@
 package winnow.replica.stream;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -93,6 +94,7 @@ final class Channel {
           Network network = host.network(loop);
           network.serve(Pull.class, StreamCalls.channel(audience), this::pull);
           network.serve(StreamCalls.Hurry.class, StreamCalls.channel(audience), this::hurry);
+          network.serve(StreamCalls.GetWritten.class, StreamCalls.channel(audience), this::written);
           loop.repeat(MAIL_MS, this::readMail);
         });
   }
@@ -212,6 +214,27 @@ final class Channel {
       }
     }
     throw new Unavailable("that pull is not being held");
+  }
+
+  private StreamCalls.Written written(StreamCalls.GetWritten request) {
+    long headTid = head().tid();
+    Topology topology = membership.topology();
+    if (request.after() < tail().start()
+        || headTid < Math.max(request.through(), request.asker().tid())
+        || topology == null
+        || topology.contradicts(head)
+        || head.term() != request.asker().term()) {
+      throw new Unavailable("this feed does not have that part of the asker's log");
+    }
+
+    BitSet partitions = new BitSet();
+    for (SplitBatch batch : tail().after(request.after())) {
+      if (batch.previous() >= request.through()) {
+        break;
+      }
+      batch.addWritten(partitions);
+    }
+    return new StreamCalls.Written(partitions.stream().toArray());
   }
 
   private Answer answer(Pull pull, Collection<SplitBatch> batches) {

@@ -1,6 +1,7 @@
 package winnow.replica.stream;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Function;
@@ -27,6 +28,7 @@ final class SplitBatch {
   private final long previous;
   private final long[] tids;
   private final boolean wakesAll;
+  private final boolean hasCommit;
   private final long bytes;
   private final OptionalLong clockMs;
   private @Nullable Supplier<List<Piece>> splitter;
@@ -53,6 +55,7 @@ final class SplitBatch {
       weight += weigh(entry.record());
     }
     this.wakesAll = urgent;
+    this.hasCommit = batch.entries().stream().anyMatch(entry -> entry.record() instanceof Commit);
     this.bytes = weight;
     this.clockMs = clock;
   }
@@ -94,6 +97,14 @@ final class SplitBatch {
       }
     }
     return wakesAll;
+  }
+
+  /** If the batch has a commit, adds every partition that gets anything of the batch. */
+  void addWritten(BitSet written) {
+    if (hasCommit) {
+      split();
+      Arrays.stream(partitions).filter(it -> it != Piece.NOTICES).forEach(written::set);
+    }
   }
 
   @Nullable Piece piece(int partition) {

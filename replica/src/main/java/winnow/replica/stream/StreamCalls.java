@@ -58,6 +58,22 @@ public final class StreamCalls {
     }
   }
 
+  /**
+   * Asks which partitions have a share of the commits after one TID and through another.
+   * Unavailable unless the feed's tail has all of those, and the asker's position too.
+   */
+  @RequestId(0xe46a1d8b27f39c05L)
+  public record GetWritten(Role audience, Position asker, long after, long through)
+      implements Request<Written> {
+    @Override
+    public int partition() {
+      return channel(audience);
+    }
+  }
+
+  /** Ascending. It may name too many, and never too few. */
+  public record Written(int[] partitions) {}
+
   /** Asks a ledger member where its log ends. */
   @RequestId(0xbad0fc0649e1577eL)
   public record GetHead() implements Request<Head> {}

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import winnow.model.Position;
 import winnow.model.Role;
@@ -19,6 +20,7 @@ import winnow.replica.stream.StreamCalls.Records;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
 import winnow.runtime.Promise;
+import winnow.runtime.Unavailable;
 
 /**
  * One puller's choice of feed: its relay, else the leader, which hears of commits first, else any
@@ -37,6 +39,7 @@ public final class Upstream {
   private static final long AVOID_SILENT_MS = 3_000;
   private static final long RETRY_PAUSE_MS = 50;
   private static final long HURRY_AGAIN_MS = 5;
+  private static final long WRITTEN_TIMEOUT_MS = 50;
   private static final long BEHIND_MS = 1_000;
 
   private final Loop loop;
@@ -59,6 +62,18 @@ public final class Upstream {
   /** Whether the last answer left much of the log still to be pulled. */
   public boolean isBehind() {
     return behind;
+  }
+
+  /** In a fiber: asks the feed that was last pulled from. Empty unless it answers at once. */
+  public Optional<int[]> written(StreamCalls.GetWritten request) {
+    if (asked.isEmpty()) {
+      return Optional.empty();
+    }
+    try {
+      return Optional.of(network.call(asked, request, WRITTEN_TIMEOUT_MS).await().partitions());
+    } catch (Unavailable e) {
+      return Optional.empty();
+    }
   }
 
   /** Makes the pull that is under way end as soon as the log has moved. */

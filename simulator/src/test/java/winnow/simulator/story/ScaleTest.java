@@ -45,8 +45,18 @@ class ScaleTest {
   }
 
   @Test
-  void anIdleNodeMakesAFewCallsASecondAndAPartitionOneForEachGateway() {
-    assertThat(large.idle().calls()).isLessThan(16.0 * large.nodes() + (1 + GATEWAYS) * PARTITIONS);
+  void anIdleNodeMakesAFewCallsASecondAndAPartitionOne() {
+    assertThat(large.idle().calls()).isLessThan(16.0 * large.nodes() + PARTITIONS);
+  }
+
+  @Test
+  void anIdleCopyRunsFewTasks() {
+    assertThat(large.idle().tasks()).isLessThan(130.0 * large.nodes() + 14 * 6 * PARTITIONS);
+  }
+
+  @Test
+  void aGatewayProbesLessThanTwoLoopsOfEachStore() {
+    assertThat(large.idle().calls("ProbeLane")).isBetween(1.0, 1.5 * GATEWAYS * STORES);
   }
 
   @Test
@@ -63,8 +73,13 @@ class ScaleTest {
   }
 
   @Test
-  void theJudgeAsksLessOftenAsPartitionsMultiply() {
-    assertThat(large.loaded().calls("GetEvents")).isLessThan(Math.max(900, 2.1 * PARTITIONS));
+  void smallDetachesMakeNobodyAskForNews() {
+    assertThat(large.loaded().calls("GetNews")).isZero();
+  }
+
+  @Test
+  void theJudgesCallsFollowTheCommits() {
+    assertThat(large.loaded().calls("GetEvents")).isLessThan(6 * large.loaded().calls("Propose"));
   }
 
   private static Census measure(int stores, int partitions) {
