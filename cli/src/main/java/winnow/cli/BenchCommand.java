@@ -130,6 +130,15 @@ final class BenchCommand implements Runnable {
   Duration killEvery = Duration.ofSeconds(30);
 
   @Option(
+      names = "--outages",
+      paramLabel = "N",
+      description = "After a burst, waits for so many outages that you cause, and measures each.")
+  int outages;
+
+  @Option(names = "--no-rebuild", description = "Leaves the rebuild out of fleet and whole-graph.")
+  boolean noRebuild;
+
+  @Option(
       names = "--relink-after",
       paramLabel = "TIME",
       description = "From the detach until rescue's re-links start (half of the window).")
@@ -206,7 +215,7 @@ final class BenchCommand implements Runnable {
         warmUp.orElse(scenario.warmUp()),
         duration.orElse(scenario.duration()),
         patience,
-        new Settings.Trouble(victims, killEvery, relinkAfter),
+        new Settings.Trouble(victims, killEvery, relinkAfter, outages, !noRebuild),
         !noAudit);
   }
 

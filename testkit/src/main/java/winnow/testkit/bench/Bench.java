@@ -1,5 +1,6 @@
 package winnow.testkit.bench;
 
+import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Objects;
@@ -47,7 +48,7 @@ final class Bench {
   private final TestCluster cluster;
   private final Settings settings;
   private final Report report;
-  private final Session session;
+  private Session session;
   private @Nullable Site site;
   private final RandomGenerator random;
   private long sweepLimit;
@@ -100,6 +101,22 @@ final class Bench {
     } finally {
       cluster.client().operator().setSweepLimit(before);
     }
+  }
+
+  /** Does the work with a window of at most {@code longest}. Its editors must end with it. */
+  void withWindowUpTo(Duration longest, Runnable work) {
+    Duration usual = session.window();
+    setWindow(Comparators.min(usual, longest));
+    try {
+      work.run();
+    } finally {
+      setWindow(usual);
+    }
+  }
+
+  private void setWindow(Duration window) {
+    cluster.client().operator().setGrace(window);
+    session = new Session(session.client(), session.bodies(), window);
   }
 
   /** Raises the sweep limit, if need be, for a commit that orphans about so many objects. */

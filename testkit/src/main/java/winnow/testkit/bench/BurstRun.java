@@ -66,6 +66,7 @@ final class BurstRun {
         }
       }
     }
+    editors.ifPresent(load -> new Outages(bench, load).follow());
   }
 
   private Load paused(Editors load, String name) {

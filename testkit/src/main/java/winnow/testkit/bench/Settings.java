@@ -69,10 +69,18 @@ public record Settings(
    *
    * @param victims killed together, again and again, from a burst's detach until its space is back
    * @param relinkAfter from the detach until re-links start; half of the window if absent
+   * @param outages how many to wait for after a burst
+   * @param rebuilds whether the index is rebuilt after an audit under load
    */
-  public record Trouble(List<Victim> victims, Duration killEvery, Optional<Duration> relinkAfter) {
+  public record Trouble(
+      List<Victim> victims,
+      Duration killEvery,
+      Optional<Duration> relinkAfter,
+      int outages,
+      boolean rebuilds) {
     public Trouble {
       require("kill-every", killEvery.toSeconds(), 1, 86_400);
+      require("outages", outages, 0, 100);
     }
   }
 

@@ -34,6 +34,9 @@ final class WholeGraph {
    */
   static void underLoad(Bench bench, Editors editors) {
     compare(bench, editors, "audit", () -> audit(bench));
+    if (!bench.settings().trouble().rebuilds()) {
+      return;
+    }
     compare(bench, editors, "rebuild", () -> rebuild(bench.cluster().client(), editors));
     Load backlog = bench.measure(editors, () -> awaitBacklog(bench));
     bench.report().add("backlog reclaimed", "%.2f s after the rebuild", backlog.phase().seconds());

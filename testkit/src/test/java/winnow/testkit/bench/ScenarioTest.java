@@ -40,7 +40,7 @@ class ScenarioTest {
           Duration.ZERO,
           SECOND,
           SECOND,
-          new Settings.Trouble(List.of(), SECOND, Optional.empty()),
+          new Settings.Trouble(List.of(), SECOND, Optional.empty(), 0, true),
           true);
 
   private static TestCluster cluster;

@@ -80,7 +80,7 @@ class SummaryTest {
   /** Gives the pairs of the last line that the run prints. */
   private Map<String, String> run(
       String name, Settings.Graph graph, int rate, LocalCluster.Options options) {
-    var calm = new Settings.Trouble(List.of(), SECOND, Optional.empty());
+    var calm = new Settings.Trouble(List.of(), SECOND, Optional.empty(), 0, true);
     var settings =
         new Settings(
             3,
