@@ -45,7 +45,7 @@ final class Audit {
       Comparison comparison =
           new Comparison(loop, new Panel(loop, network, topology, marker, tuning, true), true);
       Verdicts verdicts = comparison.verdicts();
-      Mark mark = new Mark(loop, marker, marker, comparison.soundStores(), tuning);
+      Mark mark = new Mark(loop, newRun(marker, marker, 0), comparison.soundStores(), tuning);
       long reachable = mark.from(IdSet.of(Ids.ROOT));
       IdSet unjudged = mark.listFrom(verdicts.mayBeCutOff());
       IdSet unreachable = mark.listFrom(comparison.covered());
@@ -78,8 +78,8 @@ final class Audit {
     }
   }
 
-  BuildAudit ofBuild(BuildCalls.Build build, BooleanSupplier wanted) {
-    return new NewIndexAudit(loop, cluster, tuning, this, build, wanted);
+  BuildAudit ofBuild(BuildCalls.Build build, int takeovers, BooleanSupplier wanted) {
+    return new NewIndexAudit(loop, cluster, tuning, this, build, takeovers, wanted);
   }
 
   /**
@@ -105,13 +105,17 @@ final class Audit {
   }
 
   /** In a fiber: a mark that has yet to start, over one store of each partition. */
-  Mark markOfStores(long marker, long asOf) {
+  Mark markOfStores(long marker, long asOf, int takeovers) {
     var panel = new Panel(loop, network, cluster.topology(), marker, tuning, false);
     List<Witness> stores =
         panel.copies(Role.STORE).stream()
             .map(copies -> copies.get(copies.getFirst().partition() % copies.size()))
             .toList();
-    return new Mark(loop, marker, asOf, stores, tuning);
+    return new Mark(loop, newRun(marker, asOf, takeovers), stores, tuning);
+  }
+
+  private Calls.Run newRun(long marker, long asOf, int takeovers) {
+    return new Calls.Run(marker, asOf, takeovers, loop.random().nextLong());
   }
 
   private static AuditCalls.Findings findings(

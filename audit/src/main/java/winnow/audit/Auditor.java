@@ -81,8 +81,8 @@ public final class Auditor {
   }
 
   /** See {@link BuildAudit.Starter}. */
-  public BuildAudit accompany(BuildCalls.Build build, BooleanSupplier wanted) {
-    return new Audit(loop, network, cluster, tuning).ofBuild(build, wanted);
+  public BuildAudit accompany(BuildCalls.Build build, int takeovers, BooleanSupplier wanted) {
+    return new Audit(loop, network, cluster, tuning).ofBuild(build, takeovers, wanted);
   }
 
   private AuditCalls.Progress poll(AuditCalls.Poll poll) {

@@ -91,9 +91,10 @@ final class Calls {
    * One mark over the checkpoints at {@code marker}. A later one takes its place in each copy.
    *
    * @param asOf it reads the objects as they were at this TID
+   * @param takeovers how often its build has changed coordinators
    * @param name a random number
    */
-  record Run(long marker, long asOf, long name) {}
+  record Run(long marker, long asOf, int takeovers, long name) {}
 
   /**
    * Marks from these ids and from any left over, as far as one slice goes.
@@ -102,12 +103,40 @@ final class Calls {
    * @param referenced ids that something refers to, which must exist
    * @param seeds ids to start from, if they exist
    * @param listed whether the reply is to name the objects that it has marked
+   * @param recipients get the large shares that the last reply named
    */
   @RequestId(0x68247db6db70eb49L)
-  record Mark(int partition, Run run, long step, IdSet referenced, IdSet seeds, boolean listed)
+  record Mark(
+      int partition,
+      Run run,
+      long step,
+      IdSet referenced,
+      IdSet seeds,
+      boolean listed,
+      List<Recipient> recipients)
       implements Request<Marked> {}
 
-  record Marked(long objects, IdSet ids, IdSet missing, List<Frontier> elsewhere, boolean more) {}
+  record Recipient(int partition, String address) {}
+
+  /**
+   * What a step found.
+   *
+   * @param memory a random number, which changes if the copy has forgotten what it was offered
+   * @param elsewhere small shares of other partitions' ids, for the auditor to pass on
+   * @param large the partitions to which the store would send its shares itself
+   */
+  record Marked(
+      long memory,
+      long objects,
+      IdSet ids,
+      IdSet missing,
+      List<Frontier> elsewhere,
+      long[] large,
+      boolean more) {}
+
+  /** From one store to another: its next step is to mark these too. */
+  @RequestId(0x80b8c7ffb6d4edb4L)
+  record Offer(int partition, Run run, IdSet referenced) implements Request<Request.Done> {}
 
   record Frontier(int partition, IdSet ids) {}
 

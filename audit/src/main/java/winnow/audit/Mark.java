@@ -1,6 +1,7 @@
 package winnow.audit;
 
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -10,11 +11,13 @@ import winnow.replica.Slices;
 import winnow.replica.chain.Shortcuts;
 import winnow.runtime.Loop;
 import winnow.runtime.Promise;
+import winnow.runtime.Unavailable;
 
 /**
  * A plain mark over the stores' checkpoints. Each partition follows its own references and keeps
- * its own marks; this only carries ids from one to another. Marks add up over calls to {@link
- * #from}. On a long chain it also takes {@link Shortcuts}.
+ * its own marks; this carries small shares of ids from one to another, and tells the stores where
+ * to send large ones. Marks add up over calls to {@link #from}. On a long chain it also takes
+ * {@link Shortcuts}.
  */
 final class Mark {
   /** A hop takes about as long as marking so many objects. */
@@ -35,6 +38,12 @@ final class Mark {
     long hops;
 
     boolean working;
+
+    /** Whether another store has sent it ids since its last step was asked for. */
+    boolean offered;
+
+    /** It takes offers only after its first step, whose reply gives this name for its memory. */
+    final Promise<Long> begun = new Promise<>();
 
     Partition(Witness store) {
       this.store = store;
@@ -65,6 +74,7 @@ final class Mark {
   private final Shortcuts shortcuts;
   private final Shortcuts.Route route;
   private boolean onAChain;
+  private @Nullable Unavailable failure;
   private long marked;
   private @Nullable IdSet listed;
 
@@ -73,11 +83,10 @@ final class Mark {
 
   private long markedAtCheck;
 
-  /** It reads the checkpoints at {@code marker}, and their objects as of a TID. */
-  Mark(Loop loop, long marker, long asOf, List<Witness> stores, AuditTuning tuning) {
+  Mark(Loop loop, Calls.Run run, List<Witness> stores, AuditTuning tuning) {
     this.tuning = tuning;
     this.loop = loop;
-    run = new Calls.Run(marker, asOf, loop.random().nextLong());
+    this.run = run;
     partitions = stores.stream().map(Partition::new).toList();
     shortcuts =
         new Shortcuts(new Stores(), stores.size(), tuning.sampleEvery(), tuning.requestIds());
@@ -194,9 +203,32 @@ final class Mark {
     }
   }
 
+  /** One failure ends all the work, which would otherwise disturb the next mark. */
   private boolean work(Partition partition) {
+    try {
+      takeSteps(partition);
+      return true;
+    } catch (Unavailable e) {
+      failure = e;
+      partition.begun.fail(e);
+      throw e;
+    }
+  }
+
+  private static Calls.Recipient onceBegun(Partition partition) {
+    partition.begun.await();
+    return new Calls.Recipient(partition.store.partition(), partition.store.node().address());
+  }
+
+  private void takeSteps(Partition partition) {
+    List<Partition> recipients = List.of();
     Calls.Marked reply;
     do {
+      List<Calls.Recipient> addressed = recipients.stream().map(Mark::onceBegun).toList();
+      if (failure != null) {
+        throw failure;
+      }
+      partition.offered = false;
       reply =
           partition.store.ask(
               new Calls.Mark(
@@ -205,7 +237,18 @@ final class Mark {
                   partition.step++,
                   takePiece(partition.referenced, Integer.MAX_VALUE),
                   takePiece(partition.seeds, tuning.requestIds()),
-                  listed != null));
+                  listed != null,
+                  addressed));
+      partition.begun.complete(reply.memory());
+      if (partition.begun.await() != reply.memory()) {
+        throw new Unavailable(partition.store + " has lost its marks");
+      }
+      for (Partition recipient : recipients) {
+        recipient.offered = true;
+        recipient.hops = Math.max(recipient.hops, partition.hops + 1);
+        wake(recipient);
+      }
+      recipients = Arrays.stream(reply.large()).mapToObj(to -> partitions.get((int) to)).toList();
       marked += reply.objects();
       if (listed != null) {
         listed.addAll(reply.ids());
@@ -221,8 +264,10 @@ final class Mark {
         }
       }
       checkForChain(partition.hops);
-    } while (reply.more() || !partition.referenced.isEmpty() || !partition.seeds.isEmpty());
+    } while (reply.more()
+        || partition.offered
+        || !partition.referenced.isEmpty()
+        || !partition.seeds.isEmpty());
     partition.working = false;
-    return true;
   }
 }

@@ -28,6 +28,7 @@ final class NewIndexAudit implements BuildAudit {
   private final AuditTuning tuning;
   private final Audit audit;
   private final BuildCalls.Build build;
+  private final int takeovers;
   private final Promise<Optional<OldGarbage>> search;
 
   NewIndexAudit(
@@ -36,12 +37,14 @@ final class NewIndexAudit implements BuildAudit {
       AuditTuning tuning,
       Audit audit,
       BuildCalls.Build build,
+      int takeovers,
       BooleanSupplier wanted) {
     this.loop = loop;
     this.cluster = cluster;
     this.tuning = tuning;
     this.audit = audit;
     this.build = build;
+    this.takeovers = takeovers;
     search = loop.fork(() -> findOldGarbage(wanted));
   }
 
@@ -71,7 +74,7 @@ final class NewIndexAudit implements BuildAudit {
     for (int tries = 0; tries < TRIES_FOR_CHECKPOINTS && wanted.getAsBoolean(); tries++) {
       try {
         LimitCalls.Terms terms = cluster.askLedger(new LimitCalls.GetTerms(-1));
-        Mark mark = audit.markOfStores(build.marker(), build.base());
+        Mark mark = audit.markOfStores(build.marker(), build.base(), takeovers);
         tries = 0;
         return Optional.of(new OldGarbage(build, terms, mark));
       } catch (Unavailable e) {

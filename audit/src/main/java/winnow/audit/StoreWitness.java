@@ -1,5 +1,6 @@
 package winnow.audit;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -9,6 +10,7 @@ import java.util.function.Function;
 import winnow.model.IdBits;
 import winnow.model.IdSet;
 import winnow.model.Ids;
+import winnow.model.message.Request;
 import winnow.model.view.StoreView;
 import winnow.replica.Replica;
 import winnow.replica.Slices;
@@ -24,16 +26,22 @@ public final class StoreWitness {
   /** A chain brings a few objects at a time, and must not wait for the pacer at each link. */
   private static final int GLANCES_A_STEP = 512;
 
+  private static final int OFFERS_AT_ONCE = 32;
+
   /** One audit's marks in this partition. */
   private static final class Marking {
     final Calls.Run run;
     final IdBits seen = new IdBits();
     final IdSet todo = new IdSet();
+    final Outbound outbound;
+    final long memory;
     long step = -1;
     Promise<Calls.Marked> reply = new Promise<>();
 
-    Marking(Calls.Run run) {
+    Marking(Calls.Run run, Outbound outbound, long memory) {
+      this.memory = memory;
       this.run = run;
+      this.outbound = outbound;
     }
   }
 
@@ -49,6 +57,7 @@ public final class StoreWitness {
     StoreWitness witness = new StoreWitness(replica, view);
     replica.network().serve(Calls.SumStore.class, replica.partition(), witness::sum);
     replica.network().serve(Calls.Mark.class, replica.partition(), witness::mark);
+    replica.network().serve(Calls.Offer.class, replica.partition(), witness::accept);
     replica.network().serve(Calls.GetUnmarked.class, replica.partition(), witness::unmarked);
     replica.network().serve(Calls.GetReferents.class, replica.partition(), witness::referents);
     replica.network().serve(Calls.GetSamples.class, replica.partition(), witness::samples);
@@ -102,7 +111,12 @@ public final class StoreWitness {
         run.marker()); // A late request must not bring back marks that are forgotten.
     if (request.step() == 0) {
       markings.merge(
-          run.marker(), new Marking(run), (old, next) -> old.run.equals(run) ? old : next);
+          run.marker(),
+          new Marking(
+              run,
+              new Outbound(replica.partitions(), tuning()),
+              replica.loop().random().nextLong()),
+          StoreWitness::winner);
     }
     Marking marking = marking(run);
     if (request.step() == marking.step + 1) {
@@ -114,7 +128,39 @@ public final class StoreWitness {
     return marking.reply.await();
   }
 
+  /** A build's coordinator may go on for a while after another has taken over. */
+  private static Marking winner(Marking old, Marking next) {
+    return old.run.equals(next.run) || old.run.takeovers() > next.run.takeovers() ? old : next;
+  }
+
+  private AuditTuning tuning() {
+    return replica.tuning(AuditTuning.STANDARD);
+  }
+
+  private Request.Done accept(Calls.Offer offer) {
+    Marking marking = marking(offer.run());
+    offer.referenced().forEach(id -> reach(marking, id));
+    return new Request.Done();
+  }
+
+  private void deliver(Marking marking, List<Calls.Recipient> recipients) {
+    for (List<Calls.Recipient> some : Lists.partition(recipients, OFFERS_AT_ONCE)) {
+      Promise.awaitAll(
+          some.stream().map(to -> replica.loop().fork(() -> offer(marking, to))).toList());
+    }
+  }
+
+  private boolean offer(Marking marking, Calls.Recipient to) {
+    for (IdSet rest = marking.outbound.take(to.partition()); !rest.isEmpty(); ) {
+      var offer =
+          new Calls.Offer(to.partition(), marking.run, Mark.takePiece(rest, Integer.MAX_VALUE));
+      Witness.retries(tuning().callTimeoutMs()).ask(replica.network(), to.address(), offer);
+    }
+    return true;
+  }
+
   private Calls.Marked markSlice(Marking marking, Calls.Mark request) {
+    deliver(marking, request.recipients());
     long marker = marking.run.marker();
     var slices = slices(marking.run.asOf());
     IdBits elsewhere = new IdBits();
@@ -143,17 +189,18 @@ public final class StoreWitness {
             return !marking.todo.isEmpty();
           });
     }
-    List<Calls.Frontier> frontiers = new ArrayList<>();
-    elsewhere
-        .toSet()
-        .byPartition(replica.partitions())
-        .forEach((partition, ids) -> frontiers.add(new Calls.Frontier(partition, ids)));
+    marking.outbound.addAll(elsewhere.toSet());
+    // While there is more to do, small shares may yet grow.
+    List<Calls.Frontier> frontiers =
+        marking.todo.isEmpty() ? marking.outbound.takeSmall() : List.of();
     return new Calls.Marked(
+        marking.memory,
         objects.size(),
         request.listed() ? objects : new IdSet(),
         missing,
         frontiers,
-        !marking.todo.isEmpty());
+        marking.outbound.large(),
+        !marking.todo.isEmpty() || !marking.outbound.isEmpty());
   }
 
   /** Reads so many of the objects that are still to do, and returns those that existed. */

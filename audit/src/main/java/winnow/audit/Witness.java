@@ -10,10 +10,14 @@ import winnow.runtime.Unavailable;
 record Witness(Network network, Member node, int partition, long timeoutMs) {
   private static final int ATTEMPTS = 3;
 
+  static Retries retries(long timeoutMs) {
+    return new Retries(ATTEMPTS, _ -> timeoutMs, _ -> 0);
+  }
+
   /** In a fiber. Every request of an audit may be repeated. */
   <R> R ask(Request<R> request) {
     try {
-      return new Retries(ATTEMPTS, _ -> timeoutMs, _ -> 0).ask(network, node.address(), request);
+      return retries(timeoutMs).ask(network, node.address(), request);
     } catch (Unavailable e) {
       throw new Unavailable(this + " does not answer: " + e.getMessage());
     }

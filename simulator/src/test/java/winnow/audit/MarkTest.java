@@ -34,7 +34,8 @@ class MarkTest {
                     request -> {
                       received.addAll(request.referenced());
                       var found = new Calls.Frontier(0, request.step() == 0 ? level : new IdSet());
-                      return new Calls.Marked(0, new IdSet(), new IdSet(), List.of(found), false);
+                      return new Calls.Marked(
+                          1, 0, new IdSet(), new IdSet(), List.of(found), new long[0], false);
                     }));
     List<Integer> sizes = new ArrayList<>();
     world.wires().watch(message -> sizes.add(message.reply() == null ? message.bytes() : 0));
@@ -46,7 +47,8 @@ class MarkTest {
         loop,
         () -> {
           Witness witness = new Witness(auditor.network(loop), store, 0, 20_000);
-          return new Mark(loop, 1, 1, List.of(witness), AuditTuning.STANDARD).from(IdSet.of(0));
+          return new Mark(loop, new Calls.Run(1, 1, 0, 1), List.of(witness), AuditTuning.STANDARD)
+              .from(IdSet.of(0));
         });
 
     assertThat(received.toArray()).isEqualTo(level.toArray());

@@ -161,7 +161,7 @@ public final class IndexRebuild {
     Topology topology = cluster.topology();
     var checkpoints = new Checkpoints(loop, network, topology, marker, Role.STORE);
     try {
-      BuildAudit audit = auditor.start(build, () -> !released && !takenOver);
+      BuildAudit audit = auditor.start(build, takeovers, () -> !released && !takenOver);
       write(topology);
       LOG.info("the new copies are written, and will be audited once they have caught up");
       Promise<Result> audited = loop.fork(() -> insist(audit::check));

@@ -7,7 +7,7 @@ import winnow.model.message.BuildCalls;
 public interface BuildAudit {
   /** Begins one. It looks for the old garbage at once, for as long as that is wanted. */
   interface Starter {
-    BuildAudit start(BuildCalls.Build build, BooleanSupplier wanted);
+    BuildAudit start(BuildCalls.Build build, int takeovers, BooleanSupplier wanted);
   }
 
   /** What is to become of the attempt. */

@@ -29,6 +29,7 @@ import winnow.runtime.KeyValueReader;
 import winnow.runtime.KeyValues;
 import winnow.runtime.Keys;
 import winnow.simulator.cluster.Node;
+import winnow.world.RequestNames;
 
 /** Each kind of fault is planted by a forged record or on a disk, and the audit must find it. */
 class AuditStoriesTest {
@@ -54,6 +55,27 @@ class AuditStoriesTest {
     story.world.runFor(10_000);
     assertThat(status().objectsReclaimed()).isEqualTo(2);
     assertThat(audit().missedOrphans()).isZero();
+  }
+
+  @Test
+  void theIdsOfWideLevelsDoNotPassThroughTheAuditor() {
+    int[] passedOn = {0};
+    int[] offered = {0};
+    story.treeWithParentPointers(40_000, 200);
+    story.fleet.dismissOracle();
+    story.world.runFor(2 * Story.GRACE_MS);
+    story
+        .world
+        .wires()
+        .watch(
+            message -> {
+              passedOn[0] += RequestNames.is("Calls$Mark", message.request()) ? message.bytes() : 0;
+              offered[0] += RequestNames.is("Calls$Offer", message.request()) ? message.bytes() : 0;
+            });
+
+    assertThat(audit().reachable()).isEqualTo(40_003);
+
+    assertThat(passedOn[0]).isLessThan(offered[0] / 4);
   }
 
   @Test

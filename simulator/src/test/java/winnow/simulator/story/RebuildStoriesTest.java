@@ -165,6 +165,33 @@ class RebuildStoriesTest {
     assertThat(hinters).as("who finished the build").isNotEmpty().doesNotContain(first);
   }
 
+  @Test
+  void aCoordinatorThatNeverHearsOfItsSuccessorDoesNotSpoilItsMark() {
+    story.runUntilFloorPasses(story.oracle.lastCommit());
+    List<Long> attempts = story.watchBuildAttempts();
+    String first =
+        story.oracle.topology().orElseThrow().nodes(Role.COLLECTOR).getFirst().member().name();
+    var unheard = new AtomicBoolean();
+    story.world.wires().drop(message -> unheard.get() && speaksFor(first, message));
+    story
+        .world
+        .wires()
+        .delay(message -> RequestNames.is("Calls$Mark", message.request()) ? 3_000 : 0);
+    story.order(new Order.Rebuild());
+    story.runUntil(record -> record instanceof Notice.Rebuild);
+    story.world.runFor(2_000);
+
+    unheard.set(true);
+    story
+        .world
+        .wires()
+        .delay(message -> RequestNames.is("Calls$Mark", message.request()) ? 8_000 : 0);
+    story.world.runFor(200_000);
+
+    assertThat(story.status().blockers()).noneMatch(blocker -> blocker.contains("is being built"));
+    assertThat(attempts).as("builds begun").hasSize(1);
+  }
+
   private static boolean speaksFor(String coordinator, Wires.Message message) {
     return message.reply() == null
         && (RequestNames.is("RebuildScheduler$AskRole", message.request())
