@@ -80,6 +80,9 @@ public final class SweepGate {
   /** Questions that are appended, and that the log's terms may not show yet. */
   private final List<LedgerRecord.AskApproval> asking = new ArrayList<>();
 
+  /** When each End came that had no set. A Condemn that it overtook must not open one. */
+  private final Map<Long, Long> endedUnopened = new LinkedHashMap<>();
+
   private Promise<Boolean> sealChange = new Promise<>();
 
   /** Takes over the committed sets that outlive the term's first record. */
@@ -140,6 +143,7 @@ public final class SweepGate {
 
   /** Lifts the seals and ends the sweeps whose time is up. Call it about ten times a second. */
   public void expire() {
+    endedUnopened.values().removeIf(atMs -> loop.millis() - atMs >= SweepStep.LEASE_MS);
     for (Sweep sweep : List.copyOf(open.values())) {
       long leaseMs = sweep.set.close().isPresent() ? SweepStep.CLOSED_LEASE_MS : SweepStep.LEASE_MS;
       if (loop.millis() - sweep.heardAtMs >= leaseMs) {
@@ -180,12 +184,17 @@ public final class SweepGate {
       return refuse(Reason.PAUSED);
     }
     Sweep sweep = open.get(request.sweep());
-    if (sweep == null && request.step() instanceof SweepStep.Condemn first) {
+    if (sweep == null
+        && !endedUnopened.containsKey(request.sweep())
+        && request.step() instanceof SweepStep.Condemn first) {
       sweep =
           new Sweep(
               new OpenSet(request.sweep(), first.horizon()), first.startedAt(), loop.millis());
     }
     if (sweep == null) {
+      if (request.step() instanceof SweepStep.End) {
+        endedUnopened.put(request.sweep(), loop.millis());
+      }
       return refuse(Reason.ENDED);
     }
     renew(sweep);

@@ -162,6 +162,14 @@ class LedgerTest {
   }
 
   @Test
+  void aCondemnThatItsEndOvertookOpensNoSet() {
+    assertRefused(1, new SweepStep.End(), Reason.ENDED);
+
+    assertRefused(1, new SweepStep.Condemn(1, 1, IdSet.of(x)), Reason.ENDED);
+    condemn(2, 1, x);
+  }
+
+  @Test
   void onlyASetThatIsNotClosedGivesWayOnceItsCoordinatorIsSilent() {
     condemn(1, 1, x);
     close(2, x + 1);

@@ -106,11 +106,21 @@ final class Explainer {
         return new Explanation(Fate.DETACHED, ascent.pathFrom(how.top()), how, ascent.lastUse(), 0);
       }
       if (reader.isOutOfTime() || ascent.fate() == Fate.UNDECIDED) {
-        boolean lives = isCurrent && own.isPresent() && index.marks().judged().pins().isEmpty();
-        return lives ? reachable(ascent.supports()) : undecided(ascent);
+        return own.isPresent() && isJudgedReachable()
+            ? reachable(ascent.supports())
+            : undecided(ascent);
       }
       replica.awaitPosition(ascent.lastUse());
     }
+  }
+
+  /** The verdict may have come during the walk. */
+  private boolean isJudgedReachable() {
+    Row row = index.row(id);
+    return judged() >= lastCommit
+        && row != null
+        && index.marks().of(row).isNone()
+        && index.marks().judged().pins().isEmpty();
   }
 
   private Explanation marked(

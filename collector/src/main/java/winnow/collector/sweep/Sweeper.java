@@ -1,11 +1,12 @@
 package winnow.collector.sweep;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import winnow.collector.index.CandidateQueue;
 import winnow.collector.index.CollectorTuning;
@@ -38,7 +39,7 @@ public final class Sweeper {
   private static final long LONGEST_REST_MS = 20_000;
 
   private static final class Lane {
-    final ArrayDeque<Backlog.Task> waiting = new ArrayDeque<>();
+    final List<Backlog.Task> waiting = new ArrayList<>();
     final List<Backlog.Task> running = new ArrayList<>();
   }
 
@@ -123,7 +124,7 @@ public final class Sweeper {
 
   /** How long the oldest candidates have been listed that wait only for a quick sweep. */
   public long quickWaitMs() {
-    return Stream.concat(quick.running.stream(), Stream.ofNullable(quick.waiting.peek()))
+    return Stream.concat(quick.running.stream(), quick.waiting.stream())
         .filter(Backlog.Task::isFirstTry)
         .mapToLong(task -> replica.time().clockMs() - task.ticket().listedMs)
         .reduce(0, Math::max);
@@ -230,10 +231,18 @@ public final class Sweeper {
 
   private void startSweeps(Lane lane) {
     while (maySweep() && lane.running.size() < widthOf(lane) && !lane.waiting.isEmpty()) {
-      Backlog.Task task = lane.waiting.remove();
+      Backlog.Task task = lane.waiting.remove(lane == quick ? oldestOf(lane.waiting) : 0);
       lane.running.add(task);
       replica.loop().spawn(() -> run(lane, task));
     }
+  }
+
+  /** A job that an election has interrupted must not wait behind those that came after it. */
+  private static int oldestOf(List<Backlog.Task> tasks) {
+    return IntStream.range(0, tasks.size())
+        .boxed()
+        .min(Comparator.comparingLong(at -> tasks.get(at).ticket().listedMs))
+        .orElseThrow();
   }
 
   private int widthOf(Lane lane) {
