@@ -10,12 +10,14 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import winnow.collector.index.PastLinks;
 import winnow.collector.judge.JudgeCalls.DatedRow;
+import winnow.collector.reading.HedgedRound;
 import winnow.collector.reading.IndexClient;
 import winnow.collector.reading.Lens;
 import winnow.collector.reading.Viewpoint;
 import winnow.collector.search.SearchContext;
 import winnow.model.IdSet;
 import winnow.model.Ids;
+import winnow.model.message.Request;
 import winnow.replica.Replica;
 import winnow.runtime.Promise;
 import winnow.runtime.Unavailable;
@@ -56,12 +58,12 @@ final class BatchRows {
    */
   Agenda listEvents(boolean everyDrop) {
     int enough = Math.ceilDiv(judgedEvents, Math.min(replica.partitions(), BUSY_PARTITIONS));
-    List<Promise<JudgeCalls.Events>> replies = new ArrayList<>();
+    List<Request<JudgeCalls.Events>> requests = new ArrayList<>();
     for (int to : partitionsToAsk()) {
-      replies.add(copies.ask(new JudgeCalls.GetEvents(to, view, after, enough, everyDrop), view));
+      requests.add(new JudgeCalls.GetEvents(to, view, after, enough, everyDrop));
     }
     Agenda agenda = new Agenda(view.lens().asOf());
-    for (JudgeCalls.Events events : Promise.awaitAll(replies)) {
+    for (JudgeCalls.Events events : HedgedRound.ask(replica, copies, view, requests)) {
       agenda.add(events);
       hold(events.rows());
     }
@@ -143,9 +145,10 @@ final class BatchRows {
       wanted = new IdSet();
       nextRound = new Promise<>();
       try {
-        copies
-            .askEach(ids, view, (to, share) -> new JudgeCalls.GetRows(to, view, after, share))
-            .forEach(reply -> hold(reply.rows()));
+        List<Request<JudgeCalls.DatedRows>> requests = new ArrayList<>();
+        ids.byPartition(replica.partitions())
+            .forEach((to, share) -> requests.add(new JudgeCalls.GetRows(to, view, after, share)));
+        HedgedRound.ask(replica, copies, view, requests).forEach(reply -> hold(reply.rows()));
         ids.forEach(id -> rows.putIfAbsent(id, Optional.empty()));
         replica.counters().get("judge_rounds").increment();
         round.complete(true);
