@@ -11,6 +11,9 @@ final class LaterChangesCache {
   /** Shorter chains are many, and would push out those that are dear to follow. */
   private static final int LEAST_CHANGES = 4;
 
+  /** They are followed without a pause. */
+  private static final int MOST_FOLLOWED = 65_536;
+
   private record Kept(LaterChanges sum, long bytes) {}
 
   private final Dates dates;
@@ -36,7 +39,7 @@ final class LaterChangesCache {
     LaterChanges sum = take(row.id());
     // One that is not kept hears of no verdict, so it must not reach back to a judged commit.
     sum = sum == null && own != null && own.after() >= tid ? own : sum;
-    if (sum == null || sum.newest() <= tid || !sum.follow(row, most)) {
+    if (sum == null || sum.newest() <= tid || !sum.follow(row, worthFollowing(sum, most))) {
       sum = new LaterChanges(dates, row);
     }
     sum.moveToward(tid, most);
@@ -44,6 +47,11 @@ final class LaterChangesCache {
       keep(sum);
     }
     return sum;
+  }
+
+  /** A hub gains many changes between two slow batches, but far fewer than a new sum would pass. */
+  private static long worthFollowing(LaterChanges sum, long step) {
+    return Math.max(step, Math.min(sum.passed(), MOST_FOLLOWED));
   }
 
   void forget(Dates.Change change) {

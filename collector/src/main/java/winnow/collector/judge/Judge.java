@@ -60,6 +60,7 @@ public final class Judge {
   private final IndexClient copies;
   private final Reclaimer reclaimer;
   private final OrdinaryCommits ordinary;
+  private final Stride stride;
   private @Nullable LargeCommit large;
   private long largeSinceMs;
 
@@ -74,6 +75,7 @@ public final class Judge {
     this.index = index;
     this.copies = copies;
     this.reclaimer = reclaimer;
+    stride = new Stride(replica.partitions());
     ordinary =
         new OrdinaryCommits(Math.min(DetachCalls.LEAST_LISTED, index.limits().early().objects()));
   }
@@ -116,15 +118,15 @@ public final class Judge {
     LedgerCalls.Newest newest = replica.cluster().askLedger(new LedgerCalls.GetNewest());
     replica.awaitPosition(newest.lastCommit());
     Verdicts verdicts = new Verdicts(replica, index.marks());
-    Stride stride = new Stride();
     try {
       while (!newest.rebuilding()
           && replica.leads()
           && verdicts.last().through() < newest.lastCommit()) {
-        judgeNext(verdicts, newest.lastCommit(), stride);
+        judgeNext(verdicts, newest.lastCommit());
       }
     } catch (Unavailable e) {
       LOG.debug("the judge will try again: {}", e.getMessage());
+      stride.failed();
       replica.counters().get("verdicts_retried").increment();
     } catch (Inconsistent e) {
       // This throws if another judge has come between, which would explain it.
@@ -138,7 +140,7 @@ public final class Judge {
   /**
    * Rows come with all their changes through the lens's commit, so that must be the batch's end.
    */
-  private void judgeNext(Verdicts verdicts, long lastCommit, Stride stride) {
+  private void judgeNext(Verdicts verdicts, long lastCommit) {
     long after = verdicts.last().through();
     long end = stride.end(after, lastCommit);
     CommitBatch batch = new CommitBatch(context(verdicts, end, false, 0), verdicts.last());
@@ -154,6 +156,8 @@ public final class Judge {
     }
     if (batch.large() != 0) {
       judgeLarge(verdicts, batch.large());
+    } else if (end == lastCommit) {
+      stride.caughtUp(end - after, batch.fullness());
     } else {
       stride.took(end - after, wasTooLong, batch.fullness());
     }

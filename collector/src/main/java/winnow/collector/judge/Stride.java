@@ -9,11 +9,28 @@ final class Stride {
   private static final double AFTER_TOO_LONG = 0.7;
   private static final double GROWTH = 1.1;
 
-  private double tids = Double.POSITIVE_INFINITY;
+  /** Each partition bounds only its own list, so with more a blind guess lists far too much. */
+  private static final int FEW_PARTITIONS = 64;
+
+  /** A TID is about a microsecond. */
+  private static final double SHORT_GUESS = 500_000;
+
+  private static final double LONG_GUESS = 3_000_000;
+  private static final double LEAST_AFTER_FAILURE = 50_000;
+
+  private final boolean few;
+  private double tids;
   private double growth = GROWTH;
+  private long tried;
+
+  Stride(int partitions) {
+    few = partitions <= FEW_PARTITIONS;
+    tids = guess(0);
+  }
 
   long end(long after, long lastCommit) {
-    return tids < lastCommit - after ? after + (long) Math.ceil(tids) : lastCommit;
+    tried = tids < lastCommit - after ? (long) Math.ceil(tids) : lastCommit - after;
+    return after + tried;
   }
 
   /** It grows ever faster while batches fit, so that a quiet night takes only a few. */
@@ -21,5 +38,21 @@ final class Stride {
     double factor = Math.min(wasTooLong ? AFTER_TOO_LONG : growth, BEST_FULLNESS / fullness);
     tids = span * factor;
     growth = factor < growth ? GROWTH : growth * GROWTH;
+  }
+
+  /** The batch ended at the newest commit, so the next may be longer. */
+  void caughtUp(long span, double fullness) {
+    tids = guess(span * BEST_FULLNESS / fullness);
+    growth = GROWTH;
+  }
+
+  /** The batch may have been too long to be answered in time. */
+  void failed() {
+    tids = Math.clamp(tried / 2.0, LEAST_AFTER_FAILURE, few ? Double.MAX_VALUE : SHORT_GUESS);
+    growth = GROWTH;
+  }
+
+  private double guess(double fitting) {
+    return few ? Double.POSITIVE_INFINITY : Math.clamp(fitting, SHORT_GUESS, LONG_GUESS);
   }
 }

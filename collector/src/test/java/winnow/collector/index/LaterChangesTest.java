@@ -60,6 +60,18 @@ class LaterChangesTest {
     assertThat(stored.gets).isBetween(20_000L, 60_000L);
   }
 
+  @Test
+  void aLongSumOutlastsMoreNewChangesThanOneStepTakes() {
+    commit(20_000);
+    dates.sums().toward(row(0), 1, Long.MAX_VALUE, null);
+    commit(2_000);
+
+    LaterChanges sum = dates.sums().toward(row(0), 1, 16, null);
+
+    assertThat(sum.after()).isOne();
+    assertThat(sum.referrers).isEqualTo(flippedAfter(0, 1));
+  }
+
   private void commit(int count) {
     for (int i = 0; i < count; i++) {
       Flip flip = new Flip(random.nextInt(OBJECTS), random.nextInt(50));
