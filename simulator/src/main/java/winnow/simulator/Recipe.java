@@ -1,8 +1,8 @@
 package winnow.simulator;
 
 import java.util.List;
-import winnow.replica.ErasurePatience;
 import winnow.collector.judge.JudgeTuning;
+import winnow.replica.ErasurePatience;
 import winnow.simulator.cluster.Layout;
 import winnow.simulator.fault.Mischief;
 import winnow.simulator.workload.Habits;

@@ -39,7 +39,9 @@ final class BatchRows {
   private final int judgedEvents;
   private final Long2ObjectOpenHashMap<Optional<DatedRow>> rows = new Long2ObjectOpenHashMap<>();
   private final Map<PageName, Promise<PastLinks.Page>> pages = new HashMap<>();
+  private final Long2ObjectOpenHashMap<JudgeCalls.Sketch> sketches = new Long2ObjectOpenHashMap<>();
   private IdSet wanted = new IdSet();
+  private IdSet glanced = new IdSet();
   private Promise<Boolean> nextRound = new Promise<>();
   private boolean fetching;
   private long weight;
@@ -82,6 +84,12 @@ final class BatchRows {
     return weight;
   }
 
+  private void hold(JudgeCalls.DatedRows reply) {
+    hold(reply.rows());
+    reply.sketches().forEach(sketch -> sketches.put(sketch.id(), sketch));
+    weight += reply.sketches().size();
+  }
+
   private void hold(List<DatedRow> arrived) {
     for (DatedRow row : arrived) {
       rows.put(row.id(), Optional.of(row));
@@ -93,18 +101,27 @@ final class BatchRows {
     return id == Ids.ROOT || rows.containsKey(id);
   }
 
+  /** It is there only while the row is not. */
+  Optional<JudgeCalls.Sketch> sketch(long id) {
+    return has(id) ? Optional.empty() : Optional.ofNullable(sketches.get(id));
+  }
+
+  boolean hasOrSketches(long id) {
+    return has(id) || sketches.containsKey(id);
+  }
+
   /** The row must have been fetched. It is empty if it has been purged. */
   Optional<DatedRow> get(long id) {
     return rows.get(id);
   }
 
   /** In a fiber. Returns whether it had to wait. */
-  boolean fetch(LongCollection ids) {
+  boolean fetch(LongCollection ids, boolean sketchesDo) {
     boolean lacking = false;
     for (var each = ids.iterator(); each.hasNext(); ) {
       long id = each.nextLong();
-      if (!has(id)) {
-        wanted.add(id);
+      if (!(sketchesDo ? hasOrSketches(id) : has(id))) {
+        (sketchesDo ? glanced : wanted).add(id);
         lacking = true;
       }
     }
@@ -133,7 +150,10 @@ final class BatchRows {
   }
 
   private void fetchRounds() {
-    while (!wanted.isEmpty()) {
+    while (!wanted.isEmpty() || !glanced.isEmpty()) {
+      IdSet onlyGlanced = glanced.without(wanted);
+      wanted.addAll(glanced);
+      glanced = new IdSet();
       IdSet ids = new IdSet();
       wanted.forEach(
           id -> {
@@ -147,9 +167,17 @@ final class BatchRows {
       try {
         List<Request<JudgeCalls.DatedRows>> requests = new ArrayList<>();
         ids.byPartition(replica.partitions())
-            .forEach((to, share) -> requests.add(new JudgeCalls.GetRows(to, view, after, share)));
-        HedgedRound.ask(replica, copies, view, requests).forEach(reply -> hold(reply.rows()));
-        ids.forEach(id -> rows.putIfAbsent(id, Optional.empty()));
+            .forEach(
+                (to, share) ->
+                    requests.add(
+                        new JudgeCalls.GetRows(to, view, after, share, share.and(onlyGlanced))));
+        HedgedRound.ask(replica, copies, view, requests).forEach(this::hold);
+        ids.forEach(
+            id -> {
+              if (!(onlyGlanced.contains(id) && sketches.containsKey(id))) {
+                rows.putIfAbsent(id, Optional.empty());
+              }
+            });
         replica.counters().get("judge_rounds").increment();
         round.complete(true);
       } catch (Unavailable e) {

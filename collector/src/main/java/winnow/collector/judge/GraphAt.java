@@ -86,12 +86,16 @@ final class GraphAt {
   }
 
   void fetch(LongCollection ids) {
+    fetch(ids, false);
+  }
+
+  private void fetch(LongCollection ids, boolean sketchesDo) {
     looksLeft -= ids.size();
     for (var each = ids.iterator(); each.hasNext(); ) {
-      rowsLeft -= rows.has(each.nextLong()) ? 0 : 1;
+      rowsLeft -= rows.hasOrSketches(each.nextLong()) ? 0 : 1;
     }
     requireShare();
-    if (rows.fetch(ids)) {
+    if (rows.fetch(ids, sketchesDo)) {
       waitsLeft--;
     }
   }
@@ -122,14 +126,18 @@ final class GraphAt {
     return standing != null && standing.mark() == tid;
   }
 
-  /** Its row must have been fetched. */
+  /** Its row or sketch must have been fetched. */
   Standing of(long id) {
     Standing standing = changed.get(id);
     standing = standing == null ? before.get(id) : standing;
     if (standing != null) {
       return standing;
     }
-    return id == Ids.ROOT ? ROOT : rows.get(id).map(Standing::of).orElse(PURGED);
+    return id == Ids.ROOT
+        ? ROOT
+        : rows.sketch(id)
+            .map(Standing::of)
+            .orElseGet(() -> rows.get(id).map(Standing::of).orElse(PURGED));
   }
 
   boolean isMarked(long id) {
@@ -201,7 +209,7 @@ final class GraphAt {
     return undone(row.referrers(), row, Dates.Change::referrers);
   }
 
-  /** Pairs of one of the objects and a referent of it, whose row has been fetched. */
+  /** Pairs of one of the objects and a referent of it, whose row or sketch has been fetched. */
   LongList referencesFrom(LongList ids) {
     int limit = limits.paging().linkIds();
     for (long id : ids.toLongArray()) {
@@ -232,11 +240,11 @@ final class GraphAt {
         pairs.add(referents.getLong(i));
       }
     }
-    fetch(referents);
+    fetch(referents, true);
     return pairs;
   }
 
-  /** The objects' referents, whose rows have been fetched. */
+  /** The objects' referents. The rows of those that are marked have been fetched. */
   LongList referentsOf(LongList ids) {
     LongList pairs = referencesFrom(ids);
     LongList referents = new LongArrayList(pairs.size() / 2);
@@ -256,6 +264,7 @@ final class GraphAt {
         resting.add(pairs.getLong(i + 1));
       }
     }
+    fetchMissing(new LongArrayList(resting));
     return resting;
   }
 

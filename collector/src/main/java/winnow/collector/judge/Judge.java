@@ -156,7 +156,7 @@ public final class Judge {
     }
     if (batch.large() != 0) {
       judgeLarge(verdicts, batch.large());
-    } else if (end == lastCommit) {
+    } else if (verdict.result().through() == lastCommit) {
       stride.caughtUp(end - after, batch.fullness());
     } else {
       stride.took(end - after, wasTooLong, batch.fullness());

@@ -46,12 +46,19 @@ final class JudgeCalls {
       List<DatedRow> rows,
       boolean orphansInUse) {}
 
-  /** Rows of reclaimed objects that have been purged are left out. */
+  /**
+   * Rows of reclaimed objects that have been purged are left out.
+   *
+   * @param glanced those of the ids for which a sketch will do
+   */
   @RequestId(0xf59177105642b875L)
-  record GetRows(int partition, Viewpoint view, long after, IdSet ids)
+  record GetRows(int partition, Viewpoint view, long after, IdSet ids, IdSet glanced)
       implements Request<DatedRows> {}
 
-  record DatedRows(List<DatedRow> rows) {}
+  record DatedRows(List<DatedRow> rows, List<Sketch> sketches) {}
+
+  /** What no commit changes of an unmarked hub. Its row would need all its dates undone. */
+  record Sketch(long id, Rank rank, long support) {}
 
   /**
    * A row from which the object's references at any commit of a batch can be told.

@@ -2,7 +2,6 @@ package winnow.collector.judge;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectRBTreeMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -46,10 +45,7 @@ public final class JudgeService {
     Network network = replica.network();
     int partition = replica.partition();
     network.serve(JudgeCalls.GetEvents.class, partition, ask -> service.new EventScan(ask).run());
-    network.serve(
-        JudgeCalls.GetRows.class,
-        partition,
-        ask -> service.rows(ask.ids(), ask.view(), ask.after(), Long2ObjectMaps.emptyMap()));
+    network.serve(JudgeCalls.GetRows.class, partition, service::rowsAndSketches);
     network.serve(JudgeCalls.GetLinks.class, partition, service::links);
     network.serve(JudgeCalls.GetTouched.class, partition, service::touched);
     network.serve(JudgeCalls.GetSupports.class, partition, service::supports);
@@ -147,12 +143,33 @@ public final class JudgeService {
           ids.toLongArray(),
           creators.toLongArray(),
           created.toIntArray(),
-          rows(own, request.view(), request.after(), read).rows(),
+          rows(own, request.view(), request.after(), read),
           orphansInUse.getAsBoolean());
     }
   }
 
-  private JudgeCalls.DatedRows rows(
+  private JudgeCalls.DatedRows rowsAndSketches(JudgeCalls.GetRows request) {
+    Reading reading = new Reading(replica, index, request.view());
+    IdSet whole = request.ids().copy();
+    Long2ObjectMap<Row> read = new Long2ObjectOpenHashMap<>();
+    List<JudgeCalls.Sketch> sketches = new ArrayList<>();
+    for (long id : request.glanced().toArray()) {
+      Row row = reading.stored(id);
+      if (row != null && isBusyHub(row, request.after()) && !reading.isMarked(row)) {
+        sketches.add(new JudgeCalls.Sketch(id, row.rank(), row.hints().support()));
+        whole.remove(id);
+      } else if (row != null) {
+        read.put(id, row);
+      }
+    }
+    return new JudgeCalls.DatedRows(rows(whole, request.view(), request.after(), read), sketches);
+  }
+
+  private static boolean isBusyHub(Row row, long after) {
+    return row.used() > after && !row.referrers().isWhole();
+  }
+
+  private List<JudgeCalls.DatedRow> rows(
       IdSet ids, Viewpoint view, long after, Long2ObjectMap<Row> read) {
     Reading reading = new Reading(replica, index, view).expecting(ids);
     List<JudgeCalls.DatedRow> rows = new ArrayList<>();
@@ -167,7 +184,7 @@ public final class JudgeService {
     if (index.marks().judged().through() > after) {
       throw new Unavailable("the commits after " + after + " have been judged meanwhile");
     }
-    return new JudgeCalls.DatedRows(rows);
+    return rows;
   }
 
   private JudgeCalls.DatedRow dated(Row row, long after, long lastUse) {

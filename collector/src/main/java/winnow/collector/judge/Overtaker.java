@@ -118,6 +118,7 @@ final class Overtaker {
         }
       }
       front = graph.referentsOf(fallen);
+      graph.fetchMissing(new LongArrayList(front));
     }
     return unreachable;
   }

@@ -16,6 +16,7 @@ final class Stride {
   private static final double SHORT_GUESS = 500_000;
 
   private static final double LONG_GUESS = 3_000_000;
+  private static final double GROWTH_AFTER_FAILURE = 2;
   private static final double LEAST_AFTER_FAILURE = 50_000;
 
   private final boolean few;
@@ -49,7 +50,7 @@ final class Stride {
   /** The batch may have been too long to be answered in time. */
   void failed() {
     tids = Math.clamp(tried / 2.0, LEAST_AFTER_FAILURE, few ? Double.MAX_VALUE : SHORT_GUESS);
-    growth = GROWTH;
+    growth = GROWTH_AFTER_FAILURE;
   }
 
   private double guess(double fitting) {
