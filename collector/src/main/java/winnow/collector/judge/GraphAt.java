@@ -89,6 +89,11 @@ final class GraphAt {
     fetch(ids, false);
   }
 
+  /** Like {@link #fetch}, for a caller who needs only {@link #of}. */
+  void glanceAt(LongCollection ids) {
+    fetch(ids, true);
+  }
+
   private void fetch(LongCollection ids, boolean sketchesDo) {
     looksLeft -= ids.size();
     for (var each = ids.iterator(); each.hasNext(); ) {
@@ -117,7 +122,8 @@ final class GraphAt {
   boolean lacksReferrersOf(long id) {
     DatedRow row = row(id);
     return !row.allReferrers()
-        || Arrays.stream(referrers(row)).anyMatch(above -> !rows.has(above) || !isMarked(above));
+        || Arrays.stream(referrers(row))
+            .anyMatch(above -> !rows.hasOrSketches(above) || !isMarked(above));
   }
 
   /** Whether this commit has orphaned the object, whose row need not have been fetched. */
@@ -240,7 +246,7 @@ final class GraphAt {
         pairs.add(referents.getLong(i));
       }
     }
-    fetch(referents, true);
+    glanceAt(referents);
     return pairs;
   }
 
@@ -286,7 +292,7 @@ final class GraphAt {
 
   /** Whether it has not been purged. Its row must have been fetched. */
   boolean exists(long id) {
-    return id == Ids.ROOT || rows.get(id).isPresent();
+    return id == Ids.ROOT || rows.sketch(id).isPresent() || rows.get(id).isPresent();
   }
 
   PastLinks.Page page(long id, boolean ofReferrers, long from, int limit) {

@@ -57,7 +57,7 @@ final class JudgeCalls {
 
   record DatedRows(List<DatedRow> rows, List<Sketch> sketches) {}
 
-  /** What no commit changes of an unmarked hub. Its row would need all its dates undone. */
+  /** What no commit changes of an unmarked object. Its row would need all its dates undone. */
   record Sketch(long id, Rank rank, long support) {}
 
   /**

@@ -30,6 +30,9 @@ public final class JudgeService {
   /** A scan also ends after so many pages for each event that would be enough. */
   private static final int PAGES_AN_EVENT = 4;
 
+  /** About three seconds. */
+  private static final long FAR_AHEAD_TIDS = 3_000_000;
+
   private final Replica replica;
   private final Index index;
   private final BooleanSupplier orphansInUse;
@@ -155,7 +158,7 @@ public final class JudgeService {
     List<JudgeCalls.Sketch> sketches = new ArrayList<>();
     for (long id : request.glanced().toArray()) {
       Row row = reading.stored(id);
-      if (row != null && isBusyHub(row, request.after()) && !reading.isMarked(row)) {
+      if (row != null && isDear(row, request) && !reading.isMarked(row)) {
         sketches.add(new JudgeCalls.Sketch(id, row.rank(), row.hints().support()));
         whole.remove(id);
       } else if (row != null) {
@@ -165,8 +168,10 @@ public final class JudgeService {
     return new JudgeCalls.DatedRows(rows(whole, request.view(), request.after(), read), sketches);
   }
 
-  private static boolean isBusyHub(Row row, long after) {
-    return row.used() > after && !row.referrers().isWhole();
+  /** Whether it may have many dates to undo. */
+  private static boolean isDear(Row row, JudgeCalls.GetRows request) {
+    return row.used() > request.view().lens().asOf() + FAR_AHEAD_TIDS
+        || (row.used() > request.after() && !row.referrers().isWhole());
   }
 
   private List<JudgeCalls.DatedRow> rows(

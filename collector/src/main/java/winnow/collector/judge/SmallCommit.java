@@ -172,7 +172,7 @@ final class SmallCommit {
     marked.removeIf(id -> !graph.isMarked(id) || graph.of(id).mark() == graph.tid());
     LongList linkers = new LongArrayList();
     marked.forEach(id -> linkers.addElements(linkers.size(), graph.referrerChange(id).added()));
-    graph.fetch(linkers);
+    graph.glanceAt(linkers);
     marked.removeIf(
         id -> LongList.of(graph.referrerChange(id).added()).longStream().allMatch(graph::isMarked));
     return marked;

@@ -131,6 +131,7 @@ final class WayUp {
         cutShort = true;
       }
 
+      graph.fetchMissing(LongArrayList.toList(front.stream().mapToLong(step -> step.id)));
       front.forEach(Step::listReferrers);
       List<Step> asked = take(front, 1, unfinished);
       if (asked.isEmpty()) {
@@ -188,7 +189,7 @@ final class WayUp {
   private List<Step> visit(List<Step> asked) {
     LongList ids = new LongArrayList(asked.size());
     asked.forEach(step -> ids.add(step.id));
-    graph.fetch(ids);
+    graph.glanceAt(ids);
     List<Step> front = new ArrayList<>();
     for (Step step : asked) {
       if (!visited.containsKey(step.id) && !ignored.test(step.id)) {

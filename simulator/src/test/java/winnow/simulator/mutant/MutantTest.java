@@ -100,7 +100,10 @@ class MutantTest {
       Method story = ReflectionSupport.findMethod(stories, told.story()).orElseThrow();
 
       assertThatThrownBy(
-              () -> ReflectionSupport.invokeMethod(story, ReflectionSupport.newInstance(stories)))
+              () -> ReflectionSupport.invokeMethod(story, ReflectionSupport.newInstance(stories)),
+              "%s, without %s",
+              told.story(),
+              told.mutant())
           .isInstanceOf(AssertionError.class)
           .hasMessageContaining(told.symptom())
           .satisfies(

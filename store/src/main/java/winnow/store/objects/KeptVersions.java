@@ -1,6 +1,7 @@
 package winnow.store.objects;
 
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.function.ObjLongConsumer;
 import winnow.model.IdSet;
 import winnow.model.log.Keeping;
@@ -41,6 +42,11 @@ public final class KeptVersions {
   /** Those that were replaced at this TID or later wait for the next review. */
   private long unreviewedFrom;
 
+  /** The ledger has been asked about all that were replaced before this TID. */
+  private long unaskedFrom;
+
+  private boolean seeking;
+
   /** On the log's clock: no version has waited for a review since before this. */
   private long reviewedThroughMs;
 
@@ -56,6 +62,7 @@ public final class KeptVersions {
     queue = new VersionQueue(replica.rows(), Kinds.KEPT);
     reviewedUnder = replica.time().keeping();
     unreviewedFrom = queue.oldest();
+    unaskedFrom = unreviewedFrom;
   }
 
   void start() {
@@ -79,6 +86,7 @@ public final class KeptVersions {
       wakeup.signal();
     }
     queue.add(version);
+    unaskedFrom = Math.min(unaskedFrom, version.tid());
     unreviewedFrom = Math.min(unreviewedFrom, version.tid());
   }
 
@@ -107,6 +115,7 @@ public final class KeptVersions {
         sawReclaims && time.clockMs() - soughtReclaimedMs >= SEEK_RECLAIMED_EVERY_MS;
     if (seeksReclaimed) {
       sawReclaims = false;
+      seeking = true;
       soughtReclaimedMs = time.clockMs();
     }
     if (seeksReclaimed || time.keeping().askedHash() != reviewedUnder.askedHash()) {
@@ -123,26 +132,37 @@ public final class KeptVersions {
     long tid = unreviewedFrom;
     unreviewedFrom = VersionQueue.NONE;
     reviewing = tid != VersionQueue.NONE;
+    long askFrom = unaskedFrom;
+    unaskedFrom = VersionQueue.NONE;
+    // Every copy would otherwise have the ledger read its whole history, at each reclaim.
+    LongPredicate stillKept = commit -> commit < askFrom && reviewedUnder.keepsDetachesAt(commit);
     try {
       for (long id = 0; tid != VersionQueue.NONE; ) {
         replica.paceBriefly(replica.time().clockMs() - reviewedThroughMs);
         List<Replaced> some = queue.list(tid, id, VersionQueue.NONE - 1, versionsASlice);
-        freeUnwanted(some);
+        freeUnwanted(some, stillKept);
         tid = some.size() < versionsASlice ? VersionQueue.NONE : some.getLast().tid();
         id = some.isEmpty() ? 0 : some.getLast().id() + 1;
+        if (!seeking && stillKept.test(tid)) {
+          tid = askFrom;
+          id = 0;
+        }
       }
       reviewedThroughMs = startMs;
+      seeking = false;
     } catch (Unavailable _) {
       unreviewedFrom = Math.min(unreviewedFrom, tid);
+      unaskedFrom = Math.min(unaskedFrom, Math.max(askFrom, tid));
     }
     reviewing = false;
   }
 
-  private void freeUnwanted(List<Replaced> versions) {
+  private void freeUnwanted(List<Replaced> versions, LongPredicate stillKept) {
     long[] inDoubt =
         versions.stream()
             .mapToLong(Replaced::tid)
             .filter(replica.time().keeping()::mayKeep)
+            .filter(stillKept.negate())
             .distinct()
             .toArray();
     IdSet kept =
@@ -153,7 +173,8 @@ public final class KeptVersions {
         versions.stream()
             .filter(
                 version ->
-                    !kept.contains(version.tid()) || replica.reclaimed().contains(version.id()))
+                    (!stillKept.test(version.tid()) && !kept.contains(version.tid()))
+                        || replica.reclaimed().contains(version.id()))
             .toList();
     if (!unwanted.isEmpty()) {
       if (RowRoom.forFreeing(replica) <= 0) {
