@@ -11,7 +11,7 @@ relay   192.0.2.4
 gateway 192.0.2.5
 storage 192.0.2.6
 storage 192.0.2.7
-storage 192.0.2.8
+storage 192.0.2.8 2
 client  192.0.2.9
 END
 printf 'cores = 2\nmemory-mib = 1024\n' >run/node.conf

@@ -59,7 +59,7 @@ final class CommitBatch {
 
   /** Its rows, as a share of those at which it stops rehearsing. */
   double fullness() {
-    return (double) rows.weight() / context.limits().quickRows();
+    return (double) rows.weight() / mostRehearsed();
   }
 
   boolean orphansInUse() {
@@ -117,8 +117,16 @@ final class CommitBatch {
     }
   }
 
-  private boolean holdsMoreThan(int quickSearches) {
-    return rows.weight() > (long) quickSearches * context.limits().quickRows();
+  private boolean holdsMoreThan(int times) {
+    return rows.weight() > times * mostRehearsed();
+  }
+
+  /**
+   * With many partitions, most of a batch's time is for its calls, however few rows each brings.
+   */
+  private long mostRehearsed() {
+    return (context.replica().partitions() > Stride.FEW_PARTITIONS ? 2L : 1L)
+        * context.limits().quickRows();
   }
 
   private JudgeRecord.Verdict verdict(long name) {

@@ -111,6 +111,11 @@ final class GraphAt {
     fetch(ids);
   }
 
+  void glanceAtMissing(LongList ids) {
+    ids.removeIf(rows::hasOrSketches);
+    glanceAt(ids);
+  }
+
   CollectorTuning limits() {
     return limits;
   }

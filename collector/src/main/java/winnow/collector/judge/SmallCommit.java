@@ -112,7 +112,7 @@ final class SmallCommit {
         unseated.add(id);
       }
     }
-    graph.fetchMissing(supports);
+    graph.glanceAtMissing(supports);
     held.removeIf(this::isSeated);
     unseated.addAll(held);
     return unseated;

@@ -10,7 +10,7 @@ final class Stride {
   private static final double GROWTH = 1.1;
 
   /** Each partition bounds only its own list, so with more a blind guess lists far too much. */
-  private static final int FEW_PARTITIONS = 64;
+  static final int FEW_PARTITIONS = 64;
 
   /** A TID is about a microsecond. */
   private static final double SHORT_GUESS = 500_000;

@@ -19,7 +19,9 @@ import winnow.ledger.CommitCalls;
 import winnow.model.Role;
 import winnow.model.log.JudgeRecord;
 import winnow.model.message.Api;
+import winnow.model.message.LedgerCalls;
 import winnow.model.message.Order;
+import winnow.model.message.UndoCalls;
 import winnow.simulator.cluster.Node;
 import winnow.simulator.oracle.Life;
 import winnow.world.MemoryDisk;
@@ -304,6 +306,43 @@ class UndoStoriesTest {
     story.world.runFor(20_000);
 
     assertThat(isOnDisk(original)).as("what the approved commit replaced").isFalse();
+  }
+
+  @Test
+  void theLedgerIsNotAskedAgainAboutWhatALateJudgeStillKeeps() {
+    story.order(new Order.SetSweepLimit(10));
+    story.world.wires().drop(message -> isVerdict(message.request()));
+    long first = story.unlink(parent, folder[1]);
+    story.world.runFor(60_000);
+    long last = story.unlink(parent, folder[2]);
+    story.world.runFor(LONG_MS);
+    List<Long> asked = new ArrayList<>();
+    story
+        .world
+        .wires()
+        .watch(
+            message -> {
+              if (message.request() instanceof UndoCalls.GetKept request) {
+                Arrays.stream(request.tids()).forEach(asked::add);
+              }
+            });
+
+    story
+        .world
+        .wires()
+        .drop(
+            message ->
+                isVerdict(message.request())
+                    && story.oracle.verdicts().judged().through() >= first);
+    story.world.runFor(60_000);
+
+    assertThat(story.present(folder[1], folder[2])).containsExactly(folder[2]);
+    assertThat(asked).doesNotContain(last);
+  }
+
+  private static boolean isVerdict(Object request) {
+    return request instanceof LedgerCalls.Submit submit
+        && submit.record() instanceof JudgeRecord.Verdict;
   }
 
   @Test
