@@ -8,3 +8,31 @@ One machine cannot answer these: it holds 30 nodes at most, its nodes are equall
    a 50M burst among 200M ready? Do parked releases and pacing by harm bring the space back sooner than the 263 s that the purge took?
 2. **1,000 nodes.** Does the bootstrap end, which it did not on 749 machines? Do the hub, the race and a burst with kills pass their check, and does a rack that is cut off come back?
    Does the ledger's CPU for a commit stay within 1.5 times that of the first run?
+
+## 64 machines: a run that did not reach its burst
+
+64 one-core machines with 256 partitions, 3 ledger members with 8 cores, 3 gateways with 4, 4 relays with 2, and a client. The window was 180 s.
+The import took 250 s and its bootstrap 384 s. The editorial load had a p50 of 24 ms and a p99 of 55, and the hub 1.19 times that. Then things broke, and we kept the cluster
+to try repairs on its collectors, by replacing their jar. It is 75 machines for 42 minutes, and gave no figure for a burst.
+
+| what we saw | cause | now |
+| --- | --- | --- |
+| The bootstrap's mark began again ten times | Every id that crosses partitions went through the coordinator, which was then too busy to report. Its deputy took over, and each one's mark wiped the other's at the stores. A failed mark's other partitions also went on | A store keeps the mark of the later coordinator. One failure ends a whole mark. Large shares go from store to store |
+| No commits for 90 s in the race | The benchmark's fault: with a long window, all the library's documents were waiting to be linked again | The hub and the race have a window of 30 s |
+| The judge managed about 2,000 commits/s, so commits were slowed to a tenth | Each of its rounds waited for the slowest of 64 machines, one of which was saturated. Hubs' dates were undone in every batch | Laggards are asked at a second copy. Sketches, below |
+| After its collector restarted, the judge never gave another verdict | Its first batch had no bound but each partition's own, so it listed 256,000 events. A call timed out, and it began in the same way again | The stride outlives a failure, halves after one, and starts short on many partitions |
+| With that mended, every batch still timed out | See below | |
+| At the judge's first verdicts after that, commits stopped for 90 s, with four elections | The judge was behind its window, so stores kept versions for undo. At each verdict, and each reclaim, all 768 copies asked the leader again about all of those | A store asks once about each version |
+| 17 of 21 explanations were `UNDECIDED` | They gave up on a verdict after 0.5 s, and did not look again after their walk | They look again |
+
+**Undoing a hub's dates.** The judge reads a row as it was at its batch, by undoing all later changes. A shared asset had hundreds of thousands in a backlog of 3M commits.
+Three guesses followed each other, and each was tried on the cluster:
+
+1. The kept sum of those changes was thrown away if over one step's worth of new ones had come since its last use. That was true, and is mended, but changed nothing here.
+2. The assets share a block of ids, so one partition needed more than its 4 MiB for sums. With 100 MiB, verdicts came after 45 s of filling. That only moves the limit, and was dropped.
+3. The judge hardly ever needs those changes. Of an orphan's referents, and of a new parent, it wants the support, the rank and the mark, which no commit alters. So for a hub, or any row that is far ahead, a copy sends only
+   that **sketch**. The row is fetched if the object turns out to matter. With the 4 MiB, batches of about 5,000 commits then took 1.5 to 5 s. Most of that was one round that still fetched whole rows of folders, which now takes sketches too.
+
+The first version of sketches took a sketched row for a purged one, and stopped all three copies that could judge. The judge's own stories have no hub, and passed.
+
+A batch still makes some 2,000 calls, since each round asks most partitions. One call for each node would cut that by four on this fleet. It was not built. Batches are twice as large on many partitions instead.
