@@ -33,6 +33,10 @@ public final class StoreWitness {
     final Calls.Run run;
     final IdBits seen = new IdBits();
     final IdSet todo = new IdSet();
+
+/** These wait for the next step, since one under way uses the other sets off the loop. */
+final IdSet offered = new IdSet();
+
     final Outbound outbound;
     final long memory;
     long step = -1;
@@ -138,8 +142,7 @@ public final class StoreWitness {
   }
 
   private Request.Done accept(Calls.Offer offer) {
-    Marking marking = marking(offer.run());
-    offer.referenced().forEach(id -> reach(marking, id));
+    marking(offer.run()).offered.addAll(offer.referenced());
     return new Request.Done();
   }
 
@@ -165,6 +168,7 @@ public final class StoreWitness {
     var slices = slices(marking.run.asOf());
     IdBits elsewhere = new IdBits();
     IdSet missing = new IdSet();
+    marking.offered.take(Integer.MAX_VALUE).forEach(id -> reach(marking, id));
     request.referenced().forEach(id -> reach(marking, id));
     IdSet seeds = IdBits.of(request.seeds()).without(marking.seen);
     if (!seeds.isEmpty()) {
