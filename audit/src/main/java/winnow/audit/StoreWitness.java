@@ -34,8 +34,8 @@ public final class StoreWitness {
     final IdBits seen = new IdBits();
     final IdSet todo = new IdSet();
 
-/** These wait for the next step, since one under way uses the other sets off the loop. */
-final IdSet offered = new IdSet();
+    /** These wait for the next step, since one under way uses the other sets off the loop. */
+    final IdSet offered = new IdSet();
 
     final Outbound outbound;
     final long memory;

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import winnow.collector.rebuild.GraphSender.Receiver;
-import winnow.model.Role;
 import winnow.model.message.BuildCalls;
 import winnow.replica.Cluster;
 import winnow.runtime.Promise;
@@ -40,15 +39,13 @@ final class Briefings {
         few ? List.copyOf(receivers) : List.of());
   }
 
-  /** In a fiber: gives the list to a copy, which is most likely the one that is asked next. */
-  void brief(int partition) {
+  /** In a fiber: gives the list to the copy. */
+  void brief(SourceCopy source) {
+    int partition = source.partition();
     Promise<Boolean> ended = new Promise<>();
     last.set(partition % last.size(), ended).await();
     try {
-      cluster.askCopy(
-          Role.STORE,
-          new GraphSender.Brief(partition, List.copyOf(receivers)),
-          IndexRebuild.SLICE_TIMEOUT_MS);
+      source.ask(new GraphSender.Brief(partition, List.copyOf(receivers)));
     } finally {
       ended.complete(true);
     }

@@ -6,7 +6,9 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import winnow.collector.rebuild.GraphSender.Receiver;
 import winnow.model.message.Request;
@@ -58,12 +60,17 @@ record Fanout(Loop loop, Network network, int callsAtOnce) {
       List<Receiver> receivers, int source, long next, Map<Integer, byte[]> parts) {
     List<Receiver> wanted = new ArrayList<>(receivers);
     wanted.removeIf(receiver -> !parts.containsKey(receiver.partition()));
-    // Each store starts at another place, or all would call the same few collectors at once.
-    int partitions = (int) receivers.stream().map(Receiver::partition).distinct().count();
-    Collections.rotate(wanted, -source * wanted.size() / Math.max(1, partitions));
+    // The calls to one node go together, so that they share packets.
+    List<List<Receiver>> byNode =
+        new ArrayList<>(
+            wanted.stream()
+                .collect(
+                    Collectors.groupingBy(Receiver::address, TreeMap::new, Collectors.toList()))
+                .values());
+    // Each store has its own order, or all would call the same few collectors at once.
+    Collections.shuffle(byNode, loop.random());
     List<Receiver> failed = new ArrayList<>();
-    forEach(
-        wanted,
+    Consumer<Receiver> give =
         receiver -> {
           try {
             askUntilDone(
@@ -77,7 +84,9 @@ record Fanout(Loop loop, Network network, int callsAtOnce) {
           } catch (Unavailable e) {
             failed.add(receiver);
           }
-        });
+        };
+    int nodesAtOnce = Math.max(1, callsAtOnce * byNode.size() / Math.max(1, wanted.size()));
+    forEach(byNode, nodesAtOnce, node -> forEach(node, give));
     return failed;
   }
 

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.LongFunction;
@@ -42,6 +43,12 @@ public final class GraphSender {
   /** A part is held once by itself, and once in the message to each copy. */
   private static final int COPIES_IN_FLIGHT = 4;
 
+  private static final int LEAST_REFS_A_PART = 1_024;
+
+  /** Packed, so many still fit a slice's memory. */
+  private static final long MOST_REFS = 4L * View.SCAN_REFS;
+
+  private static final long GATHER_MS = 15_000;
   private static final long FORGET_MS = 60_000;
 
   /** An index copy that is being built. */
@@ -124,12 +131,18 @@ public final class GraphSender {
     long endMs = askedAtMs + PATIENCE_MS;
     Slices<StoreView, StoreView.Header> slices =
         new Slices<>(replica, checkpoint -> view.apply(checkpoint).asOf(request.base()));
-    return slices.holding(
-        SLICE_BYTES,
-        own ->
-            replica.loop().millis() < endMs
-                ? sendSlice(request, receivers, own)
-                : new Sent(request.from(), new long[replica.partitions()], List.of(), false));
+    Sent sent =
+        slices.holding(
+            SLICE_BYTES,
+            own ->
+                replica.loop().millis() < endMs
+                    ? sendSlice(request, receivers, own)
+                    : new Sent(request.from(), new long[replica.partitions()], List.of(), false));
+    if (request.receivers().isEmpty() && briefed.isEmpty() && sent.next() != Slices.END) {
+      brief(new Brief(request.partition(), receivers));
+    }
+    askedAtMs = replica.loop().millis();
+    return sent;
   }
 
   private Sent sendSlice(
@@ -141,19 +154,27 @@ public final class GraphSender {
     IntFunction<BuildPart.Packer> newShare = _ -> new BuildPart.Packer(limits);
     LongFunction<BuildPart.Packer> shareOf =
         id -> shares.computeIfAbsent(Ids.partition(id, partitions), newShare);
-    long next =
-        own.scan(
-            request.marker(),
-            request.from(),
-            header -> {
-              long[] referents = header.referents();
-              refs.add(referents.length);
-              shareOf.apply(header.id()).addObject(header.id(), header.size(), referents);
-              for (long referent : referents) {
-                shareOf.apply(referent).addEdge(referent, header.id());
-              }
-            },
-            () -> refs.sum() < View.SCAN_REFS);
+    Consumer<StoreView.Header> pack =
+        header -> {
+          long[] referents = header.referents();
+          refs.add(1 + referents.length);
+          shareOf.apply(header.id()).addObject(header.id(), header.size(), referents);
+          for (long referent : referents) {
+            shareOf.apply(referent).addEdge(referent, header.id());
+          }
+        };
+    // Each slice costs a call to every receiver, so with many it must be long.
+    long leastRefs =
+        Math.min(
+            (long) LEAST_REFS_A_PART * Math.max(0, partitions - limits.sweeping().buildCalls()),
+            MOST_REFS);
+    long endMs = replica.loop().millis() + GATHER_MS;
+    long next = request.from();
+    do {
+      next =
+          own.scan(
+              request.marker(), next, pack, () -> refs.sum() < Math.max(leastRefs, View.SCAN_REFS));
+    } while (next != Slices.END && refs.sum() < leastRefs && replica.loop().millis() < endMs);
     long[] sums = new long[partitions];
     Map<Integer, byte[]> parts = new HashMap<>();
     replica

@@ -292,12 +292,11 @@ public final class IndexRebuild {
   }
 
   private boolean sendGraph(int partition) {
+    SourceCopy source = new SourceCopy(fanout, cluster, partition);
     while (next[partition] != Slices.END && isSending()) {
-      GraphSender.Sent sent =
-          cluster.askCopy(
-              Role.STORE, briefings.request(partition, build, next[partition]), SLICE_TIMEOUT_MS);
+      GraphSender.Sent sent = source.ask(briefings.request(partition, build, next[partition]));
       if (sent.needsBriefing()) {
-        briefings.brief(partition);
+        briefings.brief(source);
       } else {
         noteSent(partition, sent.next(), sent.sums(), sent.failed());
       }
