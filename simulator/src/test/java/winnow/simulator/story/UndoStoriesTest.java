@@ -407,12 +407,12 @@ class UndoStoriesTest {
   @Test
   void norDoesOneThatArrivesWithTheDetach() {
     story.order(new Order.Pause("accident"));
-    for (int lateMs = 0; lateMs < 24; lateMs++) {
+    for (int round = 0; round < 120; round++) {
       long id = folder[5];
       story.unlink(parent, id);
       Order.Ticket ticket = ticket();
       story.link(ROOT, id);
-      long heldMs = lateMs;
+      long heldMs = round % 24;
       story
           .world
           .wires()
