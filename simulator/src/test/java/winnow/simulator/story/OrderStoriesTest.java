@@ -51,8 +51,10 @@ class OrderStoriesTest {
     Node frozen = story.fleet.nodes(Role.GATEWAY).getFirst();
     Promise<Optional<Throwable>> late = freezeWith(frozen, hold);
     story.world.runFor(4_000);
-    story.order(hold);
-    story.order(new Order.ReleaseHold("job"));
+    Database other = story.fleet.nodes(Role.GATEWAY).getLast().lanes().getFirst();
+    for (Order order : List.of(hold, new Order.ReleaseHold("job"))) {
+      story.world.call(other.loop(), () -> other.order(Optional.of(other.newTicket()), order));
+    }
     story.world.runFor(10_000); // Or a slow first call would date the order before the release.
 
     frozen.machine().resume();
