@@ -144,6 +144,15 @@ public final class IdSet {
     return taken;
   }
 
+  /** Removes and returns the ids up to and including {@code last}. */
+  public IdSet takeThrough(long last) {
+    long count = 0;
+    for (Words.Cursor own = cursor(); own.isValid() && own.word() <= last >>> 6; own.advance()) {
+      count += Long.bitCount(own.word() < last >>> 6 ? own.mask() : own.mask() & -1L >>> ~last);
+    }
+    return take(Math.toIntExact(count));
+  }
+
   /** The lowest id at or above {@code from}, or -1. */
   public long next(long from) {
     Words.Cursor cursor = cursor();

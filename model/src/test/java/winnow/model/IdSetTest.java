@@ -60,6 +60,11 @@ class IdSetTest {
     left.forEach(rest::remove);
     assertThat(rest.isEmpty()).isTrue();
 
+    for (long last : new long[] {0, 63, 64, a.last() / 2, a.last() - 1, Long.MAX_VALUE}) {
+      long through = Math.max(0, last);
+      assertThat(a.copy().takeThrough(through).toArray())
+          .containsExactly(array(left.stream().filter(id -> id <= through)));
+    }
     assertThat(a.take(150).toArray()).containsExactly(array(left.stream().limit(150)));
     assertThat(a.toArray()).containsExactly(array(left.stream().skip(150)));
   }

@@ -58,6 +58,11 @@ final class Block {
     return id > boundBefore && id <= bound;
   }
 
+  /** How many rows it had when it was last written whole. */
+  int storedRows() {
+    return base.count();
+  }
+
   int changes() {
     return changedIds.size();
   }

@@ -100,8 +100,18 @@ public final class Index {
         new ReleaseParking(
             replica, parked, rows, marks, List.of(dead, released), limits.purgeIds());
     ahead = new IndexAhead(replica, rows, this);
+    Compaction compaction = new Compaction(replica, census, limits);
     new RowRemoval(
-            replica, dead, released, parking, ahead, census, this::purge, departures::batchEnded)
+            replica,
+            rows,
+            dead,
+            released,
+            parking,
+            ahead,
+            census,
+            compaction,
+            this::purged,
+            departures::batchEnded)
         .start();
   }
 
@@ -448,16 +458,13 @@ public final class Index {
     return dueTimes.dueMs(dues.getMin(), replica.time().clockMs());
   }
 
-  private void purge(long id) {
-    Row row = rows.remove(id);
-    if (row != null) {
-      Mark mark = marks.of(row);
-      departures.purged(id, marks.knownCommit(mark.commit()), mark.top() == id);
-      marks.purged(row);
-      referents.clear(id, row.referents());
-      referrers.clear(id, row.referrers());
-      census.rowRemoved();
-    }
+  private void purged(Row row) {
+    Mark mark = marks.of(row);
+    departures.purged(row.id(), marks.knownCommit(mark.commit()), mark.top() == row.id());
+    marks.purged(row.id(), mark);
+    referents.clear(row.id(), row.referents());
+    referrers.clear(row.id(), row.referrers());
+    census.rowRemoved();
   }
 
   private boolean mayBeQueued(long id) {

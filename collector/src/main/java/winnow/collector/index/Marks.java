@@ -190,10 +190,9 @@ public final class Marks {
     }
   }
 
-  void purged(Row row) {
-    Mark mark = of(row);
+  void purged(long id, Mark mark) {
     if (!mark.isNone()) {
-      trash.remove(row.id(), mark, false, stored);
+      trash.remove(id, mark, false, stored);
     }
   }
 

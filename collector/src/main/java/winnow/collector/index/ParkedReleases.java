@@ -54,6 +54,9 @@ final class ParkedReleases {
 
   private long references;
 
+  /** The survivors of the last backlog whose rows have not been read since. */
+  private IdSet untaken = new IdSet();
+
   ParkedReleases(Rows stored, Counters counters, SpareMemory spare) {
     this.stored = stored;
     gauge = new Gauge(counters, "index_parked_releases");
@@ -97,15 +100,21 @@ final class ParkedReleases {
       return LongArrays.EMPTY_ARRAY;
     }
     survivors.remove(survivor);
+    untaken.remove(survivor);
     return taken;
   }
 
   Backlog backlog() {
+    untaken = survivors.copy();
     return new Backlog(survivors.copy(), records.toLongArray());
   }
 
-  /** Drops the records of the last backlog, all of whose survivors have been taken since. */
+  /**
+   * Drops the records of the last backlog, once a pass has read all its survivors' rows. Those that
+   * were never taken have no row.
+   */
   void forget(Backlog written) {
+    untaken.copy().forEach(this::take);
     for (int i = 0; i < written.records().length; i++) {
       stored.delete(Keys.of(KIND, written.records()[i]));
       count(-sizes.getLong(i));

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongPredicate;
+import winnow.collector.reading.Records;
 import winnow.gate.OpenSet;
 import winnow.model.IdSet;
 import winnow.model.log.CollectorRecord.Released;
@@ -14,8 +15,11 @@ import winnow.replica.Replica;
  * come from a set of which this copy has many rows to remove.
  */
 public final class ReleaseParking {
-  /** A large set's releases are taken to have ended once none has come for so long. */
-  private static final long QUIET_MS = 2_000;
+  /**
+   * A large set's releases are taken to have ended once none has come in so many of the times for
+   * which records gather. A sender pauses for two.
+   */
+  private static final int QUIET_GATHERINGS = 5;
 
   /** The removal of dead rows waits no longer than this for them to end. */
   private static final long LONGEST_WAIT_MS = 60_000;
@@ -82,7 +86,8 @@ public final class ReleaseParking {
   /** Whether the removal of dead rows should wait, because more releases are likely to come. */
   boolean expectsMore() {
     long nowMs = replica.loop().millis();
-    arriving &= nowMs - lastArrivalMs < QUIET_MS && nowMs - firstArrivalMs < LONGEST_WAIT_MS;
+    long quietMs = QUIET_GATHERINGS * Records.gatherMs(replica);
+    arriving &= nowMs - lastArrivalMs < quietMs && nowMs - firstArrivalMs < LONGEST_WAIT_MS;
     return arriving;
   }
 
@@ -97,13 +102,6 @@ public final class ReleaseParking {
 
   ParkedReleases parked() {
     return parked;
-  }
-
-  /** Reading a row gives it its parked releases. Those of a purged row are dropped. */
-  void write(long survivor) {
-    if (rows.get(survivor) == null) {
-      var _ = parked.take(survivor);
-    }
   }
 
   private boolean isOfLargeSet(long due) {

@@ -1,14 +1,20 @@
 package winnow.collector.index;
 
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import winnow.collector.index.block.BlockStore;
 import winnow.collector.index.block.PackedRows;
+import winnow.model.IdSet;
 import winnow.replica.Rows;
 import winnow.runtime.Counters;
 import winnow.runtime.KeyValueReader;
@@ -26,6 +32,9 @@ final class RowTable {
 
   private static final int MOST_READ_AHEAD = 64;
 
+  /** A pass keeps its streak while commits miss up to so many other blocks. */
+  private static final int MOST_STREAKS = 32;
+
   /** The cache has this much for each block that is read ahead, which is over twice the largest. */
   private static final int BYTES_A_ROW_AHEAD = 128;
 
@@ -40,11 +49,11 @@ final class RowTable {
   private final LongAdder blocksWritten;
   private long cachedBytes;
   private long extraBytes;
+  private long rewrittenBytes;
 
-  /** The bound of the last block that was read for a row, and how many were read in a row. */
-  private long lastRead = -1;
+  /** By the bound at which a recent read ended, how many blocks had been read in order. */
+  private final Long2IntLinkedOpenHashMap streaks = new Long2IntLinkedOpenHashMap();
 
-  private int streak;
   private @Nullable Block open;
 
   /**
@@ -124,6 +133,46 @@ final class RowTable {
     return (block == null ? new Block(store, store.read(bound)) : block).row(id);
   }
 
+  /**
+   * Takes the ids of one block out of {@code ids}, from the lowest on. It removes the rows of those
+   * that are {@code dead}, and updates the others. Returns the block's bound.
+   *
+   * @param removed gets each removed row as it was stored, and must not use this table
+   */
+  long purgeBlock(IdSet ids, IdSet dead, Consumer<Row> removed) {
+    Block block = blockOf(ids.next(0));
+    long[] own = ids.takeThrough(block.bound()).toArray();
+    if ((long) own.length * limits.deltaShare() >= block.storedRows()) {
+      forget(block);
+      replace(block, block.takeRows().edit(own, rows -> purged(rows, dead, removed)));
+      blocksWritten.increment();
+      return block.bound();
+    }
+    for (long id : own) {
+      if (dead.contains(id)) {
+        Optional.ofNullable(remove(id)).ifPresent(removed);
+      } else {
+        var _ = get(id);
+      }
+    }
+    return block.bound();
+  }
+
+  /** The new body of the row at which the packed rows stand, which is empty if it is dead. */
+  private byte[] purged(PackedRows rows, IdSet dead, Consumer<Row> removed) {
+    Row row = Objects.requireNonNull(Block.current(rows));
+    if (dead.contains(row.id())) {
+      removed.accept(row);
+      return ByteArrays.EMPTY_ARRAY;
+    }
+    return Objects.requireNonNullElse(update.apply(row), row).encode();
+  }
+
+  /** The size of all the blocks that it has written anew. */
+  long rewrittenBytes() {
+    return rewrittenBytes;
+  }
+
   /** Lets the cache be larger than usual by so much. */
   void setExtraBytes(long bytes) {
     extraBytes = bytes;
@@ -173,20 +222,24 @@ final class RowTable {
   private void readAheadIfInOrder(long bound) {
     long before = store.boundBefore(bound);
     for (int skipped = 0;
-        before > lastRead && skipped < streak && cache.containsKey(before);
+        skipped < LEAST_STREAK && !streaks.containsKey(before) && cache.containsKey(before);
         skipped++) {
       before = store.boundBefore(before);
     }
-    streak = before <= lastRead && lastRead < bound ? Math.min(streak + 1, mostAhead) : 0;
-    lastRead = bound;
+    int streak = Math.min(streaks.remove(before) + 1, mostAhead);
+    long last = bound;
     if (streak >= LEAST_STREAK) {
       for (BlockStore.Stored ahead : store.readFrom(bound, streak)) {
-        lastRead = ahead.bound();
-        if (cache.getAndMoveToLast(lastRead) == null) {
+        last = ahead.bound();
+        if (cache.getAndMoveToLast(last) == null) {
           hold(ahead);
         }
       }
       streak *= 2;
+    }
+    streaks.putAndMoveToLast(last, streak);
+    if (streaks.size() > MOST_STREAKS) {
+      streaks.removeFirstInt();
     }
   }
 
@@ -214,15 +267,15 @@ final class RowTable {
     cachedBytes += block.weight();
     blocksWritten.increment();
     if (block.hasChangedBy(limits.deltaShare())) {
-      rewrite(block);
+      forget(block);
+      replace(block, block.takeRows());
     } else {
       block.storeDelta();
     }
   }
 
-  private void rewrite(Block block) {
-    forget(block);
-    PackedRows rows = block.takeRows();
+  /** Stores the rows of a block that has left the cache. */
+  private void replace(Block block, PackedRows rows) {
     long bound = block.bound();
     boolean first = block.boundBefore() < 0;
     if (store.isTooSmall(rows) && !(first && bound == BlockStore.LAST)) {
@@ -233,5 +286,6 @@ final class RowTable {
       bound = Math.max(bound, neighbour.bound());
     }
     store.putBase(bound, rows);
+    rewrittenBytes += rows.bytes().length;
   }
 }

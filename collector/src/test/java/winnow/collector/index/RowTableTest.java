@@ -3,6 +3,7 @@ package winnow.collector.index;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -12,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import winnow.collector.index.trash.Mark;
+import winnow.model.IdSet;
 import winnow.model.Rank;
 import winnow.runtime.Counters;
 
@@ -52,6 +54,20 @@ class RowTableTest {
           uses.remove(id);
         }
       }
+      if (tid % 20 == 0) {
+        IdSet ids = new IdSet();
+        random.longs(random.nextInt(600), first, first + 900).forEach(id -> ids.add(id * stride));
+        IdSet dead =
+            IdSet.of(LongStream.of(ids.toArray()).filter(_ -> random.nextInt(9) > 0).toArray());
+        Map<Long, Long> expected = new TreeMap<>(uses);
+        expected.keySet().removeIf(id -> !dead.contains(id));
+        Map<Long, Long> removed = new TreeMap<>();
+        while (!ids.isEmpty()) {
+          table.purgeBlock(ids, dead, row -> removed.put(row.id(), row.used()));
+        }
+        assertThat(removed).isEqualTo(expected);
+        uses.keySet().removeAll(removed.keySet());
+      }
       if (tid % 200 == 0) {
         table.flush();
         assertThat(flushed(0)).isEqualTo(uses);
@@ -89,6 +105,21 @@ class RowTableTest {
       from = table.idsOfBlock(from, _ -> {});
     }
     assertThat(read.sum()).isBetween(7L, 12L);
+  }
+
+  @Test
+  void aPassReadsAheadAlthoughOtherRowsAreReadInBetween() {
+    filled();
+    Counters counters = new Counters();
+    var table = new RowTable(stored, CollectorTuning.STANDARD, counters, _ -> null);
+
+    long from = 0;
+    for (int block = 0; block < 6; block++) {
+      from = table.idsOfBlock(from, _ -> {});
+      table.get((IDS - 1_000L * block) * FAR);
+    }
+
+    assertThat(counters.get("index_blocks_read").sum()).isGreaterThan(12);
   }
 
   @Test

@@ -98,8 +98,9 @@ final class Rocks implements AutoCloseable {
   private void boundSpace() {
     options
         .setCompressionType(CompressionType.LZ4_COMPRESSION)
-        .setTargetFileSizeBase(16 * MIB)
-        .setMaxBytesForLevelBase(64 * MIB)
+        .setTargetFileSizeBase(TableShape.USUAL_FILE_BYTES)
+        .setMaxCompactionBytes(TableShape.FILES_AT_ONCE * TableShape.USUAL_FILE_BYTES)
+        .setMaxBytesForLevelBase(TableShape.USUAL_TOP_LEVEL_BYTES)
         .setAllowFAllocate(false)
         // Each table turns them on once it has seen that the disk has room.
         .setDisableAutoCompactions(true)

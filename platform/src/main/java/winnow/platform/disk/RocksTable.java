@@ -14,7 +14,6 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.FlushOptions;
-import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.ReadTier;
@@ -58,7 +57,7 @@ final class RocksTable implements KeyValues {
   private long writes;
 
   /** Empty after a change has failed: RocksDB applies it first, and may then fail to save it. */
-  private Optional<Boolean> compactsByItself = Optional.of(false);
+  private Optional<TableShape> shape = Optional.of(TableShape.AT_REST);
 
   /** Opens or creates the table. A damaged one is refused, and its files are left as they are. */
   RocksTable(Path folder, Options options, Lock compactionTurn, Consumer<RocksTable> onClose) {
@@ -247,15 +246,16 @@ final class RocksTable implements KeyValues {
   void compactWhile(LongPredicate hasRoomToRewrite) {
     try {
       boolean room = hasRoomToRewrite.test(handle.use(LargestCompaction::bytesIn));
-      if (!compactsByItself.equals(Optional.of(room))) {
-        compactsByItself = Optional.empty();
-        var change = MutableColumnFamilyOptions.builder().setDisableAutoCompactions(!room).build();
+      long bytes = handle.use(db -> db.getLongProperty("rocksdb.live-sst-files-size"));
+      TableShape wanted = room ? TableShape.of(Math.max(bytes, logBytes())) : TableShape.AT_REST;
+      if (!shape.equals(Optional.of(wanted))) {
+        shape = Optional.empty();
         handle.use(
             db -> {
-              db.setOptions(change);
+              db.setOptions(wanted.toOptions());
               return true;
             });
-        compactsByItself = Optional.of(room);
+        shape = Optional.of(wanted);
       }
     } catch (Unavailable | Damaged | UncheckedIOException e) {
       // It was closed meanwhile, or the next call tries again.

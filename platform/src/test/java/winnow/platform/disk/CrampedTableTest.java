@@ -94,6 +94,41 @@ class CrampedTableTest {
     }
   }
 
+  @Test
+  void compactingARangeOfASmallTableLeavesMostOfItsFiles() {
+    try (Rocks rocks = new Rocks(256 << 20);
+        RocksTable table = open(rocks)) {
+      table.write(randomRows(0, 5_000));
+      table.compactWhile(_ -> true);
+      table.compact(Keys.of('a'), Keys.after('z'));
+      List<String> before = Folders.list(folder);
+
+      table.write(randomRows(2_000, 2_500));
+      table.compact(Keys.of('r', 2_000), Keys.of('r', 2_500));
+
+      long newBytes =
+          Folders.list(folder).stream()
+              .filter(name -> !before.contains(name))
+              .mapToLong(name -> Folders.allocatedBytes(folder.resolve(name)))
+              .sum();
+      assertThat(newBytes).isLessThan(Folders.allocatedBytes(folder) / 2);
+    }
+  }
+
+  /** Like every save, it also changes a row at each end of the table. */
+  private static List<Change> randomRows(int from, int to) {
+    Random random = new Random(from);
+    List<Change> rows = new ArrayList<>();
+    for (int i = from; i < to; i++) {
+      byte[] row = new byte[4_000];
+      random.nextBytes(row);
+      rows.add(new Change(Keys.of('r', i), row));
+    }
+    rows.add(new Change(Keys.of('a'), new byte[1]));
+    rows.add(new Change(Keys.of('z'), new byte[1]));
+    return rows;
+  }
+
   /** Writes the same row again, into a file of its own. */
   private void flush(RocksTable table, byte[] row) throws InterruptedException {
     table.write(List.of(new Change(Keys.of('r', 1), row)));

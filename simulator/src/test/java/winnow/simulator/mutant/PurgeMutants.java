@@ -7,7 +7,7 @@ import static winnow.simulator.mutant.Edits.swap;
 import java.util.List;
 import winnow.simulator.mutant.ToldMutants.Told;
 
-/** The rules of parked releases. */
+/** The rules of the index's purge. */
 final class PurgeMutants {
   private static final String PARKED = "collector/index/ParkedReleases";
   private static final String UNSEEN = "noReaderAndNoAuditSeesThatTheyAreParked";
@@ -15,6 +15,15 @@ final class PurgeMutants {
 
   static final List<Told> TOLD =
       List.of(
+          new Told(
+              new Mutant(
+                  "compact_by_ranges",
+                  drop(
+                      "collector/index/Compaction",
+                      "first = tryCompact(this::compactRange) ? -1 : first;")),
+              "IndexPurgeStoriesTest",
+              "theIndexIsCompactedAsItsDeadRowsGo",
+              "the most disk use"),
           told(
               "park_large_sets",
               swap(INDEX, "parking.park(tid, references, due)", "references"),

@@ -67,6 +67,21 @@ public final class BlockStore {
     return delta == null ? base : PackedRows.present(base, new PackedRows(delta));
   }
 
+  /** In a fiber: gives back the space of the replaced bases whose bounds lie between two ids. */
+  public static void compactBases(Rows stored, long first, long last) {
+    stored.compact(Keys.of(BASE, first), keyAfter(BASE, last));
+  }
+
+  /** In a fiber: gives back the space of everything else that the index has replaced. */
+  public static void compactAllButBases(Rows stored) {
+    stored.compact(Keys.of(Rows.FIRST_KIND), Keys.of(BASE));
+    stored.compact(Keys.after(BASE), Keys.after('z'));
+  }
+
+  private static byte[] keyAfter(char kind, long bound) {
+    return bound == LAST ? Keys.after(kind) : Keys.of(kind, bound + 1);
+  }
+
   /** What stores a block that is new. */
   private static List<KeyValues.Change> creation(long bound, byte[] base) {
     return List.of(
@@ -114,8 +129,7 @@ public final class BlockStore {
 
   private Long2ObjectMap<byte[]> readAll(char kind, LongList wanted) {
     Long2ObjectMap<byte[]> found = new Long2ObjectOpenHashMap<>();
-    long last = wanted.getLong(wanted.size() - 1);
-    byte[] end = last == LAST ? Keys.after(kind) : Keys.of(kind, last + 1);
+    byte[] end = keyAfter(kind, wanted.getLong(wanted.size() - 1));
     try (KeyValueReader.Scan scan = stored.scan(Keys.of(kind, wanted.getLong(0)), end)) {
       while (scan.next()) {
         found.put(Keys.number(scan.key(), 0), scan.value());

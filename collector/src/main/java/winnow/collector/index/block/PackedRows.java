@@ -1,6 +1,7 @@
 package winnow.collector.index.block;
 
 import java.util.Arrays;
+import java.util.function.Function;
 import winnow.model.codec.Decoder;
 
 /**
@@ -54,6 +55,29 @@ public final class PackedRows {
   /** Like {@link #present}, but it keeps the marks of removed rows. */
   public static PackedRows changes(PackedRows older, PackedRows newer) {
     return older.count == 0 ? newer : merge(older, newer, true);
+  }
+
+  /**
+   * A copy in which the rows of these ascending ids have new bodies. {@code edit} is called at each
+   * of them, and an empty body leaves the row out.
+   */
+  public PackedRows edit(long[] ids, Function<PackedRows, byte[]> edit) {
+    RowPacker out = new RowPacker(bytes.length);
+    int next = 0;
+    for (boolean more = first(); more; more = next()) {
+      while (next < ids.length && ids[next] < id) {
+        next++;
+      }
+      if (next == ids.length || ids[next] != id) {
+        copyTo(out);
+        continue;
+      }
+      byte[] body = edit.apply(this);
+      if (body.length > 0) {
+        out.add(id, used, body);
+      }
+    }
+    return new PackedRows(out.toBytes());
   }
 
   public byte[] bytes() {
