@@ -174,6 +174,8 @@ final class RocksTable implements KeyValues {
 
   @Override
   public void compact(byte[] from, byte[] to) {
+    // A file is smaller than its log, and can be written while another table has the turn.
+    flushRecent(() -> true);
     compactionTurn.lock();
     try {
       compactNow(from, to);
