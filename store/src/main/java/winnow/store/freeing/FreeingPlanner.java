@@ -22,6 +22,8 @@ import winnow.store.segments.Ranges;
 public final class FreeingPlanner {
   private static final long SPARES_POLL_MS = 1_000;
   private static final int IDS_A_MS_OF_REST = 10;
+  private static final int SLACK_FACTOR = 6;
+  private static final long QUARTER_SHARE_MS = 360_000;
 
   private final Replica replica;
   private final Contents contents;
@@ -147,7 +149,7 @@ public final class FreeingPlanner {
     RowsAhead ahead = contents.headers().ahead(step);
     for (int next = 0; next < ids.length; ) {
       ahead.reach(ids[next]);
-      Slice slice = Slice.await(replica, plan.dueMs(), tuning.purging().pagesASlice());
+      Slice slice = Slice.await(replica, findingDueMs(plan), tuning.purging().pagesASlice());
       Ranges.Builder addresses = new Ranges.Builder();
       try (var lookups = new AscendingLookups(replica.rows(), Kinds.HEADERS)) {
         do {
@@ -157,6 +159,15 @@ public final class FreeingPlanner {
       }
       plan.found(ids[next - 1], addresses.build());
     }
+  }
+
+  /**
+   * The pacer gives work all of the loop from 90 s before its deadline, and reads would wait behind
+   * it. Finding takes seconds, so it names a later deadline, which leaves it a quarter or more.
+   */
+  private long findingDueMs(Plan plan) {
+    long leftMs = plan.dueMs() - replica.time().clockMs();
+    return plan.dueMs() + Math.max(0, Math.min(SLACK_FACTOR * leftMs, QUARTER_SHARE_MS - leftMs));
   }
 
   /** Looks up the ids that share a page with the first, and returns where the others begin. */
