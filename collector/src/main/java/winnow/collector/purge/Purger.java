@@ -45,12 +45,9 @@ public final class Purger {
   /** About as many as they park in one slice. */
   private static final int PARKED_A_SLICE = 1_024;
 
-  /** A round takes on no further batch after so long, since newer small ones may be waiting. */
-  private static final long ROUND_MS = 500;
-
   private final Replica replica;
   private final Index index;
-  private final IndexClient copies;
+  private final SurvivorRelay lookups;
   private final BooleanSupplier sweepsAreBehind;
   private final int batchSize;
 
@@ -63,8 +60,8 @@ public final class Purger {
     this.sweepsAreBehind = sweepsAreBehind;
     this.replica = replica;
     this.index = index;
-    this.copies = copies;
     batchSize = limits.purgeIds();
+    lookups = new SurvivorRelay(replica, copies, limits);
 
     replica.loop().repeat(2 * Records.gatherMs(replica), this::purge);
   }
@@ -158,7 +155,8 @@ public final class Purger {
      */
     int run(List<DeadRows.Batch> further) {
       Reading reading = new Reading(replica, index, view, "purge_rows_read");
-      long endMs = replica.loop().millis() + ROUND_MS;
+      // It takes on no further batch after this, since newer small ones may be waiting.
+      long endMs = replica.loop().millis() + Records.gatherMs(replica) * 5 / 2;
       LongArrayList names = new LongArrayList();
       for (DeadRows.Batch batch : Iterables.concat(batches, further)) {
         if (names.size() >= batches.size() && (isNearlyFull() || replica.loop().millis() > endMs)) {
@@ -230,7 +228,7 @@ public final class Purger {
       referents.clear();
       LongArrays.radixSort(targets, sources);
       SurvivorLookup.Survivors survivors =
-          SurvivorLookup.among(IdSet.of(targets), due, copies, view.inBackground(false));
+          lookups.among(IdSet.of(targets), due, view.inBackground(false));
       List<CollectorRecord.Released> released = ofSurvivors(survivors.ids(), targets, sources);
       long slices = survivors.rowsToRead() / RELEASES_A_SLICE + released.size() / PARKED_A_SLICE;
       replica.counters().get("survivors_released").add(released.size());

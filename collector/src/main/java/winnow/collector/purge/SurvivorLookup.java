@@ -1,5 +1,6 @@
 package winnow.collector.purge;
 
+import java.util.List;
 import winnow.collector.index.Index;
 import winnow.collector.reading.IndexClient;
 import winnow.collector.reading.Viewpoint;
@@ -36,18 +37,18 @@ public final class SurvivorLookup {
             });
   }
 
-  /** In a fiber. {@code due} is that of the release that will name them. */
+  /** In a fiber: asks each referent's partition. {@code due} is that of the release to come. */
   static Survivors among(IdSet referents, long due, IndexClient copies, Viewpoint view) {
-    IdSet ids = new IdSet();
-    long rowsToRead = 0;
-    for (Survivors share :
+    return sum(
         copies.askEach(
             referents,
             view,
-            (partition, own) -> new FindSurvivors(partition, view.position(), own, due))) {
-      ids.addAll(share.ids());
-      rowsToRead += share.rowsToRead();
-    }
-    return new Survivors(ids, rowsToRead);
+            (partition, own) -> new FindSurvivors(partition, view.position(), own, due)));
+  }
+
+  static Survivors sum(List<Survivors> shares) {
+    IdSet ids = new IdSet();
+    shares.forEach(share -> ids.addAll(share.ids()));
+    return new Survivors(ids, shares.stream().mapToLong(Survivors::rowsToRead).sum());
   }
 }

@@ -17,6 +17,14 @@ final class PurgeMutants {
       List.of(
           new Told(
               new Mutant(
+                  "survivors_by_relays",
+                  swap(
+                      "collector/purge/SurvivorRelay", "shares.size() <= mostDirectCalls", "true")),
+              "IndexPurgeStoriesTest",
+              "partitionsDoNotAllAskEachOtherAboutSurvivors",
+              "questions"),
+          new Told(
+              new Mutant(
                   "compact_by_ranges",
                   drop(
                       "collector/index/Compaction",
