@@ -19,7 +19,7 @@ public final class ReleaseParking {
    * A large set's releases are taken to have ended once none has come in so many of the times for
    * which records gather. A sender pauses for two.
    */
-  private static final int QUIET_GATHERINGS = 5;
+  private static final int QUIET_GATHERINGS = 10;
 
   /** The removal of dead rows waits no longer than this for them to end. */
   private static final long LONGEST_WAIT_MS = 60_000;

@@ -20,7 +20,7 @@ import winnow.replica.pacing.Slice;
 final class RowRemoval {
   private static final long CHECK_MS = 1_000;
   private static final long RELEASES_POLL_MS = 100;
-  private static final int BLOCKS_A_SLICE = 64;
+  private static final int BLOCKS_A_SLICE = 8;
 
   /** The removed rows are reported in batches of about this many. */
   private static final int REPORTED_ROWS = 16_384;

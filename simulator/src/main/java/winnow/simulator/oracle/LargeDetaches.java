@@ -2,6 +2,7 @@ package winnow.simulator.oracle;
 
 import static winnow.simulator.oracle.Violation.Kind.PAST_THE_LIMIT;
 
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -86,8 +87,13 @@ final class LargeDetaches {
 
   /** Comes before the members leave the graph. */
   void checkExecute(Set<Long> members) {
+    // Whether an object waits depends on nothing else, and finding it out reads every orphan.
+    record Origin(boolean isJudged, long commit) {}
+    Map<Origin, Boolean> waiting = new HashMap<>();
     for (long id : members) {
-      if (graph.find(id) != null && (waits(id) || waitedBeforeRebuild.containsKey(id))) {
+      if (graph.find(id) != null
+          && (waiting.computeIfAbsent(new Origin(isJudged(id), commitOf(id)), _ -> waits(id))
+              || waitedBeforeRebuild.containsKey(id))) {
         throw new Violation(
             PAST_THE_LIMIT,
             "%d is reclaimed unasked, though commit %d orphaned it under a limit of %s"

@@ -62,9 +62,8 @@ class IndexPurgeStoriesTest {
             1, new Layout(1, 0, 1, 1, 1, partitions, Story.GRACE_MS, CollectorTuning.STANDARD));
     long top = story.child(ROOT);
     Map<Integer, Long> living = new TreeMap<>();
-    long first = story.ask(() -> story.client.allocate(1_000L * block));
-    for (long next = first; living.size() < partitions; next += block) {
-      long id = next;
+    while (living.size() < partitions) {
+      long id = story.ask(() -> story.client.allocate(block));
       if (living.putIfAbsent(Ids.partition(id, partitions), id) == null) {
         story.commit(draft -> draft.create(id, id + 1).link(ROOT, id).link(top, id + 1));
       }
