@@ -15,6 +15,9 @@ final class SendWindow {
   private static final long BYTES_A_STORE = 24 << 20;
   private static final Duration PROMPT = Duration.ofSeconds(3);
 
+  /** When the sender's own link is full, a few connections starve while most are still prompt. */
+  private static final int PROMPT_FOR_ONE_LATE = 64;
+
   private final Semaphore room = new Semaphore(LEAST_BYTES, true);
   private final int mostBytes;
   private int size = LEAST_BYTES;
@@ -35,7 +38,8 @@ final class SendWindow {
   }
 
   private synchronized void leave(int taken, boolean prompt) {
-    int resized = Math.clamp(size + (prompt ? taken : -taken) / 2, LEAST_BYTES, mostBytes);
+    int growth = size < USUAL_BYTES ? taken / 2 : taken / PROMPT_FOR_ONE_LATE;
+    int resized = Math.clamp(size + (prompt ? growth : -taken), LEAST_BYTES, mostBytes);
     room.release(taken + resized - size);
     size = resized;
   }
