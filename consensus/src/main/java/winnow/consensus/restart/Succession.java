@@ -44,12 +44,15 @@ public record Succession(Loop loop, Network network, String self, List<String> m
         .ifPresent(
             heir -> network.call(heir.getKey(), new MemberCalls.Stand(), PATIENCE_MS).await());
     long deadline = loop.millis() + PATIENCE_MS;
-    while (loop.millis() < deadline) {
-      if (ask(heirs, new MemberCalls.Ask()).values().stream().anyMatch(MemberStatus::leading)) {
+    Map<String, MemberStatus> left = fenced;
+    // When the whole cluster is being stopped, none is left.
+    while (!left.isEmpty() && loop.millis() < deadline) {
+      loop.sleep(POLL_MS);
+      left = ask(heirs, new MemberCalls.Ask());
+      if (left.values().stream().anyMatch(MemberStatus::leading)) {
         LOG.info("this member has passed the lead on");
         return;
       }
-      loop.sleep(POLL_MS);
     }
   }
 
