@@ -1,8 +1,10 @@
 package winnow.platform.security;
 
 import com.google.common.base.Strings;
+import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyPair;
@@ -10,6 +12,7 @@ import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -100,6 +103,24 @@ public record Secret(
           file + " has a field that is missing or empty. Copy it from another node.");
     }
     return secret;
+  }
+
+  /** A bearer token for the status and the metrics alone. */
+  public String monitoringToken() {
+    return Hashing.hmacSha256(token.getBytes(StandardCharsets.UTF_8))
+        .hashString("monitoring", StandardCharsets.UTF_8)
+        .toString();
+  }
+
+  /** Every token that gateways take. */
+  public Map<String, Access> tokens() {
+    return Map.of(
+        token,
+        Access.OPERATOR,
+        applicationToken,
+        Access.APPLICATION,
+        monitoringToken(),
+        Access.MONITORING);
   }
 
   /** Whatever is off loopback speaks TLS, and needs an identity. No setting turns that off. */

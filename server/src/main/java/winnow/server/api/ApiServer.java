@@ -10,18 +10,19 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletionException;
 import javax.net.ssl.KeyManagerFactory;
 import org.jspecify.annotations.Nullable;
 import winnow.gateway.Database;
+import winnow.platform.security.Access;
 import winnow.server.api.clients.AcceptingThread;
 import winnow.server.api.clients.OtherRequests;
 
 /** A gateway's public port: gRPC, HTTP/JSON, monitoring and the web page. */
 public final class ApiServer implements AutoCloseable {
-  /** Port 0 picks a free one. The application's token can only read and commit. */
-  public record Settings(
-      String host, int port, String operatorToken, String applicationToken, @Nullable Tls tls) {}
+  /** Port 0 picks a free one. */
+  public record Settings(String host, int port, Map<String, Access> tokens, @Nullable Tls tls) {}
 
   /** The gateway's key and certificate. */
   public record Tls(KeyManagerFactory keys) {}
@@ -46,7 +47,7 @@ public final class ApiServer implements AutoCloseable {
   }
 
   static ApiServer start(Settings settings, List<Database> databases, Budget budget) {
-    Tokens tokens = new Tokens(settings.operatorToken(), settings.applicationToken());
+    Tokens tokens = new Tokens(settings.tokens());
     Lanes lanes = new Lanes(databases);
     Bulk bulk = new Bulk();
     Metrics metrics = new Metrics(budget);

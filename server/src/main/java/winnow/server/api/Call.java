@@ -11,10 +11,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import winnow.platform.security.Access;
 import winnow.v1.FetchRequest;
 import winnow.v1.OperatorGrpc;
 import winnow.v1.ReadRequest;
 import winnow.v1.StatusRequest;
+import winnow.v1.WinnowGrpc;
 
 /**
  * One call of the .proto, and what answers it.
@@ -26,7 +28,7 @@ import winnow.v1.StatusRequest;
 record Call(
     String name,
     String grpcPath,
-    boolean needsOperator,
+    Access needs,
     boolean slow,
     boolean streams,
     Message prototype,
@@ -78,15 +80,22 @@ record Call(
         CaseFormat.UPPER_CAMEL.to(
             CaseFormat.LOWER_HYPHEN, Objects.requireNonNull(method.getBareMethodName())),
         "/" + method.getFullMethodName(),
-        OperatorGrpc.SERVICE_NAME.equals(method.getServiceName()),
+        accessFor(method),
         streams,
         streams,
         Objects.requireNonNull(requests.getMessagePrototype()),
         (request, exchange) -> handler.answer(requests.getMessageClass().cast(request), exchange));
   }
 
+  private static Access accessFor(MethodDescriptor<?, ?> method) {
+    if (OperatorGrpc.SERVICE_NAME.equals(method.getServiceName())) {
+      return Access.OPERATOR;
+    }
+    return method.equals(WinnowGrpc.getStatusMethod()) ? Access.MONITORING : Access.APPLICATION;
+  }
+
   Call withoutTimeout() {
-    return new Call(name, grpcPath, needsOperator, true, streams, prototype, handler);
+    return new Call(name, grpcPath, needs, true, streams, prototype, handler);
   }
 
   /** Whether a reply at this path may be sent while it is written. */

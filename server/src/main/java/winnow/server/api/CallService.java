@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import winnow.platform.security.Access;
 import winnow.server.api.clients.ClientConnection;
 import winnow.server.api.clients.OtherRequests;
 import winnow.v1.CommitRequest;
@@ -82,17 +83,21 @@ final class CallService implements HttpService {
     long start = System.nanoTime();
     budget.departure().sendsAway(context);
     Encoding encoding = encodingOf(request.headers());
+    Access access;
     Call call;
     Budget.Share share;
     try {
+      access = tokens.authenticate(request.headers());
+      ClientConnection.of(context).trust();
       call = route(context, request.headers());
+      Tokens.authorize(call.name(), call.needs(), access);
       share = budget.admit();
     } catch (Rejection rejection) {
       others.admit(context, request);
       return refuse(encoding, rejection);
     }
     return HttpResponse.of(
-        answer(context, request, call, encoding, share)
+        answer(context, request, call, access, encoding, share)
             .handle(
                 (response, thrown) -> {
                   // The work is over; the share lasts until the reply has left too.
@@ -109,8 +114,6 @@ final class CallService implements HttpService {
   }
 
   private Call route(ServiceRequestContext context, RequestHeaders headers) {
-    boolean operator = tokens.authenticate(headers);
-    ClientConnection.of(context).trust();
     Call call = byPath.get(context.path());
     if (call == null) {
       throw new Rejection(
@@ -124,11 +127,6 @@ final class CallService implements HttpService {
           context.path() + " takes POST, not " + headers.method(),
           HttpStatus.METHOD_NOT_ALLOWED);
     }
-    if (call.needsOperator() && !operator) {
-      throw new Rejection(
-          Failure.Error.FORBIDDEN,
-          call.name() + " needs the operator's token, not an application's");
-    }
     return call;
   }
 
@@ -136,8 +134,10 @@ final class CallService implements HttpService {
       ServiceRequestContext context,
       HttpRequest request,
       Call call,
+      Access access,
       Encoding encoding,
       Budget.Share share) {
+    var handler = ActionLog.covers(call, access) ? ActionLog.around(call) : call.handler();
     var receiving = ClientConnection.of(context).beginTransfer();
     Upload upload =
         Upload.start(
@@ -157,10 +157,9 @@ final class CallService implements HttpService {
               return bulk.begin(
                   length,
                   () ->
-                      call.handler()
-                          .answer(
-                              encoding.decode(upload.take(), call.prototype()),
-                              new Call.Exchange(context, encoding, share, bulk)));
+                      handler.answer(
+                          encoding.decode(upload.take(), call.prototype()),
+                          new Call.Exchange(context, encoding, share, bulk)));
             });
   }
 

@@ -8,6 +8,7 @@ import com.linecorp.armeria.server.RoutingContext;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import winnow.platform.security.Access;
 import winnow.server.api.clients.ClientConnection;
 import winnow.server.api.clients.OtherRequests;
 import winnow.v1.PipedCall;
@@ -43,7 +44,7 @@ record Pipes(
   @Override
   public HttpResponse serve(ServiceRequestContext context, HttpRequest request) {
     try {
-      tokens.authenticate(request.headers());
+      Tokens.authorize("pipe", Access.APPLICATION, tokens.authenticate(request.headers()));
       ClientConnection.of(context).trust();
       return Pipe.open(context, request, budget.admitPipe(), this);
     } catch (Rejection rejection) {

@@ -20,12 +20,14 @@ import winnow.platform.security.Secret;
  * @param gateways base URLs
  * @param token the operator's
  * @param applicationToken one that can only read and commit
+ * @param monitoringToken one for the status and the metrics alone
  * @param authority the PEM file to trust, if the gateways serve TLS
  */
 public record ClusterFile(
     List<String> gateways,
     String token,
     String applicationToken,
+    String monitoringToken,
     @Nullable String authority,
     List<Node> nodes) {
 
@@ -88,6 +90,7 @@ public record ClusterFile(
                 .toList(),
             secret.token(),
             secret.applicationToken(),
+            secret.monitoringToken(),
             gateways.stream().allMatch(Address::isLoopback)
                 ? null
                 : dir.resolve(Secret.AUTHORITY_FILE).toString(),

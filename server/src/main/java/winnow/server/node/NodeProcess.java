@@ -244,8 +244,7 @@ public final class NodeProcess {
             new ApiServer.Settings(
                 node.http().host(),
                 node.http().port(),
-                secret.token(),
-                secret.applicationToken(),
+                secret.tokens(),
                 secret
                     .identityFor(node.http(), names)
                     .map(own -> new ApiServer.Tls(own.keys()))

@@ -8,11 +8,14 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.List;
+import java.util.Map;
 import winnow.client.WinnowClient;
+import winnow.platform.security.Access;
 
 /** A real server on a free port, in front of a scripted database. */
 final class TestGateway implements AutoCloseable {
   static final String OPERATOR = "operator-token";
+  static final String MONITORING = "monitoring-token";
   static final String APPLICATION = "application-token";
 
   record Reply(int status, String text) {
@@ -36,7 +39,18 @@ final class TestGateway implements AutoCloseable {
   }
 
   TestGateway(int port, Budget budget) {
-    var settings = new ApiServer.Settings("127.0.0.1", port, OPERATOR, APPLICATION, null);
+    var settings =
+        new ApiServer.Settings(
+            "127.0.0.1",
+            port,
+            Map.of(
+                OPERATOR,
+                Access.OPERATOR,
+                APPLICATION,
+                Access.APPLICATION,
+                MONITORING,
+                Access.MONITORING),
+            null);
     server = ApiServer.start(settings, List.of(database), budget);
   }
 

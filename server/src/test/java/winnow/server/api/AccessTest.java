@@ -1,0 +1,69 @@
+package winnow.server.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.read.ListAppender;
+import com.google.common.collect.Iterables;
+import java.io.IOException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.slf4j.LoggerFactory;
+import winnow.v1.OperatorGrpc;
+import winnow.v1.WinnowGrpc;
+
+class AccessTest {
+  private final TestGateway gateway = new TestGateway();
+
+  @AfterEach
+  void stop() {
+    gateway.close();
+  }
+
+  @Test
+  void theMonitoringTokenOpensOnlyTheStatusAndTheMetrics() throws IOException {
+    assertThat(gateway.send("GET", "/v1/status", TestGateway.MONITORING, "").status())
+        .isEqualTo(200);
+    assertThat(gateway.send("GET", "/metrics", TestGateway.MONITORING, "").status()).isEqualTo(200);
+
+    for (var method :
+        Iterables.concat(
+            WinnowGrpc.getServiceDescriptor().getMethods(),
+            OperatorGrpc.getServiceDescriptor().getMethods())) {
+      if (!method.equals(WinnowGrpc.getStatusMethod())) {
+        String path = "/" + method.getFullMethodName();
+        assertThat(gateway.send("POST", path, TestGateway.MONITORING, "{}").failure())
+            .as(path)
+            .startsWith("403 FORBIDDEN");
+      }
+    }
+  }
+
+  @Test
+  void anOperatorsActionsAreLoggedWithTheirOutcomes() {
+    Logger log = (Logger) LoggerFactory.getLogger(ActionLog.class);
+    ListAppender<ILoggingEvent> lines = new ListAppender<>();
+    lines.start();
+    log.setLevel(Level.INFO);
+    log.addAppender(lines);
+    try {
+      gateway.post("/v1/list-holds", "{}");
+      gateway.post("/v1/read", "{'ids': ['0']}");
+      gateway.post("/v1/pause", "{'reason': 'two\\nlines'}");
+      assertThat(gateway.post("/v1/drain", "{'ticket': 'none'}").status()).isEqualTo(400);
+    } finally {
+      log.detachAppender(lines);
+      log.setLevel(null);
+    }
+
+    assertThat(lines.list)
+        .map(line -> line.getFormattedMessage().replaceFirst("Operator's action \\w+ ", ""))
+        .containsExactly(
+            "from 127.0.0.1: pause {reason: \"two\\nlines\"}",
+            "from 127.0.0.1: pause is done",
+            "from 127.0.0.1: drain {ticket: \"none\"}",
+            "from 127.0.0.1: drain ended with INVALID: this is no ticket; get one from /v1/ticket");
+  }
+}
