@@ -139,7 +139,7 @@ final class Block {
     if (deltaIsStored) {
       store.removeDelta(bound);
     }
-    return PackedRows.present(base, delta);
+    return delta.count() == 0 ? base : PackedRows.present(base, delta);
   }
 
   private int changeOf(long id) {
