@@ -19,11 +19,8 @@ public record LeaderExitWatch(
     Loop loop, Network network, String self, List<String> members, Voter voter) {
   private static final long LINGER_MS = 5_000;
 
-  /** The transport dials again after 50 ms, so a connection that was only reset is back by then. */
-  private static final long RECONNECT_MS = 60;
-
   private static final long CALL_MS = 500;
-  private static final long ROUND_MS = 30;
+  private static final long ROUND_MS = 20;
 
   /** By then Raft's own timeouts have taken over. */
   private static final long PATIENCE_MS = 1_000;
@@ -63,7 +60,7 @@ public record LeaderExitWatch(
       call = network.call(member, new MemberCalls.Linger(), 3 * LINGER_MS);
     } while (call.doneWithin(2 * LINGER_MS) && call.succeeded());
     if (call.isDone() && voter.follows(member)) {
-      loop.sleep(RECONNECT_MS);
+
       replace(member);
     }
   }

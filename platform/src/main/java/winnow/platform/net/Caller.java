@@ -19,6 +19,7 @@ final class Caller extends Connection implements Link {
   private final Consumer<Caller> onEnd;
   private final AtomicReference<@Nullable String> endReason = new AtomicReference<>();
   private volatile boolean awaitsSignOfLife;
+  private volatile boolean hasLasted;
   private int unanswered;
 
   Caller(String address, long tickMillis, Consumer<Caller> onEnd) {
@@ -41,6 +42,11 @@ final class Caller extends Connection implements Link {
     }
   }
 
+  /** Whether it has been open at a tick. */
+  boolean hasLasted() {
+    return hasLasted;
+  }
+
   @Override
   public void abandon(long call) {
     waiting.remove(call);
@@ -60,6 +66,7 @@ final class Caller extends Connection implements Link {
 
   @Override
   void tick(ChannelHandlerContext context, int silent) {
+    hasLasted = true;
     // Calls with short timeouts may all be gone at each tick, so having sent one counts too.
     if (!awaitsSignOfLife && waiting.isEmpty()) {
       unanswered = 0;

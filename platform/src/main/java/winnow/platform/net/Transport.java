@@ -53,7 +53,10 @@ public final class Transport implements AutoCloseable {
 
   private static final int CONNECT_TIMEOUT_MS = 2_500;
 
-  /** For so long after a connection ends, calls fail at once, so a dead peer causes no storm. */
+  /**
+   * For so long after a new connection has failed, calls fail at once, so a dead peer causes no
+   * storm.
+   */
   private static final int RECONNECT_PAUSE_MS = 50;
 
   private static final RecvByteBufAllocator READ_BUFFERS =
@@ -196,6 +199,10 @@ public final class Transport implements AutoCloseable {
   }
 
   private void forgetSoon(String address, Caller ended) {
+    if (ended.hasLasted()) {
+      callers.remove(address, ended);
+      return;
+    }
     CompletableFuture.delayedExecutor(RECONNECT_PAUSE_MS, TimeUnit.MILLISECONDS, Runnable::run)
         .execute(() -> callers.remove(address, ended));
   }

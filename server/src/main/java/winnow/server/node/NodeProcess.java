@@ -215,6 +215,7 @@ public final class NodeProcess {
   }
 
   private void startLedger(Host host, Peers peers) {
+    LeaderClasses.loadSoon();
     // Raft has no handshake of its own, so it needs TLS even on loopback.
     Identity identity = secret.identity(List.of(node.address().host()));
     RatisConsensus.Settings raft =
