@@ -21,6 +21,11 @@ public final class Attachments {
   private static final int CHUNK_BYTES = 1 << 20;
   private static final int CHUNKS_PER_CALL = 4;
 
+  /**
+   * Other commits wait behind an upload's, so those have one chunk each until the manifest is long.
+   */
+  private static final long SINGLE_CHUNKS_BYTES = 8L << 30;
+
   /** The body of a finished manifest, followed by the attachment's length in decimal. */
   private static final String MANIFEST = "winnow-attachment/1 ";
 
@@ -38,15 +43,15 @@ public final class Attachments {
         byte[] chunk = source.readNBytes(CHUNK_BYTES);
         length += chunk.length;
         if (chunk.length > 0) {
+          if (chunks.size() >= (length < SINGLE_CHUNKS_BYTES ? 1 : CHUNKS_PER_CALL)) {
+            manifest.append(chunks);
+            chunks.clear();
+          }
           ByteString body = UnsafeByteOperations.unsafeWrap(chunk);
           chunks.add(Write.newBuilder().setId(client.newId()).setData(body).build());
         }
         if (chunk.length < CHUNK_BYTES) {
           return manifest.finish(chunks, ByteString.copyFromUtf8(MANIFEST + length));
-        }
-        if (chunks.size() == CHUNKS_PER_CALL) {
-          manifest.append(chunks);
-          chunks.clear();
         }
       }
     }

@@ -13,6 +13,7 @@ import winnow.testkit.editorial.Editors;
 import winnow.testkit.editorial.Pace;
 import winnow.testkit.graph.Census;
 import winnow.testkit.graph.Part;
+import winnow.v1.ReferrersRequest;
 import winnow.v1.StoredObject;
 
 /** The editorial load alone, and beside 50 MB a second of attachments that nothing links. */
@@ -72,7 +73,11 @@ final class Uploads implements Part {
     try {
       StoredObject manifest =
           client.read(client.attachments().write(new ByteArrayInputStream(content)));
+      // A slow upload keeps itself alive with empty objects that refer to it.
+      var referrers =
+          client.referrers(ReferrersRequest.newBuilder().setId(manifest.getId()).build());
       synchronized (objects) {
+        objects.addAll(referrers.getReferrersList());
         objects.add(manifest.getId());
         objects.addAll(manifest.getRefsList());
         bytes += content.length + manifest.getData().size();
