@@ -18,6 +18,8 @@ import winnow.store.repair.Bodies;
 record EditTrials(Replica replica, Contents contents, Bodies bodies) {
   StoreCalls.Tried answer(StoreCalls.TryEdits request) {
     replica.awaitPosition(request.need());
+    new ObjectsAhead(replica, contents)
+        .references(request.edits().stream().mapToLong(Api.Edit::id).toArray());
     return contents.metering().run(MemoryUse.ANSWERS, () -> lookUp(request));
   }
 

@@ -18,7 +18,14 @@ public record ObjectsAhead(Replica replica, Contents contents) {
 
   /** The same for the newest versions, with their references. */
   void references(long[] ids) {
-    read(ids, Long.MAX_VALUE, header -> header.refCount(replica.rows()));
+    read(
+        ids,
+        Long.MAX_VALUE,
+        header -> {
+          if (!contents.edits().hasInMemory(header)) {
+            header.touchRefs(replica.rows());
+          }
+        });
   }
 
   /** All that a read needs, but for the bytes of the bodies. */
@@ -28,9 +35,9 @@ public record ObjectsAhead(Replica replica, Contents contents) {
         snapshot,
         header -> {
           contents.space().touch(header.body());
-          header.refCount(replica.rows());
+          header.touchRefs(replica.rows());
           if (header.inlineRefs() == null && header.replaced() != null) {
-            header.replaced().newest().refCount(replica.rows());
+            header.replaced().newest().touchRefs(replica.rows());
           }
         });
   }

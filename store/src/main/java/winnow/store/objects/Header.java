@@ -63,6 +63,14 @@ public record Header(
         : OldRefs.count(rows, replaced);
   }
 
+  /** Reads the rows that hold a newest version's references, or an old one's first. */
+  public void touchRefs(KeyValueReader rows) {
+    refCount(rows);
+    if (edited) {
+      readWideRow(rows);
+    }
+  }
+
   /** The object's size as the limits count it. */
   public long bytes(KeyValueReader rows) {
     return (long) Long.BYTES * refCount(rows) + body.size();

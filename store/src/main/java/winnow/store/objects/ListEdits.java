@@ -64,6 +64,10 @@ public final class ListEdits {
     headers.write(newest.id(), newest.version(), newest.body(), refs);
   }
 
+  public boolean hasInMemory(Header newest) {
+    return newest.inlineRefs() == null && inMemory.find(this, newest) != null;
+  }
+
   public void close() {
     inMemory.forgetAll(this);
   }
