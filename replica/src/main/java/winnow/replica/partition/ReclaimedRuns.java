@@ -94,6 +94,10 @@ final class ReclaimedRuns {
   }
 
   private RunRow rowOf(long block) {
+    // It may have left the cache, and the table has yet to get it.
+    if (unwritten != null && unwritten.covers(block)) {
+      return unwritten;
+    }
     if (recent == null || !recent.covers(block)) {
       Map.Entry<Long, RunRow> cached = cache.ceilingEntry(block);
       recent = cached != null && cached.getValue().covers(block) ? cached.getValue() : read(block);

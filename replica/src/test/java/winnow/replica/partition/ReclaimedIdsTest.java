@@ -140,6 +140,30 @@ class ReclaimedIdsTest {
     }
   }
 
+  @Test
+  void aRowThatLeavesTheCacheBeforeItIsWrittenLosesNothing() {
+    Overlay rows = newRows();
+    IdSet model =
+        IdSet.of(LongStream.range(0, 60_000).map(i -> (4 * i) << Ids.BLOCK_BITS).toArray());
+    new ReclaimedIds(rows).add(model, 1, rows);
+    for (long round = 20; round >= 0; round--) {
+      ReclaimedIds reclaimed = new ReclaimedIds(rows);
+      assertThat(reclaimed.among(model).size()).isEqualTo(model.size());
+
+      // The first block halves the lowest row, the second reads one half, and the third the other.
+      IdSet ids = new IdSet();
+      long first = 4 * round + 1;
+      LongStream.range(0, 100).forEach(i -> ids.add((first << Ids.BLOCK_BITS) + 2 * i));
+      LongStream.range(0, 200).forEach(i -> ids.add(((first + 1) << Ids.BLOCK_BITS) + 2 * i));
+      ids.add((first + 400) << Ids.BLOCK_BITS);
+      reclaimed.add(ids, 1, rows);
+      model.addAll(ids);
+
+      assertThat(reclaimed.among(ids).size()).isEqualTo(ids.size());
+      assertThat(model.without(new ReclaimedIds(rows).among(model)).size()).isZero();
+    }
+  }
+
   private static IdSet someOf(List<Long> starts, Random random) {
     IdSet ids = new IdSet();
     for (int blocks = random.nextInt(4); blocks >= 0; blocks--) {
