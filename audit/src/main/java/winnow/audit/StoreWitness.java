@@ -31,7 +31,7 @@ public final class StoreWitness {
   /** One audit's marks in this partition. */
   private static final class Marking {
     final Calls.Run run;
-    final IdBits seen = new IdBits();
+    final SeenIds seen = new SeenIds();
     final IdSet todo = new IdSet();
 
     /** These wait for the next step, since one under way uses the other sets off the loop. */
@@ -170,7 +170,7 @@ public final class StoreWitness {
     IdSet missing = new IdSet();
     marking.offered.take(Integer.MAX_VALUE).forEach(id -> reach(marking, id));
     request.referenced().forEach(id -> reach(marking, id));
-    IdSet seeds = IdBits.of(request.seeds()).without(marking.seen);
+    IdSet seeds = marking.seen.unseenAmong(IdBits.of(request.seeds()));
     if (!seeds.isEmpty()) {
       slices.step(
           marker,
@@ -244,7 +244,7 @@ public final class StoreWitness {
     IdBits all = new IdBits();
     long next =
         slices(run.asOf()).scan(run.marker(), request.from(), header -> all.add(header.id()));
-    return new Calls.Unmarked(next, all.without(marking(run).seen));
+    return new Calls.Unmarked(next, marking(run).seen.unseenAmong(all));
   }
 
   private Calls.Referents referents(Calls.GetReferents request) {
@@ -275,14 +275,14 @@ public final class StoreWitness {
                     samples.add(header.id());
                   }
                 });
-    return new Shortcuts.Samples(samples.without(marking(run).seen), next);
+    return new Shortcuts.Samples(marking(run).seen.unseenAmong(samples), next);
   }
 
   private Shortcuts.Links refs(Calls.GetRefs request) {
     Calls.Run run = request.run();
     var slices = slices(run.asOf());
     List<Shortcuts.Linked> objects = new ArrayList<>();
-    for (IdSet rest = IdBits.of(request.ids()).without(marking(run).seen); !rest.isEmpty(); ) {
+    for (IdSet rest = marking(run).seen.unseenAmong(IdBits.of(request.ids())); !rest.isEmpty(); ) {
       IdSet ids = rest.take(slices.stepRows());
       Function<StoreView, List<Shortcuts.Linked>> read = view -> referrers(view, ids);
       unpacedRows += ids.size();
