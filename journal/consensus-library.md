@@ -30,6 +30,7 @@ trials. The rest come from reading the source; not all were reproduced.
 | Sizes its write buffer and messages by the largest entry | Entries go in as 1 MiB pieces, so a 96 MiB commit needs no 96 MiB buffers |
 | While a follower is down, drops too little of its cache, which grows with each large entry | `Eviction` trims it by reflection. `EvictionTest` fails if that stops working |
 | A leader that lost touch sits out for 10 s; a 60 s freeze closes the server; a channel backs off for up to 2 min | 1 s; never; a refused vote request reconnects |
+| A follower gives no pre-vote for 500 ms after it last heard its leader | `RatisVoter` clears the leader by reflection, [once its process has ended](leader-exit.md) |
 | Serves its admin and client calls on the Raft port | Refused |
 
 Members are known to Ratis by position, and addresses come from the settings. That moves a member without
