@@ -132,7 +132,16 @@ final class Calls {
       IdSet missing,
       List<Frontier> elsewhere,
       long[] large,
-      boolean more) {}
+      boolean more) {
+    /** The step is still under way, and must be asked for again. */
+    static Marked pending() {
+      return new Marked(0, -1, new IdSet(), new IdSet(), List.of(), new long[0], true);
+    }
+
+    boolean isPending() {
+      return objects < 0;
+    }
+  }
 
   /** From one store to another: its next step is to mark these too. */
   @RequestId(0x80b8c7ffb6d4edb4L)

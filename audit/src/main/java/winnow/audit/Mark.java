@@ -229,16 +229,18 @@ final class Mark {
         throw failure;
       }
       partition.offered = false;
-      reply =
-          partition.store.ask(
-              new Calls.Mark(
-                  partition.store.partition(),
-                  run,
-                  partition.step++,
-                  takePiece(partition.referenced, Integer.MAX_VALUE),
-                  takePiece(partition.seeds, tuning.requestIds()),
-                  listed != null,
-                  addressed));
+      var request =
+          new Calls.Mark(
+              partition.store.partition(),
+              run,
+              partition.step++,
+              takePiece(partition.referenced, Integer.MAX_VALUE),
+              takePiece(partition.seeds, tuning.requestIds()),
+              listed != null,
+              addressed);
+      do {
+        reply = partition.store.ask(request);
+      } while (reply.isPending());
       partition.begun.complete(reply.memory());
       if (partition.begun.await() != reply.memory()) {
         throw new Unavailable(partition.store + " has lost its marks");

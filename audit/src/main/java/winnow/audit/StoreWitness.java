@@ -129,7 +129,10 @@ public final class StoreWitness {
     } else if (request.step() != marking.step) {
       throw new Unavailable("step " + request.step() + " of the mark is out of turn");
     }
-    return marking.reply.await();
+    // During a build, a step can wait for minutes for the memory that the slices take.
+    return marking.reply.doneWithin(tuning().callTimeoutMs() / 2)
+        ? marking.reply.await()
+        : Calls.Marked.pending();
   }
 
   /** A build's coordinator may go on for a while after another has taken over. */
