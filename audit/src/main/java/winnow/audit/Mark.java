@@ -30,7 +30,7 @@ final class Mark {
 
   private static final class Partition {
     final Witness store;
-    final IdSet referenced = new IdSet();
+    final Inbound referenced = new Inbound();
     final IdSet seeds = new IdSet();
     long step;
 
@@ -234,7 +234,7 @@ final class Mark {
               partition.store.partition(),
               run,
               partition.step++,
-              takePiece(partition.referenced, Integer.MAX_VALUE),
+              partition.referenced.takePiece(),
               takePiece(partition.seeds, tuning.requestIds()),
               listed != null,
               addressed);

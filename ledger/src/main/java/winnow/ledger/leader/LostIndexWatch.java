@@ -1,7 +1,6 @@
 package winnow.ledger.leader;
 
 import java.util.List;
-import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import winnow.ledger.placement.NodeReports;
 import winnow.ledger.state.LedgerState;
@@ -23,6 +22,7 @@ final class LostIndexWatch {
   private final LedgerState state;
   private final NodeReports roster;
   private int checksWithLostIndex;
+  private int lostAtLastCheck;
   private Rebuild watched;
 
   LostIndexWatch(Sequencer sequencer, LedgerState state, NodeReports roster) {
@@ -34,11 +34,14 @@ final class LostIndexWatch {
 
   /** In a fiber. Asks for a rebuild if some index partition can neither replay nor copy a peer. */
   void check() {
-    OptionalInt lost =
-        IntStream.range(0, state.topology().partitions()).filter(this::isIndexLost).findFirst();
+    int[] lost =
+        IntStream.range(0, state.topology().partitions()).filter(this::isIndexLost).toArray();
     Rebuild rebuild = state.rebuild();
     // Each attempt gets the full count, since its copies need time to report that they have begun.
-    checksWithLostIndex = lost.isPresent() && rebuild.equals(watched) ? checksWithLostIndex + 1 : 0;
+    boolean moreHaveBegun = rebuild.wanted() && lost.length < lostAtLastCheck;
+    lostAtLastCheck = lost.length;
+    checksWithLostIndex =
+        lost.length > 0 && rebuild.equals(watched) && !moreHaveBegun ? checksWithLostIndex + 1 : 0;
     watched = rebuild;
     boolean awaitsAttempt = rebuild.wanted() && rebuild.marker() == 0;
     int patience = rebuild.wanted() ? CHECKS_DURING_A_BUILD : CHECKS_UNTIL_LOST;
@@ -46,8 +49,7 @@ final class LostIndexWatch {
       checksWithLostIndex = 0;
       sequencer
           .append(
-              new LedgerRecord.WantRebuild(
-                  "no copy of index partition " + lost.getAsInt() + " is left"))
+              new LedgerRecord.WantRebuild("no copy of index partition " + lost[0] + " is left"))
           .await();
     }
   }

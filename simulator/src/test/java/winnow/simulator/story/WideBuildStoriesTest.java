@@ -8,9 +8,12 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import winnow.collector.index.CollectorTuning;
+import winnow.model.Role;
 import winnow.model.log.LedgerRecord;
 import winnow.model.message.Order;
+import winnow.replica.RefillCalls;
 import winnow.simulator.cluster.Layout;
+import winnow.simulator.cluster.Node;
 import winnow.world.RequestNames;
 import winnow.world.Wires;
 
@@ -26,6 +29,29 @@ class WideBuildStoriesTest {
 
     assertThat(many).containsKeys("Send", "Step");
     many.forEach((kind, bytes) -> assertThat(bytes).as(kind).isLessThan(6 * few.get(kind)));
+  }
+
+  @Test
+  void aBuildWhoseCopiesTakeMinutesToBeginIsMadeOnce() {
+    Story story = new Story(1, new Layout(3, 0, 3, 3, 1, 64, 2_000, fourCallsAtOnce()));
+    long[] kept = story.folder(8, 0);
+    long last = story.oracle.lastCommit();
+    story.runUntil(record -> record instanceof LedgerRecord.Cut cut && cut.index() > last);
+    story.world.runFor(10_000);
+    story.restart(story.fleet.nodes(Role.LEDGER));
+    List<Long> attempts = story.watchBuildAttempts();
+    story
+        .world
+        .wires()
+        .delay(message -> message.request() instanceof RefillCalls.Begin ? 4_000 : 0);
+
+    story.fleet.nodes(Role.COLLECTOR).forEach(Node::wipe);
+    story.fleet.nodes(Role.COLLECTOR).forEach(Node::start);
+    story.runUntil(record -> record instanceof LedgerRecord.Rebuilt);
+    story.world.runFor(10_000);
+
+    assertThat(attempts).as("builds begun").hasSize(1);
+    assertThat(story.present(kept)).hasSameSizeAs(kept);
   }
 
   /** For each kind of request, its largest size times the most that were unanswered at once. */
