@@ -23,6 +23,11 @@ final class Explainer {
   /** Leaves the rest of a second for the last round trip and the reply. */
   private static final long PATIENCE_MS = 700;
 
+  /** With more, most steps of a walk must first connect to a node. */
+  private static final int FEW_PARTITIONS = 64;
+
+  private static final long LONGEST_PATIENCE_MS = 3_500;
+
   /** Most objects are reachable, and a short walk shows that without waiting for the judge. */
   private static final long FIRST_WALK_MS = 100;
 
@@ -61,12 +66,14 @@ final class Explainer {
       }
       awaitVerdict(replica, index, lastCommit, beganMs + JUDGE_PATIENCE_MS);
     }
-    return walk(PATIENCE_MS);
+    return walk(
+        Math.clamp(
+            replica.partitions() * PATIENCE_MS / FEW_PARTITIONS, PATIENCE_MS, LONGEST_PATIENCE_MS));
   }
 
   private Explanation walk(long patienceMs) {
     long deadlineMs = beganMs + patienceMs;
-    boolean mayRepeat = patienceMs == PATIENCE_MS;
+    boolean mayRepeat = patienceMs >= PATIENCE_MS;
     while (true) {
       long position = replica.position();
       long judged = judged();
