@@ -62,6 +62,11 @@ final class CommitBatch {
     return (double) rows.weight() / mostRehearsed();
   }
 
+  /** Its commits would then fetch their rows one after another. */
+  boolean isTooFullToRehearse() {
+    return holdsMoreThan(1) && agenda.commitsThrough(agenda.through()).size() > COMMITS_A_TURN;
+  }
+
   boolean orphansInUse() {
     return agenda.orphansInUse();
   }

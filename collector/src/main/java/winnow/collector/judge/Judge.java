@@ -149,6 +149,10 @@ public final class Judge {
       end = batch.end();
       batch = new CommitBatch(context(verdicts, end, false, 0), verdicts.last());
     }
+    if (batch.isTooFullToRehearse()) {
+      stride.took(end - after, true, batch.fullness());
+      return;
+    }
     JudgeRecord.Verdict verdict = batch.judge(verdicts.newName());
     if (verdict.result().through() > after) {
       verdicts.add(verdict);

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
 import winnow.collector.index.Dates;
 import winnow.collector.index.Hints;
 import winnow.collector.index.Index;
@@ -64,6 +65,9 @@ public final class JudgeService {
     private final LongArrayList creators = new LongArrayList();
     private final IntArrayList created = new IntArrayList();
     private final Long2ObjectMap<Row> read = new Long2ObjectOpenHashMap<>();
+
+    /** Objects that were cut off or linked again, so that the judge will walk all round them. */
+    private final IdSet walked = new IdSet();
 
     EventScan(JudgeCalls.GetEvents request) {
       this.request = request;
@@ -120,8 +124,12 @@ public final class JudgeService {
       read.put(row.id(), row);
       if (reading.isMarked(row)) {
         change.forEachLinked(id -> add(change.tid(), id));
+        walked.add(change.id());
       } else if (change.dropsSupport(row.hints().support())) {
         add(change.tid(), change.id());
+        if (change.referrers().added().length == 0) {
+          walked.add(change.id());
+        }
       }
     }
 
@@ -146,8 +154,26 @@ public final class JudgeService {
           ids.toLongArray(),
           creators.toLongArray(),
           created.toIntArray(),
-          rows(own, request.view(), request.after(), read),
+          withNeighbours(own),
           orphansInUse.getAsBoolean());
+    }
+
+    /** With many partitions, each round that this saves would have asked most of them. */
+    private List<JudgeCalls.DatedRow> withNeighbours(IdSet own) {
+      List<JudgeCalls.DatedRow> rows = rows(own, request.view(), request.after(), read);
+      if (replica.partitions() <= replica.tuning(JudgeTuning.STANDARD).askAllUpTo()) {
+        return rows;
+      }
+      IdSet near = new IdSet();
+      for (JudgeCalls.DatedRow row : rows) {
+        if (walked.contains(row.id()) && near.size() < (long) PAGES_AN_EVENT * request.enough()) {
+          LongStream.concat(Arrays.stream(row.referrers()), Arrays.stream(row.referents()))
+              .filter(id -> id != Ids.ROOT && Ids.block(id) == Ids.block(row.id()))
+              .forEach(near::add);
+        }
+      }
+      rows.addAll(rows(near.without(own), request.view(), request.after(), read));
+      return rows;
     }
   }
 
