@@ -36,3 +36,21 @@ Three guesses followed each other, and each was tried on the cluster:
 The first version of sketches took a sketched row for a purged one, and stopped all three copies that could judge. The judge's own stories have no hub, and passed.
 
 A batch still makes some 2,000 calls, since each round asks most partitions. One call for each node would cut that by four on this fleet. It was not built. Batches are twice as large on many partitions instead.
+
+## 1,000 nodes: three starts
+
+489 stores and 489 collectors, of 640 MiB and one lane each, on 62 machines with 4 cores; 16 relays on 8 more; 3 ledger members, 3 gateways and a client. That is 77 machines, 324 cores and 1,024 partitions.
+The hosts took 30 to 60% of some machines' time.
+
+| what we saw | cause | now |
+| --- | --- | --- |
+| A store stopped during the first bootstrap | Our new offers between stores changed a set that a step was using off the loop. The simulator has one thread, and could not show it | Offers wait for the next step |
+| After 200 s the stores were far from having sent their objects, at 20,000 calls a second | A slice was 8,000 to 65,000 rows, and each cost a call to all 3,072 copies: up to 37M calls. A store that was slow to answer a probe also had its slice sent again by a second copy | Slices grow with the partitions, and the calls to one node go together. A source is changed only when it fails |
+| The second import failed at 85% | The sender's machine was starved. Its window had grown to 1 GB, since most answers were prompt, and some connections got nothing through for a minute | One late answer shrinks the window by as much as 64 prompt ones grow it. **The sender's machine was replaced too, so the third import does not show that this is enough** |
+| The mark failed twice on a timeout | Its steps waited for memory that slices held | A store answers that the step is under way |
+| **Each finished build was followed by another** | The mark kept the coordinator so busy that beginning the copies took 60 to 90 s. After 50 s the leader took a partition for lost, and asked for a build | The leader counts only while no more copies begin. The auditor queues ids and sorts them once: four fifths of its time had gone to inserting them |
+| 19 of 21 explanations were still `UNDECIDED` | The judge was 5 s behind, and a walk of 0.7 s is too short when each step must connect | Up to 3.5 s with many partitions |
+| In the race the judge fell 18 s behind, and commits were slowed for four minutes | It made 4,700 calls a second in 6 rounds, at 68% of a core. A climb from a detached document takes its parts 1, 2, 4 and 8 at a time, and each round asked most partitions | A partition sends those neighbours with the event |
+
+The last four repairs were written during the third start, and did not run there. **Its bootstrap ended only with help:** during its third build we froze the ledger's leader twice, for 4 s, because a new leader counts from zero.
+The builds took 451 s with cold JVMs, and then about 200 s each.
