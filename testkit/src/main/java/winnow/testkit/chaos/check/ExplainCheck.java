@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import winnow.testkit.chaos.record.Entry;
@@ -124,16 +125,29 @@ final class ExplainCheck {
             <= orphansBelow(history.possibleTops(commit), reach, commit, through);
   }
 
-  /** The tops included. It also looks below what was an orphan at first, and is linked again. */
-  private long orphansBelow(List<Life> tops, Reach reach, long from, long through) {
+  /**
+   * The tops included. Below an orphan that is linked again, only what the root has not reached
+   * since the commit counts: anything else is a later commit's.
+   */
+  private long orphansBelow(List<Life> tops, Reach reach, long commit, long through) {
+    Predicate<Life> isOrphan = life -> reach.path(life).isEmpty();
+    var atCommit = new Reach(commit, commit);
+    Predicate<Life> wasOrphan = life -> life.created() <= commit && atCommit.path(life).isEmpty();
+    Predicate<Life> stayedOrphan =
+        wasOrphan.and(life -> !Reach.ever(life, commit, Math.max(commit, reach.from())));
+    Set<Life> belowOrphans = below(tops, isOrphan, commit, through);
+    return below(tops, isOrphan.or(wasOrphan), commit, through).stream()
+        .filter(isOrphan)
+        .filter(life -> belowOrphans.contains(life) || stayedOrphan.test(life))
+        .count();
+  }
+
+  /** The tops, and all that they referred to during the span by way of such objects. */
+  private Set<Life> below(List<Life> tops, Predicate<Life> leadsOn, long from, long through) {
     Set<Life> seen = new HashSet<>(tops);
-    var atFirst = new Reach(from, from);
-    long orphans = 0;
     for (var queue = new ArrayDeque<>(seen); !queue.isEmpty(); ) {
       Life life = queue.remove();
-      boolean isOrphan = reach.path(life).isEmpty();
-      orphans += isOrphan ? 1 : 0;
-      if (isOrphan || (life.created() <= from && atFirst.path(life).isEmpty())) {
+      if (leadsOn.test(life)) {
         life.during(from, through).stream()
             .flatMapToLong(version -> LongStream.of(version.refs()))
             .mapToObj(history::life)
@@ -142,7 +156,7 @@ final class ExplainCheck {
             .forEach(queue::add);
       }
     }
-    return orphans;
+    return seen;
   }
 
   private static String when(Entry.Call call, long from, long through) {

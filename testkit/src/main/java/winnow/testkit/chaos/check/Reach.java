@@ -1,5 +1,8 @@
 package winnow.testkit.chaos.check;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -42,6 +45,40 @@ final class Reach {
       tid = path.stream().mapToLong(step -> step.writtenAfter(at)).min().orElseThrow();
     }
     return true;
+  }
+
+  /** Whether the root reached the object at some TID of the span. */
+  static boolean ever(Life start, long from, long through) {
+    record Step(Life life, Range<Long> tids) {}
+    // For each object above, the TIDs at which it reached the start.
+    Map<Life, RangeSet<Long>> seen = new HashMap<>();
+    var queue = new ArrayDeque<>(List.of(new Step(start, Range.closedOpen(from, through + 1))));
+    while (!queue.isEmpty()) {
+      Step step = queue.remove();
+      if (step.life.id == 0) {
+        return true;
+      }
+      long first = step.tids.lowerEndpoint();
+      long last = step.tids.upperEndpoint() - 1;
+      for (var link = step.life.referrers; link != null; link = link.earlier()) {
+        Life source = link.source();
+        RangeSet<Long> known = seen.computeIfAbsent(source, _ -> TreeRangeSet.create());
+        for (Life.Version version : source.during(first, last)) {
+          Range<Long> tids =
+              Range.closedOpen(version.tid(), source.writtenAfter(version.tid()))
+                  .intersection(step.tids);
+          if (version.refersTo(step.life.id) && !known.encloses(tids)) {
+            known.add(tids);
+            queue.add(new Step(source, tids));
+          }
+        }
+      }
+    }
+    return false;
+  }
+
+  long from() {
+    return from;
   }
 
   /** From the root down to the object. Empty if there is none. */

@@ -97,6 +97,22 @@ class ReportLiesTest {
   }
 
   @Test
+  void aRowDoesNotKeepWhatWasDeletedAfterItsTopWasRelinked() {
+    var row = PreviewReply.Subtree.newBuilder().setTop(3).setObjects(1).setCounted(true);
+    catches(
+        Promise.PREVIEWS_TRULY,
+        lie ->
+            new Story()
+                .commit(request("relink", write(1, 20, 2)), 30)
+                .commit(request("delete", write(2, 10)), 40)
+                .call(
+                    PreviewRequest.getDefaultInstance(),
+                    PreviewReply.newBuilder()
+                        .addSubtrees(row.setDetachedBy(lie ? 20 : 40))
+                        .build()));
+  }
+
+  @Test
   void aPathThatIsCutShortDoesNotLeadOnToTheRoot() {
     catches(
         Promise.EXPLAINS_TRULY,
