@@ -183,8 +183,10 @@ final class Previewer {
           Optional.ofNullable(tops.get(share.first()))
               .filter(row -> row.mark().commit() == share.commit());
       long commit = index.marks().knownCommit(share.commit());
+      // A rebuild notes just one top for each group of old garbage, however many it has.
+      long knownTops = commit == 0 ? 0 : share.tops();
       // Linking one top of several, or a lesser one that is left, would not bring back the row.
-      boolean isOnlyTop = share.hasTop() && share.tops() == 1;
+      boolean isOnlyTop = share.hasTop() && knownTops == 1;
       Detachment how =
           top.map(row -> row.detachment(commit, id -> isOnlyTop && reachable.contains(id)))
               .orElse(Detachment.unknown(share.first(), commit));
@@ -197,7 +199,7 @@ final class Previewer {
               lastUse,
               true,
               share.commit(),
-              share.tops(),
+              knownTops,
               share.weighed()));
     }
     return subtrees;

@@ -90,6 +90,25 @@ class DetachStatusStoriesTest {
   }
 
   @Test
+  void aRowOfOldGarbageDoesNotClaimThatOneTopHoldsItAll() {
+    long folder = story.folder(400, 3)[0];
+    story.order(new Order.Pause("a test"));
+    story.commit(draft -> draft.write(folder).clear());
+    story.world.runFor(2 * WINDOW_MS);
+
+    story.order(new Order.Rebuild());
+    story.world.runFor(WINDOW_MS);
+
+    assertThat(preview().subtrees())
+        .filteredOn(row -> row.objects() > 1)
+        .isNotEmpty()
+        .allMatch(row -> row.tops() == 0);
+    story.link(ROOT, preview().subtrees().getFirst().top());
+    story.world.runFor(SOON_MS);
+    assertThat(preview().subtrees().stream().mapToLong(row -> row.objects()).sum()).isEqualTo(399);
+  }
+
+  @Test
   void whatARebuildFindsDetachedIsNotShownAsTheWorkOfACommit() {
     long top = story.folder(DOCUMENTS, 3)[0];
     story.order(new Order.Pause("a test"));
