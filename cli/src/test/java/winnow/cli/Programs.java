@@ -2,6 +2,7 @@ package winnow.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
 import java.nio.file.Path;
 
@@ -23,5 +24,16 @@ final class Programs {
         new ProcessBuilder(command).directory(folder.toFile()).redirectErrorStream(true).start();
     String output = process.inputReader().readAllAsString();
     return new Result(process.waitFor(), output);
+  }
+
+  /** In an empty network namespace, whose end also ends all that the command has started. */
+  static Result runInOwnNetwork(Path folder, String... command)
+      throws IOException, InterruptedException {
+    String isolated = "exec unshare --map-root-user --net --pid --fork --kill-child ";
+    SharedCluster.needs(
+        run(folder, "sh", "-c", isolated + "ip link set lo up").exit() == 0,
+        "network namespaces, and iproute2");
+    String[] shell = {"sh", "-c", isolated + "--mount-proc \"$@\"", "sh"};
+    return run(folder, ObjectArrays.concat(shell, command, String.class));
   }
 }

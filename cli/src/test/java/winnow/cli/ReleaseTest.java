@@ -140,12 +140,8 @@ class ReleaseTest {
   }
 
   private static String runInOwnNetwork(String script) throws IOException, InterruptedException {
-    String isolated = "unshare --map-root-user --net --pid --fork --kill-child ";
-    SharedCluster.needs(
-        run("sh", "-c", isolated + "ip link set lo up").exit() == 0,
-        "network namespaces, and iproute2");
     Files.copy(CHECKOUT.resolve("cli/src/test/resources").resolve(script), folder.resolve(script));
-    return run("sh", "-c", isolated + "--mount-proc bash " + script).succeeded();
+    return Programs.runInOwnNetwork(folder, "bash", script).succeeded();
   }
 
   private static Result run(String... command) throws IOException, InterruptedException {

@@ -1,4 +1,4 @@
-// The two calls that the page makes. 64-bit numbers arrive as strings.
+// The calls that the page makes, with this tab's token. 64-bit numbers arrive as strings.
 
 /**
  * @typedef {{name: string, address: string, up: boolean, draining: boolean, copies: number,
@@ -8,44 +8,105 @@
  * @typedef {{commit: string, top: string, objects: string, counted: boolean, dueInMs: string,
  *   awaitsApproval: boolean, foundByRebuild: boolean}} Detach
  * @typedef {{name: string, floor: string, remainingMs: string}} Hold
+ * @typedef {{id: string, reason: string}} Pause
  * @typedef {{summary: string, promiseKept: boolean, healthy: boolean, blockers: string[],
  *   graceMs: string, analysisLagMs: string, reclaimLagMs: string, purgeLagMs: string,
  *   erasureLagMs: string, commits: string, objectsReclaimed: string, bytesReclaimed: string, partitions: number,
  *   leader: string, nodes: ClusterNode[], sweeps: Sweep[], holds: Hold[], detaches: Detach[],
- *   pauseReason: string}} Status
+ *   pauses: Pause[], bodiesHoldIds: boolean}} Status
  * @typedef {{fate: string, summary: string, path: string[], omittedSteps?: string, cutOff?: string,
- *   formerParent?: string}} Explanation
+ *   formerParent?: string, detachedBy?: string}} Explanation
+ * @typedef {{top: string, tops: string, objects: string, bytes: string, detachedBy: string, dueInMs: string,
+ *   counted: boolean, bytesCounted: boolean, awaitsApproval: boolean}} Subtree
+ * @typedef {{subtrees: Subtree[], totalObjects: string, totalBytes: string, complete: boolean,
+ *   nextPage: string}} Preview
+ * @typedef {{tid: string, written: string[], reclaimed: string[]}} Undone
  */
 
 const PATIENCE_MS = 8000;
+const LONG_PATIENCE_MS = 60_000;
+const REPEAT_FOR_MS = 25_000;
 
-export class WrongToken extends Error {}
+/** A call that failed. `code` is the API's name for the error. */
+export class Failure extends Error {
+  /** @param {string} code @param {string} message */
+  constructor(code, message) {
+    super(message);
+    this.code = code;
+  }
+}
 
-/** @param {string} token @returns {Promise<Status>} */
-export const status = (token) => call(token, "status", {});
+/** @param {unknown} error @param {string} code */
+export const is = (error, code) => error instanceof Failure && error.code === code;
 
-/** @param {string} token @param {string} id @returns {Promise<Explanation>} */
-export const explain = (token, id) => call(token, "explain", { id });
+/**
+ * Repeats a call that changes nothing, so that an election does not fail it.
+ * @template T @param {() => Promise<T>} ask
+ */
+export async function patiently(ask) {
+  const deadline = performance.now() + REPEAT_FOR_MS;
+  for (;;) {
+    try {
+      return await ask();
+    } catch (error) {
+      if (!is(error, "UNAVAILABLE") || performance.now() > deadline) throw error;
+    }
+    await new Promise((resume) => setTimeout(resume, 500));
+  }
+}
 
-/** @param {string} token @param {string} name @param {object} request */
-async function call(token, name, request) {
-  if (!/^[!-~]+$/.test(token)) {
-    throw new WrongToken("a token is printable ASCII without spaces");
+export const token = () => sessionStorage.getItem("token");
+
+/** @returns {Promise<Status>} */
+export const status = () => call("status", {}, PATIENCE_MS);
+
+/** @param {string} id @returns {Promise<Explanation>} */
+export const explain = (id) => call("explain", { id }, PATIENCE_MS);
+
+/** @param {{commits?: number, page?: string, lastMs?: string, candidates?: number}} request @returns {Promise<Preview>} */
+export const preview = (request) => call("preview", request);
+
+/** @param {string} after @returns {Promise<{commits: {tid: string, written: string[]}[]}>} */
+export const nextCommit = (after) => call("changes", { after, limit: 1 });
+
+/** @param {string[]} ids @param {string} [at] @returns {Promise<{objects: {id: string, state: string, version: string}[]}>} */
+export const versions = (ids, at) => call("versions", { ids, at });
+
+/** @returns {Promise<{ticket: string}>} */
+export const ticket = () => call("ticket", {});
+
+/** @param {string} reason @param {string} ticket */
+export const pause = (reason, ticket) => call("pause", { reason, ticket });
+
+/** @param {string} pause @param {string} ticket */
+export const resume = (pause, ticket) => call("resume", { pause, ticket });
+
+/** @param {string} sweep @param {string} ticket */
+export const approve = (sweep, ticket) => call("approve-sweep", { sweep, ticket });
+
+/** @param {string} tid @param {boolean} linksOnly @param {string} ticket @returns {Promise<Undone>} */
+export const undo = (tid, linksOnly, ticket) => call("undo", { tid, linksOnly, ticket });
+
+/** @param {string} name @param {object} request */
+async function call(name, request, patienceMs = LONG_PATIENCE_MS) {
+  if (!/^[!-~]+$/.test(token() ?? "")) {
+    throw new Failure("UNAUTHENTICATED", "a token is printable ASCII without spaces");
   }
   let response, reply;
   try {
     response = await fetch(`v1/${name}`, {
       method: "POST",
-      headers: { Authorization: `Bearer ${token}` },
+      headers: { Authorization: `Bearer ${token()}` },
       body: JSON.stringify(request),
-      signal: AbortSignal.timeout(PATIENCE_MS),
+      signal: AbortSignal.timeout(patienceMs),
     });
     reply = await response.json();
-  } catch (cause) {
-    throw new Error("The gateway that served this page cannot be reached.", { cause });
+  } catch {
+    throw new Failure("UNAVAILABLE", "The gateway that served this page cannot be reached.");
   }
   if (!response.ok) {
-    throw response.status === 401 ? new WrongToken(reply.message) : new Error(reply.message);
+    // A proxy's own error has no name, and leaves the outcome open.
+    throw new Failure(reply.error ?? "UNAVAILABLE", reply.message ?? `HTTP status ${response.status}`);
   }
   return reply;
 }

@@ -1,71 +1,89 @@
-// The status page: polls the gateway that served it, and explains objects.
+// The status page: signs in, polls the gateway that served it, and shows the status.
 
+import { approve, pause, resume, undo } from "./actions.js";
 import * as api from "./api.js";
 import { charts, GAP_MS } from "./charts.js";
-import { byId, bytes, count, element, time, update } from "./text.js";
+import { closeDialog } from "./dialog.js";
+import { forgetExplanation } from "./explain.js";
+import { age, button, byId, bytes, count, element, fill, input, onPress, reason, time, timeOfDay, update } from "./text.js";
+import { forgetTrash, rowOf, showTrash } from "./trash.js";
 
 const POLL_MS = 1000;
-const EXPLAIN_AGAIN_MS = 2000;
 const MOST_SAMPLES = 1800;
 
 /** @type {import("./charts.js").Sample[]} */
 const samples = [];
 /** What each node last reported. A new leader has heard nothing from one that is down. */
 const usedBytes = /** @type {Map<string, number>} */ (new Map());
-let newestQuestion = 0;
-
-const token = () => sessionStorage.getItem("token");
-
-/** @param {string} id */
-const input = (id) => /** @type {HTMLInputElement} */ (byId(id));
-
-/** @param {unknown} error */
-const reason = (error) => (error instanceof Error ? error.message : String(error));
+let lastStatusAt = 0;
+/** Why there is no current status. Empty if there is one. */
+let outage = "";
 
 async function poll() {
-  const given = token();
+  const given = api.token();
   const silence = setTimeout(showOld, GAP_MS, "The gateway has not answered yet.");
   try {
-    const status = given === null ? null : await api.status(given);
-    if (status && given === token()) show(status);
+    const status = given === null ? null : await api.status();
+    if (status && given === api.token()) show(status);
   } catch (error) {
-    if (!(error instanceof api.WrongToken)) {
-      showOld(reason(error));
-    } else if (given === token()) {
-      sessionStorage.removeItem("token");
-      byId("sign-in-error").textContent = error.message;
-      forget();
+    if (given === api.token()) {
+      if (api.is(error, "UNAUTHENTICATED")) useToken(null, reason(error));
+      else showOld(reason(error));
     }
   }
   clearTimeout(silence);
-  byId("sign-in").hidden = token() !== null;
-  byId("cluster").hidden = token() === null;
+  showSignedIn(api.token() !== null);
   setTimeout(poll, POLL_MS);
+}
+
+/** @param {boolean} signedIn */
+function showSignedIn(signedIn) {
+  byId("sign-in").hidden = signedIn;
+  byId("cluster").hidden = byId("sign-out").hidden = !signedIn;
 }
 
 /** @param {string} why */
 function showOld(why) {
-  showVerdict("broken", "No status: the figures below are old.", [why]);
+  outage = why;
+  const summary = samples.length ? `No status: the figures below are ${age(lastStatusAt)} old.` : "No status yet.";
+  showVerdict("broken", summary, [why]);
   byId("charts").replaceChildren(...charts(samples, false));
 }
 
-/** The next token may be another database's. */
-function forget() {
+/**
+ * Forgets all that the last token showed, since the next may be another database's.
+ * @param {string | null} token
+ */
+function useToken(token, complaint = "") {
+  if (token === null) {
+    sessionStorage.removeItem("token");
+    showSignedIn(false);
+  } else {
+    sessionStorage.setItem("token", token);
+  }
+  input("token").value = "";
+  update("sign-in-error", complaint);
   samples.length = 0;
   usedBytes.clear();
-  newestQuestion++;
-  showExplanation({ fate: "", summary: "", path: [] });
-  ["facts", "charts", "nodes", "detaches", "sweeps", "holds"].forEach((id) => update(id));
+  outage = "";
+  closeDialog();
+  forgetTrash();
+  forgetExplanation();
+  ["facts", "charts", "nodes", "pauses", "sweeps", "holds"].forEach((id) => update(id));
   showVerdict("at-risk", "No status yet.", []);
 }
 
 /** @param {api.Status} status */
 function show({ nodes, ...status }) {
+  outage = "";
+  lastStatusAt = Date.now();
+  showTrash(status);
+  update("pauses", ...status.pauses.map(pauseLine));
   const mood = !status.promiseKept ? "broken" : status.summary.includes("at risk") ? "at-risk" : "";
   showVerdict(mood, status.summary, status.blockers);
   byId("facts").textContent =
-    `grace window ${time(status.graceMs)} · ${status.partitions} partitions · ` +
-    `${count(status.commits)} commits`;
+    `grace window ${time(status.graceMs)} · ${status.partitions}\u00a0partitions · ` +
+    `${count(status.commits)}\u00a0commits`;
 
   for (const { name, counters } of nodes) {
     if ("disk_used_bytes" in counters) usedBytes.set(name, Number(counters.disk_used_bytes));
@@ -87,31 +105,24 @@ function show({ nodes, ...status }) {
     node.up ? bytes(node.freeBytes) : "not known",
     node.version,
   ]);
-  fill("detaches", ["commit", "top", "objects", "state"], status.detaches, (detach) => [
-    detach.foundByRebuild ? "not known" : detach.commit,
-    detach.top,
-    count(detach.objects) + (detach.counted ? "" : " so far"),
-    detachState(detach, status.pauseReason !== "" || status.holds.length > 0),
-  ]);
-  fill("sweeps", ["sweep", "objects", "due for", "state"], status.sweeps, (sweep) => [
+  fill("sweeps", ["sweep", "objects", "due for", "state", ""], status.sweeps, (sweep) => [
     sweep.id,
     count(sweep.objects),
     sweep.awaitsApproval || Number(sweep.dueInMs) > 0 ? "" : time(sweep.ageMs),
     sweepState(sweep),
+    sweep.awaitsApproval ? button("Approve…", "approve", sweep.id) : "",
   ]);
   fill("holds", ["name", "keeps from TID", "expires in"], status.holds, (hold) => [
-    hold.name,
+    element("span", "words", hold.name),
     hold.floor,
     time(hold.remainingMs),
   ]);
 }
 
-/** @param {api.Detach} detach @param {boolean} suspended whether there is a pause or a hold */
-function detachState(detach, suspended) {
-  if (!detach.counted) return "being counted";
-  if (detach.awaitsApproval) return "awaits approval";
-  if (Number(detach.dueInMs) > 0) return `its window ends in ${time(detach.dueInMs)}`;
-  return suspended ? "its window is over; a pause or hold stands" : "its window is over";
+/** @param {api.Pause} pause */
+function pauseLine({ id, reason }) {
+  const text = element("span", "words", element("strong", "", `Paused at ${timeOfDay(id)}: `), element("bdi", "", reason));
+  return element("li", "", text, button("Resume…", "resume", id));
 }
 
 /** @param {api.Sweep} sweep */
@@ -139,81 +150,14 @@ function nodeState(node, leader) {
   return node.name === leader ? "leader" : "up";
 }
 
-/**
- * @template T
- * @param {string} table @param {string[]} headings @param {T[]} items
- * @param {(item: T) => (Node | string)[]} cells
- */
-function fill(table, headings, items, cells) {
-  /** @param {string} tag @param {(Node | string)[]} row */
-  const line = (tag, row) => element("tr", "", ...row.map((cell) => element(tag, "", cell)));
-  update(
-    table,
-    line("th", items.length ? headings : ["none"]),
-    ...items.map((item) => line("td", cells(item))),
-  );
-}
-
-/** @param {string} id */
-function explain(id) {
-  input("object").value = id;
-  showExplanation({ fate: "", summary: "Looking…", path: [] });
-  keepExplaining(id, ++newestQuestion);
-}
-
-/**
- * An answer goes out of date, so it is asked for again and again.
- * @param {string} id @param {number} question
- */
-async function keepExplaining(id, question) {
-  if (question !== newestQuestion) return;
-  const answer = await api
-    .explain(token() ?? "", id)
-    .catch((error) => ({ fate: "", summary: reason(error), path: [] }));
-  if (question !== newestQuestion) return;
-
-  showExplanation(answer);
-  setTimeout(keepExplaining, EXPLAIN_AGAIN_MS, id, question);
-}
-
-/** @param {api.Explanation} answer */
-function showExplanation({ fate, summary, path, omittedSteps, cutOff, formerParent }) {
-  const known = cutOff !== undefined && formerParent !== undefined;
-  // Apart, because the summary's ages change while the command is being copied.
-  update("story", summary);
-  update("undo", known ? ` To keep it: winnow relink ${cutOff} --under ${formerParent}` : "");
-
-  const steps = path.map(step);
-  if (Number(omittedSteps ?? 0) > 0) {
-    steps.unshift(...(known ? [step(cutOff)] : []), element("li", "", "…"));
-  }
-  if (known) steps.unshift(step(formerParent));
-  const look = known ? "detached cut" : fate === "REACHABLE" ? "" : "detached";
-  const drawn = `${look} ${steps.map((each) => each.textContent).join()}`;
-  // Drawing the same path again would take the focus from its buttons.
-  if (byId("path").dataset.drawn !== drawn) {
-    byId("path").dataset.drawn = drawn;
-    byId("path").className = look;
-    byId("path").replaceChildren(...steps);
-  }
-}
-
-/** @param {string} id */
-function step(id) {
-  const button = element("button", "", id === "0" ? "root" : id);
-  button.addEventListener("click", () => explain(id));
-  return element("li", "", button);
-}
-
 byId("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
-  sessionStorage.setItem("token", input("token").value.trim());
-  input("token").value = "";
-  byId("sign-in-error").textContent = "";
-  forget();
+  useToken(input("token").value.trim());
 });
-byId("explain").addEventListener("submit", (event) => {
-  event.preventDefault();
-  explain(input("object").value.trim());
-});
+onPress("sign-out", () => useToken(null));
+onPress("pause", pause);
+onPress("resume", resume);
+onPress("approve", approve);
+onPress("undo", (commit) => undo(commit, rowOf(commit)));
+setInterval(() => outage && showOld(outage), POLL_MS);
 poll();

@@ -18,7 +18,17 @@ final class WebPage {
 
   static void serveOn(ServerBuilder server, OtherRequests requests) {
     server.route().get("/").build(requests.bounding(file("index.html")));
-    for (String name : List.of("page.css", "page.js", "api.js", "charts.js", "text.js")) {
+    for (String name :
+        List.of(
+            "page.css",
+            "page.js",
+            "api.js",
+            "actions.js",
+            "charts.js",
+            "dialog.js",
+            "explain.js",
+            "text.js",
+            "trash.js")) {
       server.route().get("/page/" + name).build(requests.bounding(file(name)));
     }
   }

@@ -1,0 +1,77 @@
+// Explains one object, and draws the path to it.
+
+import * as api from "./api.js";
+import { button, byId, count, element, input, onPress, reason, update } from "./text.js";
+
+const AGAIN_MS = 2000;
+/** A folded path keeps so many steps at each end. */
+const END_STEPS = 3;
+
+let newestQuestion = 0;
+let unfolded = false;
+let shown = saying("");
+
+/** @param {string} summary @returns {api.Explanation} */
+function saying(summary) {
+  return { fate: "", summary, path: [] };
+}
+
+export function forgetExplanation() {
+  newestQuestion++;
+  input("object").value = "";
+  show(saying(""));
+}
+
+/** @param {string} id */
+export const objectButton = (id) => button(id === "0" ? "root" : id, "explain", id);
+
+/** @param {string} id */
+function explain(id) {
+  input("object").value = id;
+  unfolded = false;
+  show(saying("Looking…"));
+  byId("explanation").scrollIntoView({ block: "nearest" });
+  keepExplaining(id, ++newestQuestion);
+}
+
+/**
+ * An answer goes out of date, so it is asked for again and again.
+ * @param {string} id @param {number} question
+ */
+async function keepExplaining(id, question) {
+  if (question !== newestQuestion) return;
+  const answer = await api.explain(id).catch((error) => saying(reason(error)));
+  if (question !== newestQuestion) return;
+
+  show(answer);
+  setTimeout(keepExplaining, AGAIN_MS, id, question);
+}
+
+/** @param {api.Explanation} answer */
+function show(answer) {
+  shown = answer;
+  const { fate, summary, path, omittedSteps, cutOff, formerParent } = answer;
+  const known = cutOff !== undefined && formerParent !== undefined;
+  // Apart, because the summary's ages change while the command is being copied.
+  update("story", summary.replace(/(\d) (s|min|h)\b/g, "$1\u00a0$2"));
+  update("undo", known ? ` To keep it: winnow relink ${cutOff} --under ${formerParent}` : "");
+
+  /** @type {(Node | string)[]} */
+  const steps = path.map(objectButton);
+  const middle = steps.length - 2 * END_STEPS;
+  if (middle > 2 && !unfolded) steps.splice(END_STEPS, middle, button(`${count(middle)} more`, "unfold", ""));
+  if (Number(omittedSteps ?? 0) > 0) steps.unshift(...(known ? [objectButton(cutOff)] : []), "…");
+  if (known) steps.unshift(objectButton(formerParent));
+  byId("path").className = known ? "detached cut" : fate === "REACHABLE" ? "" : "detached";
+  update("path", ...steps.map((step) => element("li", "", step)));
+}
+
+onPress("explain", explain);
+onPress("unfold", () => {
+  unfolded = true;
+  show(shown);
+});
+byId("explain").addEventListener("submit", (event) => {
+  event.preventDefault();
+  explain(input("object").value.trim());
+});

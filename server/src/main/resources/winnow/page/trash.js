@@ -1,0 +1,168 @@
+// The trash: what each commit detached and is not yet reclaimed, largest first.
+
+import * as api from "./api.js";
+import { objectButton } from "./explain.js";
+import { age, button, byId, bytes, count, element, fill, input, objects, onPress, reason, time, timeOfDay, update } from "./text.js";
+
+/**
+ * What is left of one commit's orphans. The commit is "0" if it is not known.
+ * @typedef {{commit: string, top: string, tops: number, objects: number, bytes: number | null, dueInMs: number,
+ *   counted: boolean, bytesCounted: boolean, awaitsApproval: boolean}} Row
+ */
+
+const COMMITS_A_PAGE = 10;
+/** Bounds the work of adding up a period's totals. */
+const MOST_EXAMINED = 50_000;
+/** A preview asks every partition, so the page rests between two, and longer after a slow one. */
+const LEAST_REST_MS = 2000;
+const MOST_REST_MS = 15_000;
+const REST_FACTOR = 10;
+const OLD_MS = 10_000;
+
+/** @type {Omit<api.Status, "nodes"> | undefined} */
+let status;
+let view = newView([]);
+
+/**
+ * An answer goes to the view that asked for it, so a late one changes nothing that is shown.
+ * @param {string[]} pages the `nextPage` of each page before this one
+ */
+function newView(pages) {
+  const preview = /** @type {api.Preview | undefined} */ (undefined);
+  return { pages, preview, at: 0, askAt: 0, problem: "", forbidden: false };
+}
+
+export function forgetTrash() {
+  status = undefined;
+  view = newView([]);
+  ["trash", "trash-total", "trash-note", "trash-pages"].forEach((id) => update(id));
+}
+
+/** @param {Omit<api.Status, "nodes">} newest */
+export function showTrash(newest) {
+  status = newest;
+  turnTo(view);
+}
+
+export const refreshTrash = () => turnTo({ ...view, askAt: 0 });
+
+/** @param {string} commit */
+export const rowOf = (commit) => rows().find((row) => row.commit === commit);
+
+/** @param {typeof view} next */
+async function turnTo(next) {
+  view = next;
+  draw();
+  const began = performance.now();
+  if (!status || next.forbidden || document.hidden || began < next.askAt) return;
+
+  next.askAt = Infinity;
+  try {
+    const lastMs = input("period").value;
+    const period = lastMs === "0" ? {} : { lastMs, candidates: MOST_EXAMINED };
+    next.preview = await api.preview({ commits: COMMITS_A_PAGE, page: next.pages.at(-1), ...period });
+    next.at = Date.now();
+    next.problem = "";
+  } catch (error) {
+    next.forbidden = api.is(error, "FORBIDDEN");
+    next.problem = reason(error);
+  }
+  const now = performance.now();
+  next.askAt = now + Math.min(MOST_REST_MS, Math.max(LEAST_REST_MS, REST_FACTOR * (now - began)));
+  draw();
+}
+
+/** Without a preview, the status still has the large detaches. @returns {Row[]} */
+function rows() {
+  if (view.preview) return byCommit(view.preview.subtrees);
+  return (status && view.problem ? status.detaches : []).map((detach) => ({
+    ...detach,
+    commit: detach.foundByRebuild ? "0" : detach.commit,
+    tops: 1,
+    objects: Number(detach.objects),
+    bytes: null,
+    bytesCounted: false,
+    dueInMs: Number(detach.dueInMs),
+  }));
+}
+
+/** @param {api.Subtree[]} subtrees largest first @returns {Row[]} */
+function byCommit(subtrees) {
+  return [...Map.groupBy(subtrees, (subtree) => subtree.detachedBy)]
+    .map(([commit, parts]) => ({
+      commit,
+      top: parts[0].top,
+      tops: total(parts, "tops"),
+      objects: total(parts, "objects"),
+      bytes: total(parts, "bytes"),
+      dueInMs: Math.min(...parts.map((part) => Number(part.dueInMs))),
+      counted: parts.every((part) => part.counted),
+      bytesCounted: parts.every((part) => part.bytesCounted),
+      awaitsApproval: parts.every((part) => part.awaitsApproval),
+    }))
+    .sort((a, b) => b.objects - a.objects || Number(b.commit) - Number(a.commit));
+}
+
+/** @param {api.Subtree[]} subtrees @param {"tops" | "objects" | "bytes"} field */
+export const total = (subtrees, field) => subtrees.reduce((sum, subtree) => sum + Number(subtree[field]), 0);
+
+function draw() {
+  if (!status) return;
+  const { preview, pages } = view;
+  const waits = preview && Number(preview.totalObjects) > 0;
+  const totals = waits ? `${objects(preview.totalObjects)}, ${bytes(preview.totalBytes)}` : "";
+  update("trash-total", totals && `Detached and not yet reclaimed: ${totals}.`);
+  update("trash-note", note());
+  const none = preview?.complete ? "Nothing here waits to be reclaimed." : preview || view.problem ? "" : "Looking…";
+  fill("trash", ["objects", "bytes", "detached", "due", "top", "commit", ""], rows(), cells, none);
+  update(
+    "trash-pages",
+    pages.length ? button("Larger detaches", "larger", "") : "",
+    preview?.nextPage ? button("Smaller detaches", "smaller", "") : "",
+  );
+}
+
+function note() {
+  const { preview, problem, forbidden, at } = view;
+  if (!preview) {
+    const why = forbidden ? "The operator's token shows them all." : `The others cannot be listed: ${problem}`;
+    return problem && `Only detaches of 1,000 objects or more show here. ${why}`;
+  }
+  const notes = preview.complete ? [] : ["Not everything is counted yet, so a detach may be missing."];
+  if (problem || Date.now() - at > OLD_MS) notes.push(`This list is ${age(at)} old. ${problem}`);
+  return notes.join(" ");
+}
+
+/** @param {Row} row */
+function cells(row) {
+  const known = row.commit !== "0";
+  const actions = known ? [button("Undo…", "undo", row.commit)] : [];
+  const sweep = known ? row.commit : status?.detaches.find((detach) => detach.foundByRebuild)?.commit;
+  if (sweep && row.awaitsApproval) actions.unshift(button("Approve…", "approve", sweep));
+  return [
+    element("strong", "", count(row.objects), row.counted ? "" : " so far"),
+    row.bytes === null ? "not known" : bytes(row.bytes) + (row.bytesCounted ? "" : " so far"),
+    known ? timeOfDay(row.commit) : "not known",
+    due(row),
+    row.top === "0" ? "" : element("span", "", objectButton(row.top), row.tops > 1 ? ` and ${count(row.tops - 1)} more` : ""),
+    known ? row.commit : "not known",
+    element("div", "buttons", ...actions),
+  ];
+}
+
+/** @param {Row} row */
+function due(row) {
+  if (row.awaitsApproval) return element("strong", "warn", "awaits approval");
+  const paused = Boolean(status?.pauses.length);
+  const roundedDown = row.dueInMs - (row.dueInMs % (row.dueInMs < 120_000 ? 1000 : 60_000));
+  if (row.dueInMs > 0) return `in ${time(roundedDown || row.dueInMs)}${paused ? ", if resumed" : ""}`;
+  if (paused) return element("span", "warn", "on resume");
+  // The status's times, unlike a preview's, leave holds out.
+  return !view.preview && status?.holds.length ? "now, unless held" : "now";
+}
+
+onPress("larger", () => turnTo(newView(view.pages.slice(0, -1))));
+onPress("smaller", () => view.preview && turnTo(newView([...view.pages, view.preview.nextPage])));
+byId("period").addEventListener("change", () => turnTo(newView([])));
+// The list's age also grows while no status comes.
+setInterval(draw, 1000);
