@@ -23,6 +23,7 @@ final class ToldMutants {
   private static final String PLANS = "PlanStoriesTest";
   private static final String PLANNER = "store/freeing/FreeingPlanner";
   private static final String REFILL = "replica/partition/RebuildSession";
+  private static final String SLOW_COLLECTOR = "SlowCollectorStoriesTest";
   private static final String REBUILD = "RebuildStoriesTest";
   private static final String REPLAY = "WindowReplayStoriesTest";
   private static final String WRONG_INDEX = "WrongIndexStoriesTest";
@@ -238,6 +239,40 @@ final class ToldMutants {
               WRONG_INDEX,
               "aCopyThatTookOtherPartsThanWereSentIsThrownAway",
               "inexact copies"),
+          new Told(
+              new Mutant(
+                  "slow_worker",
+                  swap("collector/search/spread/Effort", "busyMs > mostMs", "busyMs < 0")),
+              SLOW_COLLECTOR,
+              "aSlowWorkersPartitionsMoveToOtherCopies",
+              "ms until the verdict"),
+          new Told(
+              new Mutant(
+                  "witness_rival",
+                  swap("collector/safety/WitnessProgress", "tookMs < marginMs", "tookMs >= 0")),
+              SLOW_COLLECTOR,
+              "aWitnessThatTurnsSlowIsOvertakenAndStopsReading",
+              "ms after the verdict"),
+          new Told(
+              new Mutant(
+                  "independent_rival",
+                  swap(
+                      "collector/reading/IndexClient",
+                      "witnesses.size() > 1",
+                      "witnesses.size() > 0")),
+              SLOW_COLLECTOR,
+              "aSlowWitnessIsWaitedForIfOnlyTheSearcherIsLeft",
+              "not to contain"),
+          new Told(
+              new Mutant(
+                  "spread_share",
+                  swap(
+                      "collector/reading/SearchOrder",
+                      "given.count(toThird) < given.count(toSecond)",
+                      "false")),
+              SLOW_COLLECTOR,
+              "aDeadCollectorsShareGoesToSeveralOthers",
+              "greater than 1"),
           new Told(
               new Mutant(
                   "other_witness",

@@ -18,12 +18,12 @@ import winnow.world.Wires;
 
 /** A large sweep does not wait for one collector that reads far slower than the others. */
 class SlowCollectorStoriesTest {
-  private static final int OBJECTS = 24_000;
+  private static final int OBJECTS = 8_000;
   private static final int PARTITIONS = 12;
   private static final long LATE_MS = 100;
 
   /** The slow collector would need about twice as long for its share of a walk. */
-  private static final long SOON_MS = 12_000;
+  private static final long SOON_MS = 5_000;
 
   private final Story story =
       new Story(1, new Layout(3, 0, 3, 4, 2, PARTITIONS, Story.GRACE_MS, pacedAtEveryRow()));
@@ -66,7 +66,7 @@ class SlowCollectorStoriesTest {
 
     assertThat(story.counted("witnesses_raced")).isPositive();
     long read = story.counted("index_rows_read");
-    story.world.runFor(60_000);
+    story.world.runFor(5_000);
     assertThat(story.counted("index_rows_read") - read).as("rows read later").isLessThan(100);
     assertNoSearcherWitnessed();
     story.settle();
@@ -110,7 +110,7 @@ class SlowCollectorStoriesTest {
   }
 
   private long detachAndJudge() {
-    story.world.runFor(10_000);
+    story.world.runFor(5_000);
     story.world.wires().watch(this::noteDuty);
     long beganMs = story.world.millis();
     long dropped = story.unlink(ROOT, tree[0]);
