@@ -275,6 +275,26 @@ final class ToldMutants {
               "greater than 1"),
           new Told(
               new Mutant(
+                  "flood_leaves",
+                  swap(
+                      "collector/rebuild/HintSetter",
+                      "row != null && isSupportedLeaf(row)",
+                      "false")),
+              "LargeBuildStoriesTest",
+              "leavesCrowdNoFolderOutOfTheFloodOfSupports",
+              "given a support"),
+          new Told(
+              new Mutant(
+                  "audit_patience",
+                  swap(
+                      "collector/rebuild/IndexRebuild",
+                      "long deadline = Long.MAX_VALUE;",
+                      "long deadline = loop.millis() + patienceMs;")),
+              "LargeBuildStoriesTest",
+              "anAuditThatFirstFailsAfterTenMinutesIsTriedAgain",
+              "builds begun"),
+          new Told(
+              new Mutant(
                   "other_witness",
                   swap("collector/reading/IndexClient", "!searched.contains(copy)", "true")),
               WRONG_INDEX,
