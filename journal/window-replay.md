@@ -50,3 +50,8 @@ across an upgrade. The rest waits by being given the size that it could have bee
 Marks are as of the last judged commit, and the audit's checkpoint is later. A second mark as of that commit would be exact, but doubles the audit, and is impossible once the judge is behind the floor.
 Excusing all that a recently used object reaches would excuse everything under load. But whatever was cut off since hangs from a used object that is itself unreachable,
 and whatever was linked again hangs from a used object that is marked, along marked objects only. Both walks are small, and everything else must agree exactly.
+
+## Reclaiming during a build
+
+Not built. Most builds follow a lost or wrong index, or an import, and then there is no index to sweep from. Only an operator's rebuild of a sound one could go on with the old copies.
+A node would have to run two copies of a partition, and the new judge would meet Executes of objects that it has yet to mark.

@@ -52,3 +52,13 @@ A slow machine [now loses its share](../slow-collectors.md).
 A change elsewhere moved the order of replies, and one random history in `SlowShapesTest` went from 0.6 of its bound to 2.4 times it. A sift had found all but 91 of the dead. Seven more climbs then each
 followed a live referent to below the lowest rank of the whole set, at up to 1,300 round trips each. The judge checks all survivors afterwards anyway, against their own ranks, which took about 110 round trips for all 2,879.
 So after a sift it now climbs no more, and that history takes 0.75 of the bound.
+
+## A history of five million objects, under the judge
+
+One run on real processes, on six cores of a machine with a load average near 250. The history had 450,000 commits and 90,000 branches, and 4.3M orphans once only its oldest sixth was kept. They had not gone after 618 s.
+
+**The sift did not give up**, since its jumps lengthen what it may read. Its floods ended after about 320 s, of which 151 s were down, and 70 and 52 s up.
+The judge then looked for supports for the survivors, which hang from a chain of 75,000 commits. A later profile showed it in a climb and in `PathReranker`, which both take a round trip a link.
+So a fix needs both sifts that are spread over the collectors, and a path that is found among the visited rows after reading them in bulk. Neither was built.
+
+`aHistoryThatIsTooLargeForASift` still fails, but no longer sifts at all. With four candidates a batch, the judge finds that history by many short climbs, one after another.
