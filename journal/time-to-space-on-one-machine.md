@@ -21,3 +21,5 @@ Here disk use still rises until it is about 120 MB over the goal, and falls for 
 load the purge takes 28 s. That is a reading. The next run should record each role's disk use through the purge, and then bound what may be rewritten ahead of a compaction.
 
 The CPU figure leaves out the removal of the dead headers, which is put off for up to a week. The first crossing and the p99 after the window are worse in two runs of three.
+
+[That run, and the cure](purge-by-ranges.md), followed.
