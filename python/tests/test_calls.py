@@ -65,6 +65,24 @@ def test_tokens_are_checked(cluster: Cluster) -> None:
         winnow.Client(cluster.urls, cluster.application_token).operator.pause("no")
 
 
+def test_a_function_gives_the_current_token(cluster: Cluster) -> None:
+    tokens = [cluster.token]
+    with winnow.Client(cluster.urls, lambda: tokens.pop(0)) as client:
+
+        def is_refused() -> bool:
+            try:
+                client.status()
+            except winnow.UnauthenticatedError:
+                return True
+            return False
+
+        tokens.append("")  # As from a file that is being written.
+        until(lambda: is_refused() or not tokens)
+        assert not is_refused()
+        tokens.append("another")
+        until(is_refused)
+
+
 @pytest.mark.parametrize(
     "wrong",
     [

@@ -33,6 +33,7 @@ def main(folder: Path) -> None:
     for address in NAMED, UNNAMED:
         run("ip", "address", "add", address, "dev", "lo")
     with Cluster(folder / "cluster") as cluster:
+        run(CHECKOUT / "winnow", "credentials", "--dir", cluster.folder, "--gateways", NAMED)
         settings = {
             "role": "gateway",
             "dir": folder / "gateway",

@@ -23,6 +23,7 @@ from winnow._errors import (
 )
 from winnow._gateway import CONTENT_TYPE, Doubt, Endpoint, Gateway, NotSentError
 from winnow._per_process import PerProcess
+from winnow._token import TokenSource
 from winnow.v1.winnow_pb2 import Failure
 
 POLL_MS = 5000
@@ -56,7 +57,7 @@ class Calls:
     def __init__(
         self,
         endpoints: Sequence[Endpoint],
-        token: str,
+        token: TokenSource,
         tls: ssl.SSLContext | None,
         timeout: float,
         attempt_timeout: float,

@@ -1,7 +1,6 @@
 """The calls that applications make."""
 
 import os
-import re
 import ssl
 import uuid
 from collections.abc import Callable, Iterable
@@ -19,6 +18,7 @@ from winnow._per_process import PerProcess
 from winnow._prepared import Prepared
 from winnow._snapshots import NEWEST, HasSnapshot
 from winnow._subscription import Subscription
+from winnow._token import TokenSource
 from winnow._transaction import Transaction
 from winnow.v1 import winnow_pb2 as api
 
@@ -51,6 +51,7 @@ class Client:
     `WinnowError`. Connections open on first use.
 
     gateways: one URL or several, such as "http://127.0.0.1:7400".
+    token: or a function that gives the current one. Calls ask it about once a second.
     timeout: for how many seconds a call is repeated, before it fails with `UnavailableError`.
     attempt_timeout: for how many seconds a gateway may be silent. Each silence doubles it.
     trust: the cluster's ca.pem or a whole TLS context, in place of the system's authorities.
@@ -59,7 +60,7 @@ class Client:
     def __init__(
         self,
         gateways: str | Iterable[str],
-        token: str,
+        token: str | Callable[[], str],
         *,
         timeout: float = 60,
         attempt_timeout: float = 2,
@@ -69,8 +70,6 @@ class Client:
         endpoints = [Endpoint.parse(url) for url in urls]
         if not endpoints:
             raise ValueError("give at least one gateway's URL")
-        if not re.fullmatch("[!-~]+", token):
-            raise ValueError("a token is printable ASCII without spaces, and not empty")
         if not 0 < timeout <= _MAX_TIMEOUT:
             raise ValueError(
                 "the timeout must be above 0 and at most 480 s, or a commit may repeat"
@@ -80,7 +79,7 @@ class Client:
         tls = trust if isinstance(trust, ssl.SSLContext) else None
         if not isinstance(trust, ssl.SSLContext) and any(it.secure for it in endpoints):
             tls = ssl.create_default_context(cafile=trust)
-        self._calls = Calls(endpoints, token, tls, timeout, attempt_timeout)
+        self._calls = Calls(endpoints, TokenSource(token), tls, timeout, attempt_timeout)
         self._ids = PerProcess(lambda: IdSupply(self.allocate))
         self.attachments = Attachments(self)
         self.operator = Operator(self._calls)

@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from urllib.parse import urlsplit
 
 from winnow._connection import Connection, Patience, Response
+from winnow._token import TokenSource
 
 CONTENT_TYPE = b"application/vnd.winnow.protobuf"
 
@@ -37,13 +38,13 @@ class Endpoint:
             return Endpoint(url, host, parts.port or (443 if secure else 80), secure)
         raise ValueError(f"{url!r} is not a gateway's URL, such as http://127.0.0.1:7400")
 
-    def request_template(self, token: str) -> bytes:
-        """Has places for the call's name, the body's length and the body."""
+    def request_template(self) -> bytes:
+        """Has places for the call's name, the token, the body's length and the body."""
         parts = urlsplit(self.url)
         return (
             f"POST {parts.path.rstrip('/')}/v1/%s HTTP/1.1\r\n"
             f"Host: {parts.netloc}\r\n"
-            f"Authorization: Bearer {token.replace('%', '%%')}\r\n"
+            "Authorization: Bearer %s\r\n"
             f"Content-Type: {CONTENT_TYPE.decode()}\r\n"
             "Content-Length: %d\r\n\r\n%s"
         ).encode()
@@ -65,10 +66,11 @@ class NotSentError(OSError):
 class Gateway:
     """Several gateways may stand behind the URL, so a connection that fails is never used again."""
 
-    def __init__(self, endpoint: Endpoint, token: str, tls: ssl.SSLContext | None) -> None:
+    def __init__(self, endpoint: Endpoint, token: TokenSource, tls: ssl.SSLContext | None) -> None:
         self.endpoint = endpoint
         self.doubt = Doubt.NONE
-        self._template = endpoint.request_template(token)
+        self._template = endpoint.request_template()
+        self._token = token
         self._tls = tls if endpoint.secure else None
         self._lock = threading.Lock()
         self._idle: list[Connection] = []
@@ -83,7 +85,7 @@ class Gateway:
         connection = self._take(patience, fresh)
         keep = False
         try:
-            request = self._template % (name.encode(), len(body), body)
+            request = self._template % (name.encode(), self._token.current(), len(body), body)
             response = connection.exchange(request, patience)
             if response.status >= 500:
                 self._failed_at[connection.address] = time.monotonic()

@@ -2,6 +2,7 @@
 
 import json
 from pathlib import Path
+from typing import Any
 
 from ZConfig import ConfigurationError
 from ZODB.config import BaseConfig
@@ -14,15 +15,21 @@ _SETTINGS = "name read_only cache_size blob_dir blob_cache_size timeout lease tr
 class Section(BaseConfig):
     def open(self, database_name: str = "unnamed", databases: object = None) -> WinnowStorage:
         section = self.config
-        cluster = json.loads(Path(section.cluster).read_text()) if section.cluster else {}
-        gateways = section.gateways or cluster.get("gateways")
-        token = section.token or cluster.get("applicationToken") or cluster.get("token")
-        if section.token_file:
-            token = Path(section.token_file).read_text().strip()
-        if not (gateways and token):
+        gateways = section.gateways or self._cluster().get("gateways")
+        if not (gateways and self._token()):
             raise ConfigurationError(
                 "<winnow> needs 'cluster', or else 'gateway' with 'token' or 'token-file'"
             )
         settings = {key: getattr(section, key) for key in _SETTINGS.split()}
         given = {key: value for key, value in settings.items() if value is not None}
-        return WinnowStorage(gateways, token, **given)
+        return WinnowStorage(gateways, self._token, **given)
+
+    def _token(self) -> str:
+        """Read again while the storage runs, so that it follows a rotation."""
+        if self.config.token_file:
+            return Path(self.config.token_file).read_text().strip()
+        cluster = self._cluster()
+        return str(self.config.token or cluster.get("applicationToken") or cluster.get("token", ""))
+
+    def _cluster(self) -> Any:
+        return json.loads(Path(self.config.cluster).read_text()) if self.config.cluster else {}

@@ -48,7 +48,7 @@ class WinnowStorage(UndoLogCompatible):
     def __init__(
         self,
         gateways: str | Iterable[str],
-        token: str,
+        token: str | Callable[[], str],
         *,
         name: str = "",
         read_only: bool = False,

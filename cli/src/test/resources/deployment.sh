@@ -5,7 +5,7 @@ set -euo pipefail
 ip link set lo up
 ip address add 192.0.2.1/32 dev lo
 
-unit/opt/winnow/winnow credentials --dir credentials
+unit/opt/winnow/winnow credentials --dir credentials --gateways 192.0.2.1
 settings() {
   mkdir -p "$(dirname "$1")"
   printf '%s\n' "ledgers = 192.0.2.1:7001" "secret = $PWD/credentials/secret.json" "cores = 1" "memory-mib = 768" "${@:2}" >"$1"

@@ -7,7 +7,9 @@ for machine in 1 2 3 4 5; do
   ip address add "192.0.2.$machine/32" dev lo
 done
 
-winnow/winnow credentials --dir fleet
+winnow/winnow credentials --dir kept --gateways 192.0.2.5
+mkdir fleet
+cp kept/{secret.json,gateway.pem,ca.pem} fleet
 cat >fleet/node.conf <<END
 ledgers = 192.0.2.1:7001, 192.0.2.2:7001, 192.0.2.3:7001
 secret = fleet/secret.json

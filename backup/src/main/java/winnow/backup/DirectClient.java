@@ -40,8 +40,17 @@ public final class DirectClient implements AutoCloseable {
   private final CompletableFuture<?> alive = new CompletableFuture<>();
 
   public DirectClient(List<Address> ledgers, Secret secret) {
-    host =
-        RealHost.visitor(secret, ledgers, LANES, (_, cause) -> alive.completeExceptionally(cause));
+    this(ledgers, onFatal -> RealHost.visitor(secret, ledgers, LANES, onFatal));
+  }
+
+  /** This one follows the file through a rotation. */
+  public DirectClient(List<Address> ledgers, Path secretFile) {
+    this(ledgers, onFatal -> RealHost.visitor(secretFile, ledgers, LANES, onFatal));
+  }
+
+  private DirectClient(
+      List<Address> ledgers, Function<Thread.UncaughtExceptionHandler, RealHost> start) {
+    host = start.apply((_, cause) -> alive.completeExceptionally(cause));
     Membership membership =
         Membership.visitor(host, ledgers.stream().map(Address::toString).toList());
     for (int i = 0; i < LANES; i++) {
@@ -52,7 +61,7 @@ public final class DirectClient implements AutoCloseable {
 
   /** The cluster that {@code winnow up} started in this folder. */
   public static DirectClient local(Path dir) {
-    return new DirectClient(ClusterFile.read(dir).ledgers(), Secret.read(dir.resolve(Secret.FILE)));
+    return new DirectClient(ClusterFile.read(dir).ledgers(), dir.resolve(Secret.FILE));
   }
 
   @Override

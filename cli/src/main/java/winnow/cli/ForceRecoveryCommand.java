@@ -43,7 +43,7 @@ final class ForceRecoveryCommand implements Callable<Integer> {
     List<Address> ledgers = nodes.ledgers();
     CompletableFuture<Integer> exit = new CompletableFuture<>();
     try (RealHost host =
-        RealHost.visitor(nodes.secret(), ledgers, 1, (_, e) -> exit.completeExceptionally(e))) {
+        RealHost.visitor(nodes.secretFile(), ledgers, 1, (_, e) -> exit.completeExceptionally(e))) {
       Loop loop = host.newLoop("recovery");
       List<String> members = ledgers.stream().map(Address::toString).toList();
       loop.spawn(() -> exit.complete(recover(loop, host.network(loop), members)));

@@ -71,6 +71,7 @@ import winnow.server.node.GivenPaths;
       ExportCommand.class,
       SalvageCommand.class,
       CredentialsCommand.class,
+      RotateCommand.class,
       BenchCommand.class,
       ChaosCommand.class,
     })

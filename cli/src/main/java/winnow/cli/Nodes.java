@@ -41,7 +41,7 @@ final class Nodes {
         : ClusterFile.read(dir).ledgers();
   }
 
-  Secret secret() {
-    return Secret.read(fleet != null ? fleet.secret : dir.resolve(Secret.FILE));
+  Path secretFile() {
+    return fleet != null ? fleet.secret : dir.resolve(Secret.FILE);
   }
 }

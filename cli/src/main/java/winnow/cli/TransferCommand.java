@@ -25,7 +25,7 @@ abstract class TransferCommand implements Runnable {
       throw new ParameterException(
           spec.commandLine(), "give either --dir, or --ledgers and --secret");
     }
-    return new DirectClient(nodes.ledgers(), nodes.secret());
+    return new DirectClient(nodes.ledgers(), nodes.secretFile());
   }
 
   void say(String sentence) {

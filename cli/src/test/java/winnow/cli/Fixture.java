@@ -7,8 +7,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.Stream;
 import winnow.platform.JsonFiles;
+import winnow.platform.security.Authority;
 import winnow.platform.security.Secret;
 
 /**
@@ -60,24 +62,29 @@ final class Fixture {
       copy(packed.getPath("/"), cluster);
     }
     Object id = JsonFiles.read(cluster.resolve("store-1/node.json"), Map.class).get("clusterId");
-    Secret made = Secret.create(cluster);
+    writeOldSecret(cluster, id.toString());
+  }
+
+  /** As 0.2.0 wrote it. */
+  static void writeOldSecret(Path cluster, String id) {
+    Authority authority = Authority.create();
     JsonFiles.write(
         cluster.resolve(Secret.FILE),
         Map.of(
             "format",
             1,
             "clusterId",
-            id.toString(),
+            id,
             "nodeKey",
-            made.nodeKey(),
+            UUID.randomUUID().toString(),
             "token",
-            made.token(),
+            UUID.randomUUID().toString(),
             "applicationToken",
-            made.applicationToken(),
+            UUID.randomUUID().toString(),
             "authority",
-            made.authority(),
+            authority.certificate(),
             "authorityKey",
-            made.authorityKey()));
+            authority.key()));
   }
 
   private static void copy(Path from, Path to) throws IOException {

@@ -45,7 +45,7 @@ final class Connection {
           "loadBalancingConfig", List.of(Map.of("pick_first", Map.of("shuffleAddressList", true))));
 
   private final ManagedChannel channel;
-  private final String token;
+  private final TokenSource token;
   private final long attemptMs;
   private final AtomicLong dialledNanos = new AtomicLong(System.nanoTime());
   private volatile @Nullable Pipe pipe;
@@ -53,7 +53,8 @@ final class Connection {
   /** Since when every {@link #redial} has found it trying to open. */
   private volatile OptionalLong openingSinceNanos = OptionalLong.empty();
 
-  Connection(String host, int port, ChannelCredentials credentials, String token, long attemptMs) {
+  Connection(
+      String host, int port, ChannelCredentials credentials, TokenSource token, long attemptMs) {
     this.token = token;
     this.attemptMs = attemptMs;
     channel =
@@ -167,7 +168,7 @@ final class Connection {
 
   private Metadata headers() {
     Metadata headers = new Metadata();
-    headers.put(AUTHORIZATION, "Bearer " + token);
+    headers.put(AUTHORIZATION, "Bearer " + token.current());
     return headers;
   }
 

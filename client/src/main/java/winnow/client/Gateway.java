@@ -83,7 +83,7 @@ final class Gateway {
         secure ? tls(settings.trustedCertificates) : InsecureChannelCredentials.create();
     int port = url.getPort() >= 0 ? url.getPort() : secure ? 443 : 80;
 
-    String token = settings.token;
+    TokenSource token = settings.token;
     long attemptMs = settings.attemptTimeout.toMillis();
     Supplier<Connection> connect =
         () -> new Connection(url.getHost(), port, credentials, token, attemptMs);

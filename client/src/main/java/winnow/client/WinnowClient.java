@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import winnow.v1.AbortRequest;
 import winnow.v1.ChangesReply;
@@ -73,6 +74,14 @@ public final class WinnowClient implements AutoCloseable {
   }
 
   public static Builder builder(List<String> gateways, String token) {
+    return builder(gateways, () -> token);
+  }
+
+  /**
+   * For a token that is rotated. Calls ask the supplier about once a second, so it must be quick.
+   * If it throws later, the last token is used.
+   */
+  public static Builder builder(List<String> gateways, Supplier<String> token) {
     return new Builder(gateways, token);
   }
 
@@ -318,18 +327,17 @@ public final class WinnowClient implements AutoCloseable {
     private static final Duration MAX_TIMEOUT = Duration.ofMinutes(8);
 
     final List<URI> gateways;
-    final String token;
+    final TokenSource token;
     Duration timeout = Duration.ofSeconds(60);
     Duration attemptTimeout = Duration.ofSeconds(2);
     int connectionsPerGateway = 1;
     boolean directCallbacks;
     @Nullable Path trustedCertificates;
 
-    private Builder(List<String> gateways, String token) {
+    private Builder(List<String> gateways, Supplier<String> token) {
       require(!gateways.isEmpty(), "give at least one gateway's URL");
-      require(token.matches("[!-~]+"), "a token is printable ASCII without spaces, and not empty");
       this.gateways = gateways.stream().map(Builder::url).toList();
-      this.token = token;
+      this.token = new TokenSource(token);
     }
 
     /** How long a call is repeated before it fails as {@code UNAVAILABLE}. Default: 60 s. */

@@ -170,9 +170,9 @@ class ReplicationTest {
   @Test
   void overTlsOnlyAMemberWithTheClustersCertificateGetsTheLog() throws IOException {
     try (Members members = new Members(root, 3)) {
-      Identity own = members.secret.identity(List.of("127.0.0.1"));
+      Identity own = members.secret.identity();
       Secret foreign = Secret.create(Files.createDirectories(root.resolve("foreign")));
-      Identity stranger = foreign.identity(List.of("127.0.0.1"));
+      Identity stranger = foreign.identity();
       members.tls = member -> tls(member == 2 ? stranger : own, own);
       members.startAll();
       members.commit("secret");
@@ -187,8 +187,7 @@ class ReplicationTest {
   }
 
   private static RatisConsensus.Tls tls(Identity shown, Identity trusting) {
-    return new RatisConsensus.Tls(
-        shown.keys().getKeyManagers()[0], trusting.trust().getTrustManagers()[0]);
+    return new RatisConsensus.Tls(shown.keys().getKeyManagers()[0], trusting.trustInMembers());
   }
 
   @Test

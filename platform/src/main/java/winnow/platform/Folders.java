@@ -6,6 +6,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -70,6 +71,21 @@ public final class Folders {
   public static void sync(Path path) throws IOException {
     try (FileChannel channel = FileChannel.open(path)) {
       channel.force(true);
+    }
+  }
+
+  /** Replaces the file durably. A reader, or a restart, sees the old content or the new. */
+  public static void replace(Path file, String text, String mode) {
+    Path folder = parent(file);
+    try {
+      // A temporary file is born with mode 600.
+      Path next = Files.createTempFile(folder, "." + file.getFileName(), ".tmp");
+      Files.setPosixFilePermissions(next, PosixFilePermissions.fromString(mode));
+      sync(Files.writeString(next, text));
+      Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
+      sync(folder);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot write " + file + ": " + e, e);
     }
   }
 

@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 
 /** Small records kept as JSON files that only their owner can read. */
 public final class JsonFiles {
@@ -42,15 +41,11 @@ public final class JsonFiles {
 
   /** Replaces the file durably. A reader, or a restart, sees the old content or the new. */
   public static void write(Path file, Object value) {
-    Path folder = Folders.parent(file);
     try {
-      // A temporary file is born with mode 600.
-      Path next = Files.createTempFile(folder, "." + file.getFileName(), ".tmp");
-      Files.writeString(
-          next, JSON.writerWithDefaultPrettyPrinter().writeValueAsString(value) + "\n");
-      Folders.sync(next);
-      Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
-      Folders.sync(folder);
+      Folders.replace(
+          file,
+          JSON.writerWithDefaultPrettyPrinter().writeValueAsString(value) + "\n",
+          "rw-------");
     } catch (IOException e) {
       throw new UncheckedIOException("cannot write " + file + ": " + e, e);
     }

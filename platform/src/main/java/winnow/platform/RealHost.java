@@ -72,9 +72,17 @@ public final class RealHost implements Host, AutoCloseable {
   /** A host for a tool that calls a cluster's nodes. It listens on nothing and has no disk. */
   public static RealHost visitor(
       Secret secret, List<Address> ledgers, int lanes, UncaughtExceptionHandler onFatal) {
-    Optional<Identity> identity = secret.identityFor(ledgers.getFirst(), List.of());
+    Optional<Identity> identity = secret.identityFor(ledgers.getFirst());
     return new RealHost(
         new Transport.Settings(null, secret, identity, Transport.TICK_MS), lanes, onFatal);
+  }
+
+  /** The same, but it outlasts a rotation, as long as the file is kept current. */
+  public static RealHost visitor(
+      Path secretFile, List<Address> ledgers, int lanes, UncaughtExceptionHandler onFatal) {
+    RealHost host = visitor(Secret.read(secretFile), ledgers, lanes, onFatal);
+    host.transport.follow(secretFile);
+    return host;
   }
 
   @Override

@@ -58,6 +58,9 @@ public record Heartbeat(
   /** The counter of the program's release, as {@link winnow.model.Release#number}. */
   public static final String RELEASE = "release";
 
+  /** The counter that tells which secret the node started with. */
+  public static final String SECRET_FINGERPRINT = "secret_fingerprint";
+
   /** The counter of the copies that a store has not begun, because they would fill its disk. */
   public static final String COPIES_WITHOUT_ROOM = "replicas_without_room";
 

@@ -9,7 +9,7 @@ import java.io.UncheckedIOException;
 import javax.net.ssl.SSLException;
 import winnow.platform.security.Identity;
 
-/** TLS 1.3 between nodes. Each side must show a certificate from the cluster's authority. */
+/** TLS 1.3 between nodes. Each side must show the members' certificate. */
 final class Encryption {
   private final SslContext accepting;
   private final SslContext connecting;
@@ -25,14 +25,13 @@ final class Encryption {
     channel.pipeline().addLast(accepting.newHandler(channel.alloc()));
   }
 
-  /** The peer's certificate must also name the host that was dialled. */
   void connect(Channel channel, Address peer) {
     channel.pipeline().addLast(connecting.newHandler(channel.alloc(), peer.host(), peer.port()));
   }
 
   private static SslContext build(SslContextBuilder side, Identity identity) {
     try {
-      return side.trustManager(identity.trust())
+      return side.trustManager(identity.trustInMembers())
           .sslProvider(SslProvider.JDK)
           .protocols("TLSv1.3")
           .build();

@@ -81,7 +81,7 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
       case Hello hello when !calling && known == null -> greet(context, hello);
       case Challenge(byte[] nonce) when calling && known == null -> {
         peerNonce = nonce;
-        send(context, new Proof(sign(true, ownNonce, nonce)));
+        send(context, new Proof(sign(secret.nodeKey(), true, ownNonce, nonce)));
       }
       case Proof(byte[] signature) when known != null -> verify(context, signature, known);
       case Farewell(String reason) when calling ->
@@ -104,18 +104,23 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   private void verify(ChannelHandlerContext context, byte[] signature, byte[] theirs) {
-    if (!MessageDigest.isEqual(signature, sign(!calling, theirs, ownNonce))) {
-      throw reject(context, "the two do not have the same secret");
-    }
+    // During a rotation there are two keys. The callee answers with the one that the caller used.
+    String key =
+        secret.accepted().stream()
+            .map(Secret.Keys::nodeKey)
+            .filter(
+                each -> MessageDigest.isEqual(signature, sign(each, !calling, theirs, ownNonce)))
+            .findAny()
+            .orElseThrow(() -> reject(context, Secret.MISMATCH));
     if (!calling) {
-      send(context, new Proof(sign(false, ownNonce, theirs)));
+      send(context, new Proof(sign(key, false, ownNonce, theirs)));
     }
     context.pipeline().replace(this, null, new Frames(context.pipeline().get(Connection.class)));
     context.pipeline().fireUserEventTriggered(new Passed());
   }
 
-  private byte[] sign(boolean byCaller, byte[] signersNonce, byte[] otherNonce) {
-    return Hashing.hmacSha256(secret.nodeKey().getBytes(StandardCharsets.UTF_8))
+  private static byte[] sign(String key, boolean byCaller, byte[] signersNonce, byte[] otherNonce) {
+    return Hashing.hmacSha256(key.getBytes(StandardCharsets.UTF_8))
         .hashBytes(
             new Encoder().number(byCaller ? 1 : 0).bytes(signersNonce).bytes(otherNonce).toArray())
         .asBytes();

@@ -11,8 +11,10 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -67,13 +69,16 @@ public final class Transport implements AutoCloseable {
   private final Executor blocking;
   private final Counters counters;
   private final Handlers handlers;
-  private final Optional<Encryption> encryption;
   private final SocketThreads threads;
   private final MovedHosts movedHosts;
   private final @Nullable InetSocketAddress source;
   private final Map<String, Caller> callers = new ConcurrentHashMap<>();
   private final Addressing addressing = new Addressing();
   private final AtomicLong callNumbers = new AtomicLong();
+  private volatile Credentials credentials;
+  private volatile @Nullable Path followedSecret;
+
+  private record Credentials(Secret secret, Optional<Encryption> encryption) {}
 
   /** Starts to listen, or throws {@link SetupFailure}. */
   public Transport(
@@ -89,7 +94,7 @@ public final class Transport implements AutoCloseable {
     self = Objects.toString(address, "a visitor");
     // A request takes several times its size once it is decoded and applied.
     handlers = new Handlers(self, Heap.ofThisJvm().part(16));
-    encryption = settings.identity.map(Encryption::new);
+    credentials = new Credentials(settings.secret, settings.identity.map(Encryption::new));
     source = address == null ? null : source(address.resolve());
     threads = new SocketThreads(threadCount, factory);
     movedHosts = new MovedHosts(factory, settings.tickMillis);
@@ -102,6 +107,32 @@ public final class Transport implements AutoCloseable {
   public Network network(Loop loop) {
     return new LoopNetwork(
         loop, handlers, addressing, this::link, callNumbers::incrementAndGet, counters);
+  }
+
+  /** Reads the file before each connection that it opens, so a visitor outlasts a rotation. */
+  public void follow(Path secretFile) {
+    followedSecret = secretFile;
+  }
+
+  private synchronized Credentials newestCredentials() {
+    Path file = followedSecret;
+    Credentials known = credentials;
+    Secret secret = file == null ? known.secret : readOr(file, known.secret);
+    if (!secret.equals(known.secret)) {
+      credentials =
+          new Credentials(secret, known.encryption.map(_ -> new Encryption(secret.identity())));
+    }
+    return credentials;
+  }
+
+  private static Secret readOr(Path file, Secret known) {
+    try {
+      Secret read = Secret.read(file);
+      return read.clusterId().equals(known.clusterId()) ? read : known;
+    } catch (SetupFailure | UncheckedIOException e) {
+      // It is being copied, or was removed after the start.
+      return known;
+    }
   }
 
   public Addressing addressing() {
@@ -125,8 +156,9 @@ public final class Transport implements AutoCloseable {
             .childHandler(
                 onNewChannel(
                     channel -> {
-                      encryption.ifPresent(tls -> tls.accept(channel));
-                      assemble(channel, new Callee(handlers, settings.tickMillis));
+                      credentials.encryption.ifPresent(tls -> tls.accept(channel));
+                      assemble(
+                          channel, credentials.secret, new Callee(handlers, settings.tickMillis));
                     }))
             .bind(listening)
             .awaitUninterruptibly();
@@ -162,6 +194,7 @@ public final class Transport implements AutoCloseable {
 
   private void connect(Address peer, Caller caller) {
     InetAddress found = peer.resolve();
+    Credentials shown = newestCredentials();
     new Bootstrap()
         .group(threads.group())
         .channel(NioSocketChannel.class)
@@ -169,8 +202,8 @@ public final class Transport implements AutoCloseable {
         .handler(
             onNewChannel(
                 channel -> {
-                  encryption.ifPresent(tls -> tls.connect(channel, peer));
-                  assemble(channel, caller);
+                  shown.encryption.ifPresent(tls -> tls.connect(channel, peer));
+                  assemble(channel, shown.secret, caller);
                   movedHosts.watch(channel, peer.host(), found);
                 }))
         .connect(new InetSocketAddress(found, peer.port()), source)
@@ -190,12 +223,12 @@ public final class Transport implements AutoCloseable {
     return own.getHostAddress().equals("127.0.0.1") ? null : new InetSocketAddress(own, 0);
   }
 
-  private void assemble(Channel channel, Connection end) {
+  private void assemble(Channel channel, Secret secret, Connection end) {
     threads.own(channel);
     channel.config().setRecvByteBufAllocator(READ_BUFFERS);
     channel
         .pipeline()
-        .addLast(Frames.splitter(), new Handshake(settings.secret, end instanceof Caller), end);
+        .addLast(Frames.splitter(), new Handshake(secret, end instanceof Caller), end);
   }
 
   private void forgetSoon(String address, Caller ended) {

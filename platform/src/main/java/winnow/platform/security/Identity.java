@@ -3,42 +3,36 @@ package winnow.platform.security;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
-import java.security.PrivateKey;
-import java.security.cert.Certificate;
 import java.security.cert.X509Certificate;
+import java.util.List;
 import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
 
-/** A node's side of TLS: its key, its certificate, and the only authority that it trusts. */
-public record Identity(PrivateKey key, X509Certificate certificate, X509Certificate authority) {
+/** A node's side of TLS: what it shows, and the only authorities that it trusts. */
+public record Identity(KeyedCertificate own, List<X509Certificate> authorities) {
 
   public KeyManagerFactory keys() {
-    try {
-      KeyStore store = emptyStore();
-      store.setKeyEntry("node", key, new char[0], new Certificate[] {certificate, authority});
-      KeyManagerFactory keys = KeyManagerFactory.getInstance("SunX509");
-      keys.init(store, new char[0]);
-      return keys;
-    } catch (GeneralSecurityException | IOException e) {
-      throw new IllegalStateException(e);
-    }
+    return own.keys();
   }
 
-  public TrustManagerFactory trust() {
+  public TrustManager trustInMembers() {
+    return new MemberTrust(trustInGateways());
+  }
+
+  /** As a client's: it also checks the host's name. */
+  public X509TrustManager trustInGateways() {
     try {
-      KeyStore store = emptyStore();
-      store.setCertificateEntry("authority", authority);
+      KeyStore store = KeyedCertificate.emptyStore();
+      for (X509Certificate authority : authorities) {
+        store.setCertificateEntry("authority-" + store.size(), authority);
+      }
       TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
       trust.init(store);
-      return trust;
+      return (X509TrustManager) trust.getTrustManagers()[0];
     } catch (GeneralSecurityException | IOException e) {
       throw new IllegalStateException(e);
     }
-  }
-
-  private static KeyStore emptyStore() throws GeneralSecurityException, IOException {
-    KeyStore store = KeyStore.getInstance("PKCS12");
-    store.load(null, null);
-    return store;
   }
 }

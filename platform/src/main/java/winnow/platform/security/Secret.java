@@ -1,21 +1,21 @@
 package winnow.platform.security;
 
 import com.google.common.base.Strings;
+import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.KeyPair;
 import java.security.SecureRandom;
-import java.util.Base64;
+import java.security.cert.X509Certificate;
+import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import winnow.platform.Folders;
 import winnow.platform.JsonFiles;
 import winnow.platform.SetupFailure;
@@ -27,9 +27,11 @@ import winnow.platform.net.Address;
  *
  * @param nodeKey proves membership in the handshake between nodes
  * @param token the operator's bearer token
- * @param applicationToken a bearer token that can only read and commit
- * @param authority the certificate, in base64, that signs each node's own
- * @param authorityKey its private key, in base64
+ * @param authority the certificate that signed the members' and the gateways', in base64
+ * @param memberCertificate what every node shows in TLS; with its key, absent from format 1
+ * @param authorityKey only in format 1, where each node signs its own certificates
+ * @param next accepted, but not yet used, in the first step of a rotation
+ * @param previous no longer used, but still accepted, in the second step
  */
 public record Secret(
     int format,
@@ -37,45 +39,82 @@ public record Secret(
     String nodeKey,
     String token,
     String applicationToken,
+    String monitoringToken,
     String authority,
-    String authorityKey) {
+    @Nullable String memberCertificate,
+    @Nullable String memberKey,
+    @Nullable String authorityKey,
+    @Nullable Keys next,
+    @Nullable Keys previous) {
 
   public static final String FILE = "secret.json";
 
   /** What clients trust. It is not secret. */
   public static final String AUTHORITY_FILE = "ca.pem";
 
-  private static final int FORMAT = 1;
+  /** Why a connection between nodes is refused. */
+  public static final String MISMATCH =
+      "the two do not have the same secret; one that missed a rotation needs the current secret.json";
 
-  /** Makes a new cluster's credentials, as two files in the folder. It never replaces any. */
+  private static final int FORMAT = 2;
+
+  /** All that one rotation replaces. */
+  public record Keys(String nodeKey, String authority, Map<Access, String> tokens) {
+    static Keys random(Authority authority) {
+      Map<Access, String> tokens = new EnumMap<>(Access.class);
+      Stream.of(Access.values()).forEach(access -> tokens.put(access, randomText()));
+      return new Keys(randomText(), authority.certificate(), tokens);
+    }
+
+    String token(Access access) {
+      return tokens == null ? "" : tokens.getOrDefault(access, "");
+    }
+
+    private Stream<String> parts() {
+      return Stream.concat(
+          Stream.of(nodeKey, authority), Stream.of(Access.values()).map(this::token));
+    }
+
+    @Override
+    public String toString() {
+      return "a cluster's keys";
+    }
+  }
+
+  /** Format 1 has no monitoring token, so every reader derives the same one. */
+  public Secret {
+    if (format == 1 && !Strings.isNullOrEmpty(token)) {
+      monitoringToken =
+          Hashing.hmacSha256(token.getBytes(StandardCharsets.UTF_8))
+              .hashString("monitoring", StandardCharsets.UTF_8)
+              .toString();
+    }
+  }
+
+  /** Makes a new cluster's credentials in the folder. It never replaces any. */
   public static Secret create(Path folder) {
-    Path file = TrustedPaths.require(folder).resolve(FILE);
-    if (Folders.exists(file)) {
-      throw new SetupFailure(
-          file + " exists, and its cluster's data is useless without it. Choose another folder.");
-    }
-    String clusterId = UUID.randomUUID().toString();
-    KeyPair keys = Certificates.newKeys();
-    byte[] authority = Certificates.authority(clusterId, keys);
-    Base64.Encoder base64 = Base64.getEncoder();
-    Secret secret =
-        new Secret(
-            FORMAT,
-            clusterId,
-            randomText(),
-            randomText(),
-            randomText(),
-            base64.encodeToString(authority),
-            base64.encodeToString(keys.getPrivate().getEncoded()));
-    try {
-      TrustedPaths.createFolder(folder);
-      Path forClients = TrustedPaths.require(folder.resolve(AUTHORITY_FILE));
-      Folders.sync(Files.writeString(forClients, Certificates.pem(authority)));
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot write to " + folder + ": " + e, e);
-    }
-    JsonFiles.write(file, secret);
-    return secret;
+    return new CredentialsFolder(folder).create();
+  }
+
+  static Secret of(
+      String clusterId,
+      Keys used,
+      KeyedCertificate member,
+      @Nullable Keys next,
+      @Nullable Keys previous) {
+    return new Secret(
+        FORMAT,
+        clusterId,
+        used.nodeKey,
+        used.token(Access.OPERATOR),
+        used.token(Access.APPLICATION),
+        used.token(Access.MONITORING),
+        used.authority,
+        Certificates.base64(member.certificate()),
+        Certificates.base64(member.key()),
+        null,
+        next,
+        previous);
   }
 
   public static Secret read(Path file) {
@@ -86,56 +125,77 @@ public record Secret(
               + ". Copy the cluster's there, or make a new cluster's with 'winnow credentials'.");
     }
     Secret secret = JsonFiles.read(TrustedPaths.require(file), Secret.class);
-    if (secret.format != FORMAT) {
+    if (secret.format < 1 || secret.format > FORMAT) {
       throw new SetupFailure(
-          "%s is not a secret of format %d, the one that this version reads."
+          "%s is not a secret of formats 1 to %d, those that this version reads."
               .formatted(file, FORMAT));
     }
-    if (Stream.of(
-            secret.clusterId,
-            secret.nodeKey,
-            secret.token,
-            secret.applicationToken,
-            secret.authority,
-            secret.authorityKey)
-        .anyMatch(Strings::isNullOrEmpty)) {
+    if (!secret.isWhole()) {
       throw new SetupFailure(
           file + " has a field that is missing or empty. Copy it from another node.");
     }
     return secret;
   }
 
-  /** A bearer token for the status and the metrics alone. */
-  public String monitoringToken() {
-    return Hashing.hmacSha256(token.getBytes(StandardCharsets.UTF_8))
-        .hashString("monitoring", StandardCharsets.UTF_8)
-        .toString();
+  private boolean isWhole() {
+    Stream<@Nullable String> own =
+        format == 1
+            ? Stream.of(clusterId, authorityKey)
+            : Stream.of(clusterId, memberCertificate, memberKey);
+    return own.noneMatch(Strings::isNullOrEmpty)
+        && accepted().stream().flatMap(Keys::parts).noneMatch(Strings::isNullOrEmpty);
+  }
+
+  Keys used() {
+    Map<Access, String> tokens = new EnumMap<>(Access.class);
+    tokens.put(Access.OPERATOR, token);
+    tokens.put(Access.APPLICATION, applicationToken);
+    tokens.put(Access.MONITORING, monitoringToken);
+    return new Keys(nodeKey, authority, tokens);
+  }
+
+  /** The keys in use and, during a rotation, the others. */
+  public List<Keys> accepted() {
+    return Stream.of(used(), next, previous).filter(Objects::nonNull).toList();
   }
 
   /** Every token that gateways take. */
   public Map<String, Access> tokens() {
-    return Map.of(
-        token,
-        Access.OPERATOR,
-        applicationToken,
-        Access.APPLICATION,
-        monitoringToken(),
-        Access.MONITORING);
+    Map<String, Access> all = new HashMap<>();
+    for (Keys keys : accepted()) {
+      Stream.of(Access.values()).forEach(access -> all.put(keys.token(access), access));
+    }
+    return all;
+  }
+
+  /** Differs for each step of each rotation, and gives nothing away. A double holds it exactly. */
+  public long fingerprint() {
+    Hasher hasher = Hashing.sha256().newHasher();
+    accepted().stream().flatMap(Keys::parts).forEach(hasher::putUnencodedChars);
+    return hasher.hash().asLong() >>> 16;
   }
 
   /** Whatever is off loopback speaks TLS, and needs an identity. No setting turns that off. */
-  public Optional<Identity> identityFor(Address address, List<String> moreHosts) {
-    return address.isLoopback()
-        ? Optional.empty()
-        : Optional.of(
-            identity(
-                Stream.concat(Stream.of(address.host()), moreHosts.stream()).distinct().toList()));
+  public Optional<Identity> identityFor(Address address) {
+    return address.isLoopback() ? Optional.empty() : Optional.of(identity());
   }
 
-  /** A fresh key, and a certificate for these host names or IP addresses. */
-  public Identity identity(List<String> hosts) {
-    Base64.Decoder base64 = Base64.getDecoder();
-    return Certificates.issue(base64.decode(authority), base64.decode(authorityKey), hosts);
+  public Identity identity() {
+    KeyedCertificate own =
+        memberKey == null || memberCertificate == null
+            ? ownAuthority().orElseThrow().issueToMembers()
+            : new KeyedCertificate(
+                Certificates.parseKey(memberKey), List.of(Certificates.parse(memberCertificate)));
+    return new Identity(own, authorities());
+  }
+
+  List<X509Certificate> authorities() {
+    return accepted().stream().map(keys -> Certificates.parse(keys.authority)).toList();
+  }
+
+  /** Present in format 1. */
+  Optional<Authority> ownAuthority() {
+    return Optional.ofNullable(authorityKey).map(key -> new Authority(authority, key));
   }
 
   @Override

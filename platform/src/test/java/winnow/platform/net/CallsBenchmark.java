@@ -26,8 +26,7 @@ final class CallsBenchmark {
     Path folder = Files.createTempDirectory("winnow-calls");
     try (Hosts hosts = new Hosts(folder)) {
       for (boolean tls : List.of(false, true)) {
-        Optional<Identity> identity =
-            Optional.of(hosts.secret.identity(List.of("127.0.0.1"))).filter(_ -> tls);
+        Optional<Identity> identity = Optional.of(hosts.secret.identity()).filter(_ -> tls);
         Supplier<Hosts.Node> start =
             () ->
                 hosts.start(

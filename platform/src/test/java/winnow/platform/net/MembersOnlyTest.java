@@ -8,12 +8,16 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import winnow.model.codec.Codec;
 import winnow.platform.Hosts;
 import winnow.platform.RealHost;
+import winnow.platform.security.CredentialsFolder;
 import winnow.platform.security.Identity;
 import winnow.platform.security.Secret;
 import winnow.runtime.Loop;
@@ -34,7 +38,19 @@ class MembersOnlyTest extends Calls {
     Hosts.Node stranger =
         echoing(
             start(
-                new Secret(1, hosts.secret.clusterId(), "a wrong key", "", "", "", ""),
+                new Secret(
+                    1,
+                    hosts.secret.clusterId(),
+                    "a wrong key",
+                    "",
+                    "",
+                    "",
+                    "",
+                    null,
+                    null,
+                    null,
+                    null,
+                    null),
                 Optional.empty()));
 
     assertThatThrownBy(() -> echo(stranger, member.address(), "?"))
@@ -105,8 +121,8 @@ class MembersOnlyTest extends Calls {
 
   @Test
   void withTlsNothingOnTheWireIsReadable() throws IOException {
-    Hosts.Node caller = start(hosts.secret, certificate(hosts.secret, "127.0.0.1"));
-    Hosts.Node callee = echoing(start(hosts.secret, certificate(hosts.secret, "127.0.0.1")));
+    Hosts.Node caller = start(hosts.secret, Optional.of(hosts.secret.identity()));
+    Hosts.Node callee = echoing(start(hosts.secret, Optional.of(hosts.secret.identity())));
     String text = "a confidential draft ".repeat(20_000);
 
     try (Middlebox box = new Middlebox(callee.address())) {
@@ -119,8 +135,8 @@ class MembersOnlyTest extends Calls {
 
   @Test
   void tlsRefusesACallerWhoseCertificateIsFromAnotherAuthority() {
-    Identity own = hosts.secret.identity(List.of("127.0.0.1"));
-    Identity foreign = Secret.create(folder.resolve("other")).identity(List.of("127.0.0.1"));
+    Identity own = hosts.secret.identity();
+    Identity foreign = Secret.create(folder.resolve("other")).identity();
     Hosts.Node callee = echoing(start(hosts.secret, Optional.of(own)));
 
     assertThatThrownBy(() -> echo(start(hosts.secret, Optional.of(foreign)), callee.address(), "?"))
@@ -130,20 +146,46 @@ class MembersOnlyTest extends Calls {
   }
 
   @Test
-  void tlsRefusesANodeWhoseCertificateNamesAnotherHost() {
-    Hosts.Node caller = start(hosts.secret, certificate(hosts.secret, "127.0.0.1"));
-    Hosts.Node callee = echoing(start(hosts.secret, certificate(hosts.secret, "127.0.0.9")));
+  void tlsRefusesTheGatewaysCertificateOnEitherSide() {
+    CredentialsFolder credentials = new CredentialsFolder(folder.resolve("other"));
+    Secret secret = Secret.create(folder.resolve("other"));
+    credentials.issueToGateways(List.of("127.0.0.1"));
+    Identity ofGateways =
+        new Identity(
+            credentials.gatewayCertificate().load(secret, List.of(), List.of()),
+            secret.identity().authorities());
+    Hosts.Node member = echoing(start(secret, Optional.of(secret.identity())));
+    Hosts.Node other = echoing(start(secret, Optional.of(ofGateways)));
 
-    assertThatThrownBy(() -> echo(caller, callee.address(), "?"))
-        .hasMessageContaining("subject alternative names");
+    assertThatThrownBy(() -> echo(member, other.address(), "?"))
+        .hasMessageContaining("same secret");
+    assertThatThrownBy(() -> echo(other, member.address(), "?")).isInstanceOf(Unavailable.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nodesWorkTogetherOneStepOfARotationApartButNotAWholeOne(boolean tls) {
+    Secret.create(folder.resolve("other"));
+    CredentialsFolder credentials = new CredentialsFolder(folder.resolve("other"));
+    List<Hosts.Node> atStep = new ArrayList<>();
+    for (int step = 0; step <= 3; step++) {
+      Secret secret = credentials.secret();
+      atStep.add(echoing(start(secret, Optional.of(secret.identity()).filter(_ -> tls))));
+      credentials.advance();
+    }
+
+    for (int step = 1; step <= 3; step++) {
+      assertThat(echo(atStep.get(step), atStep.get(step - 1).address(), "back")).isEqualTo("back");
+      assertThat(echo(atStep.get(step - 1), atStep.get(step).address(), "on")).isEqualTo("on");
+    }
+    assertThatThrownBy(() -> echo(atStep.getFirst(), atStep.getLast().address(), "?"))
+        .hasMessageContaining("missed a rotation");
+    assertThatThrownBy(() -> echo(atStep.getLast(), atStep.getFirst().address(), "?"))
+        .hasMessageContaining("missed a rotation");
   }
 
   private Hosts.Node start(Secret secret, Optional<Identity> identity) {
     return hosts.start(new Transport.Settings(Hosts.freeAddress(), secret, identity, 1000));
-  }
-
-  private static Optional<Identity> certificate(Secret secret, String host) {
-    return Optional.of(secret.identity(List.of(host)));
   }
 
   private static Socket connect(Hosts.Node node) throws IOException {

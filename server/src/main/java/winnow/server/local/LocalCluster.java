@@ -23,6 +23,7 @@ import winnow.platform.JsonFiles;
 import winnow.platform.SetupFailure;
 import winnow.platform.TrustedPaths;
 import winnow.platform.net.FreePorts;
+import winnow.platform.security.CredentialsFolder;
 import winnow.platform.security.Secret;
 import winnow.server.node.Durations;
 import winnow.server.node.NodeFolder;
@@ -187,6 +188,11 @@ public final class LocalCluster {
         });
   }
 
+  /** Brings cluster.json up to date with the secret and the running nodes. */
+  public void publish() {
+    exclusively(() -> launch(Layout.read(dir), List.of()));
+  }
+
   Readiness readiness() {
     return new Readiness(file().gateways(), Secret.read(dir.resolve(Secret.FILE)));
   }
@@ -259,12 +265,25 @@ public final class LocalCluster {
     boolean hasSecret = Folders.exists(secretFile) || Folders.exists(dir.resolve(Layout.FILE));
     Secret secret = hasSecret ? Secret.read(secretFile) : Secret.create(dir);
     nodes.forEach(node -> NodeFolder.check(node, secret.clusterId()));
+    certifyGateways(layout);
     JsonFiles.write(dir.resolve(Layout.FILE), layout);
     Map<Layout.Slot, ProcessHandle> launched = new LinkedHashMap<>();
     missing.forEach(slot -> launched.put(slot, processes.start(layout, slot)));
     launched.forEach((slot, process) -> running.put(slot.name(), process));
     ClusterFile.publish(dir, layout, secret, running);
     return launched;
+  }
+
+  private void certifyGateways(Layout layout) {
+    List<String> hosts =
+        layout.of(Role.GATEWAY).stream()
+            .filter(slot -> !slot.http().isLoopback())
+            .map(Layout.Slot::host)
+            .toList();
+    CredentialsFolder credentials = new CredentialsFolder(dir);
+    if (!credentials.gatewayCertificate().covers(hosts)) {
+      credentials.issueToGateways(hosts);
+    }
   }
 
   private Readiness awaitReady(Map<Layout.Slot, ProcessHandle> launched) {

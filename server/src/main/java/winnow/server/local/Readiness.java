@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Optional;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
 import winnow.platform.SetupFailure;
 import winnow.platform.security.Secret;
 
@@ -127,7 +128,7 @@ final class Readiness {
     http.setRequestProperty("Content-Type", "application/json");
     if (http instanceof HttpsURLConnection https) {
       SSLContext tls = SSLContext.getInstance("TLS");
-      tls.init(null, secret.identity(List.of("localhost")).trust().getTrustManagers(), null);
+      tls.init(null, new TrustManager[] {secret.identity().trustInGateways()}, null);
       https.setSSLSocketFactory(tls.getSocketFactory());
     }
     return http;

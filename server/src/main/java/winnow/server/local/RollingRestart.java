@@ -1,8 +1,9 @@
 package winnow.server.local;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.file.StandardOpenOption;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -15,6 +16,9 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import winnow.model.Role;
 import winnow.model.codec.Codec;
+import winnow.platform.FileLocks;
+import winnow.platform.Folders;
+import winnow.platform.JsonFiles;
 import winnow.platform.SetupFailure;
 import winnow.runtime.ClusterVersion;
 import winnow.server.node.Durations;
@@ -37,6 +41,8 @@ public final class RollingRestart {
   private static final List<Role> ORDER =
       List.of(Role.COLLECTOR, Role.STORE, Role.RELAY, Role.LEDGER, Role.GATEWAY);
 
+  record Restarting(String name, long pid) {}
+
   private final LocalCluster cluster;
   private final Processes processes;
   private final Consumer<String> notes;
@@ -52,22 +58,15 @@ public final class RollingRestart {
    * Starts the nodes that are not running, and then restarts those others whose names are wanted.
    */
   public void restart(Predicate<String> wanted) {
-    try (FileChannel lock =
-        FileChannel.open(
-            cluster.dir().resolve(".rolling"),
-            StandardOpenOption.CREATE,
-            StandardOpenOption.WRITE)) {
-      if (lock.tryLock() == null) {
-        throw new SetupFailure("another command is restarting this cluster's nodes. Wait for it.");
-      }
-      restartInTurn(wanted);
-    } catch (IOException e) {
-      throw new SetupFailure("cannot lock " + cluster.dir() + ": " + e, e);
-    }
+    FileLocks.alone(
+        cluster.dir().resolve(".rolling"),
+        "another command is restarting this cluster's nodes. Wait for it.",
+        () -> restartInTurn(wanted));
   }
 
   private void restartInTurn(Predicate<String> wanted) {
     Layout layout = Layout.read(cluster.dir());
+    finishInterrupted(layout);
     Set<String> running = processes.running(layout).keySet();
     if (layout.of(Role.GATEWAY).stream().map(Layout.Slot::name).noneMatch(running::contains)) {
       throw new SetupFailure(
@@ -93,8 +92,43 @@ public final class RollingRestart {
               && slot.role() != Role.RELAY;
       notes.accept(
           "Restarting " + slot.name() + (alone ? ". It is the only one, so commits wait." : "."));
-      cluster.restart(slot);
+      restartOne(slot);
       leader = awaitHealthy(layout);
+    }
+  }
+
+  /** Leaves a note meanwhile, in case this command is killed. */
+  private void restartOne(Layout.Slot slot) {
+    long pid = cluster.process(slot.name()).map(ProcessHandle::pid).orElse(0L);
+    JsonFiles.write(note(), new Restarting(slot.name(), pid));
+    cluster.restart(slot);
+    dropNote();
+  }
+
+  /** A node that a killed command told to stop may still look healthy, or be the only gateway. */
+  private void finishInterrupted(Layout layout) {
+    if (!Folders.exists(note())) {
+      return;
+    }
+    Restarting last = JsonFiles.read(note(), Restarting.class);
+    Map<String, ProcessHandle> running = processes.running(layout);
+    ProcessHandle process = running.get(last.name);
+    if (process == null ? !running.isEmpty() : process.pid() == last.pid) {
+      notes.accept("Restarting " + last.name + ", as an interrupted command had begun to.");
+      cluster.restart(layout.slot(last.name));
+    }
+    dropNote();
+  }
+
+  private Path note() {
+    return cluster.dir().resolve(".restarting");
+  }
+
+  private void dropNote() {
+    try {
+      Files.delete(note());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -6,7 +6,6 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +32,9 @@ import winnow.platform.disk.FolderDisk;
 import winnow.platform.disk.Holes;
 import winnow.platform.net.Address;
 import winnow.platform.net.Transport;
+import winnow.platform.security.GatewayCertificate;
 import winnow.platform.security.Identity;
+import winnow.platform.security.KeyedCertificate;
 import winnow.platform.security.Secret;
 import winnow.replica.Peers;
 import winnow.runtime.Disk;
@@ -133,7 +134,7 @@ public final class NodeProcess {
   }
 
   private void startRole() {
-    Optional<Identity> identity = secret.identityFor(node.address(), List.of());
+    Optional<Identity> identity = secret.identityFor(node.address());
     Host host =
         new RealHost(
             new RealHost.Settings(
@@ -173,6 +174,7 @@ public final class NodeProcess {
   private void reportSettings(Host host) {
     host.counters().get(Heartbeat.NEWEST_CLUSTER_VERSION).add(Codec.SCHEMA);
     host.counters().get(Heartbeat.RELEASE).add(Release.of(NodeProcess.class).number());
+    host.counters().get(Heartbeat.SECRET_FINGERPRINT).add(secret.fingerprint());
     if (node.named().contains("grace")) {
       host.counters().get(Heartbeat.CONFIGURED_GRACE_MS).add(node.grace().toMillis());
     }
@@ -217,15 +219,14 @@ public final class NodeProcess {
   private void startLedger(Host host, Peers peers) {
     LeaderClasses.loadSoon();
     // Raft has no handshake of its own, so it needs TLS even on loopback.
-    Identity identity = secret.identity(List.of(node.address().host()));
+    Identity identity = secret.identity();
     RatisConsensus.Settings raft =
         new RatisConsensus.Settings(
             node.dir().resolve("raft"),
             secret.clusterId(),
             peers.self().address(),
             peers.ledgers(),
-            new RatisConsensus.Tls(
-                identity.keys().getKeyManagers()[0], identity.trust().getTrustManagers()[0]));
+            new RatisConsensus.Tls(identity.keys().getKeyManagers()[0], identity.trustInMembers()));
     Roles.startLedger(
         host,
         peers,
@@ -238,20 +239,27 @@ public final class NodeProcess {
   }
 
   private void startGateway(Host host, Peers peers) {
-    List<String> names = new ArrayList<>(node.publicNames());
-    names.add(node.address().host());
     ApiServer api =
         ApiServer.start(
             new ApiServer.Settings(
                 node.http().host(),
                 node.http().port(),
                 secret.tokens(),
-                secret
-                    .identityFor(node.http(), names)
-                    .map(own -> new ApiServer.Tls(own.keys()))
-                    .orElse(null)),
+                certificateForClients().map(own -> new ApiServer.Tls(own.keys())).orElse(null)),
             Roles.startGateway(host, peers));
     Runtime.getRuntime().addShutdownHook(new Thread(() -> api.drain(LAST_CALLS)));
+  }
+
+  private Optional<KeyedCertificate> certificateForClients() {
+    if (node.certificate().isPresent()) {
+      Path chain = node.certificate().get();
+      return Optional.of(KeyedCertificate.read(chain, node.certificateKey().orElse(chain)));
+    }
+    List<String> hosts = List.of(node.http().host(), node.address().host());
+    return node.http().isLoopback()
+        ? Optional.empty()
+        : Optional.of(
+            new GatewayCertificate(node.secret()).load(secret, hosts, node.publicNames()));
   }
 
   /** After an unexpected failure the state in memory is in doubt, so nothing more may run. */

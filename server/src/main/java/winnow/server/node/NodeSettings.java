@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -23,7 +24,8 @@ import winnow.platform.net.Address;
  * All that a node is told. Flags, settings files and local clusters all give it as names and text.
  *
  * @param http where a gateway serves the public API
- * @param publicNames further host names for a gateway's certificate
+ * @param publicNames names that a gateway's certificate from the cluster's authority must have
+ * @param certificate the operator's own, which a gateway shows instead
  * @param partitions with the next three, used only by the ledger of a new database
  * @param named the settings that were given
  */
@@ -37,6 +39,8 @@ public record NodeSettings(
     Path secret,
     Address http,
     List<String> publicNames,
+    Optional<Path> certificate,
+    Optional<Path> certificateKey,
     Share share,
     Path log,
     int partitions,
@@ -61,7 +65,13 @@ public record NodeSettings(
         .put("name", "How the status names it (its role and address).")
         .put("rack", "Copies go to different racks (its host).")
         .put("http", "A gateway's HOST:PORT for clients (its host, port 7400).")
-        .put("public-names", "More host names for a gateway's certificate, with commas.")
+        .put(
+            "public-names",
+            "Names that the cluster's certificate for a gateway must have, with commas.")
+        .put(
+            "certificate",
+            "Your own certificate for a gateway, with its chain, as PEM (gateway.pem beside the secret).")
+        .put("certificate-key", "Its private key, as PEM (in the same file).")
         .put("cores", "Cores to plan for (all).")
         .put(
             "memory-mib",
@@ -95,6 +105,8 @@ public record NodeSettings(
             given.required("secret", GivenPaths::parse),
             given.optional("http", Address::parse, new Address(address.host(), DEFAULT_HTTP_PORT)),
             given.optional("public-names", NodeSettings::items, List.of()),
+            given.path("certificate"),
+            given.path("certificate-key"),
             new Share(
                 given.optional("cores", between(1, 4096), usual.cores()),
                 given.optional(
@@ -110,6 +122,9 @@ public record NodeSettings(
             Set.copyOf(text.keySet()));
     given.refuseRest();
     settings.checkLedgers();
+    if (settings.certificateKey.isPresent() && settings.certificate.isEmpty()) {
+      throw new SetupFailure("the setting 'certificate-key' needs 'certificate'.");
+    }
     if (address.resolve().isAnyLocalAddress()) {
       throw new SetupFailure(
           "other nodes cannot reach " + address + ". Give this machine's own address.");
@@ -120,7 +135,9 @@ public record NodeSettings(
   /** Those given that do nothing here. They are allowed, since all nodes may share one file. */
   public List<String> unused() {
     Stream<String> ofGateways =
-        role == Role.GATEWAY ? Stream.of() : Stream.of("http", "public-names");
+        role == Role.GATEWAY
+            ? certificate.stream().map(_ -> "public-names")
+            : Stream.of("http", "public-names", "certificate", "certificate-key");
     Stream<String> ofLedgers =
         role == Role.LEDGER ? Stream.of() : Stream.of("stores", "collectors", "first-grace");
     Stream<String> replaced = named.contains("grace") ? Stream.of("first-grace") : Stream.of();
@@ -226,6 +243,10 @@ public record NodeSettings(
 
     <T> T optional(String key, Function<String, T> parser, T otherwise) {
       return rest.containsKey(key) ? required(key, parser) : otherwise;
+    }
+
+    Optional<Path> path(String key) {
+      return optional(key, text -> Optional.of(GivenPaths.parse(text)), Optional.empty());
     }
 
     void refuseRest() {
