@@ -28,4 +28,15 @@ The index build before each, which this change does not touch, took 65 and 49 s,
 | reclaimed, after the window | 24.7 s | 14.3 s |
 | rows read for each dead object | 2.30 | 2.40 |
 
+The seeds differed, and only in the first run did the slow collector also coordinate the sweep, which may flatter the witnesses' row.
+
+With the change, 3M objects and 100 commits a second, one run each and clean audits:
+
+| | no slow collector | one |
+| --- | --- | --- |
+| reclaimed | 17.6 s; nothing was taken for slow | 18.0 s; its late replies had it avoided from the start |
+| purged | 50 s | 131 s |
+
+In both, over half of the judge's 15 to 16 s lay outside the main spread walk. That part was not profiled, and much of it runs on one collector.
+
 **Left.** The judge and a sweep's coordinator stay on their leading copies, however slow. So does a partition's purge. A node that is less than twice as slow as the median keeps its work.
