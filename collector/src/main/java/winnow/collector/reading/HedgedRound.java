@@ -16,8 +16,8 @@ import winnow.runtime.Promise;
 public final class HedgedRound<R> {
   private static final long LEAST_PATIENCE_MS = 20;
 
-  /** A reply lags once it has taken so many times as long as the median. */
-  private static final int TIMES_THE_MEDIAN = 3;
+  /** The rest lag once no reply has come for that, plus this part of the median's time. */
+  private static final int MEDIAN_PARTS = 4;
 
   private record Call<R>(Request<R> request, String first, Promise<R> answer) {}
 
@@ -27,6 +27,7 @@ public final class HedgedRound<R> {
   private final List<Call<R>> calls = new ArrayList<>();
   private final Promise<Boolean> halfAnswered = new Promise<>();
   private int untilHalf;
+  private long lastReplyMs;
 
   private HedgedRound(Replica replica, IndexClient copies, Viewpoint view, int size) {
     this.replica = replica;
@@ -52,6 +53,7 @@ public final class HedgedRound<R> {
     call.answer()
         .whenDone(
             () -> {
+              lastReplyMs = replica.loop().millis();
               if (--untilHalf == 0) {
                 halfAnswered.complete(true);
               }
@@ -61,12 +63,14 @@ public final class HedgedRound<R> {
   private void hedgeLaggards() {
     long beganMs = replica.loop().millis();
     halfAnswered.await();
-    long endMs =
-        beganMs
-            + Math.max(LEAST_PATIENCE_MS, TIMES_THE_MEDIAN * (replica.loop().millis() - beganMs));
+    long patienceMs = LEAST_PATIENCE_MS + (replica.loop().millis() - beganMs) / MEDIAN_PARTS;
     for (Call<R> call : calls) {
-      long leftMs = endMs - replica.loop().millis();
-      if (!(leftMs > 0 ? call.answer().doneWithin(leftMs) : call.answer().isDone())) {
+      for (long leftMs;
+          !call.answer().isDone()
+              && (leftMs = lastReplyMs + patienceMs - replica.loop().millis()) > 0; ) {
+        call.answer().doneWithin(leftMs);
+      }
+      if (!call.answer().isDone()) {
         hedge(call);
       }
     }
