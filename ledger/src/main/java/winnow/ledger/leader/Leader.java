@@ -57,6 +57,7 @@ public final class Leader {
   private static final long NOTEWORTHY_GAP_MICROS = 5_000_000;
 
   private final Loop loop;
+  private final StatusTurns<Status> statusTurns;
   private final Sequencer sequencer;
   private final LedgerState state;
   private final Peers peers;
@@ -115,7 +116,9 @@ public final class Leader {
     router.serve(DetachCalls.Report.class, (it, report) -> it.detaches.hear(report));
     router.serve(SweepStep.class, (it, step) -> it.sweeps.gate().step(step));
     router.serve(Order.Give.class, (it, order) -> it.orders.carryOut(order));
-    router.serve(Status.Get.class, (it, _) -> it.status());
+    router.serve(
+        Status.Get.class,
+        (it, _) -> it.statusTurns.take(it.state.topology().nodes().size(), it::status));
     router.serve(UndoCalls.Declare.class, Leader::declare);
     router.serve(ImportCalls.Begin.class, (it, step) -> it.imports.begin(step));
     router.serve(ImportCalls.Reclaim.class, (it, step) -> it.imports.reclaim(step));
@@ -177,6 +180,7 @@ public final class Leader {
     RecentChanges recent = new RecentChanges(firstRecord.tid());
 
     roster = new NodeReports(loop);
+    statusTurns = new StatusTurns<>(loop);
     incarnationCheck = new IncarnationCheck(loop, host.network(loop), roster);
     Backpressure backpressure = new Backpressure(loop, sequencer, state, roster);
     backups = new Backups(sequencer, state);
