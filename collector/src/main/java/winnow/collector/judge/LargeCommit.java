@@ -36,6 +36,7 @@ final class LargeCommit {
 
   private static final int FEW_GROUPS = 4;
   private static final int PIECES_AT_ONCE = 8;
+  private static final int TRIES_A_PIECE = 6;
 
   private final SearchContext base;
   private final Replica replica;
@@ -254,9 +255,23 @@ final class LargeCommit {
       List<Promise<Long>> logged = new ArrayList<>();
       while (!ids.isEmpty() && logged.size() < PIECES_AT_ONCE) {
         JudgeRecord.Piece piece = toPiece.apply(ids.take(base.limits().condemnIds()));
-        logged.add(replica.loop().fork(() -> replica.cluster().submit(piece)));
+        logged.add(replica.loop().fork(() -> insistOn(piece)));
       }
       Promise.awaitAll(logged).forEach(replica::awaitPosition);
+    }
+  }
+
+  /** Giving up would waste the whole walk, and an election in a large cluster can take a while. */
+  private long insistOn(JudgeRecord.Piece piece) {
+    for (int tries = 1; ; tries++) {
+      try {
+        return replica.cluster().submit(piece);
+      } catch (Unavailable e) {
+        if (tries == TRIES_A_PIECE) {
+          throw e;
+        }
+        base.checkStillWanted();
+      }
     }
   }
 

@@ -433,6 +433,27 @@ class JudgeStoriesTest extends SweepLimitStories {
     story.order(new Order.SetSweepLimit(SweepLimit.parse(limit).orElseThrow()));
   }
 
+  @Test
+  void aLedgerThatIsSilentForSomeSecondsCostsNoSecondWalk() {
+    long[] tree = story.treeWithParentPointers(LARGE, 50);
+    awaitVerdicts();
+    long untilMs = story.world.millis() + 12_000;
+    story
+        .world
+        .wires()
+        .drop(
+            message ->
+                story.world.millis() < untilMs
+                    && message.request() instanceof LedgerCalls.Submit submit
+                    && submit.record() instanceof JudgeRecord.Piece);
+
+    story.unlink(ROOT, tree[0]);
+    awaitVerdicts();
+
+    assertThat(story.world.millis()).isGreaterThan(untilMs);
+    assertThat(story.counted("verdicts_retried")).isZero();
+  }
+
   private void awaitVerdicts() {
     story.world.runUntil(() -> judged() >= story.oracle.lastCommit());
   }
