@@ -39,6 +39,11 @@ public interface Rows extends KeyValueReader {
     }
   }
 
+  /** Whether the table is cold, and this look-up has probably been read ahead for. */
+  default boolean wasReadAhead(long id, LongConsumer lookUp) {
+    return isCold() && isInMemory(id, lookUp);
+  }
+
   /** Tries such a look-up, and says whether it got through without the disk. */
   default boolean isInMemory(long id, LongConsumer lookUp) {
     return true;

@@ -12,7 +12,7 @@ import winnow.store.objects.HeaderPage;
  */
 public record ObjectsAhead(Replica replica, Contents contents) {
   /** Whether each is reclaimed, and its header at a snapshot. */
-  void headers(long[] ids, long snapshot) {
+  public void headers(long[] ids, long snapshot) {
     read(ids, snapshot, _ -> {});
   }
 

@@ -76,6 +76,7 @@ public final class ExplainService {
 
   private Questions.Described describe(Questions.Describe question) {
     replica.awaitPosition(question.need());
+    index.ahead().first(question.ids(), index.limits().sweepCandidates());
     index.marks().requireBuiltBy(question.need());
     List<Questions.Facts> rows = new ArrayList<>();
     Map<Long, Optional<Detach>> detaches = new HashMap<>();

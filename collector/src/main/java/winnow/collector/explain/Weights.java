@@ -76,6 +76,7 @@ final class Weights {
   private void finishAll() {
     for (Mark mark : List.copyOf(weights.keySet())) {
       for (Weight weight; (weight = weights.get(mark)) != null && !weight.isWhole(); ) {
+        index.ahead().first(weight.unread, ROWS_A_SLICE);
         readSlice(weight);
         replica.paceIdly();
       }

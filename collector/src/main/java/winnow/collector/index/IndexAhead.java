@@ -56,6 +56,13 @@ public final class IndexAhead {
     }
   }
 
+  /** In a fiber: the rows of about so many of the lowest ids. */
+  public void first(IdSet ids, int count) {
+    if (stored.isCold()) {
+      rows(over(ids.slice(0, count, count)).oneOfEachRow(ids.next(0), count));
+    }
+  }
+
   /** For a pass over the rows of these ids. */
   public RowsAhead over(IdSet ids) {
     return new RowsAhead(stored, ids::next, rows.store()::boundOf, lookUps);

@@ -197,7 +197,7 @@ final class RowTable {
     if (open == null || !open.covers(id)) {
       shrink();
       long bound = store.boundOf(id);
-      if (!cache.containsKey(bound) && !stored.isCold()) {
+      if (!cache.containsKey(bound) && !stored.wasReadAhead(bound, store::touchBase)) {
         readAheadIfInOrder(bound);
       }
       open = load(bound);

@@ -178,7 +178,7 @@ public final class JudgeService {
   }
 
   private JudgeCalls.DatedRows rowsAndSketches(JudgeCalls.GetRows request) {
-    Reading reading = new Reading(replica, index, request.view());
+    Reading reading = new Reading(replica, index, request.view()).expecting(request.glanced());
     IdSet whole = request.ids().copy();
     Long2ObjectMap<Row> read = new Long2ObjectOpenHashMap<>();
     List<JudgeCalls.Sketch> sketches = new ArrayList<>();
@@ -310,7 +310,7 @@ public final class JudgeService {
 
   private JudgeCalls.Fallen fallen(JudgeCalls.FindFallen request) {
     Reading reading = new Reading(replica, index, request.view());
-    reading.expecting(request.supports().stream().mapToLong(JudgeCalls.Resting::support).toArray());
+    reading.expecting(request.supports().stream().mapToLong(JudgeCalls.Resting::support));
     IdSet fallen = new IdSet();
     for (JudgeCalls.Resting resting : request.supports()) {
       if (resting.support() != Ids.ROOT) {

@@ -3,6 +3,7 @@ package winnow.collector.reading;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import winnow.collector.index.CollectorTuning;
 import winnow.collector.index.Index;
@@ -63,9 +64,11 @@ public final class Reading {
     return this;
   }
 
-  /** The same, for ids in a list. */
-  public Reading expecting(long[] ids) {
-    return replica.rows().isCold() ? expecting(IdSet.of(ids)) : this;
+  /** The same, for ids that are worth gathering only if the table is cold. */
+  public Reading expecting(LongStream ids) {
+    return replica.rows().isCold()
+        ? expecting(ids.collect(IdSet::new, IdSet::add, IdSet::addAll))
+        : this;
   }
 
   /**

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.LongStream;
 import winnow.collector.index.CollectorTuning;
 import winnow.collector.index.Index;
 import winnow.collector.index.Row;
@@ -238,7 +239,7 @@ public final class HintSetter {
     Pairs level = Objects.requireNonNullElseGet(levels.remove(request.level()), Pairs::new);
     putOffIds -= request.level() < 0 ? level.ids.size() : 0;
     level.sort();
-    walk.reading.expecting(level.ids.toLongArray());
+    walk.reading.expecting(level.ids.longStream());
     long visitedBefore = visited.size();
     for (int i = 0; i < level.ids.size(); i++) {
       walk.visit(level.ids.getLong(i), level.parents.getLong(i));
@@ -257,7 +258,7 @@ public final class HintSetter {
   }
 
   private boolean note(SetHints request) {
-    Reading reading = reading(request.marker()).expecting(request.ids());
+    Reading reading = reading(request.marker()).expecting(LongStream.of(request.ids()));
     for (int i = 0; i < request.ids().length; i++) {
       if (reading.findIfAnalysed(request.ids()[i]) != null) {
         index.noteParent(request.ids()[i], request.parents()[i]);

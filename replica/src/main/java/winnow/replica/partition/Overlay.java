@@ -140,6 +140,7 @@ final class Overlay implements Rows {
 
   /** Runs a look-up against memory. At a miss it adds that to the others, and returns false. */
   boolean attempt(long id, LongConsumer lookUp, Map<byte[], NotInMemory> misses) {
+    Map<byte[], NotInMemory> outer = missed;
     missed = misses;
     try {
       lookUp.accept(id);
@@ -148,7 +149,7 @@ final class Overlay implements Rows {
       misses.put(miss.key(), miss);
       return false;
     } finally {
-      missed = null;
+      missed = outer;
     }
   }
 

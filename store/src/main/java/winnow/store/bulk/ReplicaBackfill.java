@@ -19,6 +19,7 @@ import winnow.store.BulkCalls;
 import winnow.store.Contents;
 import winnow.store.Kinds;
 import winnow.store.Metering;
+import winnow.store.ObjectsAhead;
 import winnow.store.freeing.Purge;
 import winnow.store.objects.Body;
 import winnow.store.objects.Header;
@@ -245,6 +246,9 @@ public final class ReplicaBackfill {
                 false,
                 onlySmall));
     catchUpWith(answer.position());
+    new ObjectsAhead(replica, contents)
+        .headers(
+            answer.versions().stream().mapToLong(it -> it.item().id()).toArray(), Long.MAX_VALUE);
     long bytes = 0;
     for (BulkCalls.Version version : answer.versions()) {
       BulkCalls.Item item = version.item();

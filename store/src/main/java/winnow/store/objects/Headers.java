@@ -14,8 +14,8 @@ import winnow.store.Totals;
  * The newest header of every object that is not purged, behind a small cache of pages. Any call may
  * write a page back to the rows, so none may be made during a scan.
  *
- * <p>It scans for neighbouring pages only while the table is warm. In a cold one, those that nobody
- * has read ahead would stop the loop.
+ * <p>In a cold table, it does not scan for the neighbours of a page that was read ahead, since they
+ * would stop the loop.
  */
 public final class Headers {
   /** More references than this would make every change to a neighbour costly. */
@@ -154,7 +154,7 @@ public final class Headers {
   public HeaderPage page(long id) {
     long number = HeaderPage.numberOf(id);
     if (!isCached(number)) {
-      fetch(number);
+      fetch(id);
     }
     return Objects.requireNonNull(cache[slot(number)]);
   }
@@ -176,10 +176,12 @@ public final class Headers {
         rows, ids::next, HeaderPage::lastIdBeside, id -> HeaderPage.touch(rows, id));
   }
 
-  private void fetch(long number) {
+  private void fetch(long id) {
+    long number = HeaderPage.numberOf(id);
     long step = number - lastFetched;
     missesInOrder = step > 0 && step <= MAX_STEP_PAGES ? missesInOrder + 1 : 0;
-    if (missesInOrder < MISSES_IN_ORDER || rows.isCold()) {
+    if (missesInOrder < MISSES_IN_ORDER
+        || rows.wasReadAhead(id, it -> HeaderPage.touch(rows, it))) {
       admit(HeaderPage.read(rows, number));
       lastFetched = number;
     } else {
