@@ -102,9 +102,8 @@ final class Overlay implements Rows {
     if (value != null) {
       return value;
     }
-    NotInMemory known = missed == null ? null : missed.get(key);
-    if (known != null) {
-      throw known;
+    if (missed != null && missed.containsKey(key)) {
+      throw new NotInMemory(key);
     }
     return Objects.requireNonNullElse(saved().get(key), REMOVED);
   }
@@ -160,16 +159,22 @@ final class Overlay implements Rows {
     fetcher
         .start(
             IntStream.range(0, values.length).boxed().toList(),
-            piece -> piece.forEach(i -> values[i] = misses.get(i).readFrom(table)))
+            piece -> piece.forEach(i -> values[i] = readToKeep(misses.get(i))))
         .await();
     // If a save has ended meanwhile, it may have changed a row after that was read. The table's own
     // cache then has to do.
     for (int i = 0; i < values.length && layersDropped == droppedBefore; i++) {
       byte[] key = misses.get(i).key();
-      if (!misses.get(i).isOfAScan() && cache.get(key) == null && unsaved(key) == null) {
-        cache.add(key, Objects.requireNonNullElse(values[i], REMOVED));
+      if (values[i] != null && cache.get(key) == null && unsaved(key) == null) {
+        cache.add(key, values[i]);
       }
     }
+  }
+
+  /** It blocks. Null for a scan, and for a row that the cache would not take. */
+  private byte @Nullable [] readToKeep(NotInMemory miss) {
+    byte[] value = Objects.requireNonNullElse(miss.readFrom(table), REMOVED);
+    return miss.isOfAScan() || value.length > RowCache.LARGEST_ROW_BYTES ? null : value;
   }
 
   @Override

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RowCache {
   private static final int ENTRY_OVERHEAD_BYTES = 64;
-  private static final int LARGEST_ROW_BYTES = 64 << 10;
+  static final int LARGEST_ROW_BYTES = 64 << 10;
 
   /** Keys hold counters, and {@link Arrays#hashCode} gives one value to dozens of neighbours. */
   private static final class ByContent implements Hash.Strategy<byte[]> {
