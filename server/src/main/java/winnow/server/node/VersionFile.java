@@ -1,5 +1,7 @@
 package winnow.server.node;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -8,6 +10,7 @@ import winnow.model.codec.StoredSchema;
 import winnow.platform.Folders;
 import winnow.platform.JsonFiles;
 import winnow.platform.SetupFailure;
+import winnow.platform.disk.Ballast;
 import winnow.runtime.ClusterVersion;
 
 /**
@@ -40,9 +43,18 @@ record VersionFile(int clusterVersion) {
     cluster.resume(
         saved,
         raised -> {
-          JsonFiles.write(dir.resolve(NAME), new VersionFile(raised));
+          save(dir, raised);
           StoredSchema.set(raised);
           LOG.info("The cluster has version {}, which this node writes from now on", raised);
         });
+  }
+
+  static void save(Path dir, int version) {
+    try {
+      Ballast.makeRoom(dir, 0);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot make room in " + dir + ": " + e, e);
+    }
+    JsonFiles.write(dir.resolve(NAME), new VersionFile(version));
   }
 }

@@ -1,0 +1,33 @@
+package winnow.server.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import winnow.platform.disk.Ballast;
+import winnow.platform.disk.FolderDisk;
+import winnow.testkit.chaos.fault.Volume;
+
+class VersionFileTest {
+  @TempDir Path scratch;
+
+  @Test
+  void aRiseIsSavedOnADiskWithNoByteLeft() throws IOException {
+    assumeTrue(
+        System.getenv("CI") != null || Files.isWritable(Path.of("/dev/loop-control")),
+        "needs root, and loop devices");
+    try (Volume volume = new Volume(scratch);
+        FolderDisk disk = new FolderDisk(volume.folder(), 1 << 20, Thread.ofPlatform().factory())) {
+      Ballast.adjust(volume.folder(), disk);
+      volume.exhaust();
+
+      VersionFile.save(volume.folder(), 77);
+
+      assertThat(volume.folder().resolve("version.json")).content().contains("77");
+    }
+  }
+}
