@@ -22,6 +22,7 @@ import winnow.platform.JsonFiles;
 import winnow.platform.SetupFailure;
 import winnow.runtime.ClusterVersion;
 import winnow.server.node.Durations;
+import winnow.server.node.NodeFolder;
 
 /**
  * Restarts a local cluster's nodes one at a time, on this program, while commits go on. A node is
@@ -72,16 +73,21 @@ public final class RollingRestart {
       throw new SetupFailure(
           "none of the cluster's gateways is running. Start it with 'winnow up'.");
     }
-    requireCompatible();
     List<Layout.Slot> waiting = new ArrayList<>();
+    List<Layout.Slot> perhapsOld = new ArrayList<>();
     for (Layout.Slot slot : layout.slots()) {
-      if (!running.contains(slot.name())) {
-        notes.accept("Starting " + slot.name() + ", which was not running.");
-        cluster.start(slot.name());
-      } else if (wanted.test(slot.name())) {
+      if (running.contains(slot.name())) {
         waiting.add(slot);
+      } else if (NodeFolder.isVersioned(cluster.folder(slot.name()))) {
+        // The cluster may give no status until it runs.
+        start(slot);
+      } else {
+        perhapsOld.add(slot);
       }
     }
+    requireCompatible();
+    perhapsOld.forEach(this::start);
+    waiting.removeIf(slot -> !wanted.test(slot.name()));
     String leader = awaitHealthy(layout);
     while (!waiting.isEmpty()) {
       Layout.Slot slot = next(waiting, leader);
@@ -130,6 +136,11 @@ public final class RollingRestart {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private void start(Layout.Slot slot) {
+    notes.accept("Starting " + slot.name() + ", which was not running.");
+    cluster.start(slot.name());
   }
 
   /** The leader is the last of its role, so that the lead moves only once. */
