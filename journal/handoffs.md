@@ -40,6 +40,19 @@ The trial had only the last rule, with 1 ms.
 On a quiet machine with 32 cores it gains nothing that three runs can show: 11.1 cores against 11.5 at 4,000 commits/s, and the same CPU at saturation. There a read and its commit take 6.9 ms at the median.
 The p99 was 14, 21 and 23 ms, and 14 ms in two runs before the change. The target is 6 ms, and the median alone is above it.
 
+## Beside etcd and PostgreSQL
+
+The same work with three copies and fsync, servers and client on four cores. Each cell has the peak rate, and the servers' µs for a transaction.
+
+| | Winnow | etcd 3.7.4 | PostgreSQL 18 |
+| --- | --- | --- | --- |
+| 0.2.0, on a crowded machine, in an earlier trial | 3,340; 960 | 3,850; 620 | 5,780; 450 |
+| now, on a crowded machine: the mean of two runs | 3,720; 920 | 4,060; 570 | 6,960; 380 |
+| now, on a quiet one, after only 50 s of warming up: the median of three | 3,590; 1,020 | 5,130; 490 | 6,880; 420 |
+
+**The target is missed, and Winnow is still behind both.** The peers gained as much between the first two rows as Winnow did, so those show no gain over 0.2.0.
+At 1,000 transactions a second the medians were 12 to 19 ms, 6 to 13 and 1.7 to 1.9.
+
 ## Starting from the JDK's ahead-of-time cache
 
 A ledger member took 8.6 s of CPU from its start until it led, and 4.9 to 5.7 s with a cache (two runs each). The cache was 86 MB, and took 12 s to write after a training run.
@@ -49,3 +62,4 @@ It fits only one build of the JDK and of the jars, so a release cannot bring it 
 
 `bench uploads` adds 50 MB/s of attachments to 4,000 commits/s. On the quiet machine, the editors' p99 rose to 39 to 57 ms, since each upload put 4 MiB into the log at once.
 The Java client now commits one chunk at a time, until the manifest, which each commit writes again, has 8,192 references.
+That gave 30 and 32 ms, against 15 and 14 without uploads. A third run, from which the host withheld much CPU, gave 167 against 29. The cost to one upload's speed was not measured, and the Python client still sends four chunks.

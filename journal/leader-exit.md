@@ -32,5 +32,8 @@ The longest time without a commit, when the leader is killed at 80% of the peak 
 | --- | --- |
 | before | 1.15, 1.34, 1.44 |
 | the open call and the greeting | 0.56, 0.58, 0.63 |
+| also dialling again at once, and loading the classes; not timed apart | 0.42, 0.48, 0.52 |
+
+The rates were 11,300 to 13,000 transactions a second. Under a light load on four crowded cores, one kill each stopped Winnow for 0.56 s, and etcd for 0.95 s.
 
 A machine that loses power or its network closes nothing, and still costs the timeouts.
