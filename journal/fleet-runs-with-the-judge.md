@@ -54,3 +54,7 @@ The hosts took 30 to 60% of some machines' time.
 
 The last four repairs were written during the third start, and did not run there. **Its bootstrap ended only with help:** during its third build we froze the ledger's leader twice, for 4 s, because a new leader counts from zero.
 The builds took 451 s with cold JVMs, and then about 200 s each.
+
+## 64 machines again
+
+**Question.** The first question is still open. With the repairs above, does the judge keep up, also in the race, and how soon is a 50M burst ready and its space back?
