@@ -55,6 +55,21 @@ The hosts took 30 to 60% of some machines' time.
 The last four repairs were written during the third start, and did not run there. **Its bootstrap ended only with help:** during its third build we froze the ledger's leader twice, for 4 s, because a new leader counts from zero.
 The builds took 451 s with cold JVMs, and then about 200 s each.
 
+### The burst, and the rack
+
+That start, at about `315edcf3`, went on to pass its check and its audit. [The manual](../docs/performance.md#1000-nodes) has its figures. It was right throughout, and slow:
+
+- **The judge's walk took 32 and 40 s when it ran undisturbed, but the verdict came after 355 s.** The walk's first minutes went to opening up to 240,000 TLS connections, at four nodes a core. Up to 43 collectors then missed
+  their heartbeats, and their shares were walked again. A walk that had just ended was thrown away when the leader was killed. A piece is now sent up to six times; that this was the call which failed is our reading.
+- **A message of that walk carried about 10 ids**, at 230,000 messages a second. Each of some 400 workers sends to every other. Sending by way of a row and a column of workers would make that about 200 ids. It was not built, since production has 64 collectors.
+- **One new leader lost 60% of its time to its host, and commits fell to under 1,000 a second.** Over a third of its loop's samples were the status, which the benchmark asked for several times a second. Callers now share one status.
+  The editors fell two minutes behind, and had not caught up when the rack was cut off. So this run has no figure for commit p99 in a burst.
+- **The benchmark counts from a window after the detach.** The elections had stopped the window's clock for 57 s, so that must be taken from its times.
+- **The judge fell behind again when ordinary sweeps resumed**, at only 3 rounds a second and a third of a core. We read that as waiting for laggards: with hundreds of calls, the median is mostly the caller's own queue, so three times the median was 300 ms. It now hedges once the replies pause.
+- **Slowed commits recover slowly.** The limit rises by 2% a second, so it bound for minutes after the judge had caught up. The waiting editors then overloaded the judge once more. This is unchanged.
+
+None of these repairs has been run on 1,000 nodes.
+
 ## 64 machines again
 
 **Question.** The first question is still open. With the repairs above, does the judge keep up, also in the race, and how soon is a 50M burst ready and its space back?

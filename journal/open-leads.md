@@ -60,3 +60,12 @@ Each was read in the code or seen once, by a model. None has a test. Remove a li
 - The time of an import's closing check was not measured at scale.
 - Not run: the connection limit under floods; all stores full at once; an upgrade on a full disk.
   No record has been checked with a recovery that loses commits, or with heavy faults at 4,000 commits/s.
+
+## From the runs on many machines, and the newest mechanisms
+
+- A relay's machine was lost while the judge was 14 minutes behind. Whether it ran out of memory is not known.
+- Stores moved 45 MB/s to give back 12 MB/s of everyday garbage.
+- Single small sweeps stayed open for 30 s on 1,000 nodes.
+- A sketch, the judge's hedged rounds and its stride after a failure have no test of their own. Nor has the import's send window.
+- A cold burst is slower with read-ahead than it was without. One collector of 256 MiB ran out of heap while it built 8M objects.
+- Not yet tried by an independent tester: rotating credentials, and nodes that share one certificate; the page's actions; the purge by ranges; relays for survivors; edits on a full disk.
