@@ -44,7 +44,7 @@ await() {
 }
 
 rotate() {
-  "$winnow" rotate --dir kept --url "$url" --timeout "${1:-5m}"
+  "$winnow" rotate --dir kept --url "$url" --timeout "$1"
 }
 
 restart_all() {
@@ -54,16 +54,16 @@ restart_all() {
 }
 
 restart_all
-rotate
+rotate 5m
 await '4 of the nodes are down, or do not run on' rotate 3s
 restart_all
 await '"healthy":true' status first first/ca.pem
-rotate
+rotate 5m
 restart_all
 await '"healthy":true' status first kept/ca.pem
-rotate
+rotate 5m
 restart_all
-rotate
+rotate 5m
 await UNAUTHENTICATED status first kept/ca.pem
 status kept first/ca.pem || echo "no answer with the old authority"
 
