@@ -73,3 +73,27 @@ None of these repairs has been run on 1,000 nodes.
 ## 64 machines again
 
 **Question.** The first question is still open. With the repairs above, does the judge keep up, also in the race, and how soon is a 50M burst ready and its space back?
+
+One run of `fleet --no-rebuild` at `9de8ec75`, laid out as the first, with a window of 240 s and no kills. One storage machine had 4% of idle time under the plain load, and the median one about half.
+The audits after the build and under load were clean. **We stopped it 305 s after the window, before its last check,** with 2.4M dead index rows still to purge.
+
+| | measured | target |
+| --- | --- | --- |
+| import; bootstrap, without load | 156 s; 308 s, from 250 s and 384 s | 90 s under load |
+| commit p50, p99 | 27 ms, 127 ms | 25 ms |
+| the judge's lag under the plain load | mostly 0.3 to 1 s; up to 9 s during the audit | |
+| explanations that were `UNDECIDED` | 0 of 21 | |
+| the burst's verdict | 179 s: a walk of 88 s, a second of 11 s, and 68 s after those | ready in 120 s |
+| condemning; then until it was reclaimed | 7 s; 114 s | |
+| reclaimed; 90% of its bytes back on all nodes, after the window | 62 s; 67 s, and they stayed back while we watched | 10 s |
+
+The slowed commits also lowered disk use, by 0.9 GB of the 12 at that moment. With the default window the set would have been ready in time.
+
+**Commits were slowed twice, and neither should have happened. Both are open.**
+
+- *For the sweeps, under the plain load.* That stage's lag is the worst of any partition's leading copy, and the late partitions that the status named were few. So one saturated machine appears to have slowed everyone,
+  to 2,300 commits/s for over two minutes. It spoiled the figures of the hub and the race. The analysis and purging go by a partition's middle copy. Sweeps need their lead to move away from a slow collector.
+- *For the judge, after the burst's verdict.* It was 200 s behind, and lost more ground while witnesses and stores worked on the set. Its long walk is excused, but that time is not.
+  Commits fell to about 600 a second for three minutes, and the editors 170 s behind. The judge should be excused while a large set is open or being purged, and the limit should end as soon as its stage has caught up.
+
+During the walk the collectors used a fifth of their cores, and rested twice as long as they worked. So the pacer and the slowest machine set its time, and not the work. We did not find what the 68 s and the 114 s went to.
