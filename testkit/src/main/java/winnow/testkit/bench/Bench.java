@@ -42,6 +42,9 @@ final class Bench {
   /** More than one commit orphans, unless the scenario says so. */
   private static final int USUAL_SWEEP_LIMIT = 5_000;
 
+  /** The 10-minute promise does not bound a bootstrap. */
+  private static final Duration BOOTSTRAP_PATIENCE = Duration.ofHours(3);
+
   private static final int COPIES = 3;
   private static final Duration LAST_WINDOW = Duration.ofSeconds(1);
 
@@ -159,6 +162,9 @@ final class Bench {
             : Archive.load(session, site(), plan, hub);
     loaded(
         shape.name().toLowerCase(Locale.ROOT) + " and neighbours", archive.region().size(), start);
+    if (archive.checkedOneIn() > 1) {
+      report.figure("checked_one_in", archive.checkedOneIn());
+    }
     return archive;
   }
 
@@ -192,9 +198,9 @@ final class Bench {
   private void awaitBootstrap() {
     long start = System.nanoTime();
     report.progress("imported; waiting for the bootstrap");
-    awaitCaughtUp();
+    awaitCaughtUp(BOOTSTRAP_PATIENCE);
     Time.await(
-        Time.PROMISE,
+        BOOTSTRAP_PATIENCE,
         () -> "the bootstrap has not ended: " + cluster.client().status().getBlockersList(),
         () -> cluster.client().status().getHealthy());
     report.add("bootstrap", Time.since(start));
@@ -234,10 +240,14 @@ final class Bench {
 
   /** Waits until the collector has analysed and settled all that is due now. */
   void awaitCaughtUp() {
+    awaitCaughtUp(Time.PROMISE);
+  }
+
+  private void awaitCaughtUp(Duration patience) {
     long start = System.nanoTime();
     long tid = cluster.client().status().getTid();
     Time.await(
-        Time.PROMISE,
+        patience,
         () -> "the collector has not caught up: " + cluster.client().status().getBlockersList(),
         () -> {
           long waited = Time.since(start).toMillis();

@@ -56,7 +56,7 @@ public record Settings(
 
     public Graph {
       require("size", size, 0, 2_000_000_000);
-      require("live", (long) Math.ceil(live), 0, 30);
+      require("live", (long) Math.ceil(live), 0, 100);
     }
 
     Shape subtree() {

@@ -21,6 +21,11 @@ public final class Archive implements Part {
   private static final int LARGE_BODIES_A_READ = 300;
   private static final int BRANCHES_A_REWRITE = 8;
 
+  /** Reading a larger region takes hours, so it is sampled. Counts and the audit cover it all. */
+  private static final long MOST_READ_WHOLE = 500_000_000;
+
+  private static final long SAMPLE = 40_000_000;
+
   private final Session session;
   private final Region region;
   private final Known holder;
@@ -116,10 +121,16 @@ public final class Archive implements Part {
   @Override
   public void check() {
     long step = region.bodies().sizes().areLarge() ? LARGE_BODIES_A_READ : SMALL_BODIES_A_READ;
+    long stride = step * checkedOneIn();
     Parallel.each(
-        (int) Math.ceilDiv(region.size(), step),
+        (int) Math.ceilDiv(region.size(), stride),
         AT_ONCE,
-        i -> check(i * step, Math.min(region.size(), (i + 1) * step)));
+        i -> check(i * stride, Math.min(region.size(), i * stride + step)));
+  }
+
+  /** The check reads one object in so many, in stretches that are spread evenly over the ids. */
+  public long checkedOneIn() {
+    return region.size() <= MOST_READ_WHOLE ? 1 : region.size() / SAMPLE;
   }
 
   private Census census(Forest forest, LongPredicate lives) {
