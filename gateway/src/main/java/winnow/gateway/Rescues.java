@@ -90,10 +90,11 @@ public final class Rescues {
         linksOnly
             ? once(requestId, TRIES, () -> putLinksBack(requestId, ticket, tid))
             : once(requestId, 1, () -> putVersionsBack(requestId, tid));
-    return new Api.Undone(
-        made,
-        database.committedAt(requestId).isEmpty() ? new long[0] : database.writtenBy(made),
-        reclaimedAmong(database.writtenBy(tid)));
+    long[] written =
+        database.committedAt(requestId).isEmpty() ? new long[0] : database.writtenBy(made);
+    // By the time of a repeat, an object that the undo did restore may have been reclaimed too.
+    IdSet leftOut = IdSet.of(database.writtenBy(tid)).without(IdSet.of(written));
+    return new Api.Undone(made, written, reclaimedAmong(leftOut.toArray()));
   }
 
   private long[] reclaimedAmong(long[] ids) {

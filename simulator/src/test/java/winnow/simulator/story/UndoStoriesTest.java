@@ -86,6 +86,19 @@ class UndoStoriesTest {
   }
 
   @Test
+  void aRepeatDoesNotSayThatWhatItRestoredWasLeftOut() {
+    long tid = story.commit(draft -> draft.write(folder[9]));
+    Supplier<Api.Undone> call = story.client.undo(ticket(), tid, false);
+    Api.Undone first = story.ask(call);
+
+    story.unlink(parent, folder[9]);
+    story.world.runFor(30_000);
+
+    assertThat(story.oracle.graph().get(folder[9]).isReclaimed()).isTrue();
+    assertThat(story.ask(call)).usingRecursiveComparison().isEqualTo(first);
+  }
+
+  @Test
   void whatIsNoCommitOrHasExpiredIsRefused() {
     long tid = story.unlink(parent, folder[5]);
     refusal(() -> undo(tid + 1, false), Refusal.Code.INVALID);
