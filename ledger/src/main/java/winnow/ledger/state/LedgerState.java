@@ -1,19 +1,14 @@
 package winnow.ledger.state;
 
-import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import java.util.stream.Collectors;
 import winnow.gate.OpenSet;
 import winnow.gate.OpenSets;
 import winnow.model.IdLine;
-import winnow.model.Ids;
 import winnow.model.Topology;
 import winnow.model.codec.Since;
 import winnow.model.log.Batch;
@@ -30,7 +25,6 @@ import winnow.model.log.Notice;
 import winnow.model.log.RequestKey;
 import winnow.model.log.SweepRecord;
 import winnow.model.message.DetachCalls;
-import winnow.model.message.InUseCalls;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.LimitCalls;
 import winnow.model.message.Safeguards;
@@ -38,9 +32,6 @@ import winnow.model.message.Status;
 
 /** What every ledger member derives from the committed log. Only {@link #apply} changes it. */
 public final class LedgerState {
-
-  /** The id of a pause of 0.1.0, which kept one reason and no TID. */
-  private static final long OLD_PAUSE = 1;
 
   /** Counts over the database's life. */
   public record Totals(long commits, long objectsReclaimed, long bytesReclaimed) {}
@@ -55,69 +46,6 @@ public final class LedgerState {
     }
   }
 
-  record Saved(
-      Rebuild rebuild,
-      long position,
-      long lastCommit,
-      long nextId,
-      long epochAbove,
-      GraceClock.Saved clock,
-      List<Hold> holds,
-      String reasonOfOldPause,
-      long sweepLimitOfOldRelease,
-      Totals totals,
-      Import lastImport,
-      Topology topology,
-      Cut cut,
-      Analysed analysed,
-      LastAudit lastAudit,
-      @Since(2) List<Status.Pause> pauses,
-      @Since(2) RecentOrders.Saved orders,
-      @Since(2) List<LedgerCalls.Moment> history,
-      @Since(2) IndexStanding index,
-      @Since(2) Questions.Saved approvals,
-      @Since(3) long[] lostTerms,
-      @Since(3) LedgerRecord.SkipIds lastSkip,
-      @Since(3) List<LedgerRecord.BackedUp> backups,
-      @Since(3) List<InUseCalls.Seen> setsInUse,
-      @Since(4) long bodiesHoldIdsAt,
-      @Since(3) boolean gaveIds,
-      @Since(4) Judged judged,
-      @Since(4) List<DetachCalls.Summary> detached,
-      @Since(4) LedgerRecord.Slowdown slowdown) {
-    static final Saved START =
-        new Saved(
-            Rebuild.NONE,
-            0,
-            0,
-            Ids.FIRST,
-            0,
-            GraceClock.Saved.START,
-            List.of(),
-            "",
-            0,
-            new Totals(0, 0, 0),
-            new Import(0, 0, false),
-            Topology.unplaced(0, 0),
-            new Cut(0, 0),
-            new Analysed(0, 0, 0, 0, 0),
-            new LastAudit(0, "", 0),
-            List.of(),
-            RecentOrders.Saved.START,
-            List.of(),
-            IndexStanding.START,
-            Questions.Saved.START,
-            new long[0],
-            new LedgerRecord.SkipIds(0, 0),
-            List.of(),
-            List.of(),
-            0,
-            false,
-            Judged.NOTHING,
-            List.of(),
-            LedgerRecord.Slowdown.NONE);
-  }
-
   private final RecentRequests requests;
   private final OpenSets openSets;
   private final PreparedRecords prepared;
@@ -129,35 +57,27 @@ public final class LedgerState {
   private final ClockHistory history;
   private final RecentOrders orders;
   private final BackupReports backups;
-  private final List<Status.Pause> pauses;
   private final LongArrayList lostTerms;
-  private final Map<String, Hold> holds = new TreeMap<>();
-
-  /** The log's clock when each node went down. It is not saved: a restart counts from the save. */
-  private Map<String, Long> downSinceMs = Map.of();
+  private final IdCounter ids;
+  private final HoldsAndPauses stops;
+  private final PlacedNodes nodes;
+  private final IndexProgress index;
 
   private long position;
   private long lastCommit;
-  private long nextId;
-  private boolean gaveIds;
   private long bodiesHoldIdsAt;
-  private LedgerRecord.SkipIds lastSkip;
   private long epochAbove;
 
   private Totals totals;
   private Import lastImport;
-  private Rebuild rebuild;
-  private Topology topology;
   private Cut cut;
   private Analysed analysed;
   private LastAudit lastAudit;
-  private IndexStanding index;
-  private Judged judged;
   private DetachCalls.Summary detached;
   private LedgerRecord.Slowdown slowdown;
 
   LedgerState(
-      Saved saved,
+      SavedState saved,
       RecentRequests requests,
       OpenSets openSets,
       PreparedRecords prepared,
@@ -169,44 +89,36 @@ public final class LedgerState {
     this.openSets = openSets;
     this.requests = requests;
     clock = new GraceClock(saved.clock());
-    saved.holds().forEach(hold -> holds.put(hold.name(), hold));
+    stops = new HoldsAndPauses(saved);
     position = saved.position();
     handovers = new Handovers(position);
     lastCommit = saved.lastCommit();
-    nextId = saved.nextId();
-    gaveIds = saved.gaveIds();
+    ids = new IdCounter(saved);
     bodiesHoldIdsAt = saved.bodiesHoldIdsAt();
-    lastSkip = saved.lastSkip();
     epochAbove = saved.epochAbove();
     history = new ClockHistory(saved.history());
     orders = new RecentOrders(saved.orders());
     detached = saved.detached().stream().findAny().orElse(DetachCalls.Summary.NOTHING);
     backups = new BackupReports(saved.backups());
-    pauses = new ArrayList<>(saved.pauses());
-    if (!saved.reasonOfOldPause().isEmpty()) {
-      pauses.add(new Status.Pause(OLD_PAUSE, saved.reasonOfOldPause()));
-    }
-    questions = new Questions(saved.sweepLimitOfOldRelease(), saved.approvals(), nextId, position);
+    questions =
+        new Questions(saved.sweepLimitOfOldRelease(), saved.approvals(), ids.next(), position);
     lostTerms = new LongArrayList(saved.lostTerms());
     totals = saved.totals();
     lastImport = saved.lastImport();
-    rebuild = saved.rebuild();
-    topology = saved.topology();
-    noteWhoIsDown();
+    nodes = new PlacedNodes(saved.topology(), clockMs());
     cut = saved.cut();
     analysed = saved.analysed();
     lastAudit = saved.lastAudit();
-    index = saved.index();
-    judged = saved.judged();
+    index = new IndexProgress(saved);
     slowdown = saved.slowdown();
   }
 
-  Saved save() {
-    return new Saved(
-        rebuild,
+  SavedState save() {
+    return new SavedState(
+        rebuild(),
         position,
         lastCommit,
-        nextId,
+        ids.next(),
         epochAbove,
         clock.save(),
         holds(),
@@ -214,22 +126,22 @@ public final class LedgerState {
         0,
         totals,
         lastImport,
-        topology,
+        topology(),
         cut,
         analysed,
         lastAudit,
         pauses(),
         orders.save(),
         history.save(),
-        index,
+        index(),
         questions.save(),
         lostTerms.toLongArray(),
-        lastSkip,
+        ids.lastSkip(),
         backups.save(),
         List.of(),
         bodiesHoldIdsAt,
-        gaveIds,
-        judged,
+        ids.gaveAny(),
+        judged(),
         List.of(detached),
         slowdown);
   }
@@ -267,12 +179,8 @@ public final class LedgerState {
         case SweepRecord record -> apply(record);
         case Notice notice -> apply(notice);
         case LedgerRecord record -> apply(record);
-        case JudgeRecord.Verdict verdict when judged.isFollowedBy(verdict) -> {
-          // The first verdict of a built index says nothing of the commits before the build.
-          if (judged.through() != 0) {
-            verdicts.accept(Math.max(judged.through(), rebuild.judgedThrough()), verdict);
-          }
-          judged = verdict.result();
+        case JudgeRecord.Verdict verdict when judged().isFollowedBy(verdict) -> {
+          index.apply(verdict, verdicts);
           questions.judged(position, verdict, clockMs());
         }
         case CollectorRecord _ -> {}
@@ -297,29 +205,27 @@ public final class LedgerState {
     switch (notice) {
       case Notice.Genesis genesis -> {
         clock.setGrace(genesis.graceMs());
-        index = index.judged(genesis.judged());
+        index.apply(genesis);
       }
       case Notice.Tick tick -> {
         clock.apply(position, tick, lastCommit, analysed().settledMs());
         history.tick(position, tick.clockMs());
         orders.expire(tick.clockMs());
-        holds.values().removeIf(hold -> hold.untilMs() <= tick.clockMs());
+        stops.expireHolds(tick.clockMs());
       }
-      case Notice.Pause pause -> {
-        if (!pause.separate()) {
-          pauses.clear();
-        }
-        pauses.add(new Status.Pause(pause.separate() ? position : OLD_PAUSE, pause.reason()));
-      }
-      case Notice.Resume _ -> pauses.clear();
+      case Notice.Pause pause -> stops.apply(position, pause);
+      case Notice.Resume _ -> stops.endAllPauses();
       case Notice.Loading loading -> lastImport = new Import(loading.load(), position, true);
-      case Notice.Rebuild build -> beginBuild(build.withoutWindow());
+      case Notice.Rebuild build -> {
+        long first = Math.max(clock.foundingCommit(), lastImport.end());
+        index.beginBuild(position, build, clock.floor(), first, lastCommit);
+        questions.builtFrom(rebuild().base());
+      }
       case Notice.Base base -> {
-        rebuild = rebuild.wantedBecause("data was imported");
+        index.wantBuild("data was imported");
         lastImport = new Import(lastImport.load(), lastImport.tid(), false, position);
         lastCommit = position;
-        nextId = Math.max(nextId, base.nextId());
-        lastSkip = new LedgerRecord.SkipIds(nextId, position);
+        ids.apply(position, base);
       }
       case Notice.NewLeader _, Notice.Marker _ -> {}
     }
@@ -327,10 +233,7 @@ public final class LedgerState {
 
   private void apply(LedgerRecord record) {
     switch (record) {
-      case LedgerRecord.Allocate allocate -> {
-        nextId = allocate.nextId();
-        gaveIds = true;
-      }
+      case LedgerRecord.Allocate allocate -> ids.apply(allocate);
       case LedgerRecord.Refused(RequestKey request, int ground) ->
           requests.addRefusal(request, ground, position);
       case LedgerRecord.Staged part -> staged.add(position, part);
@@ -347,19 +250,13 @@ public final class LedgerState {
         prepared.end(request);
         staged.end(request);
       }
-      case LedgerRecord.SkipIds skip -> {
-        lastSkip = skip;
-        nextId = skip.nextId();
-      }
+      case LedgerRecord.SkipIds skip -> ids.apply(skip);
       case LedgerRecord.LostTerm lost -> lostTerms.add(lost.id());
       case LedgerRecord.Epoch epoch -> {
         epochAbove = epoch.aboveTid();
-        nextId = epoch.nextId();
+        ids.apply(epoch);
       }
-      case LedgerRecord.Placement placement -> {
-        topology = placement.topology();
-        noteWhoIsDown();
-      }
+      case LedgerRecord.Placement placement -> nodes.apply(placement, clockMs());
       case LedgerRecord.InUse _ -> {}
       case LedgerRecord.Detached report -> detached = report.summary();
       case LedgerRecord.BodiesHoldIds _ -> bodiesHoldIdsAt = position;
@@ -367,10 +264,10 @@ public final class LedgerState {
       case LedgerRecord.ForgetBackups _ -> backups.forget();
       case LedgerRecord.Slowdown next -> slowdown = next;
       case Cut next -> cut = next;
-      case LedgerRecord.EndPause end -> pauses.removeIf(pause -> pause.id() == end.id());
+      case LedgerRecord.EndPause end -> stops.apply(end);
       case LedgerRecord.Ordered order -> orders.add(position, clockMs(), order);
-      case Hold hold -> holds.put(hold.name(), hold);
-      case LedgerRecord.ReleaseHold release -> holds.remove(release.name());
+      case Hold hold -> stops.apply(hold);
+      case LedgerRecord.ReleaseHold release -> stops.apply(release);
       case LedgerRecord.ConfiguredGrace setting -> clock.configure(setting.graceMs());
       case LedgerRecord.SetGrace grace -> clock.setGrace(grace.graceMs());
       case LedgerRecord.SetSweepLimit _,
@@ -387,14 +284,9 @@ public final class LedgerState {
                   Math.max(analysed.settledMs(), next.settledMs()),
                   next.purgedMs(),
                   next.erasedMs());
-      case LedgerRecord.WantRebuild want -> rebuild = rebuild.wantedBecause(want.reason());
-      case LedgerRecord.Rebuilt built -> {
-        if (built.marker() == rebuild.marker()) {
-          rebuild = rebuild.ended();
-          index = index.rebuiltAt(built.marker()).judged(built.base() != 0);
-        }
-      }
-      case LedgerRecord.IndexFault fault -> index = index.with(fault);
+      case LedgerRecord.WantRebuild want -> index.wantBuild(want.reason());
+      case LedgerRecord.Rebuilt built -> index.apply(built);
+      case LedgerRecord.IndexFault fault -> index.apply(fault);
       case LedgerRecord.Audited audit -> {
         // A late repeat must not hide what a newer audit found.
         if (audit.tid() >= lastAudit.tid()) {
@@ -404,46 +296,19 @@ public final class LedgerState {
     }
   }
 
-  /**
-   * A build starts at the floor, or at the founding or the import if that is later. An earlier
-   * release had no judge, but counted each commit's orphans as it fell due.
-   */
-  private void beginBuild(boolean withoutWindow) {
-    long first = Math.max(clock.foundingCommit(), lastImport.end());
-    GraceClock.Floor base =
-        clock.floor().tid() < first ? new GraceClock.Floor(first, first) : clock.floor();
-    if (withoutWindow || base.tid() == 0) {
-      base = new GraceClock.Floor(position, lastCommit);
-    }
-    long through = index.isJudged() ? Math.max(first, judged.through()) : base.tid();
-    rebuild = rebuild.begun(position, base, lastCommit, through);
-    questions.builtFrom(base.tid());
-    judged = Judged.builtAt(position);
-  }
-
-  private void noteWhoIsDown() {
-    downSinceMs =
-        topology.nodes().stream()
-            .filter(node -> !node.up())
-            .map(node -> node.member().name())
-            .collect(
-                Collectors.toMap(name -> name, name -> downSinceMs.getOrDefault(name, clockMs())));
-  }
-
   public long windowDelayMs() {
     return clock.delayMs();
   }
 
   /** Whether orphans wait for a build, or for the windows that a build started again. */
   public boolean windowsRestarted() {
-    return rebuild.wanted()
-        || Math.max(clock.time().floor(), clock.foundingCommit()) < rebuild.base();
+    return rebuild().wanted()
+        || Math.max(clock.time().floor(), clock.foundingCommit()) < rebuild().base();
   }
 
   /** For each node that is down, the least time that it has been so. */
   public Map<String, Long> downForMs() {
-    long now = clockMs();
-    return Map.copyOf(Maps.transformValues(downSinceMs, since -> now - since));
+    return nodes.downForMs(clockMs());
   }
 
   public LedgerCalls.Newest newest() {
@@ -451,13 +316,13 @@ public final class LedgerState {
         position,
         lastCommit,
         clock.time().oldestSnapshot(),
-        nextId,
+        ids.next(),
         analysed.position(),
         clockMs() - lastAudit.clockMs(),
-        rebuild.wanted(),
-        rebuild.attempt(),
-        topology.term(),
-        Math.max(nextId, idLine().at(position)));
+        rebuild().wanted(),
+        rebuild().attempt(),
+        topology().term(),
+        Math.max(ids.next(), idLine().at(position)));
   }
 
   public long position() {
@@ -465,19 +330,16 @@ public final class LedgerState {
   }
 
   public long nextId() {
-    return nextId;
+    return ids.next();
   }
 
-  /** It goes through where the ids last jumped, or else as if they had at the founding. */
   public IdLine idLine() {
-    return lastSkip.nextId() == 0
-        ? new IdLine(nextId, topology.founded())
-        : new IdLine(lastSkip.nextId(), lastSkip.wallMicros());
+    return ids.line(topology().founded());
   }
 
   /** Whether any client was ever given ids. */
   public boolean gaveIds() {
-    return gaveIds;
+    return ids.gaveAny();
   }
 
   /** Where an application declared that bodies hold ids, or 0. */
@@ -529,17 +391,17 @@ public final class LedgerState {
   }
 
   public List<Hold> holds() {
-    return List.copyOf(holds.values());
+    return stops.holds();
   }
 
   /** Whether some hold stops all reclaiming. */
   public boolean held() {
-    return holds.values().stream().anyMatch(hold -> !hold.fromTid());
+    return stops.someHoldStopsAll();
   }
 
   /** Oldest first. */
   public List<Status.Pause> pauses() {
-    return List.copyOf(pauses);
+    return stops.pauses();
   }
 
   public RecentOrders orders() {
@@ -583,7 +445,7 @@ public final class LedgerState {
   }
 
   public Topology topology() {
-    return topology;
+    return nodes.topology();
   }
 
   public Cut cut() {
@@ -599,14 +461,14 @@ public final class LedgerState {
   }
 
   public Judged judged() {
-    return judged;
+    return index.judged();
   }
 
   public IndexStanding index() {
-    return index;
+    return index.standing();
   }
 
   public Rebuild rebuild() {
-    return rebuild;
+    return index.rebuild();
   }
 }

@@ -32,12 +32,11 @@ public final class LedgerTable {
   static final byte[] HEAD_KEY = Keys.of('h');
 
   /** The log's files hold nothing up to the TID {@code heldAfter}. It is 0 if not known. */
-  record Head(
-      Place place, LedgerState.Saved state, RetainedLog.Saved log, @Since(3) long heldAfter) {
-    static final Head START = at(Place.START, LedgerState.Saved.START, 0, 0);
+  record Head(Place place, SavedState state, RetainedLog.Saved log, @Since(3) long heldAfter) {
+    static final Head START = at(Place.START, SavedState.START, 0, 0);
 
     /** The head of a member whose consensus log has nothing up to {@code place}. */
-    static Head at(Place place, LedgerState.Saved state, long archivedAfter, long bodiesThrough) {
+    static Head at(Place place, SavedState state, long archivedAfter, long bodiesThrough) {
       return new Head(
           place,
           state,

@@ -1,0 +1,80 @@
+package winnow.ledger.state;
+
+import java.util.function.BiConsumer;
+import winnow.model.log.JudgeRecord;
+import winnow.model.log.JudgeRecord.Judged;
+import winnow.model.log.LedgerRecord;
+import winnow.model.log.Notice;
+
+/**
+ * What the ledger knows of the index: whether it is trusted, its last build, and how far it has
+ * judged.
+ */
+final class IndexProgress {
+  private Rebuild rebuild;
+  private IndexStanding standing;
+  private Judged judged;
+
+  IndexProgress(SavedState saved) {
+    rebuild = saved.rebuild();
+    standing = saved.index();
+    judged = saved.judged();
+  }
+
+  void apply(Notice.Genesis genesis) {
+    standing = standing.judged(genesis.judged());
+  }
+
+  void apply(LedgerRecord.IndexFault fault) {
+    standing = standing.with(fault);
+  }
+
+  void apply(LedgerRecord.Rebuilt built) {
+    if (built.marker() == rebuild.marker()) {
+      rebuild = rebuild.ended();
+      standing = standing.rebuiltAt(built.marker()).judged(built.base() != 0);
+    }
+  }
+
+  /** The verdict must follow the last one. For {@code verdicts}, see {@link LedgerState#apply}. */
+  void apply(JudgeRecord.Verdict verdict, BiConsumer<Long, JudgeRecord.Verdict> verdicts) {
+    // The first verdict of a built index says nothing of the commits before the build.
+    if (judged.through() != 0) {
+      verdicts.accept(Math.max(judged.through(), rebuild.judgedThrough()), verdict);
+    }
+    judged = verdict.result();
+  }
+
+  void wantBuild(String reason) {
+    rebuild = rebuild.wantedBecause(reason);
+  }
+
+  /**
+   * A build starts at the floor, or at {@code first} if that is later. An earlier release had no
+   * judge, but counted each commit's orphans as it fell due.
+   *
+   * @param first the TID of the founding commit, or of the import's end
+   */
+  void beginBuild(
+      long marker, Notice.Rebuild build, GraceClock.Floor floor, long first, long lastCommit) {
+    GraceClock.Floor base = floor.tid() < first ? new GraceClock.Floor(first, first) : floor;
+    if (build.withoutWindow() || base.tid() == 0) {
+      base = new GraceClock.Floor(marker, lastCommit);
+    }
+    long through = standing.isJudged() ? Math.max(first, judged.through()) : base.tid();
+    rebuild = rebuild.begun(marker, base, lastCommit, through);
+    judged = Judged.builtAt(marker);
+  }
+
+  Rebuild rebuild() {
+    return rebuild;
+  }
+
+  IndexStanding standing() {
+    return standing;
+  }
+
+  Judged judged() {
+    return judged;
+  }
+}
