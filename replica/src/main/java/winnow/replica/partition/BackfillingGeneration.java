@@ -27,7 +27,8 @@ final class BackfillingGeneration implements Replica.Filling {
   private static final char MISSED_RECLAIMS = '>';
 
   private final Replica replica;
-  private final ReplicaLifecycle<?> lifecycle;
+  private final Lane<?> lane;
+  private final Siblings siblings;
   private final Overlay rows;
   private final long start;
   private final long since;
@@ -38,8 +39,9 @@ final class BackfillingGeneration implements Replica.Filling {
   private boolean finished;
 
   private BackfillingGeneration(
-      Replica replica, ReplicaLifecycle<?> lifecycle, Overlay rows, Decoder mark) {
-    this.lifecycle = lifecycle;
+      Replica replica, Lane<?> lane, Siblings siblings, Overlay rows, Decoder mark) {
+    this.lane = lane;
+    this.siblings = siblings;
     this.replica = replica;
     this.rows = rows;
     start = mark.number();
@@ -82,9 +84,9 @@ final class BackfillingGeneration implements Replica.Filling {
   }
 
   static Optional<BackfillingGeneration> in(
-      Replica replica, ReplicaLifecycle<?> lifecycle, Overlay rows) {
+      Replica replica, Lane<?> lane, Siblings siblings, Overlay rows) {
     return Optional.ofNullable(rows.get(KEY))
-        .map(row -> new BackfillingGeneration(replica, lifecycle, rows, new Decoder(row)));
+        .map(row -> new BackfillingGeneration(replica, lane, siblings, rows, new Decoder(row)));
   }
 
   boolean isFinished() {
@@ -134,7 +136,7 @@ final class BackfillingGeneration implements Replica.Filling {
 
   @Override
   public void awaitTurn() {
-    lifecycle.awaitFillingTurn(replica.loop());
+    lane.awaitNoFilling(replica.loop());
     hasTurn = true;
     tookAtMs = replica.loop().millis();
   }
@@ -145,7 +147,7 @@ final class BackfillingGeneration implements Replica.Filling {
     replica.loop().sleep(patience.afterOpeningMs());
     while (!finished
         && (replica.time().clockMs() - sinceMs < patience.afterLeavingMs()
-            || !lifecycle.siblings().areEnough(lifecycle.siblings().serving(), start))) {
+            || !siblings.areEnough(siblings.serving(), start))) {
       replica.loop().sleep(POLL_MS);
     }
   }

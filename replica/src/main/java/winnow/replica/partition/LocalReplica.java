@@ -8,11 +8,7 @@ import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import winnow.model.Position;
 import winnow.model.Role;
-import winnow.model.Topology;
 import winnow.model.log.Notice;
-import winnow.model.message.Heartbeat;
-import winnow.model.message.Request;
-import winnow.model.message.Upkeep;
 import winnow.replica.Cluster;
 import winnow.replica.MemoryUse;
 import winnow.replica.PartitionState;
@@ -24,7 +20,6 @@ import winnow.replica.pacing.IndexRoom;
 import winnow.replica.pacing.RowRoom;
 import winnow.replica.routing.RoutingCalls;
 import winnow.replica.stream.StreamCalls;
-import winnow.runtime.Addressing;
 import winnow.runtime.Counters;
 import winnow.runtime.Damaged;
 import winnow.runtime.Disk;
@@ -38,17 +33,11 @@ import winnow.runtime.Unavailable;
 /**
  * A copy of a partition, from when its folder is opened until it is stopped.
  *
- * <p>It is <em>confirmed</em> once a feed has continued from its position, which shows that it
- * belongs to this log. It answers requests only after it has also caught up, and is not {@link
+ * <p>It answers requests only after it has caught up with the log, and is not {@link
  * BackfillingGeneration}.
  */
 final class LocalReplica<S> implements Replica, Saver.Source, Applier.Parts {
-  private static final long ROOM_POLL_MS = 2;
   private static final long CHECKPOINT_LEASE_MS = 60_000;
-  private static final long STALLED_MS = 50;
-
-  /** Background work leaves part of the unsaved limit free, so that the log never waits for it. */
-  private static final double BACKGROUND_ROOM = 2 / 3.0;
 
   /** A share's changes take five to ten times its size, and more if they are far apart. */
   private static final int LARGE_SHARES_A_LIMIT = 32;
@@ -64,7 +53,7 @@ final class LocalReplica<S> implements Replica, Saver.Source, Applier.Parts {
   }
 
   private final Lane<S> lane;
-  private final ReplicaLifecycle<S> keeper;
+  private final HeldPartition held;
   private final Generation folder;
   private final KeyValues table;
   private final Scope scope;
@@ -74,19 +63,18 @@ final class LocalReplica<S> implements Replica, Saver.Source, Applier.Parts {
   private final Leases checkpoints;
   private final PositionWaiters waiters;
   private final CopySource copies;
+  private final UnsavedRoom room;
+  private final CopyProgress progress;
   private final Optional<BackfillingGeneration> unfinished;
   private final Promise<Stop> stopped = new Promise<>();
   private Promise<Boolean> readingAhead = Promise.of(true);
   private long tasksAtLastBeat;
-  private boolean confirmed;
-  private boolean caughtUpOnce;
   private boolean onlyGeneration;
-  private boolean behind = true;
 
   /** Throws {@link Damaged} if the replica's own rows cannot be read. */
-  LocalReplica(Lane<S> lane, ReplicaLifecycle<S> keeper, Generation.Opened opened) {
+  LocalReplica(Lane<S> lane, HeldPartition held, Generation.Opened opened) {
     this.lane = lane;
-    this.keeper = keeper;
+    this.held = held;
     this.folder = opened.folder();
     this.onlyGeneration = Generation.all(folder.disk(), folder.partition()).size() == 1;
     this.table = opened.table();
@@ -94,7 +82,7 @@ final class LocalReplica<S> implements Replica, Saver.Source, Applier.Parts {
     this.rows = new Overlay(scope, table, lane::cacheLimit, this::fetchRows);
     this.saver = new Saver(scope, table, rows, this, opened.bookmark(), lane.host().counters());
     this.checkpoints = new Leases(scope, CHECKPOINT_LEASE_MS);
-    this.unfinished = BackfillingGeneration.in(this, keeper, rows);
+    this.unfinished = BackfillingGeneration.in(this, lane, held.siblings(), rows);
     this.applier =
         new Applier<>(
             rows,
@@ -109,17 +97,22 @@ final class LocalReplica<S> implements Replica, Saver.Source, Applier.Parts {
         new PositionWaiters(
             scope, lane.host().tuning(ReplicaTuning.STANDARD).following().positionWaitMs());
     this.copies = new CopySource(this, saver, lane.kind());
+    this.room = new UnsavedRoom(lane, scope, saver, stopped);
+    this.progress = new CopyProgress(lane, this, applier, saver);
   }
 
   /** In a fiber of the lane: follows the log until stopped, and then closes everything. */
   Stop run() {
-    Network.Binding guard =
-        lane.host().addressing().guard(partition(), this::requireCallersHistory);
+    HistoryGuard history = new HistoryGuard(lane, partition(), this::place);
+    Network.Binding guard = lane.host().addressing().guard(partition(), history);
     scope.run(
         () -> {
           PartitionState<S> state = lane.kind().open(this);
           applier.attach(state);
-          scope.serve(RoutingCalls.Probe.class, partition(), _ -> standing());
+          scope.serve(
+              RoutingCalls.Probe.class,
+              partition(),
+              _ -> progress.standing(waiters.longestWaitMs()));
           scope.serve(RoutingCalls.ProbeLane.class, partition(), _ -> lane.servingWith(this));
           copies.serve();
           doChores();
@@ -155,7 +148,7 @@ final class LocalReplica<S> implements Replica, Saver.Source, Applier.Parts {
   }
 
   boolean hasCaughtUpOnce() {
-    return caughtUpOnce;
+    return progress.hasCaughtUpOnce();
   }
 
   boolean isWhole() {
@@ -198,10 +191,9 @@ final class LocalReplica<S> implements Replica, Saver.Source, Applier.Parts {
   }
 
   private void applySome(StreamCalls.Records records, boolean stillBehind) {
-    awaitRoom(1);
-    awaitDiskRoom();
+    room.awaitForLog();
     if (applier.isBeforeLargeShare()) {
-      awaitIdleSaver();
+      room.awaitIdleSaver();
     }
     scope.run(
         () -> {
@@ -217,10 +209,8 @@ final class LocalReplica<S> implements Replica, Saver.Source, Applier.Parts {
           if (applier.isOutdated()) {
             stop(Stop.OUTDATED);
           } else if (position() == records.through()) {
-            confirmed = true;
-            behind = stillBehind;
-            caughtUpOnce |= !behind;
-            if (!behind && isWhole() && !isServing()) {
+            progress.notePullApplied(stillBehind);
+            if (!stillBehind && isWhole() && !isServing()) {
               StandIn.end(rows);
               scope.startServing();
             }
@@ -244,28 +234,6 @@ final class LocalReplica<S> implements Replica, Saver.Source, Applier.Parts {
   /** By how much its unsaved changes pass its limit. */
   long excessBytes() {
     return rows.unsavedBytes() - unsavedLimit();
-  }
-
-  private void awaitRoom(double share) {
-    scope.run(saver::saveIfDue);
-    while (!isStopped() && (saver.isFullerThan(share) || lane.isOverfull())) {
-      lane.loop().sleep(ROOM_POLL_MS);
-    }
-  }
-
-  /** A copy that cannot save falls behind, so that a sibling leads in its place. */
-  private void awaitDiskRoom() {
-    while (!isStopped() && saver.lacksRoom()) {
-      lane.loop().sleep(Chores.BEAT_MS);
-    }
-  }
-
-  private void awaitIdleSaver() {
-    saver.holdBack(true);
-    while (!isStopped() && !saver.isIdle()) {
-      lane.loop().sleep(ROOM_POLL_MS);
-    }
-    saver.holdBack(false);
   }
 
   private Promise<Boolean> fetchRows(List<Integer> numbers, Consumer<List<Integer>> read) {
@@ -293,55 +261,7 @@ final class LocalReplica<S> implements Replica, Saver.Source, Applier.Parts {
     waiters.expire();
     checkpoints.expire();
     copies.expire();
-    report();
-  }
-
-  private void report() {
-    lane.membership().report(partition(), place());
-    // An index copy that says it does not serve is taken for lost, and this one does not know yet.
-    // Its first records may be long in coming, as when another copy of the lane waits for room.
-    if (lane.role() == Role.COLLECTOR && !confirmed && isWhole()) {
-      return;
-    }
-    lane.membership()
-        .report(
-            new Heartbeat.Progress(
-                partition(),
-                confirmed && isWhole(),
-                position(),
-                saver.durable(),
-                time().clockMs(),
-                applier.settledMs(),
-                saver.durableMs(),
-                upkeep(),
-                applier.waits()));
-  }
-
-  /** A copy that has not reached its caller's term is only behind. Past that, they must agree. */
-  private void requireCallersHistory(Addressing.Envelope caller, Request<?> request) {
-    Position own = place();
-    if (own.term() == caller.term().id() || own.tid() <= caller.term().after()) {
-      return;
-    }
-    Topology topology = lane.topology();
-    boolean knowsCallersTerm =
-        caller.term().id() == 0 || topology.lineage().has(caller.term().id());
-    if (request.needsSameTerm() || !knowsCallersTerm || topology.contradicts(own)) {
-      throw new Unavailable(
-          "this copy of partition " + partition() + " and its caller follow different leaders");
-    }
-  }
-
-  private RoutingCalls.Standing standing() {
-    boolean keepingUp = !behind && waiters.longestWaitMs() < STALLED_MS;
-    Upkeep upkeep = applier.upkeep();
-    return new RoutingCalls.Standing(
-        position(),
-        time().clockMs(),
-        keepingUp,
-        keeper.isDamaged(),
-        upkeep.unchecked(),
-        upkeep.bytes());
+    progress.report();
   }
 
   /** Whether it has yet to check and repair its bodies. Until then it replaces no other copy. */
@@ -366,13 +286,8 @@ final class LocalReplica<S> implements Replica, Saver.Source, Applier.Parts {
     return onlyGeneration;
   }
 
-  private Upkeep upkeep() {
-    Upkeep own = onlyGeneration ? applier.upkeep() : applier.upkeep().withErasureUnknown();
-    return keeper.isDamaged() && lane.role() == Role.STORE ? own.asUnchecked() : own;
-  }
-
   private void damaged(Damaged damage) {
-    keeper.noteDamage(damage);
+    held.noteDamage(damage);
     stop(Stop.DAMAGED);
   }
 
@@ -384,8 +299,8 @@ final class LocalReplica<S> implements Replica, Saver.Source, Applier.Parts {
   /** The share may take so long that a copy which was opened again would be taken for lost. */
   @Override
   public boolean tryBegin() {
-    confirmed = true;
-    report();
+    progress.confirm();
+    progress.report();
     return saver.isIdle();
   }
 
@@ -396,7 +311,7 @@ final class LocalReplica<S> implements Replica, Saver.Source, Applier.Parts {
 
   @Override
   public Runnable flush() {
-    return applier.flush(keeper.placedAt());
+    return applier.flush(held.placedAt());
   }
 
   @Override
@@ -501,7 +416,7 @@ final class LocalReplica<S> implements Replica, Saver.Source, Applier.Parts {
 
   @Override
   public void awaitPosition(long tid) {
-    if (tid > position() && behind && isServing()) {
+    if (tid > position() && progress.isBehind() && isServing()) {
       throw new Unavailable("this copy of partition " + partition() + " is behind the log");
     }
     lane.noteDemand(tid, tid > position());
@@ -522,29 +437,29 @@ final class LocalReplica<S> implements Replica, Saver.Source, Applier.Parts {
 
   @Override
   public boolean isDamaged() {
-    return keeper.isDamaged();
+    return held.isDamaged();
   }
 
   @Override
   public boolean leads() {
-    return isServing() && keeper.siblings().leads(time().clockMs());
+    return isServing() && held.siblings().leads(time().clockMs());
   }
 
   @Override
   public void pace(long overdueMs) {
-    awaitRoom(BACKGROUND_ROOM);
+    room.awaitForBackground();
     lane.pacer().pace(overdueMs);
   }
 
   @Override
   public void paceIdly() {
-    awaitRoom(BACKGROUND_ROOM);
+    room.awaitForBackground();
     lane.pacer().paceIdly();
   }
 
   @Override
   public void paceBriefly(long overdueMs) {
-    awaitRoom(BACKGROUND_ROOM);
+    room.awaitForBackground();
     lane.pacer().paceBriefly(overdueMs);
   }
 

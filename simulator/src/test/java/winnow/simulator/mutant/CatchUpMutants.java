@@ -46,7 +46,7 @@ final class CatchUpMutants {
                   "early_erasure_needs_two_copies",
                   never(
                       "replica/partition/BackfillingGeneration",
-                      "!lifecycle.siblings().areEnough(lifecycle.siblings().serving(), start)")),
+                      "!siblings.areEnough(siblings.serving(), start)")),
               LONG_ABSENCE,
               "itErasesNothingUntilTwoOtherCopiesServe",
               "kept bodies"));

@@ -151,8 +151,8 @@ final class ToldMutants {
               new Mutant(
                   "build_stays_done",
                   swap(
-                      "replica/partition/ReplicaLifecycle",
-                      "(replica == null ? position : replica.position()) < request.marker()",
+                      "replica/partition/RebuildRequests",
+                      "position() < request.marker()",
                       "true")),
               REBUILD,
               "aBuildOutlastsTheLossOfEveryFirstWordThatACopyIsDone",
@@ -471,7 +471,9 @@ final class ToldMutants {
               "itIsNotWholeBeforeItIsAsFarInTheLogAsItsPeersWere",
               "finished copies"),
           new Told(
-              new Mutant("unfinished_is_silent", swap(REPLICA, "!behind && isWhole()", "!behind")),
+              new Mutant(
+                  "unfinished_is_silent",
+                  swap(REPLICA, "!stillBehind && isWhole()", "!stillBehind")),
               COPIES,
               "itAnswersNothingWhileUnfinishedAndKeepsNoCheckpointFromThen",
               "an unfinished copy answered"),
