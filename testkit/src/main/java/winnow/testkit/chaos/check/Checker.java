@@ -20,6 +20,7 @@ import winnow.v1.FetchRequest;
 import winnow.v1.IdsReply;
 import winnow.v1.PrepareReply;
 import winnow.v1.PreviewReply;
+import winnow.v1.PreviewRequest;
 import winnow.v1.ReadReply;
 import winnow.v1.ReadRequest;
 import winnow.v1.ReferrersReply;
@@ -113,6 +114,7 @@ public final class Checker {
     var commits = new CommitCheck(history, outcomes, reads, twoSteps, verdict);
     var claims = new StatusCheck(history, controls, verdict);
     var explanations = new ExplainCheck(history, reads, verdict);
+    var totals = new PreviewTotalsCheck(history, claims, verdict);
     var feed = new FeedCheck(committed, history, verdict);
     var states = new ExportCheck(history, reads, verdict);
     record.replay(
@@ -144,7 +146,10 @@ public final class Checker {
               case AuditReply reply -> claims.audit(call, reply);
               case ExplainReply reply ->
                   explanations.explain(call, (ExplainRequest) call.request(), reply);
-              case PreviewReply reply -> explanations.preview(call, reply);
+              case PreviewReply reply -> {
+                explanations.preview(call, reply);
+                totals.preview(call, (PreviewRequest) call.request(), reply);
+              }
               case ChangesReply reply -> feed.changes(call, (ChangesRequest) call.request(), reply);
               case Failure failure when !Outcomes.leavesOpen(failure) ->
                   refused(call, failure, reads, commits, feed);

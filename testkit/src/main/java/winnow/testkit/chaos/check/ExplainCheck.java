@@ -72,7 +72,7 @@ final class ExplainCheck {
    */
   void preview(Entry.Call call, PreviewReply reply) {
     long sent = history.timeline.newestCertainAt(call.sent());
-    long from = reply.getJudgedTid() == 0 ? sent : Math.min(sent, reply.getJudgedTid());
+    long from = oldestShown(reply, sent);
     long through = history.timeline.newestPossibleAt(call.received());
     verdict.test(
         Promise.PREVIEWS_TRULY,
@@ -90,6 +90,11 @@ final class ExplainCheck {
               && (!subtree.getCounted() || isCountedTruly(subtree, top, reach, through)),
           () -> "%s, a preview listed {%s}".formatted(when(call, from, through), subtree));
     }
+  }
+
+  /** The oldest TID whose state a preview may show, given the newest one when it was asked for. */
+  static long oldestShown(PreviewReply reply, long sent) {
+    return reply.getJudgedTid() == 0 ? sent : Math.min(sent, reply.getJudgedTid());
   }
 
   void finish() {

@@ -27,7 +27,7 @@ public enum Promise {
   CONTROLS_OBEYED("-  a pause, a hold or a longer window keeps what it should"),
   CONTROLS_LAST("-  setting or lifting one of those lasts"),
   EXPLAINS_TRULY("-  an explanation gives a true fate and a real path"),
-  PREVIEWS_TRULY("-  a preview counts only orphans"),
+  PREVIEWS_TRULY("-  a preview counts only orphans, and hides none"),
   EXPORT_IS_A_SNAPSHOT("-  an export is exactly one fresh snapshot"),
   FEED_EXACT("-  the change feed has every commit's ids, in order, each once"),
   BACKUP_RESTORES("-  a backup catches up, and restores exactly each TID that it covers"),

@@ -31,6 +31,16 @@ final class StatusCheck {
     orphanBytes = orphans.stream().mapToLong(life -> Digest.bodyLength(life.last().digest())).sum();
   }
 
+  /** How many objects a status had called reclaimed before that time. */
+  long reclaimedBefore(long time) {
+    return objects.before(time);
+  }
+
+  /** How many orphans' windows can have ended by that time. */
+  long dueBy(long time) {
+    return Timeline.countThrough(windowEnds, time);
+  }
+
   void status(Entry.Call call, StatusReply status, boolean lastLook) {
     String when = "the status at " + Verdict.time(call.received());
     verdict.test(
@@ -45,7 +55,7 @@ final class StatusCheck {
     } else {
       neverBack(call, analysed, status.getAnalysedTid(), "analysedTid");
     }
-    int due = Timeline.countThrough(windowEnds, call.received());
+    long due = dueBy(call.received());
     verdict.test(
         Promise.COUNTED_ONCE,
         status.getObjectsReclaimed() <= due,

@@ -151,6 +151,30 @@ class ReportLiesTest {
         lie -> previewed(PreviewReply.newBuilder().setJudgedTid(10).setComplete(lie)));
   }
 
+  @Test
+  void aRowWithoutACommitCountsMoreOrphansThanAreLeft() {
+    var row = PreviewReply.Subtree.newBuilder().setTop(3).setCounted(true);
+    catches(
+        Promise.PREVIEWS_TRULY,
+        lie -> previewed(PreviewReply.newBuilder().addSubtrees(row.setObjects(lie ? 3 : 2))));
+    catches(
+        Promise.PREVIEWS_TRULY,
+        lie ->
+            new Story()
+                .after(6)
+                .status(Story.healthy(20).setObjectsReclaimed(1))
+                .call(
+                    PreviewRequest.getDefaultInstance(),
+                    PreviewReply.newBuilder().addSubtrees(row.setObjects(lie ? 2 : 1)).build()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aCompletePreviewHasTheWrongTotal(int total) {
+    var reply = PreviewReply.newBuilder().setJudgedTid(20).setComplete(true);
+    catches(Promise.PREVIEWS_TRULY, lie -> previewed(reply.setTotalObjects(lie ? total : 2)));
+  }
+
   private static Story previewed(PreviewReply.Builder reply) {
     return new Story().call(PreviewRequest.getDefaultInstance(), reply.build());
   }
