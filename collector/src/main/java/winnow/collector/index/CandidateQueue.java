@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import winnow.model.IdSet;
+import winnow.model.Ids;
 import winnow.model.codec.Codec;
 import winnow.model.codec.Decoder;
 import winnow.model.codec.Encoder;
@@ -100,6 +101,10 @@ public final class CandidateQueue {
     try (KeyValueReader.Scan scan = stored.scan(lowestWaiting, Keys.after(WAITING))) {
       nextDue = scan.next() ? Keys.number(scan.key(), 0) : Long.MAX_VALUE;
     }
+  }
+
+  boolean mayTake(long id) {
+    return id != Ids.ROOT && !replica.reclaimed().contains(id);
   }
 
   /** Whether a cursor at this position would settle anything. */

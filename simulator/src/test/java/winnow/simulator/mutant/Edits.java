@@ -8,6 +8,8 @@ final class Edits {
   static final String GATE = "gate/SweepGate";
   static final String SPREAD_FLOOD = "collector/search/spread/DistributedWalk";
   static final String INDEX = "collector/index/Index";
+  static final String COMMIT_APPLIER = "collector/index/CommitApplier";
+  static final String SUSPECT_APPLIER = "collector/index/SuspectApplier";
   static final String JUDGE = "collector/judge/Judge";
   static final String SLOTS = "collector/search/Slots";
   static final String LOWERING = "collector/search/Lowering";

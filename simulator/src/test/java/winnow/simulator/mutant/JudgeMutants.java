@@ -1,8 +1,10 @@
 package winnow.simulator.mutant;
 
+import static winnow.simulator.mutant.Edits.COMMIT_APPLIER;
 import static winnow.simulator.mutant.Edits.GATE;
 import static winnow.simulator.mutant.Edits.INDEX;
 import static winnow.simulator.mutant.Edits.JUDGE;
+import static winnow.simulator.mutant.Edits.SUSPECT_APPLIER;
 import static winnow.simulator.mutant.Edits.drop;
 import static winnow.simulator.mutant.Edits.never;
 import static winnow.simulator.mutant.Edits.swap;
@@ -132,7 +134,7 @@ final class JudgeMutants {
               new Mutant(
                   "dates_until_judged",
                   swap(
-                      INDEX,
+                      COMMIT_APPLIER,
                       "old.used() > marks.judged().through()",
                       "old.used() > replica.time().floor()")),
               STORIES,
@@ -146,7 +148,7 @@ final class JudgeMutants {
               "anObjectWithNoKnownSupportFallsWithItsReferrers",
               "WRONG_VERDICT"),
           new Told(
-              new Mutant("stale_support", drop(INDEX, "hints = hints.withoutSupport();")),
+              new Mutant("stale_support", drop(COMMIT_APPLIER, "hints = hints.withoutSupport();")),
               STORIES,
               "aFormerSupportThatHasMovedUpKeepsNoCycle",
               "COVERAGE"),
@@ -196,7 +198,9 @@ final class JudgeMutants {
               "aPasteEndsTheWalkOfItsCut",
               "the last judged commit"),
           new Told(
-              new Mutant("late_lines", never(INDEX, "!marks.of(row).isSetBy(reranks.horizon())")),
+              new Mutant(
+                  "late_lines",
+                  never(SUSPECT_APPLIER, "!marks.of(row).isSetBy(reranks.horizon())")),
               "RankStoriesTest",
               "aSweepsLineThatComesAfterARelinkIsIgnored",
               "support of lower rank"),
@@ -306,7 +310,7 @@ final class JudgeMutants {
           new Told(
               new Mutant(
                   "link_into_old_ring",
-                  swap(INDEX, ": row.hints().withoutSupport();", ": row.hints();")),
+                  swap(SUSPECT_APPLIER, ": row.hints().withoutSupport();", ": row.hints();")),
               "RankStoriesTest",
               "aRingOfGarbageThatIsLinkedDuringABuildCanStillGo",
               "WRONG_VERDICT"),

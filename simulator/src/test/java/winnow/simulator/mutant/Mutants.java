@@ -1,11 +1,12 @@
 package winnow.simulator.mutant;
 
+import static winnow.simulator.mutant.Edits.COMMIT_APPLIER;
 import static winnow.simulator.mutant.Edits.GATE;
-import static winnow.simulator.mutant.Edits.INDEX;
 import static winnow.simulator.mutant.Edits.LOWERING;
 import static winnow.simulator.mutant.Edits.RECENT;
 import static winnow.simulator.mutant.Edits.SLOTS;
 import static winnow.simulator.mutant.Edits.SPREAD_FLOOD;
+import static winnow.simulator.mutant.Edits.SUSPECT_APPLIER;
 import static winnow.simulator.mutant.Edits.SWEEPS;
 import static winnow.simulator.mutant.Edits.VISIT;
 import static winnow.simulator.mutant.Edits.drop;
@@ -130,9 +131,11 @@ final class Mutants {
                   "collector/analyser/CommitAnalysis",
                   "writes.forEach(this::makeTopIfUnvisited);")),
           new Mutant(
-              "queue_on_release", drop(INDEX, "queue.addReleased(tid, queued, dueMs(dues));")),
+              "queue_on_release",
+              drop(SUSPECT_APPLIER, "queue.addReleased(tid, queued, dueMs(dues));")),
           new Mutant(
-              "due_at_used", swap(INDEX, "Math.max(row.used(), marks.of(row).commit())", "tid")),
+              "due_at_used",
+              swap(SUSPECT_APPLIER, "Math.max(row.used(), marks.of(row).commit())", "tid")),
           new Mutant(
               "durable_release", drop("collector/index/DeadRows", "found.forEach(this::hold);")),
           new Mutant(
@@ -212,7 +215,7 @@ final class Mutants {
                   "return Math.min(NOT_BEHIND,")),
           new Mutant(
               "release_keeps_due",
-              swap(INDEX, "queued, dueMs(dues));", "queued, Long.MAX_VALUE);")),
+              swap(SUSPECT_APPLIER, "queued, dueMs(dues));", "queued, Long.MAX_VALUE);")),
           new Mutant(
               "handovers_count",
               swap(
@@ -239,7 +242,8 @@ final class Mutants {
   private static final List<Mutant> RANKS =
       List.of(
           new Mutant(
-              "birth_depth", swap(INDEX, "Rank.born(tid, use.depth())", "Rank.born(tid, 0)")),
+              "birth_depth",
+              swap(COMMIT_APPLIER, "Rank.born(tid, use.depth())", "Rank.born(tid, 0)")),
           new Mutant(
               "strictly_lower",
               swap(
@@ -259,19 +263,21 @@ final class Mutants {
           new Mutant(
               "lower_the_forgotten",
               drop("collector/search/PathReranker", "lower(placed.values());")),
-          new Mutant("only_lower", never(INDEX, "row.rank().isBelow(line.rank())")),
+          new Mutant("only_lower", never(SUSPECT_APPLIER, "row.rank().isBelow(line.rank())")),
           new Mutant(
               "queue_unsupported",
-              drop(INDEX, "suspect(tid, unsupported, marks.drafts()::revive);")),
+              drop(SUSPECT_APPLIER, "suspect(tid, unsupported, marks.drafts()::revive);")),
           new Mutant(
               "support_checked",
-              swap(INDEX, "isReferrer(line.support(), row)", "line.support() >= 0")),
+              swap(
+                  SUSPECT_APPLIER, "links.isReferrer(line.support(), row)", "line.support() >= 0")),
           new Mutant("support_dropped", never(HINTS, "has(referrers.dropped(), support)")),
           new Mutant(
               "top_down",
               swap(LOWERING, "Lists.partition(lines,", "Lists.partition(lines.reversed(),")),
           new Mutant(
-              "suspect_afresh", swap(INDEX, ": row.hints().withoutSupport();", ": row.hints();")),
+              "suspect_afresh",
+              swap(SUSPECT_APPLIER, ": row.hints().withoutSupport();", ": row.hints();")),
           new Mutant(
               "empty_due_list",
               swap(
@@ -360,7 +366,13 @@ final class Mutants {
   private static Mutant usedOnlyIf(String rule, String condition) {
     return new Mutant(
         rule,
-        swap(INDEX, "beforeUse.accept(old);", "if (" + condition + ") { beforeUse.accept(old); }"),
-        swap(INDEX, "old.usedAt(tid,", "old.usedAt((" + condition + ") ? tid : old.used(),"));
+        swap(
+            COMMIT_APPLIER,
+            "beforeUse.accept(old);",
+            "if (" + condition + ") { beforeUse.accept(old); }"),
+        swap(
+            COMMIT_APPLIER,
+            "old.usedAt(tid,",
+            "old.usedAt((" + condition + ") ? tid : old.used(),"));
   }
 }

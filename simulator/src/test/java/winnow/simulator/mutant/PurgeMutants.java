@@ -1,6 +1,7 @@
 package winnow.simulator.mutant;
 
 import static winnow.simulator.mutant.Edits.INDEX;
+import static winnow.simulator.mutant.Edits.SUSPECT_APPLIER;
 import static winnow.simulator.mutant.Edits.drop;
 import static winnow.simulator.mutant.Edits.swap;
 
@@ -34,7 +35,7 @@ final class PurgeMutants {
               "the most disk use"),
           told(
               "park_large_sets",
-              swap(INDEX, "parking.park(tid, references, due)", "references"),
+              swap(SUSPECT_APPLIER, "parking.park(tid, references, due)", "references"),
               "eachBlockIsWrittenAboutOnce",
               "blocks written"),
           told(
