@@ -1,7 +1,6 @@
 package winnow.ledger.leader;
 
 import java.util.List;
-import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -16,26 +15,16 @@ import winnow.ledger.placement.LogPatience;
 import winnow.ledger.placement.NodeReports;
 import winnow.ledger.state.LedgerState;
 import winnow.model.IdSet;
-import winnow.model.Ids;
-import winnow.model.Lineage;
 import winnow.model.Role;
 import winnow.model.Topology;
-import winnow.model.codec.Codec;
-import winnow.model.log.CollectorRecord;
-import winnow.model.log.Commit;
-import winnow.model.log.JudgeRecord;
 import winnow.model.log.LedgerRecord;
-import winnow.model.log.LedgerRecord.SkipIds;
 import winnow.model.log.Notice;
-import winnow.model.log.RequestKey;
-import winnow.model.log.Write;
 import winnow.model.message.BuildCalls;
 import winnow.model.message.DetachCalls;
 import winnow.model.message.Heartbeat;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.LimitCalls;
 import winnow.model.message.Order;
-import winnow.model.message.Outcome;
 import winnow.model.message.ReachCalls;
 import winnow.model.message.Request;
 import winnow.model.message.Safeguards;
@@ -53,9 +42,6 @@ import winnow.runtime.Unavailable;
 public final class Leader {
   private static final long CUT_EVERY_MS = 1_000;
 
-  /** An election takes less. A ledger that is restored from a copy leaves a longer gap in TIDs. */
-  private static final long NOTEWORTHY_GAP_MICROS = 5_000_000;
-
   private final Loop loop;
   private final StatusTurns<Status> statusTurns;
   private final Sequencer sequencer;
@@ -64,7 +50,6 @@ public final class Leader {
   private final NodeReports roster;
   private final IncarnationCheck incarnationCheck;
   private final OpenSweeps sweeps;
-  private final Throttle throttle;
   private final Admission admission;
   private final LockHolders holders;
   private final PreparedOutcomes prepared;
@@ -74,10 +59,11 @@ public final class Leader {
   private final Lags lags;
   private final RelinkWatch relinks;
   private final Timekeeper timekeeper;
-  private final WrongIndexWatch wrongIndex;
   private final AwaitedApprovals approvals;
   private final DetachWatch detaches;
   private final Orders orders;
+  private final Submissions submissions;
+  private final TimeAnswers times;
   private final Imports imports;
   private final Backups backups;
   private final LostHistoryDetector histories;
@@ -101,13 +87,13 @@ public final class Leader {
     router.serve(CommitCalls.GetUnproven.class, (it, request) -> it.reads.unproven(request.ids()));
     router.serve(CommitCalls.GetReclaimed.class, (it, request) -> it.reads.reclaimed(request));
     router.serve(LedgerCalls.GetNewest.class, (it, _) -> it.reads.newest());
-    router.serve(LedgerCalls.GetWindows.class, Leader::windows);
+    router.serve(LedgerCalls.GetWindows.class, (it, request) -> it.times.windows(request));
     router.serve(ReachCalls.Report.class, (it, report) -> it.relinks.hear(report));
-    router.serve(LedgerCalls.GetAge.class, Leader::age);
-    router.serve(LedgerCalls.GetMoment.class, Leader::moment);
-    router.serve(LedgerCalls.Submit.class, Leader::submit);
-    router.serve(BuildCalls.GetBuild.class, Leader::build);
-    router.serve(LedgerCalls.MarkWholeIndex.class, (it, _) -> it.markWholeIndex());
+    router.serve(LedgerCalls.GetAge.class, (it, request) -> it.times.age(request));
+    router.serve(LedgerCalls.GetMoment.class, (it, request) -> it.times.moment(request));
+    router.serve(LedgerCalls.Submit.class, (it, request) -> it.submissions.submit(request));
+    router.serve(BuildCalls.GetBuild.class, (it, request) -> it.submissions.build(request));
+    router.serve(LedgerCalls.MarkWholeIndex.class, (it, _) -> it.submissions.markWholeIndex());
     router.serveAnyone(LedgerCalls.Heartbeats.class, Leader::hear);
     router.serve(LedgerCalls.Verify.class, (it, request) -> it.histories.verify(request));
     router.serve(LimitCalls.GetTerms.class, (it, request) -> it.approvals.terms(request));
@@ -163,20 +149,8 @@ public final class Leader {
     this.sequencer = sequencer;
     this.state = state;
     this.peers = peers;
-    boolean forced = sequencer.epochAbove() > state.epochAbove();
-    var term = new Lineage.Term(loop.random().nextLong(1, Long.MAX_VALUE), state.position());
-    // With an import open or nothing founded, the ids begin anew, as in any new cluster.
-    boolean givesIds = state.position() > 0 && !state.lastImport().open();
-    Optional<SkipIds> skip =
-        givesIds && (mayBeRestored || forced)
-            ? Optional.of(
-                LostIds.skip(
-                    state, forced ? sequencer.epochAbove() : 0, loop.wallMicros(), loop.random()))
-            : Optional.empty();
-    firstRecord =
-        state.position() == 0
-            ? found(sequencer, founding, term)
-            : beginTerm(sequencer, state, term, forced, skip);
+    TermStart start = TermStart.append(loop, sequencer, state, founding, mayBeRestored);
+    firstRecord = start.firstRecord();
     RecentChanges recent = new RecentChanges(firstRecord.tid());
 
     roster = new NodeReports(loop);
@@ -197,16 +171,16 @@ public final class Leader {
             new SealWaits(host.counters()),
             holders,
             backpressure::heapBytes);
-    if (forced) {
+    if (start.forced()) {
       sweeps.pause(
           new Notice.Pause(
               "a forced recovery may have lost commits, holds and other orders; check, then resume"));
     }
-    wrongIndex = new WrongIndexWatch(sequencer, state, sweeps);
+    WrongIndexWatch wrongIndex = new WrongIndexWatch(sequencer, state, sweeps);
 
     relinks = new RelinkWatch(state, roster, backpressure);
     timekeeper = new Timekeeper(loop, sequencer, state, relinks, unledMs);
-    throttle =
+    Throttle throttle =
         new Throttle(
             loop, state, roster, host.counters(), backpressure::heapBytes, sequencer::append);
     admission =
@@ -240,7 +214,10 @@ public final class Leader {
         new ClusterController(
             sequencer, state, roster, lags, founding, host.tuning(LogPatience.STANDARD));
     imports = new Imports(sequencer, state, admission, sweeps, controller);
-    histories = new LostHistoryDetector(sequencer, state, controller, sweeps, term);
+    histories = new LostHistoryDetector(sequencer, state, controller, sweeps, start.term());
+    submissions =
+        new Submissions(sequencer, state, histories, admission, throttle, sweeps, wrongIndex);
+    times = new TimeAnswers(sequencer, state);
 
     approvals = new AwaitedApprovals(state, sweeps, leadership);
     detaches = new DetachWatch(sequencer, state);
@@ -305,50 +282,6 @@ public final class Leader {
     sweeps.gate().forgetAll();
   }
 
-  /** A new database's first records. They are small, so they commit as one batch. */
-  private static Sequencer.Appended found(
-      Sequencer sequencer, Founding founding, Lineage.Term term) {
-    sequencer.append(new Notice.Genesis(founding.partitions(), founding.graceMs()));
-    sequencer.append(
-        tid ->
-            new LedgerRecord.Placement(
-                Topology.unplaced(tid, founding.partitions())
-                    .withTerm(term)
-                    .withClusterVersion(Codec.SCHEMA)));
-    sequencer.append(
-        new Commit(
-            new RequestKey(0, 0, 0), List.of(Write.creating(Ids.ROOT, new long[0], new byte[0]))));
-    return sequencer.append(new Notice.NewLeader(term));
-  }
-
-  /**
-   * A term's first records, which commit as one batch. Their topology also replaces any that nodes
-   * took from a part of the log that is lost.
-   */
-  private static Sequencer.Appended beginTerm(
-      Sequencer sequencer,
-      LedgerState state,
-      Lineage.Term term,
-      boolean forced,
-      Optional<SkipIds> skip) {
-    long epoch = forced ? startEpoch(sequencer, state) : 0;
-    Sequencer.Appended notice = sequencer.append(new Notice.NewLeader(term));
-    var gap = new Topology.Gap(term.after(), forced ? epoch : notice.tid(), forced);
-    Topology inTerm = state.topology().withTerm(term);
-    Topology next =
-        forced || gap.before() - gap.after() > NOTEWORTHY_GAP_MICROS ? inTerm.withGap(gap) : inTerm;
-    sequencer.append(tid -> new LedgerRecord.Placement(next.withVersion(tid)));
-    skip.ifPresent(sequencer::append);
-    return notice;
-  }
-
-  /** The first record after a forced recovery. It commits in one batch with the pause. */
-  private static long startEpoch(Sequencer sequencer, LedgerState state) {
-    long above = sequencer.epochAbove();
-    long nextId = LostIds.afterForcedRecovery(state.nextId(), above);
-    return sequencer.appendAbove(above, _ -> new LedgerRecord.Epoch(above, nextId)).tid();
-  }
-
   private void every(long pauseMs, Runnable duty) {
     loop.spawn(
         () -> {
@@ -361,55 +294,6 @@ public final class Leader {
             // The term is over.
           }
         });
-  }
-
-  private Outcome submit(LedgerCalls.Submit request) {
-    histories.requireKept(request.from());
-    if (request.record() instanceof Notice.Marker) {
-      admission.refuseWhileImporting();
-    }
-    if (request.record() instanceof Notice.Rebuild && !state.rebuild().wanted()) {
-      return new Outcome.Refused(Outcome.Reason.NOT_WANTED);
-    }
-    if (request.record() instanceof JudgeRecord.Verdict verdict) {
-      throttle.hear(verdict);
-    }
-    Sequencer.Appended appended =
-        switch (request.record()) {
-          case Notice.Rebuild build -> sweeps.rebuild(build);
-          case Notice.Pause pause -> sweeps.pause(pause);
-          case LedgerRecord.IndexFault fault -> wrongIndex.report(fault);
-          case CollectorRecord _,
-              Notice.Marker _,
-              LedgerRecord.Audited _,
-              LedgerRecord.WithdrawQuestion _,
-              LedgerRecord.Recount _,
-              LedgerRecord.LimitReviewed _,
-              LedgerRecord.Rebuilt _ ->
-              sequencer.append(request.record());
-          default ->
-              throw new Unavailable(
-                  "only the ledger writes a " + request.record().getClass().getSimpleName());
-        };
-    return new Outcome.Accepted(appended.await());
-  }
-
-  private BuildCalls.Build build(BuildCalls.GetBuild request) {
-    if (state.rebuild().attempt() != request.marker()) {
-      throw new Unavailable("the build at TID " + request.marker() + " is not under way");
-    }
-    return state.rebuild().build();
-  }
-
-  /** A rebuild may end just after the marker, or begin just before it, in the same batch. */
-  private Outcome markWholeIndex() {
-    if (!state.rebuild().wanted()) {
-      Outcome marked = submit(new LedgerCalls.Submit(new Notice.Marker()));
-      if (!state.rebuild().wanted()) {
-        return marked;
-      }
-    }
-    return new Outcome.Refused(Outcome.Reason.REBUILDING);
   }
 
   private Request.Done hear(LedgerCalls.Heartbeats request) {
@@ -428,23 +312,6 @@ public final class Leader {
       sequencer.confirm();
     }
     return new UndoCalls.Declared(state.bodiesHoldIdsAt());
-  }
-
-  private LedgerCalls.Windows windows(LedgerCalls.GetWindows request) {
-    return new LedgerCalls.Windows(state.clock().leftMs(request.tids()));
-  }
-
-  private LedgerCalls.Age age(LedgerCalls.GetAge request) {
-    return new LedgerCalls.Age(
-        state.history().ageMs(request.tid(), state.clockMs()),
-        state.history().covers(request.tid()));
-  }
-
-  private LedgerCalls.Moment moment(LedgerCalls.GetMoment request) {
-    sequencer.confirm();
-    return request.clockMs() > state.clockMs()
-        ? new LedgerCalls.Moment(state.position(), state.clockMs())
-        : state.history().at(request.clockMs());
   }
 
   /** In a fiber. Operators empty the next disk once it is healthy, so that is checked afresh. */

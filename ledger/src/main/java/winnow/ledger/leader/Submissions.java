@@ -1,0 +1,92 @@
+package winnow.ledger.leader;
+
+import winnow.ledger.overload.Throttle;
+import winnow.ledger.state.LedgerState;
+import winnow.model.log.CollectorRecord;
+import winnow.model.log.JudgeRecord;
+import winnow.model.log.LedgerRecord;
+import winnow.model.log.Notice;
+import winnow.model.message.BuildCalls;
+import winnow.model.message.LedgerCalls;
+import winnow.model.message.Outcome;
+import winnow.runtime.Unavailable;
+
+/**
+ * Appends the records that collectors and audits hand in, and tells them of the build that is under
+ * way.
+ */
+final class Submissions {
+  private final Sequencer sequencer;
+  private final LedgerState state;
+  private final LostHistoryDetector histories;
+  private final Admission admission;
+  private final Throttle throttle;
+  private final OpenSweeps sweeps;
+  private final WrongIndexWatch wrongIndex;
+
+  Submissions(
+      Sequencer sequencer,
+      LedgerState state,
+      LostHistoryDetector histories,
+      Admission admission,
+      Throttle throttle,
+      OpenSweeps sweeps,
+      WrongIndexWatch wrongIndex) {
+    this.sequencer = sequencer;
+    this.state = state;
+    this.histories = histories;
+    this.admission = admission;
+    this.throttle = throttle;
+    this.sweeps = sweeps;
+    this.wrongIndex = wrongIndex;
+  }
+
+  Outcome submit(LedgerCalls.Submit request) {
+    histories.requireKept(request.from());
+    if (request.record() instanceof Notice.Marker) {
+      admission.refuseWhileImporting();
+    }
+    if (request.record() instanceof Notice.Rebuild && !state.rebuild().wanted()) {
+      return new Outcome.Refused(Outcome.Reason.NOT_WANTED);
+    }
+    if (request.record() instanceof JudgeRecord.Verdict verdict) {
+      throttle.hear(verdict);
+    }
+    Sequencer.Appended appended =
+        switch (request.record()) {
+          case Notice.Rebuild build -> sweeps.rebuild(build);
+          case Notice.Pause pause -> sweeps.pause(pause);
+          case LedgerRecord.IndexFault fault -> wrongIndex.report(fault);
+          case CollectorRecord _,
+              Notice.Marker _,
+              LedgerRecord.Audited _,
+              LedgerRecord.WithdrawQuestion _,
+              LedgerRecord.Recount _,
+              LedgerRecord.LimitReviewed _,
+              LedgerRecord.Rebuilt _ ->
+              sequencer.append(request.record());
+          default ->
+              throw new Unavailable(
+                  "only the ledger writes a " + request.record().getClass().getSimpleName());
+        };
+    return new Outcome.Accepted(appended.await());
+  }
+
+  BuildCalls.Build build(BuildCalls.GetBuild request) {
+    if (state.rebuild().attempt() != request.marker()) {
+      throw new Unavailable("the build at TID " + request.marker() + " is not under way");
+    }
+    return state.rebuild().build();
+  }
+
+  /** A rebuild may end just after the marker, or begin just before it, in the same batch. */
+  Outcome markWholeIndex() {
+    if (!state.rebuild().wanted()) {
+      Outcome marked = submit(new LedgerCalls.Submit(new Notice.Marker()));
+      if (!state.rebuild().wanted()) {
+        return marked;
+      }
+    }
+    return new Outcome.Refused(Outcome.Reason.REBUILDING);
+  }
+}
