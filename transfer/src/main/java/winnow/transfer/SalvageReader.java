@@ -1,20 +1,14 @@
 package winnow.transfer;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import java.util.Optional;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import winnow.model.IdLine;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.replica.DatabaseIdentity;
-import winnow.replica.partition.SavedCopy;
 import winnow.runtime.Damaged;
 import winnow.runtime.Disk;
 import winnow.store.BulkCalls.Item;
@@ -29,18 +23,7 @@ import winnow.store.SavedObjects;
  */
 public final class SalvageReader {
   private static final int BATCH_OBJECTS = 4_096;
-  private static final long BATCH_BYTES = 2 << 20;
   private static final int BATCH_BLOCKS = 256;
-
-  /** No copy of a partition could give some of its rows as of the snapshot. */
-  private static final class Unreadable extends RuntimeException {
-    final int partition;
-
-    Unreadable(int partition, String problem) {
-      super(problem);
-      this.partition = partition;
-    }
-  }
 
   private final Consumer<Damaged> onDamage;
   private final IdSet lost = new IdSet();
@@ -48,96 +31,32 @@ public final class SalvageReader {
   /** The orphans that lead to a missing object. */
   private final IdSet leftOut = new IdSet();
 
-  /** For each partition, the copies that hold the snapshot, newest first. */
-  private final List<List<SavedCopy>> copies;
-
-  /** Likewise all copies. One that stopped a moment earlier still has nearly every body. */
-  private final List<List<SavedCopy>> found;
-
-  /** For each partition, all other generations: old, unfinished, or passed over. */
-  private final List<List<SavedCopy>> spares;
-
+  private final List<FoundCopies> found;
+  private final List<SalvagedPartition> partitions;
   private final long founded;
   private final long tid;
   private final long newestTid;
 
   /** A copy that cannot be opened, or is of another history, is reported and passed over. */
   public SalvageReader(List<Disk> stores, Consumer<Damaged> onDamage) {
-    List<SavedCopy> opened = open(stores, onDamage);
-    List<List<SavedCopy>> found =
-        byPartition(SavedHistories.chooseOne(opened, stores, onDamage), stores);
     this(
-        found,
-        found.stream().map(own -> sparesBeside(own, stores, opened)).toList(),
+        FoundCopies.in(stores, onDamage),
         stores.stream().flatMap(DatabaseIdentity::founded).findAny().orElse(0L),
         onDamage,
         0);
   }
 
   private SalvageReader(
-      List<List<SavedCopy>> found,
-      List<List<SavedCopy>> spares,
-      long founded,
-      Consumer<Damaged> onDamage,
-      long passedOverTid) {
-    this.spares = spares;
+      List<FoundCopies> found, long founded, Consumer<Damaged> onDamage, long passedOverTid) {
     this.founded = founded;
     this.found = found;
     this.onDamage = onDamage;
     LongSummaryStatistics reached =
-        found.stream().mapToLong(each -> each.getFirst().position()).summaryStatistics();
+        found.stream().mapToLong(each -> each.newest().position()).summaryStatistics();
     tid = reached.getMin();
     newestTid = Math.max(passedOverTid, reached.getMax());
-    copies = found.stream().map(this::withTheSnapshot).toList();
-  }
-
-  private static List<SavedCopy> open(List<Disk> stores, Consumer<Damaged> onDamage) {
-    if (stores.stream().flatMap(DatabaseIdentity::founded).distinct().count() > 1) {
-      throw new TransferFailure(
-          "these stores belong to different databases; leave out any that was started empty after the ledger was lost");
-    }
-    return stores.stream()
-        .flatMap(disk -> SavedCopy.openAll(disk, onDamage).stream())
-        .sorted(Comparator.comparingLong(SavedCopy::position).reversed())
-        .toList();
-  }
-
-  private static List<SavedCopy> sparesBeside(
-      List<SavedCopy> own, List<Disk> stores, List<SavedCopy> opened) {
-    return stores.stream()
-        .flatMap(disk -> SavedCopy.generations(disk, own.getFirst().partition(), opened).stream())
-        .filter(generation -> !own.contains(generation))
-        .toList();
-  }
-
-  /** The folders of earlier releases do not say how many partitions there are. */
-  private static List<List<SavedCopy>> byPartition(List<SavedCopy> all, List<Disk> stores) {
-    int highest = all.stream().mapToInt(SavedCopy::partition).max().orElse(0);
-    int partitions =
-        stores.stream().flatMap(DatabaseIdentity::partitions).reduce(highest + 1, Math::max);
-    if (stores.stream().flatMap(DatabaseIdentity::partitions).findAny().isEmpty()) {
-      all.forEach(copy -> requireIdsToBelong(copy, partitions));
-    }
-    return IntStream.range(0, partitions)
-        .mapToObj(partition -> ofPartition(all, partition))
-        .toList();
-  }
-
-  /** If the last partitions are missing, most copies have ids that would belong to another. */
-  private static void requireIdsToBelong(SavedCopy copy, int partitions) {
-    IdSet sample = new IdSet();
-    try (SavedObjects objects = new SavedObjects(copy)) {
-      objects.list(0, copy.position(), sample::add);
-      sample.addAll(copy.reclaimed().from(0, BATCH_BLOCKS));
-    } catch (Damaged damage) {
-      // It is reported if those rows are needed.
-    }
-    if (sample.byPartition(partitions).keySet().stream().anyMatch(it -> it != copy.partition())) {
-      throw new TransferFailure(
-          ("the ids show that there are more than %1$d partitions, and no folder has a sound copy of"
-                  + " partition %1$d; give every store's folder")
-              .formatted(partitions));
-    }
+    partitions =
+        found.stream().map(each -> new SalvagedPartition(each, tid, lost, onDamage)).toList();
   }
 
   /**
@@ -148,21 +67,15 @@ public final class SalvageReader {
   public <T> T read(Function<SalvageReader, T> reader) {
     try {
       return reader.apply(this);
-    } catch (Unreadable e) {
-      List<SavedCopy> own = found.get(e.partition);
+    } catch (SalvagedPartition.Unreadable e) {
       String problem = "partition %d as of TID %d: %s".formatted(e.partition, tid, e.getMessage());
-      if (own.size() == 1) {
+      if (found.get(e.partition).sound().size() == 1) {
         throw new TransferFailure("no copy gives " + problem + "; give every store's folder");
       }
       onDamage.accept(new Damaged(problem));
-      SavedCopy passedOver = copies.get(e.partition).getFirst();
-      List<List<SavedCopy>> others = new ArrayList<>(found);
-      others.set(e.partition, own.stream().filter(copy -> !copy.equals(passedOver)).toList());
-      List<List<SavedCopy>> moreSpares = new ArrayList<>(spares);
-      moreSpares.set(
-          e.partition,
-          Stream.concat(spares.get(e.partition).stream(), Stream.of(passedOver)).toList());
-      return new SalvageReader(others, moreSpares, founded, onDamage, newestTid).read(reader);
+      List<FoundCopies> others = new ArrayList<>(found);
+      others.set(e.partition, partitions.get(e.partition).withoutNewestHolder());
+      return new SalvageReader(others, founded, onDamage, newestTid).read(reader);
     }
   }
 
@@ -177,36 +90,8 @@ public final class SalvageReader {
    * nothing. To go back to a snapshot that has the body would lose other commits.
    */
   public void readEarlierBodies(Consumer<Item> receiver) {
-    lost.byPartition(copies.size())
-        .forEach((partition, ids) -> readEarlierBodies(partition, ids, receiver));
-  }
-
-  private void readEarlierBodies(int partition, IdSet ids, Consumer<Item> receiver) {
-    SavedCopy newest = found.get(partition).getFirst();
-    List<SavedObjects> sources =
-        openSound(
-            generations(partition)
-                .filter(copy -> newest.continues(copy) || copy.continues(newest))
-                .toList());
-    try {
-      read(
-          partition,
-          ids,
-          items -> items.forEach(item -> withEarlierBody(item, sources).ifPresent(receiver)));
-    } finally {
-      sources.forEach(SavedObjects::close);
-    }
-  }
-
-  private Optional<Item> withEarlierBody(Item item, List<SavedObjects> sources) {
-    return sources.stream()
-        .flatMap(source -> source.newestWhole(item.id(), tid).stream())
-        .max(Comparator.comparingLong(body -> body.which().version()))
-        .map(newest -> new Item(item.id(), item.refs(), newest.body()));
-  }
-
-  private Stream<SavedCopy> generations(int partition) {
-    return Stream.concat(found.get(partition).stream(), spares.get(partition).stream());
+    lost.byPartition(partitions.size())
+        .forEach((partition, ids) -> partitions.get(partition).readEarlierBodies(ids, receiver));
   }
 
   public long tid() {
@@ -220,7 +105,7 @@ public final class SalvageReader {
   public long idOnTheLine(long highestId) {
     long from =
         found.stream()
-            .flatMap(List::stream)
+            .flatMap(each -> each.sound().stream())
             .mapToLong(SavedObjects::idAfterImport)
             .reduce(highestId + 1, Math::max);
     return new IdLine(from, founded).at(tid);
@@ -237,23 +122,24 @@ public final class SalvageReader {
     IdSet next = IdSet.of(Ids.ROOT);
     while (!next.isEmpty()) {
       next.take(BATCH_OBJECTS)
-          .byPartition(copies.size())
+          .byPartition(partitions.size())
           .forEach(
               (partition, ids) ->
-                  read(
-                      partition,
-                      ids,
-                      items -> {
-                        items.forEach(item -> follow(item, seen, next));
-                        receiver.accept(items);
-                      }));
+                  partitions
+                      .get(partition)
+                      .read(
+                          ids,
+                          items -> {
+                            items.forEach(item -> follow(item, seen, next));
+                            receiver.accept(items);
+                          }));
     }
     IdSet orphans = wholeOrphans(seen);
     while (!orphans.isEmpty()) {
       orphans
           .take(BATCH_OBJECTS)
-          .byPartition(copies.size())
-          .forEach((partition, ids) -> read(partition, ids, receiver));
+          .byPartition(partitions.size())
+          .forEach((partition, ids) -> partitions.get(partition).read(ids, receiver));
     }
   }
 
@@ -262,7 +148,7 @@ public final class SalvageReader {
    */
   private IdSet wholeOrphans(IdSet reached) {
     IdSet orphans = new IdSet();
-    IntStream.range(0, copies.size()).forEach(partition -> list(partition, orphans));
+    partitions.forEach(partition -> partition.list(orphans));
     orphans.removeAll(reached);
     readKnownAsReclaimed(orphans::removeAll);
     leftOut.addAll(orphans);
@@ -270,48 +156,10 @@ public final class SalvageReader {
         orphans,
         reached,
         (all, receiver) ->
-            all.byPartition(copies.size())
-                .forEach((partition, ids) -> readRefs(partition, ids, receiver)));
+            all.byPartition(partitions.size())
+                .forEach((partition, ids) -> partitions.get(partition).readRefs(ids, receiver)));
     leftOut.removeAll(orphans);
     return orphans;
-  }
-
-  private void list(int partition, IdSet into) {
-    List<SavedObjects> sources = openSound(copies.get(partition));
-    try {
-      for (long next = 0; next >= 0; ) {
-        long from = next;
-        next = fromAny(partition, sources, "its ids", it -> it.list(from, tid, into::add));
-      }
-    } catch (Unreadable e) {
-      reportOrphansLeftOut(e);
-    } finally {
-      sources.forEach(SavedObjects::close);
-    }
-  }
-
-  private void readRefs(int partition, IdSet ids, BiConsumer<Long, long[]> receiver) {
-    List<SavedObjects> sources = openSound(copies.get(partition));
-    try {
-      ids.forEach(
-          id -> {
-            try {
-              receiver.accept(
-                  id, fromAny(partition, sources, "object " + id, it -> it.refs(id, tid)));
-            } catch (Unreadable e) {
-              reportOrphansLeftOut(e);
-            }
-          });
-    } finally {
-      sources.forEach(SavedObjects::close);
-    }
-  }
-
-  private void reportOrphansLeftOut(Unreadable e) {
-    onDamage.accept(
-        new Damaged(
-            "orphans of partition %d may be left out, with those that lead to them, since no copy gives %s"
-                .formatted(e.partition, e.getMessage())));
   }
 
   /**
@@ -324,16 +172,8 @@ public final class SalvageReader {
   }
 
   private void readKnownAsReclaimed(Consumer<IdSet> receiver) {
-    for (List<SavedCopy> holders : copies) {
-      int partition = holders.getFirst().partition();
-      Passes.inBatches(
-          from ->
-              fromAny(
-                  partition,
-                  holders,
-                  "reclaimed ids",
-                  copy -> copy.reclaimed().from(from, BATCH_BLOCKS)),
-          receiver);
+    for (SalvagedPartition partition : partitions) {
+      Passes.inBatches(from -> partition.reclaimed(from, BATCH_BLOCKS), receiver);
     }
   }
 
@@ -343,79 +183,5 @@ public final class SalvageReader {
         next.add(ref);
       }
     }
-  }
-
-  /** Where one copy is damaged, the next goes on. */
-  private void read(int partition, IdSet ids, Consumer<List<Item>> receiver) {
-    List<SavedObjects> sources = openSound(copies.get(partition));
-    List<SavedObjects> bodies = openSound(generations(partition).toList());
-    try {
-      List<Item> items = new ArrayList<>();
-      long bytes = 0;
-      for (long id : ids.toArray()) {
-        if (bytes >= BATCH_BYTES) {
-          receiver.accept(items);
-          items = new ArrayList<>();
-          bytes = 0;
-        }
-        items.add(
-            fromAny(
-                partition, sources, "object " + id, source -> source.read(id, tid, bodies, lost)));
-        bytes += items.getLast().bytes();
-      }
-      receiver.accept(items);
-    } finally {
-      sources.forEach(SavedObjects::close);
-      bodies.forEach(SavedObjects::close);
-    }
-  }
-
-  private static List<SavedObjects> openSound(List<SavedCopy> some) {
-    List<SavedObjects> sound = new ArrayList<>();
-    for (SavedCopy copy : some) {
-      try {
-        sound.add(new SavedObjects(copy));
-      } catch (Damaged damage) {
-        // It is reported if no other copy will do.
-      }
-    }
-    return sound;
-  }
-
-  private static <S, T> T fromAny(
-      int partition, List<S> sources, String what, Function<S, T> read) {
-    String problem = "its table is damaged";
-    for (S source : sources) {
-      try {
-        return read.apply(source);
-      } catch (Damaged damage) {
-        problem = damage.getMessage();
-      }
-    }
-    throw new Unreadable(partition, what + " (" + problem + ")");
-  }
-
-  private static List<SavedCopy> ofPartition(List<SavedCopy> all, int partition) {
-    List<SavedCopy> own = all.stream().filter(copy -> copy.partition() == partition).toList();
-    if (own.isEmpty()) {
-      throw new TransferFailure(
-          "no folder has a sound copy of partition " + partition + "; give every store's folder");
-    }
-    return own;
-  }
-
-  private List<SavedCopy> withTheSnapshot(List<SavedCopy> partition) {
-    List<SavedCopy> holders =
-        partition.stream()
-            .filter(copy -> copy.oldestSnapshot() <= tid && tid <= copy.position())
-            .toList();
-    if (holders.isEmpty()) {
-      throw new TransferFailure(
-          ("the partitions have no snapshot in common: one ends at TID %d, and partition %d begins"
-                  + " at %d. Give every store's folder")
-              .formatted(
-                  tid, partition.getFirst().partition(), partition.getFirst().oldestSnapshot()));
-    }
-    return holders;
   }
 }
