@@ -73,7 +73,7 @@ final class Mutants {
                   "roster = new NodeReports(loop);",
                   """
                   for (var left : sequencer.left()) {
-                    if (left.record() instanceof Commit commit && state.requests().lookUp(commit.request()).known() == null) {
+                    if (left.record() instanceof winnow.model.log.Commit commit && state.requests().lookUp(commit.request()).known() == null) {
                       sequencer.append(commit);
                     }
                   }

@@ -194,7 +194,7 @@ final class ToldMutants {
               new Mutant(
                   "replay_resumes",
                   drop(
-                      "collector/index/Index",
+                      "collector/index/CommitApplier",
                       ".filter(_ -> !WindowReplay.isUnfinished(replica.rows()))")),
               REPLAY,
               "aCopyThatLosesPowerInTheMiddleOfALargeCommitGoesOnWithIt",
