@@ -52,7 +52,11 @@ public final class ApiServer implements AutoCloseable {
     Bulk bulk = new Bulk();
     Metrics metrics = new Metrics(budget);
     ApplicationCalls application = new ApplicationCalls(lanes, bulk);
+    ReadingCalls reads = new ReadingCalls(lanes, bulk);
+    TransactionCalls transactions = new TransactionCalls(lanes, reads);
     List<Call> calls = new ArrayList<>(application.calls());
+    calls.addAll(reads.calls());
+    calls.addAll(transactions.calls());
     calls.addAll(new ChangeCalls(lanes).calls());
     calls.addAll(new ListCalls(lanes).calls());
     calls.addAll(new OperatorCalls(lanes).calls());
@@ -63,7 +67,7 @@ public final class ApiServer implements AutoCloseable {
             .childChannelPipelineCustomizer(connection -> budget.watch(connection, others));
     new Monitoring(lanes, application::status, tokens, metrics).serveOn(builder, others);
     WebPage.serveOn(builder, others);
-    builder.service(Pipes.PATH, new Pipes(application, tokens, budget, others, metrics));
+    builder.service(Pipes.PATH, new Pipes(reads, transactions, tokens, budget, others, metrics));
     builder.serviceUnder("/", new CallService(calls, tokens, budget, others, bulk, metrics));
     ApiServer api = new ApiServer(builder.build(), bulk, budget);
     try {

@@ -60,7 +60,7 @@ final class ChangeCalls {
         database ->
             database.changes(
                 request.getAfter(),
-                ApplicationCalls.historyIn(request.getHistory()),
+                RequestFields.historyIn(request.getHistory()),
                 request.getLimit() == 0 ? limit : Integer.toUnsignedLong(request.getLimit()),
                 request.getWaitMs() == 0 ? waitMs : Integer.toUnsignedLong(request.getWaitMs())));
   }

@@ -40,8 +40,8 @@ final class ListCalls {
 
   private CompletableFuture<HttpResponse> commits(
       ListCommitsRequest request, Call.Exchange exchange) {
-    HistoryId history = ApplicationCalls.historyIn(request.getHistory());
-    long limit = ApplicationCalls.orDefault(request.getLimit(), DEFAULT_LIMIT);
+    HistoryId history = RequestFields.historyIn(request.getHistory());
+    long limit = RequestFields.orDefault(request.getLimit(), DEFAULT_LIMIT);
     return page(
         limit,
         exchange,
@@ -54,8 +54,8 @@ final class ListCalls {
 
   private CompletableFuture<HttpResponse> versions(
       ListVersionsRequest request, Call.Exchange exchange) {
-    HistoryId history = ApplicationCalls.historyIn(request.getHistory());
-    long limit = ApplicationCalls.orDefault(request.getLimit(), DEFAULT_LIMIT);
+    HistoryId history = RequestFields.historyIn(request.getHistory());
+    long limit = RequestFields.orDefault(request.getLimit(), DEFAULT_LIMIT);
     return page(
         limit,
         exchange,

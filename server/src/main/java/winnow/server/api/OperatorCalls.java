@@ -78,7 +78,7 @@ final class OperatorCalls {
                     hold.getLifetimeMs(),
                     inRange(hold.getFrom(), "from"),
                     hold.getShorten(),
-                    ApplicationCalls.historyIn(hold.getHistory()))),
+                    RequestFields.historyIn(hold.getHistory()))),
         order(OperatorGrpc.getReleaseHoldMethod(), hold -> new Order.ReleaseHold(hold.getName())),
         order(OperatorGrpc.getSetGraceMethod(), grace -> new Order.SetGrace(grace.getGraceMs())),
         order(
@@ -178,7 +178,7 @@ final class OperatorCalls {
     Optional<Order.Ticket> ticket = ticketOf(request);
     return rescue(
         database ->
-            ApplicationCalls.committed(
+            TransactionCalls.committed(
                 database,
                 () ->
                     new Rescues(database)

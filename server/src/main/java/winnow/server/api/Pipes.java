@@ -20,7 +20,8 @@ import winnow.v1.WinnowGrpc;
  * closing an HTTP/2 stream costs more than all else that a gateway does for a small call.
  */
 record Pipes(
-    ApplicationCalls application,
+    ReadingCalls reads,
+    TransactionCalls transactions,
     Tokens tokens,
     Budget budget,
     OtherRequests others,
@@ -85,11 +86,11 @@ record Pipes(
   private CompletableFuture<PipedReply.Builder> answer(PipedCall call) {
     return switch (call.getCallCase()) {
       case READ ->
-          application.read(
+          reads.read(
               call.getRead(),
               reply -> CompletableFuture.completedFuture(PipedReply.newBuilder().setRead(reply)));
       case COMMIT ->
-          application.commit(call.getCommit()).thenApply(PipedReply.newBuilder()::setCommit);
+          transactions.commit(call.getCommit()).thenApply(PipedReply.newBuilder()::setCommit);
       case CALL_NOT_SET -> throw Rejection.invalid("a piped call must hold a read or a commit");
     };
   }

@@ -1,6 +1,7 @@
 /**
  * A gateway's public port. {@link ApiServer} assembles it. Every call, in gRPC or JSON, goes
- * through {@link CallService} to {@link ApplicationCalls} or {@link OperatorCalls}, which translate
- * it for the database. {@link Pipes} is a cheaper way in for small reads and commits.
+ * through {@link CallService} to {@link ReadingCalls}, {@link TransactionCalls} and their like,
+ * which translate it for the database. {@link Pipes} is a cheaper way in for small reads and
+ * commits.
  */
 package winnow.server.api;
