@@ -128,6 +128,34 @@ def test_a_commit_whose_reply_is_lost_is_made_once(cluster: Cluster, client: win
     assert client.get(id).version == reply.tid
 
 
+def test_edits_name_the_newest_tid_and_a_repeat_keeps_it(
+    client: winnow.Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    edits = [api.Edit(id=publish(client, b""), drop=[7])]
+    newest = client.read([]).tid
+    send = Gateway.send
+    named: list[int] = []
+
+    def hide_outcome(gateway: Gateway, name: str, body: bytes, *args: Any, **more: Any) -> Any:
+        reply = send(gateway, name, body, *args, **more)
+        if name == "commit":
+            named.append(api.CommitRequest.FromString(body).after)
+            if len(named) <= 2:
+                return reply._replace(status=(502, 401)[len(named) - 1], content_type=b"")
+        return reply
+
+    monkeypatch.setattr(Gateway, "send", hide_outcome)
+    monkeypatch.setattr("winnow._edit_dates._REUSE_SECONDS", -1)
+    with pytest.raises(winnow.UnavailableError) as raised:
+        client.commit([], edits=edits)
+    tid = client.commit([], edits=edits, request_id=raised.value.request_id).tid
+
+    assert len(set(named)) == 1
+    assert newest <= named[0] < tid
+    with pytest.raises(winnow.ExpiredError):
+        client.prepare(f"after {tid}", [], edits=edits, after=2**62)
+
+
 @pytest.mark.parametrize("status", [401, 413, 502])
 def test_a_repeat_that_is_turned_away_leaves_the_outcome_open(
     cluster: Cluster, client: winnow.Client, status: int

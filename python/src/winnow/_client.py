@@ -11,6 +11,7 @@ from typing import Generic, TypeVar
 
 from winnow._attachments import Attachments
 from winnow._calls import POLL_MS, Calls
+from winnow._edit_dates import EditDates
 from winnow._gateway import Endpoint
 from winnow._ids import IdSupply
 from winnow._operator import Operator, milliseconds
@@ -81,6 +82,7 @@ class Client:
             tls = ssl.create_default_context(cafile=trust)
         self._calls = Calls(endpoints, TokenSource(token), tls, timeout, attempt_timeout)
         self._ids = PerProcess(lambda: IdSupply(self.allocate))
+        self._edit_dates = EditDates(lambda: self.read(()).tid)
         self.attachments = Attachments(self)
         self.operator = Operator(self._calls)
 
@@ -138,16 +140,22 @@ class Client:
         request_id: str = "",
         metadata: bytes = b"",
         edits: Iterable[api.Edit] = (),
+        after: int = 0,
     ) -> api.CommitReply:
-        """Commits at most once. Without a request id, it gets a new one."""
+        """Commits at most once. Without a request id, it gets a new one.
+
+        If another client may repeat these edits, give both the same `after`: a new read's TID.
+        """
         request = api.CommitRequest(
             request_id=request_id or str(uuid.uuid4()),
             writes=writes,
             checks=checks,
             metadata=metadata,
             edits=edits,
+            after=after,
         )
-        return self._calls.call("commit", request, api.CommitReply, writes=True)
+        with self._edit_dates.dating(request):
+            return self._calls.call("commit", request, api.CommitReply, writes=True)
 
     def transact(self, work: Callable[[Transaction], T]) -> Committed[T]:
         """Runs the work and commits what it wrote. After a conflict it runs the work again on a
@@ -172,6 +180,7 @@ class Client:
         parts: Iterable[int] = (),
         metadata: bytes = b"",
         edits: Iterable[api.Edit] = (),
+        after: int = 0,
     ) -> api.PrepareReply:
         """Checks a commit and locks its objects, but shows nothing. A repeat renews the lease.
 
@@ -187,11 +196,13 @@ class Client:
             keep_locks=keep_locks,
             metadata=metadata,
             edits=edits,
+            after=after,
         )
         may_take = _JOINING_SECONDS if request.parts else 0
-        return self._calls.call(
-            "prepare", request, api.PrepareReply, writes=True, may_take=may_take
-        )
+        with self._edit_dates.dating(request):
+            return self._calls.call(
+                "prepare", request, api.PrepareReply, writes=True, may_take=may_take
+            )
 
     def stage(
         self,

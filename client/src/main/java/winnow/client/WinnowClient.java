@@ -59,6 +59,8 @@ public final class WinnowClient implements AutoCloseable {
 
   private final Gateways gateways;
   private final IdSupply ids;
+  private final EditDates editDates =
+      new EditDates(() -> readAsync(ReadRequest.getDefaultInstance()));
   private final String requestPrefix = UUID.randomUUID() + "/";
   private final AtomicLong requests = new AtomicLong();
   private volatile boolean gatewaysTakeEdits;
@@ -192,7 +194,10 @@ public final class WinnowClient implements AutoCloseable {
         request.getRequestId().isEmpty()
             ? request.toBuilder().setRequestId(newRequestId()).build()
             : request;
-    return gateways.commit(named);
+    return named.getEditsCount() == 0 || named.getAfter() != 0
+        ? gateways.commit(named)
+        : editDates.send(
+            named.getRequestId(), tid -> gateways.commit(named.toBuilder().setAfter(tid).build()));
   }
 
   public long commit(CommitRequest request) {
@@ -206,14 +211,21 @@ public final class WinnowClient implements AutoCloseable {
 
   /** Checks a transaction and locks its objects, or renews its lease. It needs a request id. */
   public PrepareReply prepare(PrepareRequest request) {
-    // With parts it is a small request for much work, which a repeat would only start again.
     return Gateways.await(
-        request.getPartsCount() == 0
-            ? gateways.call(WinnowGrpc.getPrepareMethod(), request)
-            : gateways.callSlow(
-                WinnowGrpc.getPrepareMethod(),
-                request,
-                gateways.attemptTimeout().multipliedBy(1L + request.getPartsCount())));
+        request.getEditsCount() == 0 || request.getAfter() != 0
+            ? send(request)
+            : editDates.send(
+                request.getRequestId(), tid -> send(request.toBuilder().setAfter(tid).build())));
+  }
+
+  private CompletableFuture<PrepareReply> send(PrepareRequest request) {
+    // With parts it is a small request for much work, which a repeat would only start again.
+    return request.getPartsCount() == 0
+        ? gateways.call(WinnowGrpc.getPrepareMethod(), request)
+        : gateways.callSlow(
+            WinnowGrpc.getPrepareMethod(),
+            request,
+            gateways.attemptTimeout().multipliedBy(1L + request.getPartsCount()));
   }
 
   /**

@@ -113,7 +113,8 @@ final class EditedObjects {
     }
     var resolved =
         new Api.Transaction(
-            transaction.requestId(), writes, transaction.checks(), transaction.metadata());
+                transaction.requestId(), writes, transaction.checks(), transaction.metadata())
+            .sentAfter(transaction.after());
     RequestChecks.checkCommit(resolved);
     return resolved;
   }

@@ -102,7 +102,8 @@ record Parts(Cluster cluster, Commits commits) {
         overlay(writes, own.writes(), Api.Put::id),
         own.edits(),
         overlay(checks, own.checks(), Api.Check::id),
-        own.metadata());
+        own.metadata(),
+        own.after());
   }
 
   /** A replacement keeps its place, so a resolved transaction claims the locks that it has kept. */

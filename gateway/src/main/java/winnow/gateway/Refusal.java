@@ -70,10 +70,13 @@ public final class Refusal extends RuntimeException {
           case DANGLING_REFERENCE -> Code.DANGLING_REFERENCE;
           case FUTURE_VERSION, LOCKED -> Code.CONFLICT;
           case TOO_LARGE -> Code.TOO_LARGE;
+          case TOO_OLD -> Code.EXPIRED;
         },
         switch (ground) {
           case PART_MISSING ->
               "a part was not staged under this requestId, or a recovery has lost it; stage all parts again under a new requestId";
+          case TOO_OLD ->
+              "this request's \"after\" was not the newest TID within the last 10 minutes. Nothing was stored, unless it committed before that and is forgotten. Read the objects, and begin again with a new requestId";
           case LOCKED ->
               "this request was refused before, since an object stayed locked by another transaction; the status lists those. Send it with a new requestId or ticket";
           default ->

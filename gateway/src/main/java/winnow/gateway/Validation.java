@@ -125,7 +125,8 @@ final class Validation {
         relinks && byOperator,
         byOperator,
         presumesCreates,
-        edits);
+        edits,
+        transaction.after());
   }
 
   /** The written ids, then the edited, and then the checked. */

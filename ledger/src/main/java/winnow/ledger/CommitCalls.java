@@ -27,6 +27,7 @@ public final class CommitCalls {
    * @param byOperator whether it is any undo or re-link. A lock only puts those off
    * @param presumesCreates whether no store was asked about the ids that it creates
    * @param edits one for each edit. Those are the commit's last writes
+   * @param after no attempt at the request was sent before this TID; 0 if the client names none
    */
   @RequestId(0xff470730eb8e7b4cL)
   public record Propose(
@@ -40,7 +41,8 @@ public final class CommitCalls {
       boolean rescues,
       boolean byOperator,
       boolean presumesCreates,
-      List<Premise> edits)
+      List<Premise> edits,
+      long after)
       implements Request<Verdict> {
     public Propose(
         Commit commit,
@@ -61,7 +63,8 @@ public final class CommitCalls {
           false,
           false,
           false,
-          List.of());
+          List.of(),
+          0);
     }
   }
 
@@ -107,7 +110,8 @@ public final class CommitCalls {
     TOO_LARGE,
     ID_REUSED,
     LOCKED,
-    PART_MISSING
+    PART_MISSING,
+    TOO_OLD
   }
 
   /** The ledger's answer about a request. */

@@ -191,6 +191,9 @@ final class Admission {
     if (!isNew(key, earlier)) {
       return recall(key, earlier);
     }
+    if (mayBeForgotten(proposal.after())) {
+      return refusing(key, Ground.TOO_OLD, new CommitCalls.RefusedBefore(Ground.TOO_OLD));
+    }
     if (!dropped.isEmpty()) {
       return new CommitCalls.DroppedSince(dropped.copy());
     }
@@ -231,6 +234,17 @@ final class Admission {
       return new CommitCalls.Overloaded(objection);
     }
     return prepare == null ? admit(proposal.commit()) : admitPrepared(prepare, locks.claim());
+  }
+
+  /**
+   * Whether a request that was first sent after this TID may have committed without a trace. A
+   * restore brings no request ids, and a TID of the future would never grow old.
+   */
+  private boolean mayBeForgotten(long after) {
+    return after != 0
+        && (after < state.requests().newestForgotten()
+            || after < state.lastImport().tid()
+            || after > state.position());
   }
 
   /** Whether nothing has been committed, prepared or aborted under this request's id. */

@@ -1,5 +1,6 @@
 package winnow.ledger.state;
 
+import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -30,6 +31,7 @@ public final class RecentRequests {
   private static final long LIFE_MS = 605_000;
 
   private static final char REQUESTS = 'r';
+  private static final byte[] FORGOTTEN_KEY = Keys.of('g');
   private static final int IDS_A_ROW = 256;
   private static final Codec<Stored> STORED = Codec.of(Stored.class);
 
@@ -55,6 +57,9 @@ public final class RecentRequests {
     long tid;
     int ids;
 
+    /** 0 if it has only refusals and aborts. */
+    long newestCommit;
+
     /** When it was saved. */
     long clockMs = Long.MAX_VALUE;
 
@@ -73,18 +78,22 @@ public final class RecentRequests {
   private List<Row> inLastSave = List.of();
   private int newestRow;
   private long count;
+  private long newestForgotten;
 
   RecentRequests(KeyValueReader table, ReadDamage damage) {
     this.table = table;
     this.damage = damage;
+    byte[] forgotten = table.get(FORGOTTEN_KEY);
+    newestForgotten = forgotten == null ? 0 : Longs.fromByteArray(forgotten);
     try (KeyValueReader.Scan scan = table.scan(Keys.of(REQUESTS), Keys.after(REQUESTS))) {
       while (scan.next()) {
         Stored stored = STORED.decode(scan.value());
         Row row = startRow();
         row.tid = Keys.number(scan.key(), 0);
         row.clockMs = stored.clockMs();
-        for (int at = 0; at < stored.entries().length; at += WIDTH) {
-          addToNewestRow(row, stored.entries()[at + HIGH], stored.entries()[at + LOW]);
+        long[] entries = stored.entries();
+        for (int at = 0; at < entries.length; at += WIDTH) {
+          addToNewestRow(row, entries[at + HIGH], entries[at + LOW], entries[at + TID]);
         }
       }
     }
@@ -92,6 +101,11 @@ public final class RecentRequests {
 
   public long count() {
     return count;
+  }
+
+  /** The TID of the newest commit whose id is forgotten, or 0. */
+  public long newestForgotten() {
+    return newestForgotten;
   }
 
   public Lookup lookUp(RequestKey key) {
@@ -154,7 +168,7 @@ public final class RecentRequests {
 
   void addRefusal(RequestKey request, int ground, long tid) {
     RequestKey key = request.ofRefusal();
-    add(new RequestKey(key.high(), key.low(), ground), tid);
+    add(new RequestKey(key.high(), key.low(), ground), 0, tid);
   }
 
   void addAbort(RequestKey request, long tid) {
@@ -175,16 +189,21 @@ public final class RecentRequests {
         .addElements(
             row.ids * WIDTH, new long[] {key.high(), key.low(), key.content(), committedAt});
     row.tid = tid;
-    addToNewestRow(row, key.high(), key.low());
+    addToNewestRow(row, key.high(), key.low(), committedAt);
   }
 
   /** Hands over the rows of the next save, and forgets the old. The last save must be durable. */
   void save(long clockMs, Consumer<KeyValues.Change> changes) {
     inLastSave.forEach(row -> row.entries = null);
+    long forgottenBefore = newestForgotten;
     while (!rows.isEmpty() && rows.get(rows.firstIntKey()).clockMs < clockMs - LIFE_MS) {
       Row old = rows.removeFirst();
       count -= old.ids;
       changes.accept(new KeyValues.Change(Keys.of(REQUESTS, old.tid), null));
+      newestForgotten = Math.max(newestForgotten, old.newestCommit);
+    }
+    if (newestForgotten != forgottenBefore) {
+      changes.accept(new KeyValues.Change(FORGOTTEN_KEY, Longs.toByteArray(newestForgotten)));
     }
     for (Row row : unsaved) {
       row.clockMs = clockMs;
@@ -206,8 +225,9 @@ public final class RecentRequests {
     return row;
   }
 
-  private void addToNewestRow(Row row, long high, long low) {
+  private void addToNewestRow(Row row, long high, long low, long committedAt) {
     index.add(high, low, newestRow);
+    row.newestCommit = Math.max(row.newestCommit, committedAt);
     row.ids++;
     count++;
   }

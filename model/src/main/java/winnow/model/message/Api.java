@@ -70,14 +70,29 @@ public final class Api {
    */
   public static final String OWN_IDS_PREFIX = "own-ids/";
 
+  /** {@code after} is a TID that had committed before the first attempt was sent, or 0. */
   public record Transaction(
-      String requestId, List<Put> writes, List<Edit> edits, List<Check> checks, byte[] metadata) {
+      String requestId,
+      List<Put> writes,
+      List<Edit> edits,
+      List<Check> checks,
+      byte[] metadata,
+      long after) {
+    public Transaction(
+        String requestId, List<Put> writes, List<Edit> edits, List<Check> checks, byte[] metadata) {
+      this(requestId, writes, edits, checks, metadata, 0);
+    }
+
     public Transaction(String requestId, List<Put> writes, List<Check> checks, byte[] metadata) {
       this(requestId, writes, List.of(), checks, metadata);
     }
 
     public Transaction(String requestId, List<Put> writes, List<Check> checks) {
       this(requestId, writes, checks, new byte[0]);
+    }
+
+    public Transaction sentAfter(long tid) {
+      return new Transaction(requestId, writes, edits, checks, metadata, tid);
     }
   }
 

@@ -66,6 +66,7 @@ final class TransactionCalls {
             .addAllWrites(request.getWritesList())
             .addAllChecks(request.getChecksList())
             .addAllEdits(request.getEditsList())
+            .setAfter(request.getAfter())
             .setMetadata(request.getMetadata())
             .build();
     var lease =
@@ -183,7 +184,12 @@ final class TransactionCalls {
               array(edit.getDropCount(), edit::getDrop)));
     }
     return new Api.Transaction(
-        request.getRequestId(), puts, edits, checks, request.getMetadata().toByteArray());
+        request.getRequestId(),
+        puts,
+        edits,
+        checks,
+        request.getMetadata().toByteArray(),
+        request.getAfter());
   }
 
   /** In a fiber. {@code commit} gives a TID, and commits once however often it is called. */

@@ -17,6 +17,7 @@ import winnow.gateway.Database;
 import winnow.gateway.Refusal;
 import winnow.gateway.Refusal.Code;
 import winnow.ledger.CommitCalls;
+import winnow.model.Role;
 import winnow.model.log.Commit;
 import winnow.model.message.Api;
 import winnow.model.message.Order;
@@ -177,6 +178,46 @@ class ListEditStoriesTest {
     story.world.runFor(10_000);
     story.fleet.dismissOracle();
     assertThat(story.world.call(lane.loop(), () -> lane.commit(adding(ROOT)))).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCopyThatArrivesAfterItsRequestIdIsForgottenDoesNotEditAgain(boolean ledgerRestarts) {
+    story.order(new Order.SetGrace(600_000));
+    long document = story.child(folder);
+    Api.Transaction drop =
+        editing("drop", new Api.Edit(folder, NONE, new long[] {document}))
+            .sentAfter(story.oracle.lastCommit());
+    long dropped = story.tryOnce(drop);
+    story.link(folder, document);
+    story.world.runFor(590_000);
+    assertThat(story.tryOnce(drop)).isEqualTo(dropped);
+    story.world.runFor(120_000);
+    if (ledgerRestarts) {
+      story.restart(story.fleet.nodes(Role.LEDGER));
+      story.world.runFor(20_000);
+    }
+    story.fleet.dismissOracle();
+
+    assertThatThrownBy(() -> new Rewind(story).ask(it -> it.prepare(drop, LEASE)))
+        .hasMessageContaining("was not the newest TID");
+    isRefusedUnjudged(drop, Code.EXPIRED);
+  }
+
+  @Test
+  void theNewestTidOfAnIdleDatabaseServesSeveralEditsAndOneOfTheFutureNone() {
+    long newest = story.oracle.lastCommit();
+    isRefused(adding(story.newId()), Code.DANGLING_REFERENCE);
+    story.ask(() -> story.client.abort("aborted"));
+    story.world.runFor(12 * 60_000);
+
+    story.tryOnce(adding(ROOT).sentAfter(newest));
+    story.tryOnce(adding(folder).sentAfter(newest));
+
+    assertThat(refs()).containsExactly(ROOT, folder);
+    Api.Transaction empty = editing("future", new Api.Edit(folder, NONE, NONE));
+    isRefusedUnjudged(empty.sentAfter(Long.MAX_VALUE), Code.EXPIRED);
+    isRefusedUnjudged(empty.sentAfter(newest), Code.EXPIRED);
   }
 
   @Test
