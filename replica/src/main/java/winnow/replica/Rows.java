@@ -1,5 +1,6 @@
 package winnow.replica;
 
+import java.util.List;
 import java.util.function.LongConsumer;
 import winnow.runtime.KeyValueReader;
 
@@ -38,6 +39,12 @@ public interface Rows extends KeyValueReader {
       readAhead(new long[1], _ -> lookUp.run());
     }
   }
+
+  /**
+   * In a fiber: brings the rows of these ascending keys into memory by scans, which read the disk
+   * in long pieces. The table should have few other rows between them.
+   */
+  default void readAheadByScans(List<byte[]> keys) {}
 
   /** Whether the table is cold, and this look-up has probably been read ahead for. */
   default boolean wasReadAhead(long id, LongConsumer lookUp) {

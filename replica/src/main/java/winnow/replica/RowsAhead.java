@@ -1,6 +1,7 @@
 package winnow.replica;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongUnaryOperator;
 
@@ -12,7 +13,7 @@ public final class RowsAhead {
   private final Rows rows;
   private final LongUnaryOperator nextId;
   private final LongUnaryOperator lastInRow;
-  private final LongConsumer[] lookUps;
+  private final Consumer<long[]> readStretch;
   private long first;
   private long last = -1;
 
@@ -22,10 +23,19 @@ public final class RowsAhead {
    */
   public RowsAhead(
       Rows rows, LongUnaryOperator nextId, LongUnaryOperator lastInRow, LongConsumer... lookUps) {
+    this(ids -> rows.readAhead(ids, lookUps), rows, nextId, lastInRow);
+  }
+
+  /** {@code readStretch} runs in a fiber, and gets an id in each row of a stretch. */
+  public RowsAhead(
+      Consumer<long[]> readStretch,
+      Rows rows,
+      LongUnaryOperator nextId,
+      LongUnaryOperator lastInRow) {
     this.rows = rows;
     this.nextId = nextId;
     this.lastInRow = lastInRow;
-    this.lookUps = lookUps;
+    this.readStretch = readStretch;
   }
 
   /** Whether the pass may go on to this id without a call to {@link #reach}. */
@@ -41,7 +51,7 @@ public final class RowsAhead {
     long[] wanted = oneOfEachRow(id, ROWS_A_STRETCH);
     first = id;
     last = lastInRow.applyAsLong(wanted[wanted.length - 1]);
-    rows.readAhead(wanted, lookUps);
+    readStretch.accept(wanted);
   }
 
   /** An id in each of the next so many rows of the pass, from this id on. */

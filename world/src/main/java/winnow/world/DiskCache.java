@@ -16,10 +16,12 @@ public final class DiskCache {
   private long owedNanos;
   private long misses;
   private long missesOnLoops;
+  private long seeks;
 
   /** Forgets everything. From now on a miss stops its thread for so long. */
   public void evict(long missMicros) {
     held.clear();
+    seeks = 0;
     missNanos = missMicros * Scheduler.MICRO;
   }
 
@@ -30,6 +32,15 @@ public final class DiskCache {
   /** Those that have stopped a loop, and not offloaded work. */
   public long missesOnLoops() {
     return missesOnLoops;
+  }
+
+  /** The look-ups and scans that offloaded work has begun in tables since the eviction. */
+  public long seeks() {
+    return seeks;
+  }
+
+  void noteSeek() {
+    seeks++;
   }
 
   boolean isCold() {

@@ -48,6 +48,12 @@ final class Handle {
     disk.cache().read(path, part, !disk.isInOffloadedWork());
   }
 
+  void noteSeek() {
+    if (disk.isInOffloadedWork()) {
+      disk.cache().noteSeek();
+    }
+  }
+
   void noteWritten(byte[] part) {
     disk.cache().hold(path, part);
   }

@@ -93,6 +93,7 @@ record OpenTable(StoredTable table, Handle handle) implements KeyValues {
     public byte @Nullable [] get(byte[] key) {
       byte[] value = Treap.get(rows(), key);
       source.table.checkRow(key);
+      source.handle.noteSeek();
       if (value == null) {
         // A filter in memory says so.
         return null;
@@ -103,6 +104,7 @@ record OpenTable(StoredTable table, Handle handle) implements KeyValues {
 
     @Override
     public Scan scan(byte[] from, byte[] to) {
+      source.handle.noteSeek();
       return new Cursor(source, rows(), from.clone(), to.clone(), true);
     }
 

@@ -59,18 +59,24 @@ public final class IndexAhead {
   /** In a fiber: the rows of about so many of the lowest ids. */
   public void first(IdSet ids, int count) {
     if (stored.isCold()) {
-      rows(over(ids.slice(0, count, count)).oneOfEachRow(ids.next(0), count));
+      readStretch(over(ids.slice(0, count, count)).oneOfEachRow(ids.next(0), count));
     }
   }
 
   /** For a pass over the rows of these ids. */
   public RowsAhead over(IdSet ids) {
-    return new RowsAhead(stored, ids::next, rows.store()::boundOf, lookUps);
+    return new RowsAhead(this::readStretch, stored, ids::next, rows.store()::boundOf);
   }
 
   /** For a pass over all blocks. */
   public RowsAhead overAll() {
-    return new RowsAhead(stored, id -> id, rows.store()::boundOf, lookUps);
+    return new RowsAhead(this::readStretch, stored, id -> id, rows.store()::boundOf);
+  }
+
+  /** In a fiber. The ids ascend, and each is in a block of its own. */
+  private void readStretch(long[] ids) {
+    rows.store().readAheadIfDense(LongStream.of(ids).filter(id -> !rows.isCached(id)).toArray());
+    rows(ids);
   }
 
   /** Work for a fiber, which reads what applying these records will. */

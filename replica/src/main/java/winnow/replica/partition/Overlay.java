@@ -1,13 +1,16 @@
 package winnow.replica.partition;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
@@ -154,27 +157,62 @@ final class Overlay implements Rows {
 
   /** In a fiber: reads what was missed, off the loop. */
   void fetch(List<NotInMemory> misses) {
-    byte[] @Nullable [] values = new byte[misses.size()][];
+    fetch(
+        Lists.transform(misses, NotInMemory::key),
+        (piece, values) -> piece.forEach(i -> values[i] = readToKeep(misses.get(i))));
+  }
+
+  @Override
+  public void readAheadByScans(List<byte[]> keys) {
+    List<byte[]> lacking = keys.stream().filter(this::isOnlyInTable).toList();
+    if (2 * lacking.size() > keys.size()) {
+      fetch(lacking, (piece, values) -> scanToKeep(lacking, piece, values));
+    }
+  }
+
+  /** In a fiber. {@code read} gets some of the keys' places, and fills in those of the values. */
+  private void fetch(List<byte[]> keys, BiConsumer<List<Integer>, byte[] @Nullable []> read) {
+    byte[] @Nullable [] values = new byte[keys.size()][];
     long droppedBefore = layersDropped;
     fetcher
         .start(
-            IntStream.range(0, values.length).boxed().toList(),
-            piece -> piece.forEach(i -> values[i] = readToKeep(misses.get(i))))
+            IntStream.range(0, values.length).boxed().toList(), piece -> read.accept(piece, values))
         .await();
     // If a save has ended meanwhile, it may have changed a row after that was read. The table's own
     // cache then has to do.
     for (int i = 0; i < values.length && layersDropped == droppedBefore; i++) {
-      byte[] key = misses.get(i).key();
-      if (values[i] != null && cache.get(key) == null && unsaved(key) == null) {
-        cache.add(key, values[i]);
+      if (values[i] != null && isOnlyInTable(keys.get(i))) {
+        cache.add(keys.get(i), values[i]);
       }
     }
+  }
+
+  private boolean isOnlyInTable(byte[] key) {
+    return cache.get(key) == null && unsaved(key) == null;
+  }
+
+  /** It blocks. It leaves out a row that the cache would not take. */
+  private void scanToKeep(List<byte[]> keys, List<Integer> piece, byte[] @Nullable [] values) {
+    piece.forEach(i -> values[i] = REMOVED);
+    byte[] last = keys.get(piece.getLast());
+    try (Scan scan = table.scan(keys.get(piece.getFirst()), Arrays.copyOf(last, last.length + 1))) {
+      while (scan.next()) {
+        int place = Collections.binarySearch(keys, scan.key(), Arrays::compareUnsigned);
+        if (place >= 0) {
+          values[place] = ifSmall(scan.value());
+        }
+      }
+    }
+  }
+
+  private static byte @Nullable [] ifSmall(byte[] value) {
+    return value.length > RowCache.LARGEST_ROW_BYTES ? null : value;
   }
 
   /** It blocks. Null for a scan, and for a row that the cache would not take. */
   private byte @Nullable [] readToKeep(NotInMemory miss) {
     byte[] value = Objects.requireNonNullElse(miss.readFrom(table), REMOVED);
-    return miss.isOfAScan() || value.length > RowCache.LARGEST_ROW_BYTES ? null : value;
+    return miss.isOfAScan() ? null : ifSmall(value);
   }
 
   @Override

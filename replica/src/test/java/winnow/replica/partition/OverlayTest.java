@@ -10,6 +10,8 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import winnow.replica.Rows;
 import winnow.runtime.KeyValueReader;
 import winnow.runtime.KeyValues;
@@ -52,7 +54,32 @@ class OverlayTest {
   }
 
   @Test
-  void aRowThatChangesWhileItIsReadAheadKeepsItsNewValue() {
+  void scansBringEachRowAndEachAbsenceIntoMemory() {
+    World world = new World(1);
+    Loop loop = world.host("a").newLoop("rows");
+    KeyValues table = world.host("a").disk().openKeyValues("rows");
+    Map<Long, Integer> lengths = Map.of(1L, 1, 2L, 0, 3L, 3, 4L, 70_000, 7L, 7, 8L, 8, 9L, 9);
+    lengths.forEach(
+        (number, length) ->
+            table.write(List.of(new KeyValues.Change(Keys.of('k', number), new byte[length]))));
+    world.machine("a").disk().cache().evict(100);
+    Overlay overlay = new Overlay(loop, table, () -> 2_000);
+    List<Long> wanted = List.of(0L, 1L, 2L, 4L, 5L, 7L, 8L);
+
+    loop.spawn(
+        () -> overlay.readAheadByScans(wanted.stream().map(it -> Keys.of('k', it)).toList()));
+    world.runFor(1_000);
+
+    for (long number : wanted) {
+      byte[] value = overlay.get(Keys.of('k', number));
+      assertThat(value == null ? null : value.length).isEqualTo(lengths.get(number));
+    }
+    assertThat(world.machine("a").disk().cache().missesOnLoops()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRowThatChangesWhileItIsReadAheadKeepsItsNewValue(boolean byScan) {
     for (boolean saved : new boolean[] {false, true}) {
       World world = new World(1);
       Loop loop = world.host("a").newLoop("rows");
@@ -70,7 +97,10 @@ class OverlayTest {
                 read.accept(all);
                 return delivered;
               });
-      loop.spawn(() -> overlay.readAhead(() -> overlay.get(key)));
+      loop.spawn(
+          byScan
+              ? () -> overlay.readAheadByScans(List.of(key))
+              : () -> overlay.readAhead(() -> overlay.get(key)));
       world.runFor(10);
 
       overlay.put(key, new byte[2]);

@@ -70,6 +70,23 @@ class ColdStoriesTest {
     story.settle();
   }
 
+  @Test
+  void aPassOverNeighbouringBlocksReadsThemByScans() {
+    long[] ids = story.folder(16_000, 1);
+    chill(Role.COLLECTOR);
+
+    story.unlink(ROOT, ids[0]);
+    story.runUntil(record -> record instanceof SweepRecord.Execute);
+
+    long seeks =
+        story.fleet.nodes(Role.COLLECTOR).stream()
+            .mapToLong(node -> node.machine().disk().cache().seeks())
+            .sum();
+    // Row by row, there is a seek for each.
+    assertThat(seeks).isLessThan(story.counted("rows_read_ahead") * 3 / 4);
+    story.settle();
+  }
+
   private static CollectorTuning withSmallBlocks() {
     CollectorTuning usual = CollectorTuning.STANDARD;
     return usual.with(

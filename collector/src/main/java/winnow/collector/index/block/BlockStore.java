@@ -36,6 +36,11 @@ public final class BlockStore {
   /** A block of longer rows than this has fewer. */
   private static final int BYTES_A_ROW = 48;
 
+  /** Fewer blocks than this are not worth a scan, nor are those that lie further apart. */
+  private static final int LEAST_SCANNED = 32;
+
+  private static final int LONGEST_STEP = 3;
+
   private final Rows stored;
   private final int blockRows;
   private final LongArrayList bounds = new LongArrayList();
@@ -113,6 +118,25 @@ public final class BlockStore {
   /** The same for its delta. */
   public void touchDelta(long bound) {
     stored.get(Keys.of(DELTA, bound));
+  }
+
+  /** In a fiber: reads ahead for those of these ascending ids whose blocks lie close together. */
+  public void readAheadIfDense(long[] ids) {
+    int[] places = Arrays.stream(ids).mapToInt(this::indexOf).toArray();
+    long[] wanted = Arrays.stream(places).mapToLong(bounds::getLong).toArray();
+    for (int from = 0, to = 1; to <= places.length; to++) {
+      if (to == places.length || places[to] - places[to - 1] > LONGEST_STEP) {
+        if (to - from >= LEAST_SCANNED) {
+          stored.readAheadByScans(keysOf(BASE, wanted, from, to));
+          stored.readAheadByScans(keysOf(DELTA, wanted, from, to));
+        }
+        from = to;
+      }
+    }
+  }
+
+  private static List<byte[]> keysOf(char kind, long[] bounds, int from, int to) {
+    return Arrays.stream(bounds, from, to).mapToObj(bound -> Keys.of(kind, bound)).toList();
   }
 
   /** Up to so many blocks from this one on. A scan reads the disk in long pieces. */
