@@ -90,10 +90,12 @@ final class UndoAnswers {
         : new UndoCalls.Written(true, false, kept.getFirst().rewritten());
   }
 
-  private UndoCalls.Subset kept(LedgerTable table, UndoCalls.GetKept request) {
-    return new UndoCalls.Subset(
+  private UndoCalls.Kept kept(LedgerTable table, UndoCalls.GetKept request) {
+    long judged = table.state().judged().through();
+    return new UndoCalls.Kept(
         IdSet.of(
-            keptAmong(table, request.tids()).stream().mapToLong(DropHistory.Drop::tid).toArray()));
+            keptAmong(table, request.tids()).stream().mapToLong(DropHistory.Drop::tid).toArray()),
+        judged);
   }
 
   private CommitCalls.Verdict relink(Leader leader, LedgerTable table, CommitCalls.Relink request) {

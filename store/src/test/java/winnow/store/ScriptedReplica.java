@@ -318,7 +318,7 @@ final class ScriptedReplica implements Replica, Rows, Reclaimed, Cluster {
   @SuppressWarnings("unchecked")
   public <R> R askLedger(Request<R> request, long timeoutMillis) {
     if (request instanceof UndoCalls.GetKept) {
-      return (R) new UndoCalls.Subset(new IdSet());
+      return (R) new UndoCalls.Kept(new IdSet(), 0);
     }
     throw new Unavailable("there is no ledger");
   }

@@ -29,10 +29,14 @@ public final class UndoCalls {
    * Asks the leader which of these ascending commits' replaced versions must outlast the window.
    */
   @RequestId(0xec3425819cb7286fL)
-  public record GetKept(long need, long[] tids) implements Request<Subset> {}
+  public record GetKept(long need, long[] tids) implements Request<Kept> {}
 
-  /** Those of the TIDs that were asked about. */
-  public record Subset(IdSet ids) {}
+  /**
+   * Those of the TIDs that were asked about.
+   *
+   * @param judged a later commit may yet turn out to have detached nothing
+   */
+  public record Kept(IdSet ids, long judged) {}
 
   /**
    * Asks a store for the versions that a commit replaced.

@@ -144,6 +144,37 @@ class UndoStoriesTest {
   }
 
   @Test
+  void aPauseGivesUpWhatMovesReplacedAsALateJudgeReachesThem() {
+    long other = story.child(ROOT);
+    long moved = story.child(other);
+    story.commit(SIZE, draft -> draft.write(other));
+    Life.Version second = newest(other);
+    story.world.wires().drop(message -> isVerdict(message.request()));
+    story.order(new Order.Pause("accident"));
+    long move = story.commit(draft -> draft.unlink(parent, folder[5]).link(ROOT, folder[5]));
+    story.world.runFor(60_000);
+    story.commit(draft -> draft.unlink(other, moved).link(ROOT, moved));
+    long detach = story.unlink(ROOT, folder[5]);
+    story.world.runFor(LONG_MS);
+    assertThat(isOnDisk(original)).isTrue();
+
+    story
+        .world
+        .wires()
+        .drop(
+            message ->
+                isVerdict(message.request()) && story.oracle.verdicts().judged().through() >= move);
+    story.world.runFor(LONG_MS);
+    assertThat(isOnDisk(original)).as("what the judged move replaced").isFalse();
+    assertThat(isOnDisk(second)).as("what the unjudged move replaced").isTrue();
+
+    story.world.wires().drop(_ -> false);
+    story.world.runFor(LONG_MS);
+    assertThat(isOnDisk(second)).isFalse();
+    assertThat(undo(detach, false).written()).containsExactly(ROOT);
+  }
+
+  @Test
   void aPauseKeepsBothCommitsIfARebuildGivesAnOrphanToAnother() {
     story.order(new Order.SetGrace(30_000));
     story.order(new Order.Pause("accident"));

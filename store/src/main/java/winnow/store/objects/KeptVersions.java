@@ -29,6 +29,8 @@ public final class KeptVersions {
   /** Few of them belong to objects that are then reclaimed, and finding those reads them all. */
   private static final long SEEK_RECLAIMED_EVERY_MS = 10_000;
 
+  private static final long ASK_FOR_VERDICTS_EVERY_MS = 10_000;
+
   private final Replica replica;
   private final VersionQueue queue;
   private final SavedDueTime saved;
@@ -44,6 +46,12 @@ public final class KeptVersions {
 
   /** The ledger has been asked about all that were replaced before this TID. */
   private long unaskedFrom;
+
+  /** From this TID on, some may be kept only because their commits had not been judged. */
+  private long unjudgedFrom = VersionQueue.NONE;
+
+  private long lastUnjudged;
+  private long askedForVerdictsMs;
 
   private boolean seeking;
 
@@ -76,6 +84,7 @@ public final class KeptVersions {
               } else {
                 noteChanges();
                 review();
+                reviewNewlyJudged();
               }
             });
   }
@@ -157,6 +166,43 @@ public final class KeptVersions {
     reviewing = false;
   }
 
+  /** A pause keeps nothing for a move, but only a verdict tells a move from a detach. */
+  private void reviewNewlyJudged() {
+    long nowMs = replica.time().clockMs();
+    if (unjudgedFrom == VersionQueue.NONE
+        || nowMs - askedForVerdictsMs < ASK_FOR_VERDICTS_EVERY_MS) {
+      return;
+    }
+    askedForVerdictsMs = nowMs;
+    try {
+      long judged = askLedger().judged();
+      for (long id = 0; unjudgedFrom <= judged; ) {
+        replica.paceBriefly(replica.time().clockMs() - nowMs);
+        List<Replaced> some = queue.list(unjudgedFrom, id, judged, versionsASlice);
+        freeUnwanted(some, _ -> false);
+        if (some.size() < versionsASlice) {
+          unjudgedFrom = judged < lastUnjudged ? judged + 1 : VersionQueue.NONE;
+        } else {
+          unjudgedFrom = some.getLast().tid();
+          id = some.getLast().id() + 1;
+        }
+      }
+    } catch (Unavailable _) {
+      // The next turn goes on from there.
+    }
+  }
+
+  private UndoCalls.Kept askLedger(long... tids) {
+    UndoCalls.Kept kept =
+        replica.cluster().askLedger(new UndoCalls.GetKept(replica.position(), tids));
+    long firstUnjudged = kept.ids().next(kept.judged() + 1);
+    if (firstUnjudged >= 0) {
+      unjudgedFrom = Math.min(unjudgedFrom, firstUnjudged);
+      lastUnjudged = Math.max(lastUnjudged, kept.ids().last());
+    }
+    return kept;
+  }
+
   private void freeUnwanted(List<Replaced> versions, LongPredicate stillKept) {
     long[] inDoubt =
         versions.stream()
@@ -165,10 +211,7 @@ public final class KeptVersions {
             .filter(stillKept.negate())
             .distinct()
             .toArray();
-    IdSet kept =
-        inDoubt.length == 0
-            ? new IdSet()
-            : replica.cluster().askLedger(new UndoCalls.GetKept(replica.position(), inDoubt)).ids();
+    IdSet kept = inDoubt.length == 0 ? new IdSet() : askLedger(inDoubt).ids();
     List<Replaced> unwanted =
         versions.stream()
             .filter(
