@@ -299,7 +299,7 @@ final class Mutants {
               "request_ids_saved",
               drop(
                   "ledger/state/RecentRequests",
-                  "addToNewestRow(row, stored.entries()[at + HIGH], stored.entries()[at + LOW]);")),
+                  "addToNewestRow(row, entries[at + HIGH], entries[at + LOW], entries[at + TID]);")),
           new Mutant(
               "successor_term",
               swap(
