@@ -10,23 +10,23 @@ import winnow.runtime.Promise;
  * at once, each for an even share. Those that need more are asked again, one at a time, for what is
  * left.
  */
-final class Allowance {
+public final class Allowance {
   /** The size of an answer that the store withheld or cut short. */
-  static final long EXCEEDED = Long.MAX_VALUE;
+  public static final long EXCEEDED = Long.MAX_VALUE;
 
   private final long share;
   private final Supplier<Refusal> refusal;
   private long left;
   private Promise<Boolean> lastTurn = Promise.of(true);
 
-  Allowance(long total, int shares, Supplier<Refusal> refusal) {
+  public Allowance(long total, int shares, Supplier<Refusal> refusal) {
     this.share = total / shares;
     this.refusal = refusal;
     left = total;
   }
 
   /** In a fiber: one partition's answer. Throws the refusal once the total is passed. */
-  <T> T fetch(LongFunction<T> askWithin, ToLongFunction<T> sizeOf) {
+  public <T> T fetch(LongFunction<T> askWithin, ToLongFunction<T> sizeOf) {
     T answer = askWithin.apply(share);
     if (sizeOf.applyAsLong(answer) != EXCEEDED) {
       return spend(answer, sizeOf);

@@ -27,7 +27,7 @@ public record GatewayTuning(
    * them up in one step, and may hold every partition: they share 65,536, but each gets at least
    * 256.
    */
-  int inspectedIds(int partitions) {
+  public int inspectedIds(int partitions) {
     return (int) Math.max(1, pieceBytes / 32 / Math.min(partitions, 256));
   }
 

@@ -13,13 +13,13 @@ import winnow.runtime.Loop;
 /**
  * Asks the ledger where the log ends, and when some objects last changed, once for many callers.
  */
-final class NewestPosition {
+public final class NewestPosition {
   /**
    * The end of the log.
    *
    * @param settled for each id asked about, a position since which it has not changed
    */
-  record Located(Newest newest, IntToLongFunction settled, LedgerState.Import lastImport) {}
+  public record Located(Newest newest, IntToLongFunction settled, LedgerState.Import lastImport) {}
 
   private final TermPoll terms;
   private final int maxIds;
@@ -40,7 +40,7 @@ final class NewestPosition {
   }
 
   /** In a fiber. */
-  Located locate(long[] ids) {
+  public Located locate(long[] ids) {
     if (ids.length > maxIds) {
       CommitCalls.Changes end = rounds.await();
       return new Located(end.newest(), _ -> end.appended(), end.lastImport());
@@ -52,15 +52,15 @@ final class NewestPosition {
   }
 
   /** The newest committed position that this loop has heard of. */
-  long known() {
+  public long known() {
     return known;
   }
 
-  Optional<CommitCalls.Changes> lastAnswer() {
+  public Optional<CommitCalls.Changes> lastAnswer() {
     return Optional.ofNullable(lastAnswer);
   }
 
-  void heardOf(long position) {
+  public void heardOf(long position) {
     known = Math.max(known, position);
   }
 

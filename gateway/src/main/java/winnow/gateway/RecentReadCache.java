@@ -17,8 +17,8 @@ import winnow.model.message.StoreCalls.Head;
  */
 public final class RecentReadCache {
   /** An object as it was at {@code position}, asked for while {@code term} was the newest. */
-  record Sighting(long id, long position, long term, Head head, boolean withRefs) {
-    static Sighting of(StoreCalls.Stored object, Position position) {
+  public record Sighting(long id, long position, long term, Head head, boolean withRefs) {
+    public static Sighting of(StoreCalls.Stored object, Position position) {
       var head = new Head(object.state(), object.version(), object.body().length, object.refs());
       return new Sighting(object.id(), position.tid(), position.term(), head, true);
     }
@@ -35,7 +35,7 @@ public final class RecentReadCache {
     wide = new AtomicReferenceArray<>(size.wideSlots());
   }
 
-  void note(Sighting sighting) {
+  public void note(Sighting sighting) {
     Head head = sighting.head();
     if (head.state() == StoreCalls.State.PRESENT && head.refs().length <= size.maxRefs()) {
       slots.setRelease(slot(sighting.id()), sighting);
@@ -52,7 +52,7 @@ public final class RecentReadCache {
   /**
    * {@code newest} is the end of the log, as far as the caller knows, and {@code term} its term.
    */
-  @Nullable Sighting find(long id, long newest, long term) {
+  public @Nullable Sighting find(long id, long newest, long term) {
     Sighting found = slots.getAcquire(slot(id));
     return found != null
             && found.id() == id

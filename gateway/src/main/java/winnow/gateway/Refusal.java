@@ -3,6 +3,7 @@ package winnow.gateway;
 import com.google.common.primitives.Longs;
 import java.util.Arrays;
 import java.util.Objects;
+import winnow.gateway.commit.Validation;
 import winnow.ledger.CommitCalls;
 import winnow.model.message.Api;
 
@@ -47,13 +48,13 @@ public final class Refusal extends RuntimeException {
             + " is of a history that this database does not have. Drop what you have cached, and go on from the TID of a new read");
   }
 
-  static Refusal expired() {
+  public static Refusal expired() {
     return new Refusal(
         Code.EXPIRED,
         "this requestId was aborted, or its lease ended, or it was finished without being prepared. Nothing was stored, unless it committed over 10 minutes ago and is forgotten. Begin again with a new requestId");
   }
 
-  static Refusal locked(long[] ids) {
+  public static Refusal locked(long[] ids) {
     return new Refusal(
         Code.CONFLICT,
         "object "
@@ -63,7 +64,7 @@ public final class Refusal extends RuntimeException {
   }
 
   /** For a commit that would pass now, had an attempt at it not been refused. */
-  static Refusal repeated(CommitCalls.Ground ground) {
+  public static Refusal repeated(CommitCalls.Ground ground) {
     return new Refusal(
         switch (ground) {
           case ID_NOT_GIVEN, ID_REUSED, PART_MISSING -> Code.INVALID;
@@ -99,7 +100,7 @@ public final class Refusal extends RuntimeException {
   }
 
   /** The message gets the first few ids. */
-  static Refusal naming(Code code, long[] ids, String message) {
+  public static Refusal naming(Code code, long[] ids, String message) {
     String some = Longs.join(", ", Arrays.copyOf(ids, Math.min(ids.length, 8)));
     return new Refusal(
         code,

@@ -16,7 +16,7 @@ public final class RequestChecks {
     atMost(count, Api.MAX_IDS, "ids in one allocation");
   }
 
-  static void checkRead(long[] ids, long at) {
+  public static void checkRead(long[] ids, long at) {
     atMost(ids.length, Api.MAX_READ_IDS, "ids in one read");
     inRange(at, "at");
     for (long id : ids) {
@@ -55,7 +55,7 @@ public final class RequestChecks {
     atMost(limit, Api.MAX_LISTED, "entries in one page");
   }
 
-  static void checkRequestId(String requestId) {
+  public static void checkRequestId(String requestId) {
     if (requestId.isEmpty()) {
       throw invalid(
           "requestId is missing: give each commit a unique text, and the same one when you send it again");
@@ -63,7 +63,7 @@ public final class RequestChecks {
     atMost(requestId.codePoints().count(), Api.MAX_REQUEST_ID_CHARS, "characters in a requestId");
   }
 
-  static void checkCommit(Api.Transaction transaction) {
+  public static void checkCommit(Api.Transaction transaction) {
     checkRequestId(transaction.requestId());
     atMost(transaction.metadata().length, Api.MAX_METADATA_BYTES, "bytes of metadata");
     atMost(
@@ -99,7 +99,7 @@ public final class RequestChecks {
     }
   }
 
-  static void checkWrittenOnce(Api.Transaction transaction) {
+  public static void checkWrittenOnce(Api.Transaction transaction) {
     LongOpenHashSet written = new LongOpenHashSet(transaction.writes().size());
     for (Api.Put put : transaction.writes()) {
       if (!written.add(put.id())) {
@@ -117,18 +117,18 @@ public final class RequestChecks {
     }
   }
 
-  static void checkLease(long leaseMs) {
+  public static void checkLease(long leaseMs) {
     atMost(leaseMs, Api.MAX_LEASE_MS, "ms of lease");
   }
 
-  static void checkParts(long[] parts) {
+  public static void checkParts(long[] parts) {
     atMost(parts.length, Api.MAX_PARTS, "parts in one transaction");
     if (parts.length == 0 || Arrays.stream(parts).distinct().count() < parts.length) {
       throw invalid("parts must name at least one part, and none twice");
     }
   }
 
-  static void atMost(long amount, long limit, String what, long... ids) {
+  public static void atMost(long amount, long limit, String what, long... ids) {
     if (amount > limit) {
       throw new Refusal(
           Refusal.Code.TOO_LARGE, amount + " " + what + "; the limit is " + limit, ids);

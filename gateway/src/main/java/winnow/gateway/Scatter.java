@@ -13,16 +13,16 @@ import winnow.runtime.Promise;
 import winnow.runtime.Unavailable;
 
 /** Asks the partitions of some ids at once, and returns their answers in the order of the ids. */
-final class Scatter {
+public final class Scatter {
   /** One partition's part. It may wait, and returns one answer for each id. */
-  interface Question<T> {
+  public interface Question<T> {
     List<T> ask(int partition, long[] ids, int[] positions);
   }
 
   private Scatter() {}
 
   /** In a fiber. {@code positions} are where a partition's ids stand in {@code ids}, ascending. */
-  static <T> List<T> ask(Loop loop, int partitions, long[] ids, Question<T> question) {
+  public static <T> List<T> ask(Loop loop, int partitions, long[] ids, Question<T> question) {
     Map<Integer, IntArrayList> shares = new TreeMap<>();
     for (int i = 0; i < ids.length; i++) {
       shares.computeIfAbsent(Ids.partition(ids[i], partitions), _ -> new IntArrayList()).add(i);
@@ -54,7 +54,7 @@ final class Scatter {
   }
 
   /** The same question, asked about at most so many ids at a time. */
-  static <T> Question<T> inPieces(Question<T> question, int most) {
+  public static <T> Question<T> inPieces(Question<T> question, int most) {
     return (partition, ids, positions) -> {
       List<T> answers = new ArrayList<>(ids.length);
       for (int from = 0; from < ids.length; from += most) {

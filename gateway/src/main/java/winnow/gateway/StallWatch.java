@@ -3,7 +3,7 @@ package winnow.gateway;
 import winnow.runtime.Loop;
 
 /** Notices that a loop has stood still. Calls may have waited in their sockets meanwhile. */
-final class StallWatch {
+public final class StallWatch {
   /** No caller gives up this soon. */
   static final long LEAST_MS = 750;
 
@@ -45,7 +45,7 @@ final class StallWatch {
   }
 
   /** The same if it waited through one stall only. So a loop that stutters makes no call old. */
-  long earliestSentInOneStallMs() {
+  public long earliestSentInOneStallMs() {
     look();
     return longest.earliestSentMs(lookedMs);
   }

@@ -4,3 +4,7 @@
  * {@link SnapshotReads} to the stores.
  */
 package winnow.gateway;
+
+import winnow.gateway.commit.Commits;
+import winnow.gateway.commit.Validation;
+import winnow.gateway.read.SnapshotReads;

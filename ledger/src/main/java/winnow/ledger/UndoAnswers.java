@@ -11,7 +11,7 @@ import winnow.ledger.feed.ChangePage;
 import winnow.ledger.feed.DropHistory;
 import winnow.ledger.feed.FeedCalls;
 import winnow.ledger.leader.Leader;
-import winnow.ledger.leader.VersionKeeper;
+import winnow.ledger.leader.window.VersionKeeper;
 import winnow.ledger.state.LedgerTable;
 import winnow.model.IdSet;
 import winnow.model.log.Keeping;

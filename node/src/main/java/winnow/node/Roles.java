@@ -16,7 +16,7 @@ import winnow.gateway.Gateway;
 import winnow.gateway.GatewayTuning;
 import winnow.gateway.ReachCheck;
 import winnow.gateway.RecentReadCache;
-import winnow.gateway.ReplacedRefs;
+import winnow.gateway.commit.ReplacedRefs;
 import winnow.ledger.Founding;
 import winnow.ledger.LedgerMember;
 import winnow.ledger.feed.FeedTuning;

@@ -6,7 +6,7 @@ import winnow.model.Role;
 import winnow.model.log.LogRecord;
 import winnow.model.log.Notice;
 import winnow.model.message.Request;
-import winnow.replica.partition.SavedCopy;
+import winnow.replica.partition.generation.SavedCopy;
 import winnow.runtime.DataFile;
 import winnow.runtime.KeyValueReader;
 import winnow.runtime.RowPage;

@@ -7,7 +7,7 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import winnow.model.IdSet;
 import winnow.replica.RescueCalls;
-import winnow.replica.partition.SavedCopy;
+import winnow.replica.partition.generation.SavedCopy;
 import winnow.runtime.Damaged;
 import winnow.store.objects.Header;
 import winnow.store.objects.HeaderPage;

@@ -7,7 +7,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import winnow.model.IdSet;
 import winnow.replica.DatabaseIdentity;
-import winnow.replica.partition.SavedCopy;
+import winnow.replica.partition.generation.SavedCopy;
 import winnow.runtime.Damaged;
 import winnow.runtime.Disk;
 import winnow.store.SavedObjects;

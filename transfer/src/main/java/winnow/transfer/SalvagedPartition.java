@@ -8,7 +8,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import winnow.model.IdSet;
-import winnow.replica.partition.SavedCopy;
+import winnow.replica.partition.generation.SavedCopy;
 import winnow.runtime.Damaged;
 import winnow.store.BulkCalls.Item;
 import winnow.store.SavedObjects;

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import winnow.replica.partition.SavedCopy;
+import winnow.replica.partition.generation.SavedCopy;
 import winnow.runtime.Damaged;
 import winnow.runtime.Disk;
 

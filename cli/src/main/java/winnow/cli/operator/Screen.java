@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import winnow.server.api.JsonWriter;
+import winnow.server.api.encoding.JsonWriter;
 import winnow.v1.Done;
 import winnow.v1.Failure;
 

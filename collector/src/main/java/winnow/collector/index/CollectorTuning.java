@@ -1,5 +1,7 @@
 package winnow.collector.index;
 
+import winnow.collector.index.past.Dates;
+
 /**
  * The values at which the collector changes method, cuts, pages and times out. Only speed and
  * memory depend on them, so the simulator draws them small enough to bind on small graphs. Every

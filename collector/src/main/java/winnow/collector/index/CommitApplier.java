@@ -5,6 +5,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import winnow.collector.analyser.Share;
 import winnow.collector.analyser.Use;
+import winnow.collector.index.past.Dates;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.Rank;

@@ -3,6 +3,7 @@ package winnow.collector.index;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import winnow.collector.index.dead.ParkedReleases;
 import winnow.collector.index.trash.Trash;
 import winnow.model.IdSet;
 import winnow.model.Ids;

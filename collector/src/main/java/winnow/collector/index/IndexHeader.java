@@ -7,7 +7,7 @@ import winnow.runtime.KeyValueReader;
 import winnow.runtime.Keys;
 
 /** The index's format, and how many rows it has and has lost since it was last compacted. */
-final class IndexHeader {
+public final class IndexHeader {
   private static final int FORMAT = 5;
   private static final int OLDEST_FORMAT = 2;
   private static final byte[] KEY = Keys.of('f');
@@ -38,11 +38,11 @@ final class IndexHeader {
     return new Encoder().number(FORMAT).number(rows).number(removed).toArray();
   }
 
-  long rows() {
+  public long rows() {
     return rows;
   }
 
-  long removed() {
+  public long removed() {
     return removed;
   }
 
@@ -57,7 +57,7 @@ final class IndexHeader {
     changed = true;
   }
 
-  void compacted(long removedRows) {
+  public void compacted(long removedRows) {
     removed -= removedRows;
     changed = true;
   }

@@ -11,7 +11,7 @@ import winnow.runtime.Loop;
  * small detaches, and keeps them only while they are needed. Until it has them all, or if they do
  * not fit in memory, any object may be marked.
  */
-final class MarkFilter {
+public final class MarkFilter {
   private static final int DETACHES_A_STEP = 256;
 
   private enum State {
@@ -36,7 +36,7 @@ final class MarkFilter {
     memory = spare.new Loan();
   }
 
-  boolean mayBeMarked(long id) {
+  public boolean mayBeMarked(long id) {
     return state != State.WHOLE || inRows.contains(id) || !trash.largeMarkOf(id).isNone();
   }
 
@@ -51,7 +51,7 @@ final class MarkFilter {
     }
   }
 
-  void start() {
+  public void start() {
     if (state == State.OFF) {
       state = State.GATHERING;
       long start = ++starts;
@@ -74,7 +74,7 @@ final class MarkFilter {
     }
   }
 
-  void stop() {
+  public void stop() {
     if (state != State.OFF) {
       state = State.OFF;
       inRows = new IdSet();

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import winnow.collector.index.past.Dates;
 import winnow.collector.index.trash.Detach;
 import winnow.collector.index.trash.Drafts;
 import winnow.collector.index.trash.Mark;
@@ -135,7 +136,7 @@ public final class Marks {
     return trash;
   }
 
-  MarkFilter filter() {
+  public MarkFilter filter() {
     return filter;
   }
 

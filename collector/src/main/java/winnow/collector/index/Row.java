@@ -62,11 +62,11 @@ public record Row(
     return !isSupported() && (lost != 0 || releasedDue != 0);
   }
 
-  static Row empty(long id) {
+  public static Row empty(long id) {
     return new Row(id, 0, 0, 0, Links.NONE, Links.NONE, Hints.NONE, Rank.OLD, 0, Mark.NONE);
   }
 
-  Row usedAt(long tid, int newSize) {
+  public Row usedAt(long tid, int newSize) {
     return new Row(id, newSize, tid, lost, referents, referrers, hints, rank, releasedDue, mark);
   }
 
@@ -80,11 +80,11 @@ public record Row(
     return new Row(id, size, used, lost, referents, referrers, hints, rank, most, mark);
   }
 
-  Row withLinks(Links out, Links in) {
+  public Row withLinks(Links out, Links in) {
     return new Row(id, size, used, lost, out, in, hints, rank, releasedDue, mark);
   }
 
-  Row with(Hints newHints, Rank newRank) {
+  public Row with(Hints newHints, Rank newRank) {
     return new Row(
         id, size, used, lost, referents, referrers, newHints, newRank, releasedDue, mark);
   }

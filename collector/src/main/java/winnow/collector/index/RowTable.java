@@ -26,7 +26,7 @@ import winnow.runtime.KeyValueReader;
  * <p>Work in the order of ids pays for one lookup and one write for each block. A lone change is
  * saved in the block's delta, and the block is rewritten only when that has grown.
  */
-final class RowTable {
+public final class RowTable {
   /** Reading ahead starts once so many blocks in a row have been missed. */
   private static final int LEAST_STREAK = 4;
 
@@ -89,7 +89,7 @@ final class RowTable {
     return found;
   }
 
-  @Nullable Row get(long id) {
+  public @Nullable Row get(long id) {
     Row row = id < 0 ? null : blockOf(id).row(id);
     Row newer = row == null ? null : update.apply(row);
     if (newer == null) {
@@ -139,7 +139,7 @@ final class RowTable {
    *
    * @param removed gets each removed row as it was stored, and must not use this table
    */
-  long purgeBlock(IdSet ids, IdSet dead, Consumer<Row> removed) {
+  public long purgeBlock(IdSet ids, IdSet dead, Consumer<Row> removed) {
     Block block = blockOf(ids.next(0));
     long[] own = ids.takeThrough(block.bound()).toArray();
     if ((long) own.length * limits.deltaShare() >= block.storedRows()) {
@@ -169,7 +169,7 @@ final class RowTable {
   }
 
   /** The size of all the blocks that it has written anew. */
-  long rewrittenBytes() {
+  public long rewrittenBytes() {
     return rewrittenBytes;
   }
 

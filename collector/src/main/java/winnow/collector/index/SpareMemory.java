@@ -14,7 +14,7 @@ public final class SpareMemory {
   }
 
   /** What one user has borrowed. For one thread. */
-  final class Loan {
+  public final class Loan {
     private long bytes;
 
     long bytes() {
@@ -22,7 +22,7 @@ public final class SpareMemory {
     }
 
     /** Returns false, and changes nothing, if it would grow by more than the node has left. */
-    boolean tryResize(long wanted) {
+    public boolean tryResize(long wanted) {
       long more = wanted - bytes;
       if (free.addAndGet(-more) < 0 && more > 0) {
         free.addAndGet(more);
@@ -33,7 +33,7 @@ public final class SpareMemory {
     }
 
     /** For memory that is given back, or is in use already. */
-    void resize(long used) {
+    public void resize(long used) {
       free.addAndGet(bytes - used);
       bytes = used;
     }

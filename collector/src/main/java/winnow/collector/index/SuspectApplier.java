@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import winnow.collector.analyser.Share;
+import winnow.collector.index.dead.ReleaseParking;
 import winnow.model.IdSet;
 import winnow.model.log.CollectorRecord;
 import winnow.replica.Replica;

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import winnow.collector.index.PastLinks;
+import winnow.collector.index.past.PastLinks;
 import winnow.collector.judge.JudgeCalls.DatedRow;
 import winnow.collector.reading.HedgedRound;
 import winnow.collector.reading.IndexClient;

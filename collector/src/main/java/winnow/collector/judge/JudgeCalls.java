@@ -1,9 +1,9 @@
 package winnow.collector.judge;
 
 import java.util.List;
-import winnow.collector.index.Dates;
 import winnow.collector.index.Hints;
-import winnow.collector.index.PastLinks;
+import winnow.collector.index.past.Dates;
+import winnow.collector.index.past.PastLinks;
 import winnow.collector.reading.Viewpoint;
 import winnow.model.IdSet;
 import winnow.model.Rank;

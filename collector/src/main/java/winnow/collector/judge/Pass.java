@@ -8,7 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import winnow.collector.index.Dates;
+import winnow.collector.index.past.Dates;
 import winnow.collector.search.SearchContext;
 import winnow.model.Ids;
 import winnow.model.log.JudgeRecord.Pin;

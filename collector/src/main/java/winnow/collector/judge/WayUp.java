@@ -9,7 +9,7 @@ import java.util.Objects;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import winnow.collector.index.Hints;
-import winnow.collector.index.PastLinks;
+import winnow.collector.index.past.PastLinks;
 import winnow.collector.judge.JudgeCalls.DatedRow;
 import winnow.collector.search.Slots;
 import winnow.model.Ids;

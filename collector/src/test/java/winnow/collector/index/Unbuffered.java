@@ -8,9 +8,9 @@ import winnow.runtime.KeyValues;
 import winnow.world.World;
 
 /** Rows that go straight to a simulated table, and count what is asked of them. */
-final class Unbuffered implements Rows {
+public final class Unbuffered implements Rows {
   final KeyValues table = new World(1).host("a").disk().openKeyValues("rows");
-  long gets;
+  public long gets;
   long scans;
   long bytesPut;
 

@@ -4,6 +4,7 @@ import com.google.common.primitives.Longs;
 import java.util.Optional;
 import java.util.Set;
 import winnow.ledger.Founding;
+import winnow.ledger.leader.status.Lags;
 import winnow.ledger.placement.LogPatience;
 import winnow.ledger.placement.NodeReports;
 import winnow.ledger.placement.Planner;

@@ -11,7 +11,7 @@ import winnow.model.message.Heartbeat;
  * Compares the database with the settings that its nodes were started with. A new, longer window is
  * taken. A shorter one would let orphans go, so that needs an order, and the status says so.
  */
-record ConfiguredSettings(Sequencer sequencer, LedgerState state, NodeReports roster) {
+public record ConfiguredSettings(Sequencer sequencer, LedgerState state, NodeReports roster) {
   /** For the leader's own, which so acts before its first tick can end a window. */
   void hear(List<Heartbeat.Counter> counters) {
     counters.stream()
@@ -34,7 +34,7 @@ record ConfiguredSettings(Sequencer sequencer, LedgerState state, NodeReports ro
   }
 
   /** The nodes that have this setting, with another value than the database's. */
-  static Stream<String> differing(NodeReports roster, String counter, long actual) {
+  public static Stream<String> differing(NodeReports roster, String counter, long actual) {
     return roster.up().stream()
         .filter(beat -> beat.counter(counter) != 0 && beat.counter(counter) != actual)
         .map(beat -> beat.member().name());

@@ -3,6 +3,8 @@ package winnow.ledger.leader;
 import java.util.BitSet;
 import winnow.ledger.ImportCalls;
 import winnow.ledger.ImportCalls.Answer;
+import winnow.ledger.leader.commit.Admission;
+import winnow.ledger.leader.reclaim.OpenSweeps;
 import winnow.ledger.state.LedgerState;
 import winnow.model.IdSet;
 import winnow.model.Topology;

@@ -65,7 +65,7 @@ public final class LeadershipCheck {
   }
 
   /** In a fiber: waits for proof that this member led after the call. */
-  void confirm() {
+  public void confirm() {
     rounds.await();
   }
 

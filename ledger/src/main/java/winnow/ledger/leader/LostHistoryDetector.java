@@ -3,6 +3,7 @@ package winnow.ledger.leader;
 import it.unimi.dsi.fastutil.longs.LongArraySet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
+import winnow.ledger.leader.reclaim.OpenSweeps;
 import winnow.ledger.state.LedgerState;
 import winnow.model.Lineage;
 import winnow.model.Position;

@@ -3,6 +3,8 @@ package winnow.ledger.leader;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import winnow.ledger.CommitCalls;
+import winnow.ledger.leader.commit.Admission;
+import winnow.ledger.leader.commit.RecentChanges;
 import winnow.ledger.state.LedgerState;
 import winnow.model.message.LedgerCalls;
 

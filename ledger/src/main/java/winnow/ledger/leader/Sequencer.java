@@ -31,9 +31,9 @@ public final class Sequencer {
   private static final long MAX_QUEUED_BYTES = 192 << 20;
 
   /** A record's place, and the moment at which a quorum has it. */
-  record Appended(long tid, Promise<Boolean> durable) {
+  public record Appended(long tid, Promise<Boolean> durable) {
     /** In a fiber. Throws Unavailable if the term ends first, with the outcome unknown. */
-    long await() {
+    public long await() {
       durable.await();
       return tid;
     }
@@ -103,11 +103,11 @@ public final class Sequencer {
   }
 
   /** The newest TID given, committed or not. */
-  long newest() {
+  public long newest() {
     return newest;
   }
 
-  Appended append(LogRecord record) {
+  public Appended append(LogRecord record) {
     return append(_ -> record);
   }
 
@@ -133,16 +133,16 @@ public final class Sequencer {
   /**
    * In a fiber: waits for all appended so far, and for proof that this member led after the call.
    */
-  void confirm() {
+  public void confirm() {
     barrier().await();
   }
 
   /** Adds no record, and is durable once all appended so far is. */
-  Appended barrier() {
+  public Appended barrier() {
     return new Appended(newest, room(0).durable);
   }
 
-  boolean overloaded() {
+  public boolean overloaded() {
     return queuedBytes > MAX_QUEUED_BYTES;
   }
 
@@ -151,7 +151,7 @@ public final class Sequencer {
   }
 
   /** How long the slowest batch with a commit took since the last call, or 0 if there was none. */
-  long takeSlowestMicros() {
+  public long takeSlowestMicros() {
     long micros = slowestNanos / 1_000;
     slowestNanos = 0;
     return micros;

@@ -1,5 +1,8 @@
 package winnow.ledger.leader;
 
+import winnow.ledger.leader.commit.Admission;
+import winnow.ledger.leader.reclaim.OpenSweeps;
+import winnow.ledger.leader.reclaim.WrongIndexWatch;
 import winnow.ledger.overload.Throttle;
 import winnow.ledger.state.LedgerState;
 import winnow.model.log.CollectorRecord;

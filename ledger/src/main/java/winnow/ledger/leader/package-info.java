@@ -4,3 +4,6 @@
  * Sequencer}; a sweep's steps pass {@link OpenSweeps}.
  */
 package winnow.ledger.leader;
+
+import winnow.ledger.leader.commit.Admission;
+import winnow.ledger.leader.reclaim.OpenSweeps;

@@ -18,6 +18,9 @@ import winnow.replica.PartitionState;
 import winnow.replica.Reclaimed;
 import winnow.replica.ReplicaTuning;
 import winnow.replica.Rows;
+import winnow.replica.partition.generation.AppliedPosition;
+import winnow.replica.partition.reclaimed.ReclaimedIds;
+import winnow.replica.partition.reclaimed.ReclaimedSetMerger;
 import winnow.replica.stream.BatchSplitter;
 
 /** Applies the log to one copy: the replica's own bookkeeping first, and then the role's state. */

@@ -8,7 +8,7 @@ import winnow.runtime.RowPage;
 /** How a node fetches a partition from a peer. {@code copy} is a random name for one attempt. */
 public final class CopyCalls {
   /** A peer forgets an attempt of which it has heard nothing for this long. */
-  static final long LEASE_MS = 15_000;
+  public static final long LEASE_MS = 15_000;
 
   private CopyCalls() {}
 
@@ -24,7 +24,7 @@ public final class CopyCalls {
   public record ListRows(int partition, long copy, byte[] from, byte[] to)
       implements Request<Listing> {}
 
-  /** {@link RowDigests} reads the entries. {@code next} is as in a page of rows. */
+  /** {@code RowDigests} reads the entries. {@code next} is as in a page of rows. */
   public record Listing(byte[] entries, byte[] next) {}
 
   /**

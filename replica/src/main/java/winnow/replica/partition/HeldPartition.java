@@ -14,7 +14,7 @@ import winnow.runtime.Damaged;
  * What this node knows of a partition that it holds, whether or not a generation is open: whether
  * it belongs here, where it stopped, and whether it is damaged.
  */
-final class HeldPartition {
+public final class HeldPartition {
   private static final Logger LOG = LoggerFactory.getLogger(HeldPartition.class);
 
   private final Lane<?> lane;
@@ -31,15 +31,15 @@ final class HeldPartition {
     this.siblings = new Siblings(lane, partition);
   }
 
-  int number() {
+  public int number() {
     return partition;
   }
 
-  Siblings siblings() {
+  public Siblings siblings() {
     return siblings;
   }
 
-  long placedAt() {
+  public long placedAt() {
     return placedAt;
   }
 
@@ -57,7 +57,7 @@ final class HeldPartition {
   }
 
   /** Where a whole generation was last opened or stopped, or 0. One that runs may be further. */
-  long position() {
+  public long position() {
     return position;
   }
 
@@ -75,11 +75,11 @@ final class HeldPartition {
     position = 0;
   }
 
-  void setDamaged(boolean damaged) {
+  public void setDamaged(boolean damaged) {
     this.damaged = damaged;
   }
 
-  boolean isDamaged() {
+  public boolean isDamaged() {
     return damaged;
   }
 

@@ -22,6 +22,7 @@ import winnow.replica.Membership;
 import winnow.replica.ReplicaKind;
 import winnow.replica.pacing.IndexRoom;
 import winnow.replica.pacing.Pacer;
+import winnow.replica.partition.generation.Generation;
 import winnow.replica.routing.Routes;
 import winnow.replica.routing.RoutingCalls;
 import winnow.replica.stream.BatchSplitter;
@@ -164,7 +165,7 @@ public final class Lane<S> {
    * @param inPlace whether it catches up in place. It then begins at once, so that it can erase,
    *     and waits for {@link #awaitNoFilling} before it fetches objects
    */
-  <T> T inCopyTurn(BooleanSupplier inPlace, Supplier<T> copy) {
+  public <T> T inCopyTurn(BooleanSupplier inPlace, Supplier<T> copy) {
     while (copying || (isFilling() && !inPlace.getAsBoolean())) {
       loop.sleep(TURN_POLL_MS);
     }
@@ -177,7 +178,7 @@ public final class Lane<S> {
   }
 
   /** In a fiber of {@code own}. */
-  void awaitNoFilling(Loop own) {
+  public void awaitNoFilling(Loop own) {
     while (isFilling()) {
       own.sleep(TURN_POLL_MS);
     }
@@ -246,15 +247,15 @@ public final class Lane<S> {
     }
   }
 
-  Host host() {
+  public Host host() {
     return host;
   }
 
-  Loop loop() {
+  public Loop loop() {
     return loop;
   }
 
-  Network network() {
+  public Network network() {
     return network;
   }
 
@@ -274,11 +275,11 @@ public final class Lane<S> {
     return Objects.requireNonNull(membership.topology());
   }
 
-  ReplicaKind<S> kind() {
+  public ReplicaKind<S> kind() {
     return kind;
   }
 
-  Role role() {
+  public Role role() {
     return kind.role();
   }
 
@@ -286,7 +287,7 @@ public final class Lane<S> {
     return pieces;
   }
 
-  NodeMemory memory() {
+  public NodeMemory memory() {
     return memory;
   }
 

@@ -8,6 +8,8 @@ import org.slf4j.LoggerFactory;
 import winnow.replica.MemoryUse;
 import winnow.replica.ReplicaKind;
 import winnow.replica.RescueCalls;
+import winnow.replica.partition.generation.Generation;
+import winnow.replica.partition.generation.SavedCopy;
 import winnow.runtime.Damaged;
 import winnow.runtime.Loop;
 import winnow.runtime.Unavailable;

@@ -11,7 +11,7 @@ import winnow.runtime.Promise;
 import winnow.runtime.Unavailable;
 
 /** Snapshots of a copy's table, each kept for as long as someone goes on asking for it. */
-final class Leases {
+public final class Leases {
   private static final class Lease {
     final Promise<KeyValues.Snapshot> snapshot;
     long renewedAt;
@@ -26,17 +26,17 @@ final class Leases {
   private final long lifetimeMs;
   private final Map<Long, Lease> leases = new LinkedHashMap<>();
 
-  Leases(Loop loop, long lifetimeMs) {
+  public Leases(Loop loop, long lifetimeMs) {
     this.loop = loop;
     this.lifetimeMs = lifetimeMs;
   }
 
-  void addIfAbsent(long name, Supplier<Promise<KeyValues.Snapshot>> snapshot) {
+  public void addIfAbsent(long name, Supplier<Promise<KeyValues.Snapshot>> snapshot) {
     leases.computeIfAbsent(name, _ -> new Lease(snapshot.get(), loop.millis()));
   }
 
   /** In a fiber: the snapshot, once it is taken. */
-  KeyValues.Snapshot renew(long name) {
+  public KeyValues.Snapshot renew(long name) {
     Lease lease = leases.get(name);
     if (lease == null) {
       throw new Unavailable("this copy does not keep snapshot " + name + ", or no longer does");
@@ -45,14 +45,14 @@ final class Leases {
     return lease.snapshot.await();
   }
 
-  void release(long name) {
+  public void release(long name) {
     Lease lease = leases.remove(name);
     if (lease != null) {
       lease.snapshot.whenDone(() -> lease.snapshot.await().close());
     }
   }
 
-  void expire() {
+  public void expire() {
     for (long name : List.copyOf(leases.keySet())) {
       if (loop.millis() - Objects.requireNonNull(leases.get(name)).renewedAt > lifetimeMs) {
         release(name);

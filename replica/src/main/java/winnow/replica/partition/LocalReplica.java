@@ -18,6 +18,13 @@ import winnow.replica.ReplicaTuning;
 import winnow.replica.Rows;
 import winnow.replica.pacing.IndexRoom;
 import winnow.replica.pacing.RowRoom;
+import winnow.replica.partition.copying.CopySource;
+import winnow.replica.partition.generation.BackfillingGeneration;
+import winnow.replica.partition.generation.Generation;
+import winnow.replica.partition.generation.RevertibleTable;
+import winnow.replica.partition.generation.StandIn;
+import winnow.replica.partition.reclaimed.ReclaimedIds;
+import winnow.replica.partition.rows.Overlay;
 import winnow.replica.routing.RoutingCalls;
 import winnow.replica.stream.StreamCalls;
 import winnow.runtime.Counters;
@@ -36,14 +43,14 @@ import winnow.runtime.Unavailable;
  * <p>It answers requests only after it has caught up with the log, and is not {@link
  * BackfillingGeneration}.
  */
-final class LocalReplica<S> implements Replica, Saver.Source, Applier.Parts {
+public final class LocalReplica<S> implements Replica, Saver.Source, Applier.Parts {
   private static final long CHECKPOINT_LEASE_MS = 60_000;
 
   /** A share's changes take five to ten times its size, and more if they are far apart. */
   private static final int LARGE_SHARES_A_LIMIT = 32;
 
   /** Why a copy was stopped. */
-  enum Stop {
+  public enum Stop {
     DAMAGED,
     BEHIND_THE_LOG,
     DIVERGED,
@@ -132,7 +139,7 @@ final class LocalReplica<S> implements Replica, Saver.Source, Applier.Parts {
     return reason;
   }
 
-  void stop(Stop reason) {
+  public void stop(Stop reason) {
     scope.close();
     lane.memory().forget(scope);
     stopped.complete(reason);
@@ -270,7 +277,7 @@ final class LocalReplica<S> implements Replica, Saver.Source, Applier.Parts {
   }
 
   /** In a fiber: removes the partition's other generations, with the bodies that are in them. */
-  void deleteOlderGenerations() {
+  public void deleteOlderGenerations() {
     scope.awaitOffloaded(folder::deleteOthers);
     onlyGeneration = true;
   }
@@ -282,7 +289,7 @@ final class LocalReplica<S> implements Replica, Saver.Source, Applier.Parts {
     }
   }
 
-  boolean isOnlyGeneration() {
+  public boolean isOnlyGeneration() {
     return onlyGeneration;
   }
 

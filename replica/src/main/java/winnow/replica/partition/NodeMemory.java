@@ -27,7 +27,7 @@ public final class NodeMemory {
   }
 
   /** In a fiber of {@code loop}: waits for room, and runs the work. */
-  <T> T inTurn(Loop loop, MemoryUse use, long bytes, Supplier<T> work) {
+  public <T> T inTurn(Loop loop, MemoryUse use, long bytes, Supplier<T> work) {
     return inTurn(loop, use, bytes, _ -> work.get());
   }
 

@@ -10,6 +10,7 @@ import winnow.model.Role;
 import winnow.model.message.Heartbeat;
 import winnow.model.message.Upkeep;
 import winnow.replica.partition.Siblings.Sibling;
+import winnow.replica.partition.generation.Generation;
 import winnow.runtime.Disk;
 import winnow.runtime.Loop;
 
@@ -17,7 +18,7 @@ import winnow.runtime.Loop;
  * Deletes a partition that has left this node, and knows when other nodes hold all that its
  * generations do.
  */
-final class PartitionRemoval {
+public final class PartitionRemoval {
   private static final Logger LOG = LoggerFactory.getLogger(PartitionRemoval.class);
 
   private final Lane<?> lane;
@@ -80,7 +81,7 @@ final class PartitionRemoval {
    * In a fiber of {@code own}: whether other nodes durably hold all that these generations do. Only
    * a new copy has read every body, so one that is being made is waited for unless space is short.
    */
-  boolean isSafeElsewhere(Loop own, List<Generation> generations) {
+  public boolean isSafeElsewhere(Loop own, List<Generation> generations) {
     List<Sibling> serving = held.siblings().serving();
     boolean heardAll =
         serving.size() >= held.siblings().othersUp().size()

@@ -5,6 +5,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import winnow.replica.RefillCalls;
 import winnow.replica.partition.LocalReplica.Stop;
+import winnow.replica.partition.generation.Generation;
 import winnow.replica.rebuild.Shortage;
 import winnow.runtime.Disk;
 import winnow.runtime.Unavailable;

@@ -9,6 +9,8 @@ import org.slf4j.LoggerFactory;
 import winnow.model.log.Notice;
 import winnow.model.message.Heartbeat;
 import winnow.replica.pacing.IndexRoom;
+import winnow.replica.partition.generation.AppliedPosition;
+import winnow.replica.partition.rows.Overlay;
 import winnow.runtime.Counters;
 import winnow.runtime.KeyValues;
 import winnow.runtime.Loop;
@@ -21,7 +23,7 @@ import winnow.runtime.Promise;
  * their {@link AppliedPosition} go in one atomic write. So a restart finds the state of one
  * position.
  */
-final class Saver {
+public final class Saver {
   private static final Logger LOG = LoggerFactory.getLogger(Saver.class);
   private static final long ROOM_POLL_MS = 100;
   private static final long BUSY_INTERVAL_MS = 1_000;
@@ -169,7 +171,7 @@ final class Saver {
   }
 
   /** Saves at once, and gives the table as it is at this very moment. */
-  Promise<KeyValues.Snapshot> snapshot() {
+  public Promise<KeyValues.Snapshot> snapshot() {
     Promise<KeyValues.Snapshot> snapshot = new Promise<>();
     // Listeners run before the next save is started.
     begin().whenDone(() -> snapshot.complete(table.snapshot()));

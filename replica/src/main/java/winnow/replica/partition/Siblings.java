@@ -7,14 +7,14 @@ import winnow.replica.routing.RoutingCalls;
 import winnow.replica.routing.RoutingCalls.Standing;
 
 /** The other copies of one partition. */
-final class Siblings {
+public final class Siblings {
   private static final long PROBE_TIMEOUT_MS = 1_000;
   private static final long LEAD_CHECK_MS = 3_000;
   private static final long LEAD_RECHECK_MS = 500;
   private static final long LEADER_MAY_LAG_MS = 10_000;
 
   /** A copy that is serving. */
-  record Sibling(String address, Standing standing) {}
+  public record Sibling(String address, Standing standing) {}
 
   private final Lane<?> lane;
   private final int partition;
@@ -44,12 +44,12 @@ final class Siblings {
   }
 
   /** In a fiber: the others that are serving. */
-  List<Sibling> serving() {
+  public List<Sibling> serving() {
     return probe(othersUp());
   }
 
   /** Whether two of these are sound, checked and past a position, or the only holder is. */
-  boolean areEnough(List<Sibling> serving, long position) {
+  public boolean areEnough(List<Sibling> serving, long position) {
     long good =
         serving.stream()
             .filter(peer -> !peer.standing().damaged() && peer.standing().position() >= position)

@@ -16,6 +16,12 @@ import javax.net.ssl.KeyManagerFactory;
 import org.jspecify.annotations.Nullable;
 import winnow.gateway.Database;
 import winnow.platform.security.Access;
+import winnow.server.api.calls.ApplicationCalls;
+import winnow.server.api.calls.ChangeCalls;
+import winnow.server.api.calls.ListCalls;
+import winnow.server.api.calls.OperatorCalls;
+import winnow.server.api.calls.ReadingCalls;
+import winnow.server.api.calls.TransactionCalls;
 import winnow.server.api.clients.AcceptingThread;
 import winnow.server.api.clients.OtherRequests;
 

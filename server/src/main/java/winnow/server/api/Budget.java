@@ -13,11 +13,11 @@ import winnow.server.api.clients.OtherRequests;
  * Bounds the calls that a gateway works on, and the bytes of their requests and replies. Bytes are
  * charged as they arrive, so a client that announces much and sends little holds little.
  */
-final class Budget {
+public final class Budget {
   /** Past this, a message is bulky: it stays off the event loops and out of the reserve. */
-  static final int BULKY_BYTES = 64 << 10;
+  public static final int BULKY_BYTES = 64 << 10;
 
-  static final int MAX_CALLS = 16_384;
+  public static final int MAX_CALLS = 16_384;
 
   /** Two for each connection: a client opens the next before the last has ended. */
   private static final int MAX_PIPES = 40_000;
@@ -114,7 +114,7 @@ final class Budget {
   }
 
   /** What one call holds. A stream may be closed while a lane prepares its next reply. */
-  final class Share {
+  public final class Share {
     private final AtomicInteger open;
     private long held;
     private boolean closed;
@@ -143,7 +143,7 @@ final class Budget {
     }
 
     /** Holding less never fails, so a reply that was charged beforehand is not refused later. */
-    synchronized void holdInstead(long other) {
+    public synchronized void holdInstead(long other) {
       long before = held;
       if (other <= before) {
         bytes.addAndGet(other - before);

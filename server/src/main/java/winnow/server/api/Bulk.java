@@ -6,7 +6,7 @@ import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 
 /** Threads for converting bulky messages, which would stall a loop that others share. */
-final class Bulk implements AutoCloseable {
+public final class Bulk implements AutoCloseable {
   /** Its queue is bounded by the {@link Budget}. */
   private final ExecutorService threads =
       Executors.newFixedThreadPool(
@@ -14,7 +14,7 @@ final class Bulk implements AutoCloseable {
           Thread.ofPlatform().name("api-bulk-", 0).daemon().factory());
 
   /** Does the work now if it concerns few bytes, and otherwise on another thread. */
-  <T> CompletableFuture<T> convert(long bytes, Supplier<T> work) {
+  public <T> CompletableFuture<T> convert(long bytes, Supplier<T> work) {
     return begin(bytes, () -> CompletableFuture.completedFuture(work.get()));
   }
 

@@ -12,6 +12,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import winnow.platform.security.Access;
+import winnow.server.api.encoding.Encoding;
 import winnow.v1.FetchRequest;
 import winnow.v1.OperatorGrpc;
 import winnow.v1.ReadRequest;
@@ -25,7 +26,7 @@ import winnow.v1.WinnowGrpc;
  * @param slow whether it may work for longer than the server's timeout
  * @param streams whether it sends replies without end, which only gRPC can carry
  */
-record Call(
+public record Call(
     String name,
     String grpcPath,
     Access needs,
@@ -35,18 +36,19 @@ record Call(
     Handler<Message> handler) {
 
   /** Answers a request, usually with what {@link Exchange#encode} makes of a reply. */
-  interface Handler<Q> {
+  public interface Handler<Q> {
     CompletableFuture<HttpResponse> answer(Q request, Exchange exchange);
   }
 
   /** One request's way back to its client. */
-  record Exchange(ServiceRequestContext context, Encoding encoding, Budget.Share share, Bulk bulk) {
-    Executor eventLoop() {
+  public record Exchange(
+      ServiceRequestContext context, Encoding encoding, Budget.Share share, Bulk bulk) {
+    public Executor eventLoop() {
       return context.eventLoop().withoutContext();
     }
 
     /** For a reply that is small, or that was built within some other allowance. */
-    CompletableFuture<HttpResponse> encode(Message reply) {
+    public CompletableFuture<HttpResponse> encode(Message reply) {
       return encode(reply.getSerializedSize(), () -> reply);
     }
 
@@ -54,7 +56,7 @@ record Call(
      * Charges {@code bytes} at once, on the caller's thread, and builds the reply only if there is
      * room. So neither a reply nor what it is made from waits in a queue uncharged.
      */
-    CompletableFuture<HttpResponse> encode(long bytes, Supplier<? extends Message> build) {
+    public CompletableFuture<HttpResponse> encode(long bytes, Supplier<? extends Message> build) {
       share.holdInstead(bytes);
       return CompletableFuture.completedFuture(build)
           .thenComposeAsync(_ -> bulk.convert(bytes, () -> encodeNow(build.get())), eventLoop());
@@ -66,14 +68,15 @@ record Call(
     }
   }
 
-  static <Q extends Message, R extends Message> Call of(
+  public static <Q extends Message, R extends Message> Call of(
       MethodDescriptor<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
     return holding(
         method, (request, exchange) -> handler.apply(request).thenCompose(exchange::encode));
   }
 
   /** For a handler that holds something until its reply is encoded. */
-  static <Q extends Message> Call holding(MethodDescriptor<Q, ?> method, Handler<Q> handler) {
+  public static <Q extends Message> Call holding(
+      MethodDescriptor<Q, ?> method, Handler<Q> handler) {
     var requests = (MethodDescriptor.PrototypeMarshaller<Q>) method.getRequestMarshaller();
     boolean streams = !method.getType().serverSendsOneMessage();
     return new Call(
@@ -94,7 +97,7 @@ record Call(
     return method.equals(WinnowGrpc.getStatusMethod()) ? Access.MONITORING : Access.APPLICATION;
   }
 
-  Call withoutTimeout() {
+  public Call withoutTimeout() {
     return new Call(name, grpcPath, needs, true, streams, prototype, handler);
   }
 

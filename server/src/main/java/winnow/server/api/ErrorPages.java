@@ -12,6 +12,7 @@ import com.linecorp.armeria.server.ServerErrorHandler;
 import com.linecorp.armeria.server.ServiceConfig;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import org.jspecify.annotations.Nullable;
+import winnow.server.api.encoding.JsonWriter;
 import winnow.v1.Failure;
 
 /** Gives the failures that the HTTP server finds by itself the API's form too. */

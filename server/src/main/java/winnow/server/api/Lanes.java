@@ -7,7 +7,7 @@ import java.util.function.Function;
 import winnow.gateway.Database;
 
 /** Carries calls from the server's threads to the gateway's loops, in turn. */
-final class Lanes {
+public final class Lanes {
   private final List<Database> lanes;
   private final AtomicInteger turn = new AtomicInteger();
 
@@ -16,12 +16,12 @@ final class Lanes {
   }
 
   /** Runs the work in a fiber. The future completes on the lane's thread. */
-  <T> CompletableFuture<T> run(Function<Database, T> work) {
+  public <T> CompletableFuture<T> run(Function<Database, T> work) {
     return run(lanes.get(Math.floorMod(turn.getAndIncrement(), lanes.size())), work);
   }
 
   /** The same, always on one lane, for calls that share their work. */
-  <T> CompletableFuture<T> runOnLast(Function<Database, T> work) {
+  public <T> CompletableFuture<T> runOnLast(Function<Database, T> work) {
     return run(lanes.getLast(), work);
   }
 

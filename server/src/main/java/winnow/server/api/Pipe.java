@@ -20,6 +20,8 @@ import org.reactivestreams.Subscriber;
 import org.reactivestreams.Subscription;
 import winnow.platform.Handoffs;
 import winnow.server.api.clients.ClientConnection;
+import winnow.server.api.encoding.Encoding;
+import winnow.server.api.encoding.GrpcEncoding;
 import winnow.v1.PipedCall;
 
 /**

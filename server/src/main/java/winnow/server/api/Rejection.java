@@ -16,14 +16,14 @@ import winnow.server.api.clients.ClientConnection;
 import winnow.v1.Failure;
 
 /** A call's failure on its way to the client. */
-final class Rejection extends RuntimeException {
+public final class Rejection extends RuntimeException {
   private static final Logger LOG = LoggerFactory.getLogger(Rejection.class);
   private static final int MAX_QUOTED_CHARS = 60;
 
   private final Failure failure;
   private final HttpStatus status;
 
-  Rejection(Failure.Error error, String message) {
+  public Rejection(Failure.Error error, String message) {
     this(error, message, statusOf(error));
   }
 
@@ -37,21 +37,21 @@ final class Rejection extends RuntimeException {
     this.status = status;
   }
 
-  static Rejection invalid(String message) {
+  public static Rejection invalid(String message) {
     return new Rejection(Failure.Error.INVALID, message);
   }
 
-  static Rejection tooLarge(String message) {
+  public static Rejection tooLarge(String message) {
     return new Rejection(Failure.Error.TOO_LARGE, message);
   }
 
-  static Rejection unavailable(String cause) {
+  public static Rejection unavailable(String cause) {
     return new Rejection(
         Failure.Error.UNAVAILABLE, cause + "; send the request again, with the same requestId");
   }
 
   /** Whatever was not foreseen leaves the outcome open. */
-  static Rejection of(Throwable thrown) {
+  public static Rejection of(Throwable thrown) {
     return switch (thrown) {
       case Rejection rejection -> rejection;
       case CompletionException wrapper when wrapper.getCause() != null -> of(wrapper.getCause());
@@ -73,7 +73,7 @@ final class Rejection extends RuntimeException {
    * The same, for the failure of a call that was admitted. Another gateway may be able to answer
    * what is unavailable here, so that client is sent away.
    */
-  static Rejection ofCall(Throwable thrown, ServiceRequestContext context) {
+  public static Rejection ofCall(Throwable thrown, ServiceRequestContext context) {
     Rejection rejection = of(thrown);
     if (rejection.failure.getError() == Failure.Error.UNAVAILABLE) {
       ClientConnection.sendAway(context);
@@ -82,16 +82,16 @@ final class Rejection extends RuntimeException {
   }
 
   /** A client's text, cut short enough to show in a message. */
-  static String quote(String text) {
+  public static String quote(String text) {
     boolean cut = text.length() > MAX_QUOTED_CHARS;
     return "'" + (cut ? text.substring(0, MAX_QUOTED_CHARS) + "..." : text) + "'";
   }
 
-  Failure failure() {
+  public Failure failure() {
     return failure;
   }
 
-  HttpStatus status() {
+  public HttpStatus status() {
     return status;
   }
 
@@ -107,7 +107,7 @@ final class Rejection extends RuntimeException {
     };
   }
 
-  HttpResponse asHttp(MediaType type, byte[] body) {
+  public HttpResponse asHttp(MediaType type, byte[] body) {
     var headers = ResponseHeaders.builder(status()).contentType(type);
     if (failure().getError() == Failure.Error.UNAUTHENTICATED) {
       headers.add(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");

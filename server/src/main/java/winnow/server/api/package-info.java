@@ -5,3 +5,6 @@
  * commits.
  */
 package winnow.server.api;
+
+import winnow.server.api.calls.ReadingCalls;
+import winnow.server.api.calls.TransactionCalls;

@@ -19,6 +19,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import winnow.client.WinnowClient;
 import winnow.model.message.Api;
+import winnow.server.api.encoding.Encoding;
+import winnow.server.api.encoding.JsonWriter;
 import winnow.v1.Check;
 import winnow.v1.CommitRequest;
 import winnow.v1.ReadRequest;

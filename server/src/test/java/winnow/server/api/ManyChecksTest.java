@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import winnow.server.api.calls.LargeCommits;
 import winnow.v1.Check;
 import winnow.v1.CommitRequest;
 

@@ -7,6 +7,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import winnow.gateway.Refusal;
 import winnow.model.message.Status;
+import winnow.server.api.calls.StatusReplies;
 import winnow.v1.StatusReply;
 
 class MonitoringTest {

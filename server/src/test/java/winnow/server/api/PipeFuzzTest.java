@@ -15,6 +15,7 @@ import java.util.TreeSet;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import winnow.server.api.encoding.GrpcEncoding;
 import winnow.v1.PipedCall;
 import winnow.v1.ReadRequest;
 

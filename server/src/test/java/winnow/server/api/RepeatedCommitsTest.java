@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import winnow.model.Member;
 import winnow.model.Role;
 import winnow.model.message.Status;
+import winnow.server.api.calls.LargeCommits;
 import winnow.v1.CommitRequest;
 import winnow.v1.Write;
 

@@ -44,7 +44,7 @@ import winnow.runtime.Loop;
 import winnow.runtime.Promise;
 
 /** A database behind the server under test. It stores what it is given and checks no content. */
-final class ScriptedDatabase implements Database, Loop, AutoCloseable {
+public final class ScriptedDatabase implements Database, Loop, AutoCloseable {
   static final HistoryId HISTORY = new HistoryId(1, 2);
 
   /** Those that came with reads and with calls for the feed. */
@@ -61,10 +61,10 @@ final class ScriptedDatabase implements Database, Loop, AutoCloseable {
   volatile Refusal refusal;
   volatile boolean storesAreDown;
   volatile boolean commitsAreRefused;
-  volatile ExplainCalls.Cursor nextPage = ExplainCalls.Cursor.END;
-  volatile List<ExplainCalls.Subtree> subtrees = List.of();
-  volatile Map<Long, ExplainCalls.Explanation> explanations = Map.of();
-  volatile long windowLeftMs;
+  public volatile ExplainCalls.Cursor nextPage = ExplainCalls.Cursor.END;
+  public volatile List<ExplainCalls.Subtree> subtrees = List.of();
+  public volatile Map<Long, ExplainCalls.Explanation> explanations = Map.of();
+  public volatile long windowLeftMs;
   volatile Runnable beforeRead = () -> {};
   volatile Status status = status(0, true, "", List.of(), List.of());
 

@@ -45,7 +45,7 @@ final class CatchUpMutants {
               new Mutant(
                   "early_erasure_needs_two_copies",
                   never(
-                      "replica/partition/BackfillingGeneration",
+                      "replica/partition/generation/BackfillingGeneration",
                       "!siblings.areEnough(siblings.serving(), start)")),
               LONG_ABSENCE,
               "itErasesNothingUntilTwoOtherCopiesServe",

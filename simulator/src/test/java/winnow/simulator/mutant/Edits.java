@@ -3,8 +3,8 @@ package winnow.simulator.mutant;
 /** The kinds of edit, and the files that several lists of mutants edit. */
 final class Edits {
   static final String VISIT = "store/freeing/RegionRewrite";
-  static final String RECENT = "ledger/leader/RecentChanges";
-  static final String SWEEPS = "ledger/leader/OpenSweeps";
+  static final String RECENT = "ledger/leader/commit/RecentChanges";
+  static final String SWEEPS = "ledger/leader/reclaim/OpenSweeps";
   static final String GATE = "gate/SweepGate";
   static final String SPREAD_FLOOD = "collector/search/spread/DistributedWalk";
   static final String INDEX = "collector/index/Index";

@@ -8,7 +8,7 @@ import winnow.simulator.mutant.ToldMutants.Told;
 
 /** The rules of reads that do not ask the leader. */
 final class FetchMutants {
-  private static final String FETCHES = "gateway/Fetches";
+  private static final String FETCHES = "gateway/read/Fetches";
   private static final String STORIES = "FetchStoriesTest";
 
   static final List<Told> TOLD =

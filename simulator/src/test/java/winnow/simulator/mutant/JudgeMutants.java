@@ -40,7 +40,7 @@ final class JudgeMutants {
           new Mutant(
               "as_of_wide_rows",
               swap(
-                  "collector/index/PastLinks",
+                  "collector/index/past/PastLinks",
                   "ofReferrers ? since.referrers : since.referents",
                   "new IdSet()")),
           new Mutant("as_of_support", swap(GRAPH, "return !added;", "held = added;")),
@@ -85,7 +85,9 @@ final class JudgeMutants {
           new Mutant("born_adrift", swap(SERVICE, "change.adrift() || (request", "(request")),
           new Mutant(
               "born_in_trash",
-              drop("collector/index/Dates", "Arrays.stream(referents.added()).forEach(visitor);")),
+              drop(
+                  "collector/index/past/Dates",
+                  "Arrays.stream(referents.added()).forEach(visitor);")),
           new Mutant(
               "revive_below", swap(SMALL, "graph.referentsOf(front);", "new LongArrayList();")),
           new Mutant(

@@ -13,7 +13,7 @@ final class ListEditMutants {
 
   private static final String DROPPED_FIRST =
       "anAddOfWhatWasThereIsValidatedAgainIfThatIsDroppedFirst";
-  private static final String RECENT_EDITS = "ledger/leader/RecentEdits";
+  private static final String RECENT_EDITS = "ledger/leader/commit/RecentEdits";
   private static final String UNKNOWN = "store/bulk/UnknownLists";
 
   static final List<Told> TOLD =
@@ -21,7 +21,8 @@ final class ListEditMutants {
           new Told(
               new Mutant(
                   "edit_position",
-                  swap("gateway/EditedObjects", "found.get(i).position()", "Long.MAX_VALUE")),
+                  swap(
+                      "gateway/commit/EditedObjects", "found.get(i).position()", "Long.MAX_VALUE")),
               STORIES,
               DROPPED_FIRST,
               "has not the effect of its edits"),
@@ -59,7 +60,7 @@ final class ListEditMutants {
               new Mutant(
                   "edit_locks",
                   swap(
-                      "gateway/Purpose",
+                      "gateway/commit/Purpose",
                       "proposal.commit().writes().size()",
                       "transaction.writes().size()")),
               STORIES,

@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 
 /** Each rule that the promises rest on and random seeds test, and the edit that takes it out. */
 final class Mutants {
-  private static final String ADMISSION = "ledger/leader/Admission";
+  private static final String ADMISSION = "ledger/leader/commit/Admission";
   private static final String WATCH = "collector/safety/WitnessedSet";
   private static final String CONDEMNATION = "collector/sweep/Condemnation";
   private static final String LEADER = "ledger/leader/Leader";
@@ -45,7 +45,7 @@ final class Mutants {
           new Mutant(
               "oldest_answer",
               swap(
-                  "gateway/HeadLookup",
+                  "gateway/commit/HeadLookup",
                   "Math.min(position, answer.position())",
                   "Math.max(position % Long.MAX_VALUE, answer.position())")),
           new Mutant(
@@ -108,7 +108,9 @@ final class Mutants {
               "sets_saved", drop("ledger/state/LedgerTable", "state.openSets().save(rows::add);")),
           new Mutant(
               "unfolded_is_reclaimed",
-              never("replica/partition/ReclaimedIds", "unfolded.get(i).condemned().contains(id)")));
+              never(
+                  "replica/partition/reclaimed/ReclaimedIds",
+                  "unfolded.get(i).condemned().contains(id)")));
 
   /** Analysis and the queue of candidates. */
   private static final List<Mutant> ANALYSIS =
@@ -137,7 +139,8 @@ final class Mutants {
               "due_at_used",
               swap(SUSPECT_APPLIER, "Math.max(row.used(), marks.of(row).commit())", "tid")),
           new Mutant(
-              "durable_release", drop("collector/index/DeadRows", "found.forEach(this::hold);")),
+              "durable_release",
+              drop("collector/index/dead/DeadRows", "found.forEach(this::hold);")),
           new Mutant(
               "block_delta_removed", drop("collector/index/Block", "store.removeDelta(bound);")),
           new Mutant("block_delta_read", never("collector/index/Block", "delta.seek(id)")),
@@ -292,7 +295,7 @@ final class Mutants {
           new Mutant(
               "recall_before_refusal",
               swap(
-                  "gateway/Commits",
+                  "gateway/commit/Commits",
                   "refusal = fresh == null ? null : e;",
                   "if (fresh != null) { throw e; }")),
           new Mutant(
@@ -311,19 +314,19 @@ final class Mutants {
               swap(RECENT, "Math.max(lastWrite(id), older.after())", "older.after()")),
           new Mutant(
               "sighting_position",
-              swap("gateway/HeadLookup", "Math.min(position, seen.position())", "position")),
-          new Mutant("whole_execute", never("gateway/SnapshotReads", "gone > 0")),
+              swap("gateway/commit/HeadLookup", "Math.min(position, seen.position())", "position")),
+          new Mutant("whole_execute", never("gateway/read/SnapshotReads", "gone > 0")),
           new Mutant(
               "monotonic_clock",
               swap(
-                  "ledger/leader/Timekeeper",
+                  "ledger/leader/window/Timekeeper",
                   "long now = loop.millis();",
                   "long now = Math.max(lastTickMs, loop.wallMicros() / 1_000);")),
           new Mutant("segment_fsync", drop("store/segments/SegmentFiles", "file.sync();")),
           new Mutant(
               "healthy_ledger",
               swap(
-                  "ledger/leader/StatusReport",
+                  "ledger/leader/status/StatusReport",
                   "roster.caughtUp(node.member().name(), Request.NODE, state.clockMs())",
                   "true")),
           new Mutant(
@@ -356,7 +359,7 @@ final class Mutants {
               swap(SWEEPS, "state.held() || state.position() < stoppedAt", "false")),
           new Mutant(
               "silent_lag",
-              swap("ledger/leader/Lags", "fresh ? reportAgeMs", "true ? reportAgeMs")));
+              swap("ledger/leader/status/Lags", "fresh ? reportAgeMs", "true ? reportAgeMs")));
 
   static final List<Mutant> ALL =
       Stream.of(COMMITS, SEALS, ANALYSIS, SEARCH, RANKS, OTHERS).flatMap(List::stream).toList();

@@ -8,7 +8,7 @@ import winnow.simulator.mutant.ToldMutants.Told;
 
 /** The rules by which reads and creates save round trips. */
 final class OneTripMutants {
-  private static final String EARLY = "gateway/EarlyRead";
+  private static final String EARLY = "gateway/read/EarlyRead";
   private static final String POLL = "gateway/TermPoll";
   private static final String STORIES = "OneTripStoriesTest";
 
@@ -35,7 +35,8 @@ final class OneTripMutants {
               "the snapshot read"),
           new Told(
               new Mutant(
-                  "created_once", drop("ledger/leader/Admission", "unusedIds.admitted(commit);")),
+                  "created_once",
+                  drop("ledger/leader/commit/Admission", "unusedIds.admitted(commit);")),
               STORIES,
               "anIdIsCreatedOnce",
               "a second create"),
@@ -43,7 +44,7 @@ final class OneTripMutants {
               new Mutant(
                   "created_in_earlier_term",
                   swap(
-                      "ledger/leader/UnusedIds",
+                      "ledger/leader/commit/UnusedIds",
                       "!(knows(write.id()) && unused",
                       "(knows(write.id()) && !unused")),
               STORIES,

@@ -10,13 +10,13 @@ import winnow.simulator.mutant.ToldMutants.Told;
 
 /** The rules of commits in two steps. */
 final class PrepareMutants {
-  private static final String ADMISSION = "ledger/leader/Admission";
-  private static final String HOLDERS = "ledger/leader/LockHolders";
-  private static final String LOCKS = "ledger/leader/Locks";
-  private static final String ATTEMPT = "ledger/leader/LockAttempt";
-  private static final String OUTCOMES = "ledger/leader/PreparedOutcomes";
+  private static final String ADMISSION = "ledger/leader/commit/Admission";
+  private static final String HOLDERS = "ledger/leader/commit/LockHolders";
+  private static final String LOCKS = "ledger/leader/commit/Locks";
+  private static final String ATTEMPT = "ledger/leader/commit/LockAttempt";
+  private static final String OUTCOMES = "ledger/leader/commit/PreparedOutcomes";
   private static final String RECORDS = "ledger/state/PreparedRecords";
-  private static final String PURPOSE = "gateway/Purpose";
+  private static final String PURPOSE = "gateway/commit/Purpose";
   private static final String STORIES = "PrepareStoriesTest";
 
   static final List<Mutant> SEEDED =
@@ -50,7 +50,10 @@ final class PrepareMutants {
               swap(HOLDERS, "wantedMs, old.untilMs(),", "wantedMs, 0,")),
           new Mutant(
               "prepared_lease_from_now",
-              swap("ledger/leader/Timekeeper", "return tickedToMs +", "return state.clockMs() +")),
+              swap(
+                  "ledger/leader/window/Timekeeper",
+                  "return tickedToMs +",
+                  "return state.clockMs() +")),
           new Mutant(
               "prepared_finish_bars",
               swap(OUTCOMES, "return abort(request);", "return new CommitCalls.Aborted();")),
@@ -118,7 +121,7 @@ final class PrepareMutants {
           new Told(
               new Mutant(
                   "prepared_room",
-                  swap("ledger/leader/DiskRoom", "admitted + reserved +", "admitted +")),
+                  swap("ledger/leader/commit/DiskRoom", "admitted + reserved +", "admitted +")),
               STORIES,
               "othersLeaveAPreparedTransactionItsRoomOnTheDisks",
               "reserved room"),

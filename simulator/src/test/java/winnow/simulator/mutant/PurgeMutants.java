@@ -10,7 +10,7 @@ import winnow.simulator.mutant.ToldMutants.Told;
 
 /** The rules of the index's purge. */
 final class PurgeMutants {
-  private static final String PARKED = "collector/index/ParkedReleases";
+  private static final String PARKED = "collector/index/dead/ParkedReleases";
   private static final String UNSEEN = "noReaderAndNoAuditSeesThatTheyAreParked";
   private static final String MARKED = "aMarkedSurvivorIsQueuedAtOnce";
 
@@ -28,7 +28,7 @@ final class PurgeMutants {
               new Mutant(
                   "compact_by_ranges",
                   drop(
-                      "collector/index/Compaction",
+                      "collector/index/dead/Compaction",
                       "first = tryCompact(this::compactRange) ? -1 : first;")),
               "IndexPurgeStoriesTest",
               "theIndexIsCompactedAsItsDeadRowsGo",
@@ -60,7 +60,7 @@ final class PurgeMutants {
               "parked"),
           told(
               "park_only_unmarked",
-              swap("collector/index/ReleaseParking", "marks.of(row).isNone()", "true"),
+              swap("collector/index/dead/ReleaseParking", "marks.of(row).isNone()", "true"),
               MARKED,
               "survivors queued"),
           told(

@@ -321,7 +321,9 @@ final class ToldMutants {
           new Told(
               new Mutant(
                   "old_findings",
-                  never("ledger/leader/WrongIndexWatch", "MISMATCHES.matcher(findings).find()")),
+                  never(
+                      "ledger/leader/reclaim/WrongIndexWatch",
+                      "MISMATCHES.matcher(findings).find()")),
               WRONG_INDEX,
               "anIndexThatAnAuditOfTheFirstReleaseFoundWrongIsBuiltAgainBeforeAnythingGoes",
               "Expected size: 1"),
@@ -335,7 +337,7 @@ final class ToldMutants {
           new Told(
               new Mutant(
                   "window_stops",
-                  swap("ledger/leader/Timekeeper", "runs && ranAtLastTick", "true")),
+                  swap("ledger/leader/window/Timekeeper", "runs && ranAtLastTick", "true")),
               "OutageStoriesTest",
               "anUploadOutlivesAnOutageOfEveryGateway",
               "to contain exactly"),
@@ -487,7 +489,10 @@ final class ToldMutants {
           new Told(
               new Mutant(
                   "unfinished_is_not_salvaged",
-                  swap("replica/partition/Generation", "Opened::hasWholeRows", "_ -> true")),
+                  swap(
+                      "replica/partition/generation/Generation",
+                      "Opened::hasWholeRows",
+                      "_ -> true")),
               COPIES,
               "theOldCopyIsWhatSalvageSeesAndComesBackIfThePeersGo",
               "the salvaged position"),

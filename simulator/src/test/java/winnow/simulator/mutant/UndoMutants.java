@@ -9,7 +9,7 @@ import winnow.simulator.mutant.ToldMutants.Told;
 
 /** The rules by which replaced versions are kept for an undo, and a late relink is refused. */
 final class UndoMutants {
-  private static final String KEEPER = "ledger/leader/VersionKeeper";
+  private static final String KEEPER = "ledger/leader/window/VersionKeeper";
   private static final String DROPS = "ledger/feed/DropHistory";
   private static final String KEPT = "store/objects/KeptVersions";
 
@@ -73,7 +73,7 @@ final class UndoMutants {
               "no client sent"),
           told(
               "drop_in_flight",
-              drop("ledger/leader/Admission", "drops.admitted(appended.tid(), commit);"),
+              drop("ledger/leader/commit/Admission", "drops.admitted(appended.tid(), commit);"),
               "norDoesOneThatArrivesWithTheDetach",
               "the relink came first"));
 

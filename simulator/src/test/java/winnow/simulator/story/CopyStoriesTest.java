@@ -18,7 +18,7 @@ import winnow.model.message.Order;
 import winnow.model.message.Outcome;
 import winnow.model.message.StoreCalls;
 import winnow.replica.Checkpoints;
-import winnow.replica.partition.SavedCopy;
+import winnow.replica.partition.generation.SavedCopy;
 import winnow.replica.stream.StreamCalls;
 import winnow.runtime.Keys;
 import winnow.runtime.Unavailable;

@@ -18,7 +18,7 @@ import winnow.model.message.Api;
 import winnow.model.message.Order;
 import winnow.model.message.StoreCalls;
 import winnow.replica.ReplicaTuning;
-import winnow.replica.partition.SavedCopy;
+import winnow.replica.partition.generation.SavedCopy;
 import winnow.runtime.Unavailable;
 import winnow.simulator.cluster.Layout;
 import winnow.simulator.cluster.Node;

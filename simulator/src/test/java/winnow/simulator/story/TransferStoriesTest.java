@@ -22,7 +22,7 @@ import winnow.model.message.Api;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.Order;
 import winnow.model.message.Status;
-import winnow.replica.partition.SavedCopy;
+import winnow.replica.partition.generation.SavedCopy;
 import winnow.runtime.Keys;
 import winnow.runtime.Promise;
 import winnow.simulator.cluster.Node;

@@ -1,0 +1,2 @@
+/** The rows of reclaimed objects, from their release until their space is given back. */
+package winnow.collector.index.dead;

@@ -1,0 +1,373 @@
+package winnow.gateway.commit;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+import winnow.gateway.GatewayTuning;
+import winnow.gateway.NewestPosition;
+import winnow.gateway.RecentReadCache;
+import winnow.gateway.Refusal;
+import winnow.gateway.RequestChecks;
+import winnow.gateway.StallWatch;
+import winnow.ledger.CommitCalls;
+import winnow.ledger.CommitCalls.Ground;
+import winnow.ledger.CommitMemory;
+import winnow.ledger.PrepareCalls;
+import winnow.model.log.RequestKey;
+import winnow.model.message.Api;
+import winnow.model.message.LedgerCalls.Newest;
+import winnow.model.message.Request;
+import winnow.model.message.StoreCalls;
+import winnow.replica.Cluster;
+import winnow.runtime.Loop;
+import winnow.runtime.Unavailable;
+
+/** Takes a commit through validation and the ledger, validating again as often as it must. */
+public final class Commits {
+  /** A larger commit gains little by one round trip, and would lose much by a second attempt. */
+  private static final int MAX_WRITES_PRESUMED = 1_000;
+
+  /**
+   * Half the time for which the ledger knows a request id. An attempt that a frozen gateway has
+   * held for longer may have been repeated and forgotten, and an edit would then be made twice.
+   */
+  private static final long LONGEST_HOLD_MS = 300_000;
+
+  private final Loop loop;
+  private final Cluster cluster;
+  private final NewestPosition newestPosition;
+  private final RecentReadCache sightings;
+  private final ReplacedRefs replacedRefs;
+  private final GatewayTuning tuning;
+  private final StallWatch stalls;
+
+  /** The leader last said that it cannot tell whether a lower id is unused. */
+  private long idsKnownFrom;
+
+  public Commits(
+      Loop loop,
+      Cluster cluster,
+      NewestPosition newestPosition,
+      RecentReadCache sightings,
+      ReplacedRefs replacedRefs,
+      StallWatch stalls,
+      GatewayTuning tuning) {
+    this.replacedRefs = replacedRefs;
+    this.loop = loop;
+    this.cluster = cluster;
+    this.newestPosition = newestPosition;
+    this.sightings = sightings;
+    this.tuning = tuning;
+    this.stalls = stalls;
+  }
+
+  public long commit(Api.Transaction transaction, Purpose purpose) {
+    return ((Api.Finished) submit(transaction, purpose, stalls.earliestSentInOneStallMs())).tid();
+  }
+
+  public Api.Vote prepare(Api.Transaction transaction, Api.Lease lease) {
+    RequestChecks.checkLease(lease.ms());
+    return submit(
+        transaction, new Purpose.Prepare(transaction, lease), stalls.earliestSentInOneStallMs());
+  }
+
+  public long finish(String requestId) {
+    return end(new PrepareCalls.Finish(keyOf(requestId))).orElseThrow(Refusal::expired);
+  }
+
+  public OptionalLong abort(String requestId) {
+    return end(new PrepareCalls.Abort(keyOf(requestId)));
+  }
+
+  /** The TID at which the request id has committed, or nothing if it is aborted. */
+  private OptionalLong end(Request<CommitCalls.Verdict> request) {
+    CommitCalls.Verdict verdict = cluster.askLedger(request);
+    OptionalLong tid = tidIn(verdict);
+    if (tid.isEmpty() && !(verdict instanceof CommitCalls.Aborted)) {
+      throw new Unavailable(
+          verdict instanceof CommitCalls.Overloaded overloaded
+              ? overloaded.reason()
+              : "the ledger has not decided the transaction");
+    }
+    tid.ifPresent(newestPosition::heardOf);
+    return tid;
+  }
+
+  private Api.Vote submit(Api.Transaction transaction, Purpose purpose, long sentMs) {
+    RequestChecks.checkCommit(transaction);
+    return submit(transaction, purpose, keyOf(transaction), sentMs);
+  }
+
+  /** The transaction must have passed the checks that need no state. */
+  Api.Vote submit(Api.Transaction transaction, Purpose purpose, RequestKey key) {
+    return submit(transaction, purpose, key, stalls.earliestSentInOneStallMs());
+  }
+
+  private Api.Vote submit(
+      Api.Transaction transaction, Purpose purpose, RequestKey key, long sentMs) {
+    long deadline = loop.millis() + tuning.commitMs();
+    Newest fresh = null;
+    // Only a second validation can refuse, however long the first took.
+    for (int pass = 0; pass < 2 || loop.millis() < deadline; pass++) {
+      long term = cluster.topology().term();
+      Answer outcome = validateAndAsk(transaction, purpose, key, sentMs, fresh);
+      Refusal refusal = outcome.refusal();
+      CommitCalls.Verdict verdict = outcome.verdict();
+      if (verdict instanceof CommitCalls.PreparedBefore) {
+        verdict = verdict(purpose.ifPrepared(key), key);
+      }
+      switch (verdict) {
+        case CommitCalls.Committed committed -> {
+          newestPosition.heardOf(committed.tid());
+          noteWritten(transaction.writes(), committed.tid(), term);
+          return new Api.Finished(committed.tid());
+        }
+        case CommitCalls.Leased leased -> {
+          return new Api.Prepared(leased.remainingMs());
+        }
+        case CommitCalls.NotCommitted answer -> {
+          idsKnownFrom = answer.idsKnownFrom();
+          // In another term, what the stores said may be of a history that the ledger has lost.
+          if (refusal != null && answer.newest().term() == requireNonNull(fresh).term()) {
+            return purpose.ifRefused(refusal);
+          }
+          fresh = answer.newest();
+        }
+        default -> throw failureFor(verdict);
+      }
+    }
+    throw new Unavailable("the commit could not be validated in time");
+  }
+
+  /** What a client is told of a verdict that has not given it what it asked for. */
+  static RuntimeException failureFor(CommitCalls.Verdict verdict) {
+    return switch (verdict) {
+      case CommitCalls.PreparedBefore _ -> new Unavailable("the transaction is being prepared");
+      case CommitCalls.Aborted _ -> Refusal.expired();
+      case CommitCalls.Locked locked -> Refusal.locked(locked.ids());
+      case CommitCalls.DroppedSince dropped ->
+          Refusal.naming(
+              Refusal.Code.CONFLICT,
+              dropped.ids().toArray(),
+              "nothing was linked, since these objects may have been detached after the call's ticket was made, and need a new one");
+      case CommitCalls.IdReused reused ->
+          new Refusal(
+              Refusal.Code.INVALID,
+              "this requestId was committed or prepared at "
+                  + reused.tid()
+                  + " with other content; give each commit its own");
+      case CommitCalls.RefusedBefore before -> Refusal.repeated(before.ground());
+      case CommitCalls.Overloaded overloaded -> new Unavailable(overloaded.reason());
+      case CommitCalls.TooLarge large -> new Refusal(Refusal.Code.TOO_LARGE, large.reason());
+
+      case CommitCalls.Committed _, CommitCalls.Leased _, CommitCalls.NotCommitted _ ->
+          new Unavailable("the ledger has not decided the request");
+    };
+  }
+
+  /** The ledger's verdict, and the fault that a final validation found, if it found one. */
+  private record Answer(CommitCalls.Verdict verdict, @Nullable Refusal refusal) {}
+
+  /** The validation is final if {@code fresh} is given. */
+  private Answer validateAndAsk(
+      Api.Transaction transaction,
+      Purpose purpose,
+      RequestKey key,
+      long sentMs,
+      @Nullable Newest fresh) {
+    Runnable watch =
+        () -> cluster.askLedger(new CommitCalls.Watch(key, Validation.expectedIds(transaction)));
+    ReplacedRefs.Pass<Answer> pass =
+        (maxRefs, keepOnly) -> {
+          Refusal refusal = null;
+          Request<CommitCalls.Verdict> request;
+          try {
+            EditedObjects edited =
+                EditedObjects.find(
+                    loop,
+                    cluster,
+                    tuning,
+                    transaction.edits(),
+                    fresh == null ? 0 : fresh.position(),
+                    ReplacedRefs.editedBytes(maxRefs));
+            Api.Transaction resolved = edited.asWrites(transaction);
+            Validation validation =
+                fresh == null
+                    ? firstValidation(resolved, edited, maxRefs, watch)
+                    : finalValidation(resolved, edited, fresh, maxRefs, watch);
+            CommitCalls.Propose proposal = validation.run(key, edited.premises());
+            if (!edited.areOfTerm(proposal.term())) {
+              throw new Unavailable("the ledger's leader changed");
+            }
+            long held = CommitMemory.Size.of(proposal.commit()).replaced() + edited.bytes();
+            keepOnly.accept(Math.min(maxRefs, held / Long.BYTES));
+            request = purpose.ifValid(proposal);
+          } catch (Refusal e) {
+            if (e.code() == Refusal.Code.TOO_LARGE && maxRefs < Api.MAX_REPLACED_REFS) {
+              return Optional.empty();
+            }
+            keepOnly.accept(0);
+            // The fault may be a stale answer, or the work of this very request, sent before.
+            refusal = fresh == null ? null : e;
+            request =
+                fresh == null ? purpose.ifDoubted(key, e) : lastWord(transaction, key, e, fresh);
+          }
+          // After this check, a freeze makes the validation too old for the leader.
+          if (loop.millis() - sentMs >= LONGEST_HOLD_MS) {
+            throw new Unavailable("this gateway has been frozen; send the request again");
+          }
+          return Optional.of(new Answer(verdict(request, key), refusal));
+        };
+    return replacedRefs.run(loop, transaction, cluster.topology().partitions(), pass);
+  }
+
+  private CommitCalls.Verdict verdict(Request<CommitCalls.Verdict> request, RequestKey key) {
+    return madeFinal(cluster.askLedger(request), key);
+  }
+
+  /** The commit that had the id will be forgotten, so a refusal for its reuse is logged too. */
+  CommitCalls.Verdict madeFinal(CommitCalls.Verdict verdict, RequestKey key) {
+    return verdict instanceof CommitCalls.IdReused
+        ? cluster.askLedger(new CommitCalls.Refuse(key, Ground.ID_REUSED, 0))
+        : verdict;
+  }
+
+  /**
+   * What to ask the ledger before a refusal is given. An earlier attempt may still be on its way,
+   * so the ledger must remember a refusal whose ground may pass.
+   */
+  private static Request<CommitCalls.Verdict> lastWord(
+      Api.Transaction transaction, RequestKey key, Refusal refusal, Newest fresh) {
+    Ground ground =
+        switch (refusal.code()) {
+          case INVALID -> Ground.ID_NOT_GIVEN;
+          case DANGLING_REFERENCE -> Ground.DANGLING_REFERENCE;
+          case CONFLICT ->
+              expectsVersionAfter(transaction, fresh.position()) ? Ground.FUTURE_VERSION : null;
+          // An edited object may shrink.
+          case TOO_LARGE -> transaction.edits().isEmpty() ? null : Ground.TOO_LARGE;
+          case RECLAIMED, SNAPSHOT_TOO_OLD, UNAVAILABLE, EXPIRED -> null;
+        };
+    return ground == null
+        ? new CommitCalls.Recall(key)
+        : new CommitCalls.Refuse(key, ground, fresh.term());
+  }
+
+  private static boolean expectsVersionAfter(Api.Transaction transaction, long tid) {
+    return transaction.writes().stream().anyMatch(put -> put.version() > tid)
+        || transaction.checks().stream().anyMatch(check -> check.version() > tid);
+  }
+
+  /** In a fiber. */
+  public OptionalLong committedAt(String requestId) {
+    return tidIn(cluster.askLedger(new CommitCalls.Recall(keyOf(requestId))));
+  }
+
+  private static OptionalLong tidIn(CommitCalls.Verdict verdict) {
+    return switch (verdict) {
+      case CommitCalls.Committed(long tid) -> OptionalLong.of(tid);
+      case CommitCalls.IdReused(long tid) -> OptionalLong.of(tid);
+      default -> OptionalLong.empty();
+    };
+  }
+
+  /**
+   * It takes whatever answers come soonest, so its refusal is not final. It waits only for a store
+   * that is behind a version that the client has seen there, which would report a false conflict.
+   * It leaves new ids to the leader, which knows those that it gave out.
+   */
+  private Validation firstValidation(
+      Api.Transaction transaction, EditedObjects edited, long maxRefs, Runnable whileSlow) {
+    HeadLookup inspector =
+        new HeadLookup(
+            loop,
+            cluster,
+            sightings,
+            maxRefs,
+            tuning,
+            version -> Math.min(version, newestPosition.known()),
+            id ->
+                edited.sightingOr(
+                    id, sightings.find(id, newestPosition.known(), cluster.topology().term())),
+            whileSlow);
+    boolean presumesCreates =
+        transaction.writes().size() <= MAX_WRITES_PRESUMED
+            && transaction.writes().stream()
+                .allMatch(put -> put.version() != 0 || put.id() >= idsKnownFrom);
+    return new Validation(inspector, transaction, Long.MAX_VALUE, presumesCreates, tuning);
+  }
+
+  private Validation finalValidation(
+      Api.Transaction transaction,
+      EditedObjects edited,
+      Newest fresh,
+      long maxRefs,
+      Runnable whileSlow) {
+    HeadLookup inspector =
+        new HeadLookup(
+            loop,
+            cluster,
+            sightings,
+            maxRefs,
+            tuning,
+            _ -> fresh.position(),
+            id -> edited.sightingOr(id, null),
+            whileSlow);
+    return new Validation(inspector, transaction, fresh.nextId(), false, tuning);
+  }
+
+  /** A client often links or rewrites at once what it has written, before any store has it. */
+  private void noteWritten(List<Api.Put> puts, long tid, long term) {
+    if (puts.size() <= tuning.writesNoted()) {
+      for (Api.Put put : puts) {
+        var head =
+            new StoreCalls.Head(StoreCalls.State.PRESENT, tid, put.body().length, put.refs());
+        sightings.note(new RecentReadCache.Sighting(put.id(), tid, term, head, true));
+      }
+    }
+  }
+
+  /** For a question about the request id, whatever its content. */
+  private static RequestKey keyOf(String requestId) {
+    RequestChecks.checkRequestId(requestId);
+    return keyOf(new Api.Transaction(requestId, List.of(), List.of()));
+  }
+
+  static RequestKey keyOf(Api.Transaction transaction) {
+    ByteBuffer id =
+        ByteBuffer.wrap(
+            Hashing.sha256().hashString(transaction.requestId(), StandardCharsets.UTF_8).asBytes());
+    Hasher content = Hashing.murmur3_128().newHasher().putInt(transaction.writes().size());
+    for (Api.Put put : transaction.writes()) {
+      content
+          .putLong(put.id())
+          .putLong(put.version())
+          .putInt(put.refs().length)
+          .putInt(put.body().length);
+      for (long ref : put.refs()) {
+        content.putLong(ref);
+      }
+      content.putBytes(put.body());
+    }
+    transaction.checks().forEach(check -> content.putLong(check.id()).putLong(check.version()));
+    // With none, a request that an earlier release took keeps its key.
+    if (transaction.metadata().length > 0) {
+      content.putBytes(transaction.metadata()).putInt(transaction.metadata().length);
+    }
+    for (Api.Edit edit : transaction.edits()) {
+      // No id is negative, so this cannot be taken for a check.
+      content.putLong(~edit.id()).putInt(edit.add().length).putInt(edit.drop().length);
+      Arrays.stream(edit.add()).forEach(content::putLong);
+      Arrays.stream(edit.drop()).forEach(content::putLong);
+    }
+    return new RequestKey(id.getLong(), id.getLong(), content.hash().asLong());
+  }
+}

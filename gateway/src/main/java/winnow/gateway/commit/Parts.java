@@ -1,0 +1,124 @@
+package winnow.gateway.commit;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import winnow.gateway.Database;
+import winnow.gateway.RequestChecks;
+import winnow.ledger.CommitCalls;
+import winnow.ledger.PartCalls;
+import winnow.ledger.PrepareCalls;
+import winnow.model.codec.Codec;
+import winnow.model.log.Amount;
+import winnow.model.log.RequestKey;
+import winnow.model.message.Api;
+import winnow.replica.Cluster;
+
+/**
+ * Stages the parts of a transaction in the ledger, and puts them together again to prepare it. From
+ * there on it is an ordinary transaction. In a fiber.
+ */
+public record Parts(Cluster cluster, Commits commits) {
+  private static final Codec<Content> CONTENT = Codec.of(Content.class);
+
+  /** A part as the ledger keeps it. */
+  record Content(List<Api.Put> writes, List<Api.Check> checks) {}
+
+  public Api.Staged stage(Api.Transaction part, long leaseMs) {
+    RequestChecks.checkCommit(part);
+    RequestChecks.checkLease(leaseMs);
+    RequestKey hashes = Commits.keyOf(part);
+    // Like an id, a part's name must fit a signed number.
+    long name = hashes.content() >>> 1;
+    var call =
+        new PartCalls.Stage(
+            hashes.withContent(name),
+            Amount.of(part),
+            CONTENT.encodeVersioned(new Content(part.writes(), part.checks())),
+            leaseMs);
+    return switch (cluster.askLedger(call)) {
+      case CommitCalls.Leased(long remainingMs) -> new Api.Staged(name, remainingMs);
+      case CommitCalls.Verdict other -> throw Commits.failureFor(other);
+    };
+  }
+
+  /** See {@link Database#prepare(Api.Transaction, long[], Api.Lease, Database.PartsMemory)}. */
+  public Api.Vote prepare(
+      Api.Transaction own, long[] parts, Api.Lease lease, Database.PartsMemory room) {
+    RequestChecks.checkCommit(own);
+    RequestChecks.checkLease(lease.ms());
+    RequestChecks.checkParts(parts);
+    // The names are hashes of the contents, so a repeat is known without reading any part.
+    RequestKey ownKey = Commits.keyOf(own);
+    Hasher content = Hashing.murmur3_128().newHasher().putLong(ownKey.content());
+    Arrays.stream(parts).forEach(content::putLong);
+    RequestKey key = ownKey.withContent(content.hash().asLong());
+    var gather = new PartCalls.Gather(key, parts, Amount.of(own), lease.ms());
+    return switch (cluster.askLedger(gather)) {
+      case PartCalls.Decided(CommitCalls.Verdict verdict) -> repeat(verdict, key, lease);
+      case PartCalls.Ready(Amount total) ->
+          room.within(total, () -> prepareWhole(own, gather, lease));
+    };
+  }
+
+  private Api.Vote prepareWhole(Api.Transaction own, PartCalls.Gather gather, Api.Lease lease) {
+    Api.Transaction whole = join(own, gather);
+    RequestChecks.checkWrittenOnce(whole);
+    Api.Vote vote = commits.submit(whole, new Purpose.Prepare(whole, lease), gather.request());
+    if (vote instanceof Api.Conflicts) {
+      // The parts must last as long as the locks that were kept.
+      cluster.askLedger(gather);
+    }
+    return vote;
+  }
+
+  private Api.Vote repeat(CommitCalls.Verdict earlier, RequestKey key, Api.Lease lease) {
+    CommitCalls.Verdict verdict =
+        earlier instanceof CommitCalls.PreparedBefore
+            ? cluster.askLedger(new PrepareCalls.Renew(key, lease.ms()))
+            : earlier;
+    return switch (commits.madeFinal(verdict, key)) {
+      case CommitCalls.Committed(long tid) -> new Api.Finished(tid);
+      case CommitCalls.Leased(long remainingMs) -> new Api.Prepared(remainingMs);
+      case CommitCalls.Verdict other -> throw Commits.failureFor(other);
+    };
+  }
+
+  private Api.Transaction join(Api.Transaction own, PartCalls.Gather gather) {
+    List<Api.Put> writes = new ArrayList<>();
+    List<Api.Check> checks = new ArrayList<>();
+    for (long part : gather.parts()) {
+      byte[] bytes = cluster.askLedger(new PartCalls.GetPart(gather.request(), part)).bytes();
+      Content content = CONTENT.decodeVersioned(bytes, "a staged part");
+      writes.addAll(content.writes());
+      checks.addAll(content.checks());
+    }
+    return new Api.Transaction(
+        own.requestId(),
+        overlay(writes, own.writes(), Api.Put::id),
+        own.edits(),
+        overlay(checks, own.checks(), Api.Check::id),
+        own.metadata(),
+        own.after());
+  }
+
+  /** A replacement keeps its place, so a resolved transaction claims the locks that it has kept. */
+  private static <T> List<T> overlay(List<T> staged, List<T> own, Function<T, Long> id) {
+    Map<Long, List<T>> unplaced =
+        own.stream().collect(Collectors.groupingBy(id, LinkedHashMap::new, Collectors.toList()));
+    List<T> all = new ArrayList<>(staged.size() + own.size());
+    for (T item : staged) {
+      all.addAll(
+          Objects.requireNonNullElse(unplaced.replace(id.apply(item), List.of()), List.of(item)));
+    }
+    unplaced.values().forEach(all::addAll);
+    return all;
+  }
+}

@@ -1,0 +1,100 @@
+package winnow.gateway.commit;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import winnow.gateway.Refusal;
+import winnow.ledger.CommitCalls;
+import winnow.ledger.CommitCalls.Propose;
+import winnow.ledger.CommitCalls.Verdict;
+import winnow.ledger.PrepareCalls;
+import winnow.model.IdSet;
+import winnow.model.SortedIds;
+import winnow.model.log.RequestKey;
+import winnow.model.log.Write;
+import winnow.model.message.Api;
+import winnow.model.message.Request;
+
+/** What differs between a transaction that is to commit and one that is to be prepared. */
+public sealed interface Purpose {
+  /** What to ask the ledger for a transaction that has passed validation. */
+  Request<Verdict> ifValid(Propose proposal);
+
+  /** The same for one that has failed on answers that may be stale. */
+  default Request<Verdict> ifDoubted(RequestKey key, Refusal refusal) {
+    return new CommitCalls.Recall(key);
+  }
+
+  /** The same if an earlier attempt turns out to be prepared. */
+  default Request<Verdict> ifPrepared(RequestKey key) {
+    return new PrepareCalls.Finish(key);
+  }
+
+  /** The answer to a transaction that has failed validation for good, unless it is that refusal. */
+  default Api.Vote ifRefused(Refusal refusal) {
+    throw refusal;
+  }
+
+  /** A commit of the very request that is prepared finishes it. */
+  record Commit() implements Purpose {
+    @Override
+    public Request<Verdict> ifValid(Propose proposal) {
+      return proposal;
+    }
+  }
+
+  record Relink(IdSet ids, long since) implements Purpose {
+    @Override
+    public Request<Verdict> ifValid(Propose proposal) {
+      return new CommitCalls.Relink(proposal, since, ids);
+    }
+  }
+
+  record Prepare(Api.Transaction transaction, Api.Lease lease) implements Purpose {
+    @Override
+    public Request<Verdict> ifValid(Propose proposal) {
+      LongArrayList kept = new LongArrayList(proposal.expected());
+      kept.addElements(kept.size(), proposal.linked());
+      for (Write write : proposal.commit().writes()) {
+        kept.addElements(kept.size(), write.undo().middle());
+      }
+      return new PrepareCalls.Prepare(
+          transaction.requestId(),
+          lease,
+          proposal,
+          proposal.commit().writes().size(),
+          SortedIds.of(kept.toLongArray()),
+          0);
+    }
+
+    /** The locks come first, so that the versions that the next validation finds will stay. */
+    @Override
+    public Request<Verdict> ifDoubted(RequestKey key, Refusal refusal) {
+      return keepsLocksAfter(refusal)
+          ? PrepareCalls.Prepare.locksOnly(
+              transaction.requestId(),
+              lease,
+              key,
+              Validation.expectedIds(transaction),
+              transaction.writes().size() + transaction.edits().size(),
+              transaction.writes().stream()
+                  .mapToLong(put -> Write.bytes(put.refs(), put.body().length))
+                  .sum())
+          : Purpose.super.ifDoubted(key, refusal);
+    }
+
+    @Override
+    public Request<Verdict> ifPrepared(RequestKey key) {
+      return new PrepareCalls.Renew(key, lease.ms());
+    }
+
+    @Override
+    public Api.Vote ifRefused(Refusal refusal) {
+      return keepsLocksAfter(refusal)
+          ? new Api.Conflicts(refusal.ids())
+          : Purpose.super.ifRefused(refusal);
+    }
+
+    private boolean keepsLocksAfter(Refusal refusal) {
+      return lease.keepLocks() && refusal.code() == Refusal.Code.CONFLICT;
+    }
+  }
+}

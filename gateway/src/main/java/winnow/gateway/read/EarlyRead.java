@@ -1,0 +1,72 @@
+package winnow.gateway.read;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import winnow.gateway.NewestPosition;
+import winnow.gateway.Scatter;
+import winnow.model.Role;
+import winnow.model.message.LedgerCalls.Newest;
+import winnow.model.message.StoreCalls;
+import winnow.model.message.StoreCalls.Stored;
+import winnow.replica.Cluster;
+import winnow.runtime.Loop;
+import winnow.runtime.Promise;
+
+/**
+ * Asks the stores for their newest versions while the leader is still being asked for the snapshot.
+ * A copy may be behind that snapshot or ahead of it, so the leader's answer decides which to keep.
+ */
+final class EarlyRead {
+  /** An answer may be thrown away, so large objects are not read early. */
+  private static final long MAX_BYTES = 256 << 10;
+
+  private record Seen(Stored object, long position) {}
+
+  private final Cluster cluster;
+  private final long term;
+  private final int count;
+  private final Promise<List<Optional<Seen>>> answers;
+
+  /** In a fiber. Sends the questions, for at least one id. */
+  EarlyRead(Loop loop, Cluster cluster, long[] ids, long maxBytes, boolean whole) {
+    this.cluster = cluster;
+    term = cluster.topology().term();
+    count = ids.length;
+    long bytesEach = Math.min(maxBytes, MAX_BYTES) / count;
+    Scatter.Question<Optional<Seen>> question =
+        (partition, own, _) ->
+            ask(
+                new StoreCalls.Read(
+                    partition, 0, Long.MAX_VALUE, own, bytesEach * own.length, whole));
+    answers = loop.fork(() -> Scatter.ask(loop, cluster.topology().partitions(), ids, question));
+  }
+
+  private List<Optional<Seen>> ask(StoreCalls.Read read) {
+    StoreCalls.NewestRead answer = cluster.askCopy(Role.STORE, new StoreCalls.ReadNewest(read));
+    return answer.result() instanceof StoreCalls.Found found
+        ? found.objects().stream().map(it -> Optional.of(new Seen(it, answer.position()))).toList()
+        : Collections.nCopies(read.ids().length, Optional.empty());
+  }
+
+  /** In a fiber: the objects in the newest snapshot, with null for each that must be read again. */
+  @Nullable Stored[] confirmedBy(NewestPosition.Located located) {
+    @Nullable Stored[] kept = new Stored[count];
+    Newest newest = located.newest();
+    // What was asked in another term may have been answered from a history that is now lost.
+    if (newest.term() != term || located.lastImport().open()) {
+      return kept;
+    }
+    List<Optional<Seen>> all = answers.await();
+    for (int i = 0; i < count; i++) {
+      Seen seen = all.get(i).orElse(null);
+      if (seen != null
+          && seen.position() >= located.settled().applyAsLong(i)
+          && seen.object().version() <= newest.lastCommit()) {
+        kept[i] = seen.object();
+      }
+    }
+    return kept;
+  }
+}

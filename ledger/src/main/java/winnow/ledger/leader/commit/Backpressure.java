@@ -1,0 +1,155 @@
+package winnow.ledger.leader.commit;
+
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Optional;
+import java.util.function.Supplier;
+import winnow.ledger.CommitCalls;
+import winnow.ledger.CommitCalls.Propose;
+import winnow.ledger.CommitCalls.Verdict;
+import winnow.ledger.CommitMemory;
+import winnow.ledger.leader.Sequencer;
+import winnow.ledger.placement.NodeReports;
+import winnow.ledger.state.LedgerState;
+import winnow.model.Role;
+import winnow.model.log.Amount;
+import winnow.model.log.Commit;
+import winnow.runtime.Loop;
+
+/** Slows and refuses commits when the stores, the log, some disk or some heap cannot take more. */
+public final class Backpressure {
+  /** Commits slow down once stores are this far behind, and stop at the second limit. */
+  private static final long SLOW_AT_LAG_MS = 2_000;
+
+  private static final long REFUSE_AT_LAG_MS = 15_000;
+
+  private static final long HEAP_PER_METADATA_BYTE = 32;
+  private static final long HEAP_PER_STAGED_BYTE = 16;
+
+  private final Loop loop;
+  private final Sequencer sequencer;
+  private final LedgerState state;
+  private final NodeReports roster;
+  private final CommitMemory memory = new CommitMemory();
+  private final DiskRoom disks = new DiskRoom();
+  private final RequestPace pace = new RequestPace();
+  private SmallestHeap heap = SmallestHeap.UNKNOWN;
+  private SmallestHeap memberHeap = SmallestHeap.UNKNOWN;
+  private SmallestHeap anyHeap = SmallestHeap.UNKNOWN;
+  private long storeLagMs;
+
+  public Backpressure(Loop loop, Sequencer sequencer, LedgerState state, NodeReports roster) {
+    this.loop = loop;
+    this.sequencer = sequencer;
+    this.state = state;
+    this.roster = roster;
+  }
+
+  /** Reads the heartbeats, which would cost too much for each commit. */
+  public void observe() {
+    storeLagMs = measureStoreLagMs();
+    disks.observe(roster.up(), sequencer.newest());
+    heap = heap.update(roster, role -> role != Role.GATEWAY);
+    anyHeap = anyHeap.update(roster, _ -> true);
+    memberHeap = memberHeap.update(roster, role -> role == Role.LEDGER);
+  }
+
+  /** No more than this member's own, once that has been heard. */
+  public long heapBytes() {
+    return heap.bytes();
+  }
+
+  /** In a fiber: decides on the commit, unless those being decided or logged take too much. */
+  Verdict withinMemory(Propose proposal, Supplier<Verdict> decision) {
+    return withinMemory(CommitMemory.weigh(proposal), decision);
+  }
+
+  Verdict withinMemory(long weight, Supplier<Verdict> decision) {
+    if (!memory.take(weight, heap.bytes())) {
+      return new CommitCalls.Overloaded("the ledger has no memory for more commits of this size");
+    }
+    try {
+      return decision.get();
+    } finally {
+      memory.giveBack(weight);
+    }
+  }
+
+  /** Why some node could never take the commit, or nothing. */
+  String excess(Propose proposal) {
+    return CommitMemory.excess(
+        () -> CommitMemory.Size.of(proposal.commit()), heap.node(), heap.bytes());
+  }
+
+  /** The same for a transaction in parts, which any gateway may have to put together. */
+  Optional<String> excess(Amount amount) {
+    return CommitMemory.excessInParts(amount, anyHeap.node(), anyHeap.bytes());
+  }
+
+  /** Counts a part against the disks, or says why there is no room for it. */
+  Optional<String> admitPart(long bytes) {
+    long unsaved = state.staged().unsavedBytes();
+    if (sequencer.overloaded()
+        || (unsaved > 0 && unsaved + bytes > memberHeap.bytes() / HEAP_PER_STAGED_BYTE)) {
+      return Optional.of("the ledger has no memory for more parts until its next save");
+    }
+    return disks.admitPart(bytes);
+  }
+
+  /** Whether the stores are so far behind that no commit is taken. */
+  public boolean refusesAll() {
+    return storeLagMs > REFUSE_AT_LAG_MS;
+  }
+
+  /** In a fiber: delays one commit. Returns why it must be refused instead, or nothing. */
+  String awaitTurn() {
+    if (refusesAll()) {
+      return "stores are " + storeLagMs + " ms behind the log";
+    }
+    if (storeLagMs > SLOW_AT_LAG_MS) {
+      loop.sleep((storeLagMs - SLOW_AT_LAG_MS) / 10);
+    }
+    return pace.awaitTurn(loop, state.requests().count(), memberHeap.bytes())
+        ? ""
+        : memberHeap.node()
+            + " has no memory for the request ids of so many commits; give it a larger memory-mib";
+  }
+
+  /** Why there is no room for the commit, or nothing. It never waits. */
+  String objectionTo(Propose proposal) {
+    if (proposal.commit().metadata().length > 0
+        && state.metadata().unsavedBytes() > memberHeap.bytes() / HEAP_PER_METADATA_BYTE) {
+      return "the ledger has no memory for more metadata until its next save";
+    }
+    return disks
+        .objectionTo(proposal)
+        .orElse(sequencer.overloaded() ? "the ledger's queue is full" : "");
+  }
+
+  /** Other commits must leave this one's space on the disks, until {@link #releaseRoom}. */
+  void reserveRoom(Commit commit) {
+    disks.reserve(commit);
+  }
+
+  void releaseRoom(Commit commit) {
+    disks.release(commit);
+  }
+
+  void admitted(Commit commit) {
+    disks.admitted(commit);
+  }
+
+  /**
+   * How far behind the worst partition's second-best store is. With a copy down, the best counts
+   * instead, so that a store that is catching up after a restart does not stop commits.
+   */
+  private long measureStoreLagMs() {
+    long lag = 0;
+    for (int partition = 0; partition < state.topology().partitions(); partition++) {
+      LongList clocks = roster.servingClocksMs(state.topology(), Role.STORE, partition);
+      if (!clocks.isEmpty()) {
+        lag = Math.max(lag, state.clockMs() - clocks.getLong(clocks.size() / 2));
+      }
+    }
+    return lag;
+  }
+}

@@ -1,0 +1,155 @@
+package winnow.ledger.leader.commit;
+
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import winnow.ledger.CommitCalls.Propose;
+import winnow.model.Role;
+import winnow.model.log.Commit;
+import winnow.model.log.Write;
+import winnow.model.message.Heartbeat;
+import winnow.store.objects.HeaderPage;
+
+/**
+ * Keeps commits from using up the disk of a store or a ledger member.
+ *
+ * <p>A full disk takes no commit that grows. Those that do not still take space, since what they
+ * replace stays for a window. So each kind of commit must leave a part of the reserve, and may take
+ * only half of what is above that: large commits stop long before small ones do. What has been
+ * admitted counts against a node until it reports that as durable.
+ */
+final class DiskRoom {
+  /** A minute of heartbeats. */
+  private static final int MOST_MARKS = 240;
+
+  /** A commit's kind says how much of the reserve it must leave. */
+  private enum Kind {
+    GROWS(2),
+    LINKS(4),
+    SHRINKS(8),
+    RESCUES(16);
+
+    final int parts;
+
+    Kind(int parts) {
+      this.parts = parts;
+    }
+
+    static Kind of(Propose proposal) {
+      if (proposal.rescues()) {
+        return RESCUES;
+      }
+      return proposal.grows() ? GROWS : proposal.linked().length > 0 ? LINKS : SHRINKS;
+    }
+  }
+
+  /** The node has no room for a kind once {@link #admitted} reaches {@code until}. */
+  private record Limit(String node, long until) {}
+
+  /** What {@link #admitted} was when the log ended at each TID. */
+  private final NavigableMap<Long, Long> marks = new TreeMap<>();
+
+  private final Map<Kind, Limit> limits = new TreeMap<>();
+  private long admitted;
+
+  /** What prepared transactions will take when they finish. */
+  private long reserved;
+
+  private String fullNode = "";
+
+  /** Takes the heartbeats of the nodes that are up, and the newest TID given. */
+  void observe(List<Heartbeat> up, long newest) {
+    marks.put(newest, admitted);
+    if (marks.size() > MOST_MARKS) {
+      marks.pollFirstEntry();
+    }
+    limits.clear();
+    fullNode = "";
+    for (Heartbeat node : up) {
+      Role role = node.member().role();
+      if ((role == Role.STORE || role == Role.LEDGER) && !node.replicas().isEmpty()) {
+        note(node);
+      }
+    }
+  }
+
+  void admitted(Commit commit) {
+    admitted += bytesOnDisk(commit);
+  }
+
+  void reserve(Commit commit) {
+    reserved += bytesOnDisk(commit);
+  }
+
+  void release(Commit commit) {
+    reserved -= bytesOnDisk(commit);
+  }
+
+  /** Why there is no room for the commit. */
+  Optional<String> objectionTo(Propose proposal) {
+    if (proposal.grows() && !fullNode.isEmpty()) {
+      return Optional.of(
+          "the disk of "
+              + fullNode
+              + " is full; only commits that detach, re-link or empty objects are taken until space is reclaimed or added");
+    }
+    return objectionTo(Kind.of(proposal), bytesOnDisk(proposal.commit()));
+  }
+
+  /**
+   * Counts a staged part, or says why there is no room. It may belong to a large delete, so a full
+   * disk takes it, but it leaves as much of the reserve as a commit that grows.
+   */
+  Optional<String> admitPart(long bytes) {
+    Optional<String> objection = objectionTo(Kind.GROWS, bytes);
+    if (objection.isEmpty()) {
+      admitted += bytes;
+    }
+    return objection;
+  }
+
+  private Optional<String> objectionTo(Kind kind, long bytes) {
+    Limit limit = limits.get(kind);
+    return limit == null || admitted + reserved + 2 * bytes <= limit.until()
+        ? Optional.empty()
+        : Optional.of(
+            "the disk of %s is full, or nearly: it has no room for a commit that may take %d bytes until space is reclaimed or added"
+                .formatted(limit.node(), bytes));
+  }
+
+  /** Changing an object writes its whole page of headers again, and only stores know its size. */
+  private static long bytesOnDisk(Commit commit) {
+    LongSet pages = new LongOpenHashSet();
+    for (Write write : commit.writes()) {
+      if (!write.creates()) {
+        pages.add(HeaderPage.numberOf(write.id()));
+      }
+    }
+    return commit.bytes() + (long) pages.size() * HeaderPage.MAX_ROW_BYTES;
+  }
+
+  private void note(Heartbeat node) {
+    String name = node.member().name();
+    fullNode = fullNode.isEmpty() && node.full() ? name : fullNode;
+    long reserve = node.counter(Heartbeat.DISK_RESERVE_BYTES);
+    if (reserve == 0) {
+      return;
+    }
+    long durable =
+        node.replicas().stream()
+            .filter(Heartbeat.Progress::serving)
+            .mapToLong(Heartbeat.Progress::durable)
+            .min()
+            .orElse(Long.MAX_VALUE);
+    Map.Entry<Long, Long> mark = marks.floorEntry(durable);
+    long onDisk = (mark == null ? marks.firstEntry() : mark).getValue();
+    for (Kind kind : Kind.values()) {
+      Limit limit = new Limit(name, onDisk + node.freeBytes() - reserve / kind.parts);
+      limits.merge(kind, limit, (one, other) -> one.until() <= other.until() ? one : other);
+    }
+  }
+}

@@ -1,0 +1,216 @@
+package winnow.ledger.leader.commit;
+
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import winnow.gate.OpenSet;
+import winnow.ledger.CommitMemory;
+import winnow.ledger.PrepareCalls.Prepare;
+import winnow.ledger.state.LedgerState;
+import winnow.ledger.state.PreparedRecords;
+import winnow.model.IdSet;
+import winnow.model.log.LedgerRecord.Prepared;
+import winnow.model.log.RequestKey;
+import winnow.model.message.Api;
+import winnow.model.message.Status;
+
+/**
+ * The transactions that hold locks, as they will be once all that is appended has committed.
+ *
+ * <p>A prepared one is in the log, and a new leader takes it over. One that only keeps its locks
+ * after a conflict is known to this leader alone: without them, it may just meet a conflict again.
+ */
+public final class LockHolders {
+  private static final int MAX_LISTED = 100;
+  private static final long BYTES_EACH = 2_048;
+
+  /** Assumed until a node has reported its heap. */
+  private static final long SMALL_HEAP_BYTES = 128 << 20;
+
+  /** Times are on the log's clock. It has no {@code record} while it resolves a conflict. */
+  private record Holder(
+      String requestId,
+      Locks.Claim claim,
+      long weight,
+      long sinceMs,
+      long untilMs,
+      @Nullable Prepared record) {
+    Holder until(long laterMs) {
+      return new Holder(requestId, claim, weight, sinceMs, laterMs, record);
+    }
+  }
+
+  private final Locks locks;
+  private final Backpressure backpressure;
+  private final CommitMemory memory = new CommitMemory();
+
+  /** By request id, oldest first. */
+  private final Map<RequestKey, Holder> holders = new LinkedHashMap<>();
+
+  public LockHolders(LedgerState state, Locks locks, Backpressure backpressure) {
+    this.locks = locks;
+    this.backpressure = backpressure;
+    for (PreparedRecords.Open open : state.prepared().all()) {
+      Prepared record = open.record();
+      RequestKey request = record.commit().request();
+      hold(
+          record,
+          locks.claim(request, record.locked(), record.commit().writes().size()),
+          open.untilMs());
+    }
+  }
+
+  /** Joins the queues. Locks that the request has kept serve it only if they are the same. */
+  Locks.Claim claim(RequestKey request, long[] ids, int written) {
+    if (locks.claimsOthers(request, ids, written) && find(request).isEmpty()) {
+      end(request);
+    }
+    return locks.claim(request, ids, written);
+  }
+
+  boolean areFree(long[] ids, int written) {
+    return locks.areFree(ids, written);
+  }
+
+  boolean isEmpty() {
+    return holders.isEmpty();
+  }
+
+  boolean hasLocks(RequestKey request) {
+    return holders.containsKey(request.withoutContent());
+  }
+
+  /** What is prepared under this request's id, with any content. */
+  Optional<Prepared> find(RequestKey request) {
+    return holders.isEmpty()
+        ? Optional.empty()
+        : Optional.ofNullable(holders.get(request.withoutContent())).map(Holder::record);
+  }
+
+  /** Takes the place of the locks that it has kept. Returns false if there is no memory for it. */
+  boolean add(Prepared record, Locks.Claim claim) {
+    claim.share();
+    end(record.commit().request());
+    if (!hasRoomFor(weigh(record.bytes(), claim))) {
+      claim.release();
+      return false;
+    }
+    hold(record, claim, record.untilMs());
+    return true;
+  }
+
+  /** Keeps the locks of a request that cannot be prepared as it is, if there is memory for them. */
+  void keepLocks(Prepare request, Locks.Claim claim, long nowMs) {
+    RequestKey key = request.proposal().commit().request();
+    long weight = weigh(2L * request.requestId().length(), claim);
+    if (holders.containsKey(key.withoutContent())) {
+      extend(key, nowMs + request.lease().ms());
+    } else if (hasRoomFor(weight)) {
+      put(
+          key,
+          new Holder(
+              request.requestId(),
+              claim.share(),
+              weight,
+              nowMs,
+              nowMs + request.lease().ms(),
+              null));
+    }
+  }
+
+  /** Returns where the lease now ends. It is never shortened, so a late repeat does no harm. */
+  long extend(RequestKey request, long wantedMs) {
+    Holder holder =
+        holders.computeIfPresent(
+            request.withoutContent(),
+            (_, old) ->
+                old.until(Math.clamp(wantedMs, old.untilMs(), old.sinceMs() + Api.MAX_LEASE_MS)));
+    return holder == null ? 0 : holder.untilMs();
+  }
+
+  /** Gives up whatever is held under this request's id. */
+  void end(RequestKey request) {
+    Holder holder = holders.isEmpty() ? null : holders.remove(request.withoutContent());
+    if (holder != null) {
+      holder.claim().release();
+      memory.giveBack(holder.weight());
+      if (holder.record() != null) {
+        backpressure.releaseRoom(holder.record().commit());
+      }
+    }
+  }
+
+  /** The requests whose lease is over. */
+  List<RequestKey> expiredAt(long clockMs) {
+    return holders.entrySet().stream()
+        .filter(entry -> entry.getValue().untilMs() <= clockMs)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /**
+   * The members that prepared transactions name. Either side may be millions, so it takes the
+   * smaller.
+   */
+  public IdSet preparedAmong(OpenSet set) {
+    IdSet found = new IdSet();
+    for (Holder holder : holders.values()) {
+      long[] kept = holder.record() == null ? new long[0] : holder.record().kept();
+      if (kept.length <= set.condemned().size()) {
+        Arrays.stream(kept).filter(set::hasMember).forEach(found::add);
+      } else {
+        set.condemned()
+            .forEach(
+                id -> {
+                  if (Arrays.binarySearch(kept, id) >= 0 && set.hasMember(id)) {
+                    found.add(id);
+                  }
+                });
+      }
+    }
+    return found;
+  }
+
+  public Status.Transactions describe(long clockMs) {
+    return new Status.Transactions(
+        holders.size(),
+        holders.values().stream()
+            .limit(MAX_LISTED)
+            .map(
+                holder ->
+                    new Status.Prepared(
+                        holder.requestId(),
+                        holder.claim().size(),
+                        Math.max(0, clockMs - holder.sinceMs()),
+                        Math.max(0, holder.untilMs() - clockMs),
+                        holder.record() == null))
+            .toList());
+  }
+
+  private void hold(Prepared record, Locks.Claim claim, long untilMs) {
+    long weight = weigh(record.bytes(), claim);
+    put(
+        record.commit().request(),
+        new Holder(record.requestId(), claim, weight, record.sinceMs(), untilMs, record));
+    backpressure.reserveRoom(record.commit());
+  }
+
+  private void put(RequestKey request, Holder holder) {
+    holders.put(request.withoutContent(), holder);
+    memory.add(holder.weight());
+  }
+
+  private boolean hasRoomFor(long weight) {
+    long heapBytes = backpressure.heapBytes();
+    return memory.fits(
+        weight, heapBytes == SmallestHeap.UNKNOWN.bytes() ? SMALL_HEAP_BYTES : heapBytes);
+  }
+
+  /** An object counts twice: for its write, and for its lock. */
+  private static long weigh(long bytes, Locks.Claim claim) {
+    return CommitMemory.weigh(BYTES_EACH + bytes, 2 * claim.size());
+  }
+}

@@ -1,0 +1,82 @@
+package winnow.ledger.leader.commit;
+
+import java.util.Optional;
+import java.util.function.LongSupplier;
+import winnow.ledger.CommitCalls;
+import winnow.ledger.CommitCalls.Verdict;
+import winnow.ledger.PrepareCalls;
+import winnow.ledger.leader.Sequencer;
+import winnow.ledger.state.LedgerState;
+import winnow.ledger.state.RecentRequests;
+import winnow.model.log.LedgerRecord;
+import winnow.model.log.RequestKey;
+import winnow.runtime.Counters;
+import winnow.runtime.Loop;
+
+/**
+ * Finishes, aborts and renews prepared transactions. Their locks and the gate have kept them valid,
+ * so nothing is checked again, and neither a full disk nor a slow store holds one up.
+ */
+public record PreparedOutcomes(
+    Loop loop,
+    Sequencer sequencer,
+    LedgerState state,
+    Admission admission,
+    LockHolders holders,
+    Backpressure backpressure,
+    LongSupplier clockMs,
+    Counters counters) {
+
+  /** In a fiber. With nothing to finish, a Prepare that is still on its way must be barred. */
+  public Verdict finish(RequestKey request) {
+    Optional<LedgerRecord.Prepared> prepared = holders.find(request);
+    if (prepared.isEmpty()) {
+      return abort(request);
+    }
+    counters.get("transactions_finished").increment();
+    return admission.admit(prepared.get().commit());
+  }
+
+  /** In a fiber. */
+  public Verdict abort(RequestKey request) {
+    RecentRequests.Lookup earlier = state.requests().lookUp(request);
+    earlier.readRows(loop);
+    if (holders.find(request).isEmpty() && admission.isUnused(request, earlier)) {
+      // The id will be remembered like a commit's, and no Prepare has waited its turn for that.
+      holders.end(request);
+      String delay = backpressure.awaitTurn();
+      if (!delay.isEmpty()) {
+        return new CommitCalls.Overloaded(delay);
+      }
+      earlier.readRows(loop);
+    }
+    if (admission.isUnused(request, earlier)) {
+      counters.get("transactions_aborted").increment();
+      admission.abort(request);
+    }
+    return admission.recall(request);
+  }
+
+  /** In a fiber. */
+  public Verdict renew(PrepareCalls.Renew renewal) {
+    RequestKey request = renewal.request();
+    if (holders.find(request).filter(it -> it.commit().request().equals(request)).isEmpty()) {
+      return admission.recall(request);
+    }
+    long untilMs = holders.extend(request, clockMs.getAsLong() + renewal.leaseMs());
+    sequencer.append(new LedgerRecord.Renewed(request, untilMs)).await();
+    return new CommitCalls.Leased(Math.max(1, untilMs - clockMs.getAsLong()));
+  }
+
+  /** Ends the transactions whose lease is over. Call it about ten times a second. */
+  public void expire() {
+    for (RequestKey request : holders.expiredAt(state.clockMs())) {
+      counters.get("leases_expired").increment();
+      if (holders.find(request).isPresent()) {
+        admission.abort(request);
+      } else {
+        holders.end(request);
+      }
+    }
+  }
+}

@@ -1,0 +1,217 @@
+package winnow.ledger.leader.commit;
+
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import winnow.ledger.CommitCalls;
+import winnow.ledger.CommitCalls.Ground;
+import winnow.ledger.CommitCalls.Verdict;
+import winnow.ledger.CommitMemory;
+import winnow.ledger.PartCalls;
+import winnow.ledger.leader.Sequencer;
+import winnow.ledger.state.LedgerState;
+import winnow.ledger.state.RecentRequests;
+import winnow.ledger.state.StagedParts;
+import winnow.ledger.state.StagedParts.Open;
+import winnow.ledger.state.StagedParts.Part;
+import winnow.model.log.Amount;
+import winnow.model.log.LedgerRecord;
+import winnow.model.log.RequestKey;
+import winnow.model.message.Api;
+import winnow.runtime.Counters;
+import winnow.runtime.Loop;
+import winnow.runtime.Unavailable;
+
+/**
+ * Takes the parts of transactions, and gives them to the gateway that prepares one. A part is only
+ * bytes to the ledger: it locks nothing and keeps nothing from a sweep, since the whole transaction
+ * is validated when it is prepared.
+ *
+ * <p>Each request id has at most one record of this class on its way into the log, so all is
+ * decided from the committed state.
+ */
+public final class Staging {
+  /** Of all transactions together. Their list is one row. */
+  private static final int MOST_PARTS = 4_096;
+
+  private final Loop loop;
+  private final Sequencer sequencer;
+  private final StagedParts staged;
+  private final RecentRequests requests;
+  private final Admission admission;
+  private final Backpressure backpressure;
+  private final LongSupplier clockMs;
+  private final Counters counters;
+  private final Set<RequestKey> inFlight = new HashSet<>();
+  private final CommitMemory beingRead = new CommitMemory();
+
+  public Staging(
+      Loop loop,
+      Sequencer sequencer,
+      LedgerState state,
+      Admission admission,
+      Backpressure backpressure,
+      LongSupplier clockMs,
+      Counters counters) {
+    this.loop = loop;
+    this.sequencer = sequencer;
+    staged = state.staged();
+    requests = state.requests();
+    this.admission = admission;
+    this.backpressure = backpressure;
+    this.clockMs = clockMs;
+    this.counters = counters;
+  }
+
+  /** In a fiber. */
+  public Verdict stage(PartCalls.Stage call) {
+    return backpressure.withinMemory(
+        call.content().length,
+        () -> {
+          String delay = backpressure.awaitTurn();
+          if (!delay.isEmpty()) {
+            return new CommitCalls.Overloaded(delay);
+          }
+          return awaitUndecided(call.request()) ? add(call) : admission.recall(call.request());
+        });
+  }
+
+  /** In a fiber. A missing part may yet arrive, so a refusal is logged to make it final. */
+  public PartCalls.Gathered gather(PartCalls.Gather call) {
+    String delay = backpressure.awaitTurn();
+    if (!delay.isEmpty()) {
+      return new PartCalls.Decided(new CommitCalls.Overloaded(delay));
+    }
+    RequestKey key = call.request();
+    if (!awaitUndecided(key)) {
+      return new PartCalls.Decided(admission.recall(key));
+    }
+    List<Part> parts =
+        Arrays.stream(call.parts())
+            .mapToObj(name -> find(key, name))
+            .flatMap(Optional::stream)
+            .toList();
+    if (parts.size() < call.parts().length) {
+      return new PartCalls.Decided(
+          admission.refusing(
+              key, Ground.PART_MISSING, new CommitCalls.RefusedBefore(Ground.PART_MISSING)));
+    }
+    Amount total = sum(parts, call.own());
+    Optional<String> excess = backpressure.excess(total);
+    if (excess.isPresent()) {
+      return new PartCalls.Decided(
+          admission.refusing(key, Ground.TOO_LARGE, new CommitCalls.TooLarge(excess.get())));
+    }
+    renew(key, call.leaseMs());
+    return new PartCalls.Ready(total);
+  }
+
+  /** In a fiber. */
+  public PartCalls.Content read(PartCalls.GetPart call) {
+    Part part = find(call.request(), call.part()).orElseThrow(Staging::gone);
+    long bytes = part.amount().bytes();
+    if (!beingRead.take(bytes, backpressure.heapBytes())) {
+      throw new Unavailable("the ledger has no memory to read more parts");
+    }
+    try {
+      return new PartCalls.Content(staged.content(part, loop).orElseThrow(Staging::gone));
+    } finally {
+      beingRead.giveBack(bytes);
+    }
+  }
+
+  /** Aborts the transactions whose parts' lease ended by this reading of the log's clock. */
+  public void expire(long loggedMs) {
+    for (Open open : staged.all()) {
+      RequestKey request = open.request();
+      if (open.untilMs() <= loggedMs
+          && !inFlight.contains(request)
+          && !admission.isBeingDecided(request)) {
+        counters.get("leases_expired").increment();
+        admission.abort(request);
+      }
+    }
+  }
+
+  /**
+   * In a fiber: waits until the state has all that is staged under the request's id. Returns false
+   * if that id is prepared or has ended.
+   */
+  private boolean awaitUndecided(RequestKey key) {
+    RecentRequests.Lookup earlier = requests.lookUp(key);
+    do {
+      while (inFlight.contains(key.withoutContent())) {
+        sequencer.confirm();
+      }
+    } while (earlier.readRows(loop));
+    admission.refuseWhileImporting();
+    return admission.isNew(key, earlier);
+  }
+
+  private Verdict add(PartCalls.Stage call) {
+    RequestKey key = call.request();
+    if (find(key, key.content()).isPresent()) {
+      return renew(key, call.leaseMs());
+    }
+    List<Part> earlier = staged.find(key).map(Open::parts).orElse(List.of());
+    Optional<String> excess =
+        earlier.size() < Api.MAX_PARTS
+            ? backpressure.excess(sum(earlier, call.amount()))
+            : Optional.of("a transaction may have at most " + Api.MAX_PARTS + " parts");
+    if (excess.isPresent()) {
+      return new CommitCalls.TooLarge(excess.get());
+    }
+    Optional<String> objection =
+        staged.all().stream().mapToInt(open -> open.parts().size()).sum() + inFlight.size()
+                < MOST_PARTS
+            ? backpressure.admitPart(call.content().length)
+            : Optional.of("the ledger holds " + MOST_PARTS + " parts, and can take no more");
+    if (objection.isPresent()) {
+      return new CommitCalls.Overloaded(objection.get());
+    }
+    counters.get("parts_staged").increment();
+    long sinceMs = staged.find(key).map(Open::sinceMs).orElseGet(clockMs::getAsLong);
+    long untilMs =
+        staged
+            .find(key)
+            .map(open -> extended(open, call.leaseMs()))
+            .orElse(sinceMs + call.leaseMs());
+    return log(
+        key,
+        new LedgerRecord.Staged(key, call.amount(), call.content(), sinceMs, untilMs),
+        untilMs);
+  }
+
+  private Verdict renew(RequestKey key, long leaseMs) {
+    long untilMs = extended(staged.find(key).orElseThrow(), leaseMs);
+    return log(key, new LedgerRecord.Renewed(key, untilMs), untilMs);
+  }
+
+  private long extended(Open open, long leaseMs) {
+    return Math.clamp(
+        clockMs.getAsLong() + leaseMs, open.untilMs(), open.sinceMs() + Api.MAX_LEASE_MS);
+  }
+
+  private Verdict log(RequestKey key, LedgerRecord record, long untilMs) {
+    Sequencer.Appended appended = sequencer.append(record);
+    inFlight.add(key.withoutContent());
+    appended.durable().whenDone(() -> inFlight.remove(key.withoutContent()));
+    appended.await();
+    return new CommitCalls.Leased(Math.max(1, untilMs - clockMs.getAsLong()));
+  }
+
+  private Optional<Part> find(RequestKey request, long name) {
+    return staged.find(request).flatMap(open -> open.part(name));
+  }
+
+  private static Amount sum(List<Part> parts, Amount more) {
+    return parts.stream().map(Part::amount).reduce(more, Amount::plus);
+  }
+
+  private static Unavailable gone() {
+    return new Unavailable("the transaction was prepared or ended while its parts were read");
+  }
+}

@@ -1,0 +1,50 @@
+package winnow.ledger.leader.reclaim;
+
+import java.util.List;
+import java.util.stream.Stream;
+import winnow.ledger.leader.Sequencer;
+import winnow.ledger.state.LedgerState;
+import winnow.model.log.LedgerRecord;
+import winnow.model.message.DetachCalls;
+import winnow.model.message.DetachCalls.InUse;
+import winnow.model.message.DetachCalls.Summary;
+import winnow.model.message.Request;
+import winnow.model.message.Status;
+
+/** Keeps the collectors' summary of what is detached in the log, so that no election hides it. */
+public record DetachWatch(Sequencer sequencer, LedgerState state) {
+  /** In a fiber. */
+  public Request.Done hear(DetachCalls.Report report) {
+    Summary heard = report.summary();
+    List<InUse> lasting = heard.inUse().stream().flatMap(this::ifLasting).toList();
+    Summary summary = new Summary(heard.objects(), heard.bytes(), heard.largest(), lasting);
+    if (!summary.equals(state.detached())) {
+      sequencer.append(new LedgerRecord.Detached(summary)).await();
+    }
+    return new Request.Done();
+  }
+
+  public static Status.Detached describe(LedgerState state) {
+    Summary summary = state.detached();
+    long[] leftMs =
+        state
+            .clock()
+            .leftMs(summary.largest().stream().mapToLong(DetachCalls.Large::commit).toArray());
+    return new Status.Detached(summary, leftMs, state.judged().through());
+  }
+
+  /** A set that is named stays so, also while its newest use waits for the judge. */
+  private Stream<InUse> ifLasting(InUse use) {
+    List<InUse> named =
+        state.detached().inUse().stream().filter(old -> old.isOf(use.commit(), use.top())).toList();
+    if (use.objects() == 0) {
+      return named.stream();
+    }
+    boolean lasts = ageMs(use.commit()) - ageMs(use.usedAt()) > 2 * state.clock().graceMs();
+    return lasts || !named.isEmpty() ? Stream.of(use) : Stream.empty();
+  }
+
+  private long ageMs(long tid) {
+    return state.history().ageMs(tid, state.clockMs());
+  }
+}

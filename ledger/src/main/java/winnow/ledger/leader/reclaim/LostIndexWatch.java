@@ -1,0 +1,94 @@
+package winnow.ledger.leader.reclaim;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import winnow.ledger.leader.Sequencer;
+import winnow.ledger.placement.NodeReports;
+import winnow.ledger.state.LedgerState;
+import winnow.ledger.state.Rebuild;
+import winnow.model.Role;
+import winnow.model.log.LedgerRecord;
+import winnow.model.message.Heartbeat;
+import winnow.model.message.Heartbeat.Progress;
+
+/** Notices an index partition that has no copy left. */
+public final class LostIndexWatch {
+  /** How many checks in a row, a second apart, must find an index partition lost. */
+  private static final int CHECKS_UNTIL_LOST = 15;
+
+  /** Giving up a build wastes it, and in a large fleet its copies are slow to begin. */
+  private static final int CHECKS_DURING_A_BUILD = 50;
+
+  private final Sequencer sequencer;
+  private final LedgerState state;
+  private final NodeReports roster;
+  private int checksWithLostIndex;
+  private int lostAtLastCheck;
+  private Rebuild watched;
+
+  public LostIndexWatch(Sequencer sequencer, LedgerState state, NodeReports roster) {
+    this.sequencer = sequencer;
+    this.state = state;
+    this.roster = roster;
+    watched = state.rebuild();
+  }
+
+  /** In a fiber. Asks for a rebuild if some index partition can neither replay nor copy a peer. */
+  public void check() {
+    int[] lost =
+        IntStream.range(0, state.topology().partitions()).filter(this::isIndexLost).toArray();
+    Rebuild rebuild = state.rebuild();
+    // Each attempt gets the full count, since its copies need time to report that they have begun.
+    boolean moreHaveBegun = rebuild.wanted() && lost.length < lostAtLastCheck;
+    lostAtLastCheck = lost.length;
+    checksWithLostIndex =
+        lost.length > 0 && rebuild.equals(watched) && !moreHaveBegun ? checksWithLostIndex + 1 : 0;
+    watched = rebuild;
+    boolean awaitsAttempt = rebuild.wanted() && rebuild.marker() == 0;
+    int patience = rebuild.wanted() ? CHECKS_DURING_A_BUILD : CHECKS_UNTIL_LOST;
+    if (checksWithLostIndex >= patience && !awaitsAttempt && !state.lastImport().open()) {
+      checksWithLostIndex = 0;
+      sequencer
+          .append(
+              new LedgerRecord.WantRebuild("no copy of index partition " + lost[0] + " is left"))
+          .await();
+    }
+  }
+
+  private boolean isIndexLost(int partition) {
+    List<String> holders =
+        state.topology().copies(Role.COLLECTOR, partition).stream()
+            .map(node -> node.member().name())
+            .toList();
+    return holders.stream().anyMatch(roster::isUp)
+        && holders.stream()
+            .allMatch(
+                name ->
+                    roster.isUp(name)
+                        ? saysItHasNone(name, partition)
+                        : roster.absentMs(name) >= Heartbeat.DEAD_MS);
+  }
+
+  /** A copy reports nothing until it is open and has heard from the log, which can take hours. */
+  private boolean saysItHasNone(String name, int partition) {
+    Progress progress = roster.progress(name, partition);
+    return progress != null
+        && !progress.serving()
+        && !isBeingBuilt(progress)
+        && !awaitsRoomForABuild(name);
+  }
+
+  /** The build's coordinator decides when to try again. */
+  private boolean awaitsRoomForABuild(String name) {
+    Heartbeat last = roster.last(name);
+    return state.rebuild().wanted()
+        && last != null
+        && last.counter(Heartbeat.BUILDS_WITHOUT_ROOM) > 0;
+  }
+
+  /** Such a copy pins the log at the marker, which it has not reached. */
+  private boolean isBeingBuilt(Progress progress) {
+    long marker = state.rebuild().attempt();
+    return progress.durable() == marker && progress.position() < marker;
+  }
+}

@@ -1,0 +1,413 @@
+package winnow.ledger.leader.status;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import winnow.ledger.leader.ConfiguredSettings;
+import winnow.ledger.leader.reclaim.DetachWatch;
+import winnow.ledger.leader.reclaim.WrongIndexWatch;
+import winnow.ledger.leader.window.VersionKeeper;
+import winnow.ledger.overload.Throttle;
+import winnow.ledger.placement.NodeReports;
+import winnow.ledger.placement.Planner;
+import winnow.ledger.state.LedgerState;
+import winnow.model.Member;
+import winnow.model.Role;
+import winnow.model.Topology;
+import winnow.model.log.LedgerRecord;
+import winnow.model.message.Heartbeat;
+import winnow.model.message.LimitCalls;
+import winnow.model.message.Request;
+import winnow.model.message.Status;
+import winnow.model.message.Upkeep;
+import winnow.replica.Peers;
+
+/** Puts the leader's knowledge into a status. */
+public final class StatusReport {
+  private static final long NOTEWORTHY_LAG_MS = 10_000;
+  private static final long LATE_ERASURE_MS = 60_000;
+  private static final long SLOW_SYNC_MS = 100;
+  private static final int MAX_NAMED = 8;
+  private static final int MAX_QUOTED_CHARS = 60;
+
+  private final LedgerState state;
+  private final Topology topology;
+  private final NodeReports roster;
+  private final Peers peers;
+  private final List<Status.Sweep> sweeps;
+  private final Status.Transactions prepared;
+  private final List<String> blockers = new ArrayList<>();
+
+  public StatusReport(
+      LedgerState state,
+      NodeReports roster,
+      Peers peers,
+      List<Status.Sweep> sweeps,
+      Status.Transactions prepared) {
+    this.prepared = prepared;
+    this.state = state;
+    this.roster = roster;
+    this.peers = peers;
+    this.sweeps = sweeps;
+    topology = state.topology();
+  }
+
+  /** The nodes on which health depends: the ledger's members, and those with partitions. */
+  public static List<Member> holders(Topology topology, NodeReports roster, Peers peers) {
+    Stream<Member> members =
+        roster.up().stream()
+            .map(Heartbeat::member)
+            .filter(node -> peers.ledgers().contains(node.address()));
+
+    Stream<Topology.Node> placed =
+        Stream.of(Role.STORE, Role.COLLECTOR)
+            .flatMap(role -> topology.placement(role).stream())
+            .flatMapToInt(IntStream::of)
+            .distinct()
+            .mapToObj(topology.nodes()::get);
+    return Stream.concat(members, placed.map(Topology.Node::member)).toList();
+  }
+
+  /** {@code unconfirmed} is what a {@link IncarnationCheck} found. */
+  public Status build(
+      List<String> unconfirmed, Lags lags, Optional<String> windowStopped, Status.Backup backup) {
+    findUnhealthy();
+    note("nodes that have just stopped or restarted", unconfirmed.stream());
+    boolean healthy = blockers.isEmpty() && windowStopped.isEmpty();
+    findWhatHoldsBackReclaiming();
+    note(
+        "detached objects that commits have kept using for over two windows",
+        state.detached().inUse().stream()
+            .map(set -> set.id() + " (in a set of " + set.objects() + ")"));
+    findWhatDelaysWindows(windowStopped);
+    note("erasure is over a minute late", lags.storesErasingLaterThan(LATE_ERASURE_MS));
+    if (lags.logErasureMs() > LATE_ERASURE_MS) {
+      blockers.add(
+          "erasure waits: the ledger's log, with its bodies, is kept for stores that are down, behind or copying, or a ledger member is slow to delete it");
+    }
+    note(
+        "some partitions lack a third copy or a third rack, until these stores have the room and the time to take them",
+        Planner.storesStillNeeded(topology));
+    findSettingsThatDiffer();
+    Status.Slowed slowed = Throttle.describe(state);
+    if (slowed.writeLimit() > 0) {
+      blockers.add(
+          "commits are slowed to "
+              + slowed.writeLimit()
+              + " written objects a second, because "
+              + slowed.stages()
+              + " cannot follow more");
+    }
+    long lostBodies = findLostBodies();
+
+    long now = state.clockMs();
+    long tid = state.newest().lastCommit();
+    LedgerState.Totals totals = state.totals();
+    List<Status.Hold> holds =
+        state.holds().stream()
+            .map(
+                hold ->
+                    new Status.Hold(
+                        hold.name(), hold.floor(), hold.untilMs() - now, hold.fromTid()))
+            .toList();
+    return new Status(
+        tid,
+        Math.min(tid, state.analysed().position()),
+        state.clock().graceMs(),
+        lags.analysisMs(),
+        lags.reclaimMs(),
+        lags.purgeMs(),
+        lags.erasureMs(),
+        lostBodies,
+        totals.objectsReclaimed(),
+        totals.bytesReclaimed(),
+        healthy,
+        state.pauses(),
+        windowStopped.orElse(""),
+        state.windowDelayMs(),
+        state.windowsRestarted(),
+        blockers,
+        totals.commits(),
+        topology.partitions(),
+        state.sweepTerms().limit(),
+        state.judged().reachable(),
+        peers.self().name(),
+        describeNodes(),
+        holds,
+        sweeps,
+        state.lastAudit().findings(),
+        WrongIndexWatch.describe(state),
+        state.bodiesHoldIdsAt() != 0,
+        DetachWatch.describe(state),
+        backup,
+        prepared,
+        slowed,
+        state.topology().clusterVersion());
+  }
+
+  private void findSettingsThatDiffer() {
+    note(
+        "these nodes' setting 'grace' is not the database's window; change it, or use 'winnow grace'",
+        ConfiguredSettings.differing(
+            roster, Heartbeat.CONFIGURED_GRACE_MS, state.clock().graceMs()));
+    note(
+        "these nodes' setting 'partitions' is not the database's number, which cannot change",
+        ConfiguredSettings.differing(
+            roster, Heartbeat.CONFIGURED_PARTITIONS, topology.partitions()));
+  }
+
+  private void findUnhealthy() {
+    if (state.lastImport().open()) {
+      blockers.add(
+          "an import is under way, and no commit is taken; if it has failed, run it again");
+    }
+    if (state.rebuild().wanted()) {
+      blockers.add("the index is being built from the stores, because " + state.rebuild().reason());
+    }
+    WrongIndexWatch.objectionToResuming(state).ifPresent(blockers::add);
+    List<Heartbeat> up = roster.up();
+    note(
+        "ledger members that are down, behind or not yet proven",
+        peers.ledgers().stream()
+            .filter(
+                address ->
+                    up.stream()
+                        .noneMatch(
+                            node ->
+                                node.member().address().equals(address)
+                                    && roster.caughtUp(
+                                        node.member().name(), Request.NODE, state.clockMs())))
+            .map(
+                address ->
+                    topology.nodes(Role.LEDGER).stream()
+                        .map(Topology.Node::member)
+                        .filter(member -> member.address().equals(address))
+                        .map(Member::name)
+                        .findAny()
+                        .orElse(address)));
+    for (Role role : List.of(Role.STORE, Role.COLLECTOR)) {
+      if (topology.copies(role, 0).isEmpty()) {
+        blockers.add("waiting for more " + role.word() + "s to join before placing the partitions");
+      }
+      Set<String> down = new TreeSet<>();
+      Set<String> behind = new TreeSet<>();
+      Set<String> unchecked = new TreeSet<>();
+      for (int partition = 0; partition < topology.partitions(); partition++) {
+        for (Topology.Node copy : topology.copies(role, partition)) {
+          String name = copy.member().name();
+          if (!roster.caughtUp(name, partition, state.clockMs())) {
+            (roster.isUnchecked(name, partition) ? unchecked : roster.isUp(name) ? behind : down)
+                .add(name);
+          }
+        }
+      }
+      note(role.word() + "s that are down", down.stream());
+      note(role.word() + "s that are copying or catching up", behind.stream());
+      note(role.word() + "s that are checking or repairing their bodies", unchecked.stream());
+    }
+  }
+
+  /** Returns how many there are. Each copy finds them for itself, so the highest count is taken. */
+  private long findLostBodies() {
+    List<Upkeep> worst =
+        IntStream.range(0, topology.partitions())
+            .mapToObj(
+                partition ->
+                    roster.serving(topology, Role.STORE, partition).stream()
+                        .map(Heartbeat.Progress::upkeep)
+                        .max(Comparator.comparingLong(Upkeep::lostBodies))
+                        .orElse(Upkeep.NONE))
+            .toList();
+    long count = worst.stream().mapToLong(Upkeep::lostBodies).sum();
+    note(
+        "objects to write again, since their body is damaged in every copy",
+        worst.stream()
+            .flatMapToLong(copy -> LongStream.of(copy.lostIds()))
+            .sorted()
+            .mapToObj(String::valueOf)
+            .toList(),
+        count);
+    return count;
+  }
+
+  private void findWhatHoldsBackReclaiming() {
+    state.pauses().forEach(pause -> blockers.add("reclaiming is paused: " + pause.reason()));
+    blockers.addAll(VersionKeeper.describe(state));
+    if (state.windowsRestarted() && !state.rebuild().wanted()) {
+      blockers.add(
+          "the index was built without its window, as after an import, which started every orphan's window again");
+    }
+    note("holds that keep the window open", state.holds().stream().map(LedgerRecord.Hold::name));
+    note(
+        "transactions that have held their locks for over 10 s",
+        prepared.oldest().stream()
+            .filter(it -> it.ageMs() > NOTEWORTHY_LAG_MS)
+            .map(it -> "'" + Ascii.truncate(it.requestId(), MAX_QUOTED_CHARS, "...") + "'"));
+    note("nodes whose disk is slow", nodesWith(Heartbeat.DISK_SYNC_MS, SLOW_SYNC_MS));
+    findStoresAhead();
+    note(
+        "nodes whose disk is full",
+        roster.up().stream().filter(Heartbeat::full).map(node -> node.member().name()));
+    note(
+        "collectors whose disk had no room to build the index",
+        nodesWith(Heartbeat.BUILDS_WITHOUT_ROOM, 1));
+    note(
+        "stores whose disk has no room for a copy that they should hold",
+        nodesWith(Heartbeat.COPIES_WITHOUT_ROOM, 1));
+    for (Status.Sweep sweep : sweeps) {
+      if (sweep.awaitsApproval()) {
+        blockers.add(
+            "sweep "
+                + sweep.id()
+                + " of "
+                + sweep.objects()
+                + " objects is past the limit of "
+                + limitFor(sweep.id())
+                + " and waits for approval");
+      } else if (sweep.ageMs() > NOTEWORTHY_LAG_MS) {
+        blockers.add(
+            "sweep "
+                + sweep.id()
+                + " has condemned "
+                + sweep.objects()
+                + " objects in "
+                + sweep.ageMs() / 1_000
+                + " s");
+      }
+    }
+    note(
+        "index partitions with no copy that serves",
+        partitions(
+            partition ->
+                topology.copies(Role.COLLECTOR, partition).stream()
+                    .noneMatch(copy -> roster.serves(copy.member().name(), partition))));
+    note(
+        "index partitions with work that is over 10 s late",
+        partitions(
+            partition ->
+                roster.serving(topology, Role.COLLECTOR, partition).stream()
+                        .mapToLong(progress -> state.clock().waitedMs(progress.settledMs()))
+                        .min()
+                        .orElse(0)
+                    > NOTEWORTHY_LAG_MS));
+    if (!state.lastAudit().findings().isEmpty()) {
+      blockers.add("the last audit found " + state.lastAudit().findings());
+    }
+  }
+
+  private void findStoresAhead() {
+    List<String> ahead = nodesWith(Heartbeat.COPIES_AHEAD, 1).sorted().toList();
+    note(
+        "stores that hold commits which the ledger lacks, and have stopped to keep them",
+        ahead.stream());
+    if (!ahead.isEmpty()) {
+      note(
+          "keep those stores' folders, and salvage them or restore a backup, since no other store can serve these partitions",
+          partitions(
+              partition ->
+                  topology.copies(Role.STORE, partition).stream()
+                      .noneMatch(
+                          copy ->
+                              roster.caughtUp(copy.member().name(), partition, state.clockMs()))));
+    }
+  }
+
+  private void findWhatDelaysWindows(Optional<String> stopped) {
+    stopped.ifPresent(why -> blockers.add("the window's clock stands still, because " + why));
+    long delayMs = state.windowDelayMs();
+    if (delayMs > NOTEWORTHY_LAG_MS) {
+      blockers.add(
+          "windows end "
+              + delayMs / 1_000
+              + " s late, because their clock stood still or ran slow");
+    }
+  }
+
+  private Stream<String> nodesWith(String counter, long atLeast) {
+    return roster.up().stream()
+        .filter(node -> node.counter(counter) >= atLeast)
+        .map(node -> node.member().name());
+  }
+
+  private Stream<String> partitions(IntPredicate test) {
+    return IntStream.range(0, topology.partitions())
+        .filter(test)
+        .mapToObj(partition -> "#" + partition);
+  }
+
+  private void note(String what, Stream<String> which) {
+    List<String> names = which.toList();
+    note(what, names, names.size());
+  }
+
+  private void note(String what, List<String> some, long inAll) {
+    List<String> named = some.subList(0, Math.min(some.size(), MAX_NAMED));
+    long more = inAll - named.size();
+    if (!named.isEmpty()) {
+      blockers.add(
+          what + ": " + String.join(", ", named) + (more > 0 ? " and " + more + " more" : ""));
+    }
+  }
+
+  /**
+   * A node's copies are those of the placement: what it reports may be nothing yet, or too much.
+   */
+  private List<Status.Node> describeNodes() {
+    ListMultimap<String, Integer> placed = ArrayListMultimap.create();
+    topology.nodes(Role.LEDGER).forEach(node -> placed.put(node.member().name(), Request.NODE));
+    for (int partition = 0; partition < topology.partitions(); partition++) {
+      for (Role role : List.of(Role.STORE, Role.COLLECTOR)) {
+        for (Topology.Node node : topology.copies(role, partition)) {
+          placed.put(node.member().name(), partition);
+        }
+      }
+    }
+    return topology.nodes().stream()
+        .map(node -> describe(node, placed.get(node.member().name())))
+        .toList();
+  }
+
+  private Status.Node describe(Topology.Node node, List<Integer> partitions) {
+    String name = node.member().name();
+    Heartbeat last = roster.last(name);
+    long serving =
+        partitions.stream()
+            .filter(partition -> roster.caughtUp(name, partition, state.clockMs()))
+            .count();
+    return new Status.Node(
+        node.member(),
+        roster.isUp(name),
+        node.draining(),
+        partitions.size(),
+        (int) serving,
+        last == null ? 0 : last.freeBytes(),
+        last == null ? List.of() : last.counters(),
+        partitions.stream()
+            .filter(partition -> sweeps(node, partition))
+            .mapToInt(partition -> partition)
+            .toArray());
+  }
+
+  private boolean sweeps(Topology.Node node, int partition) {
+    return node.member().role() == Role.COLLECTOR
+        && topology.copies(Role.COLLECTOR, partition).stream()
+            .filter(Topology.Node::up)
+            .limit(1)
+            .anyMatch(node::equals);
+  }
+
+  private long limitFor(long commit) {
+    LimitCalls.Terms terms = state.sweepTerms();
+    return terms.limit().mostAmong(terms.question(commit).orElseThrow().reachable());
+  }
+}

@@ -1,0 +1,84 @@
+package winnow.ledger.leader.window;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
+import winnow.ledger.state.LedgerState;
+import winnow.model.IdSet;
+import winnow.model.log.Keeping;
+import winnow.model.log.Notice;
+import winnow.model.message.LimitCalls;
+
+/**
+ * Decides which commits' replaced versions outlast the window. An operator who pauses, or who is
+ * asked about a large detach, must still be able to undo it. So a commit that detached something is
+ * kept if its window ends during a pause, or while the collector may yet ask about it, or while the
+ * question stands.
+ */
+public final class VersionKeeper {
+  private static final int MOST_NAMED = 8;
+
+  private final LedgerState state;
+
+  VersionKeeper(LedgerState state) {
+    this.state = state;
+  }
+
+  /** For the tick that follows the state's last one. */
+  Keeping next(long oldestSnapshot) {
+    long after = Math.max(1, state.clock().time().detachesKeptAfter());
+    if (state.pauses().isEmpty()) {
+      after =
+          state.sweepTerms().mayBind()
+              ? Math.max(after, decidedThrough(oldestSnapshot))
+              : oldestSnapshot;
+    }
+    long[] asked = awaited(state).filter(commit -> commit <= oldestSnapshot).toArray();
+    return new Keeping(
+        after < oldestSnapshot ? after : 0,
+        Arrays.stream(asked).max().orElse(0),
+        Arrays.stream(asked).map(HashCommon::murmurHash3).sum() & Long.MAX_VALUE);
+  }
+
+  /**
+   * Any commit through this TID that needs approval has been asked about, before a build or since.
+   */
+  private long decidedThrough(long oldestSnapshot) {
+    long judged = Math.max(state.judged().through(), state.rebuild().judgedThrough());
+    return Math.min(oldestSnapshot, judged);
+  }
+
+  /** Whether a commit is kept for its question. */
+  public static LongPredicate asked(LedgerState state) {
+    return IdSet.of(awaited(state).toArray())::contains;
+  }
+
+  /** For the status. */
+  public static List<String> describe(LedgerState state) {
+    Notice.Tick time = state.clock().time();
+    List<String> which = new ArrayList<>();
+    if (time.keeping().after() != 0) {
+      which.add("every detach after TID " + time.keeping().after());
+    }
+    long[] asked = awaited(state).filter(commit -> commit <= time.oldestSnapshot()).toArray();
+    Arrays.stream(asked).limit(MOST_NAMED).forEach(commit -> which.add("commit " + commit));
+    if (asked.length > MOST_NAMED) {
+      which.add((asked.length - MOST_NAMED) + " more");
+    }
+    return which.isEmpty()
+        ? List.of()
+        : List.of(
+            "replaced versions are kept past their window, and not erased, so that undo works for "
+                + String.join(", ", which));
+  }
+
+  /** The orphans of an approved commit still wait for a pause. */
+  private static LongStream awaited(LedgerState state) {
+    LimitCalls.Terms terms = state.sweepTerms();
+    return (state.pauses().isEmpty() ? terms.standing() : terms.questions())
+        .stream().mapToLong(LimitCalls.Question::commit);
+  }
+}

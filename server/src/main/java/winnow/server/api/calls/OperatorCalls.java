@@ -1,0 +1,238 @@
+package winnow.server.api.calls;
+
+import static winnow.gateway.RequestChecks.inRange;
+
+import com.google.common.primitives.Longs;
+import com.google.protobuf.Message;
+import io.grpc.MethodDescriptor;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import winnow.gateway.Database;
+import winnow.gateway.Refusal;
+import winnow.gateway.Rescues;
+import winnow.model.SweepLimit;
+import winnow.model.message.Api;
+import winnow.model.message.ExplainCalls;
+import winnow.model.message.Order;
+import winnow.model.message.StoreCalls;
+import winnow.runtime.Heap;
+import winnow.server.api.Call;
+import winnow.server.api.Lanes;
+import winnow.server.api.Rejection;
+import winnow.transfer.CopyMark;
+import winnow.v1.CommitReply;
+import winnow.v1.Done;
+import winnow.v1.ListHoldsReply;
+import winnow.v1.OperatorGrpc;
+import winnow.v1.PreviewReply;
+import winnow.v1.PreviewRequest;
+import winnow.v1.RelinkRequest;
+import winnow.v1.SetSweepLimitRequest;
+import winnow.v1.TicketReply;
+import winnow.v1.UndoReply;
+import winnow.v1.UndoRequest;
+
+/** Translates the calls of the service {@code Operator} for the database. */
+public final class OperatorCalls {
+  private static final int MAX_ORDER_BYTES = 4_096;
+  private static final int MAX_CANDIDATES = 500_000;
+
+  private final Lanes lanes;
+
+  /**
+   * A relink or an undo holds objects of any size several times over, so each is charged as the
+   * largest read.
+   */
+  private final ReadMemory rescueMemory =
+      new ReadMemory(Heap.ofThisJvm().bytes(), System::nanoTime);
+
+  public OperatorCalls(Lanes lanes) {
+    this.lanes = lanes;
+  }
+
+  public List<Call> calls() {
+    return List.of(
+        Call.of(OperatorGrpc.getAuditMethod(), new Audits(lanes)::answer).withoutTimeout(),
+        Call.of(OperatorGrpc.getPreviewMethod(), this::preview).withoutTimeout(),
+        Call.of(OperatorGrpc.getRelinkMethod(), this::relink),
+        Call.of(OperatorGrpc.getUndoMethod(), this::undo),
+        Call.of(OperatorGrpc.getListHoldsMethod(), _ -> lanes.run(OperatorCalls::holds)),
+        Call.of(OperatorGrpc.getTicketMethod(), _ -> lanes.run(OperatorCalls::ticket)),
+        order(OperatorGrpc.getPauseMethod(), pause -> new Order.Pause(pause.getReason())),
+        order(
+            OperatorGrpc.getResumeMethod(),
+            resume -> new Order.Resume(inRange(resume.getPause(), "pause"))),
+        order(
+            OperatorGrpc.getFinalizeUpgradeMethod(),
+            upgrade -> new Order.FinalizeUpgrade(upgrade.getClusterVersion())),
+        order(OperatorGrpc.getRebuildMethod(), _ -> new Order.Rebuild()),
+        order(OperatorGrpc.getForgetBackupsMethod(), _ -> new Order.ForgetBackups()),
+        order(
+            OperatorGrpc.getAddHoldMethod(),
+            hold ->
+                new Order.Hold(
+                    hold.getName(),
+                    hold.getLifetimeMs(),
+                    inRange(hold.getFrom(), "from"),
+                    hold.getShorten(),
+                    RequestFields.historyIn(hold.getHistory()))),
+        order(OperatorGrpc.getReleaseHoldMethod(), hold -> new Order.ReleaseHold(hold.getName())),
+        order(OperatorGrpc.getSetGraceMethod(), grace -> new Order.SetGrace(grace.getGraceMs())),
+        order(
+            OperatorGrpc.getSetSweepLimitMethod(),
+            limit -> new Order.SetSweepLimit(sweepLimit(limit))),
+        order(
+            OperatorGrpc.getApproveSweepMethod(),
+            approval -> new Order.Approve(approval.getSweep())),
+        order(OperatorGrpc.getDrainMethod(), drain -> new Order.Drain(drain.getNode())));
+  }
+
+  private <Q extends Message> Call order(
+      MethodDescriptor<Q, Done> method, Function<Q, Order> translation) {
+    return Call.of(
+        method,
+        request -> {
+          if (request.getSerializedSize() > MAX_ORDER_BYTES) {
+            throw Rejection.tooLarge("an order may have at most " + MAX_ORDER_BYTES + " bytes");
+          }
+          Order order = translation.apply(request);
+          Optional<Order.Ticket> ticket = ticketOf(request);
+          return lanes.run(
+              database -> Done.newBuilder().setTid(database.order(ticket, order)).build());
+        });
+  }
+
+  private static TicketReply ticket(Database database) {
+    Order.Ticket ticket = database.newTicket();
+    return TicketReply.newBuilder()
+        .setTicket("%016x%016x".formatted(ticket.position(), ticket.nonce()))
+        .build();
+  }
+
+  private static Optional<Order.Ticket> ticketOf(Message order) {
+    String text = (String) order.getField(order.getDescriptorForType().findFieldByName("ticket"));
+    if (text.isEmpty()) {
+      return Optional.empty();
+    }
+    if (!text.matches("[0-9a-f]{32}")) {
+      throw Rejection.invalid("this is no ticket; get one from /v1/ticket");
+    }
+    return Optional.of(
+        new Order.Ticket(
+            HexFormat.fromHexDigitsToLong(text, 0, 16),
+            HexFormat.fromHexDigitsToLong(text, 16, 32)));
+  }
+
+  private static ListHoldsReply holds(Database database) {
+    return ListHoldsReply.newBuilder()
+        .addAllHolds(StatusReplies.of(database.status()).getHoldsList())
+        .build();
+  }
+
+  private CompletableFuture<PreviewReply> preview(PreviewRequest request) {
+    long since = Math.min(inRange(request.getSince(), "since"), Long.MAX_VALUE - 1);
+    if (Integer.toUnsignedLong(request.getCandidates()) > MAX_CANDIDATES) {
+      throw Rejection.tooLarge("a preview examines at most " + MAX_CANDIDATES + " candidates");
+    }
+    int candidates = request.getCandidates() == 0 ? MAX_CANDIDATES : request.getCandidates();
+    long lastMs = inRange(request.getLastMs(), "lastMs");
+    if (Integer.toUnsignedLong(request.getCommits()) > ExplainCalls.MOST_COMMITS) {
+      throw Rejection.tooLarge("a page has at most " + ExplainCalls.MOST_COMMITS + " commits");
+    }
+    int commits = request.getCommits() == 0 ? ExplainCalls.MOST_COMMITS : request.getCommits();
+    ExplainCalls.Cursor after = Previews.cursorOf(request.getPage());
+    return lanes.run(
+        database -> {
+          long from = lastMs == 0 ? since : Math.max(since, database.positionAgo(lastMs));
+          return Previews.preview(
+              database, new ExplainCalls.Selection(from, candidates, commits, after));
+        });
+  }
+
+  private CompletableFuture<CommitReply> relink(RelinkRequest request) {
+    if (request.getMoreCount() >= Api.MAX_RELINKED) {
+      throw Rejection.tooLarge("a relink takes at most " + Api.MAX_RELINKED + " objects");
+    }
+    long parent = inRange(request.getUnder(), "under");
+    long[] ids =
+        LongStream.concat(
+                LongStream.of(request.getId()),
+                request.getMoreList().stream().mapToLong(RelinkRequest.More::getId))
+            .map(id -> inRange(id, "id"))
+            .distinct()
+            .toArray();
+    if (Longs.contains(ids, parent)) {
+      throw Rejection.invalid("a reference to itself cannot keep object " + parent);
+    }
+    List<CopyMark> onlyCopies =
+        Stream.concat(
+                request.hasOnlyCopyOf() ? Stream.of(request.getOnlyCopyOf()) : Stream.empty(),
+                request.getMoreList().stream()
+                    .filter(RelinkRequest.More::hasOnlyCopyOf)
+                    .map(RelinkRequest.More::getOnlyCopyOf))
+            .map(original -> new CopyMark(inRange(original, "onlyCopyOf")))
+            .toList();
+    Optional<Order.Ticket> ticket = ticketOf(request);
+    return rescue(
+        database ->
+            TransactionCalls.committed(
+                database,
+                () ->
+                    new Rescues(database)
+                        .relink(
+                            ticket,
+                            ids,
+                            parent,
+                            read ->
+                                onlyCopies.forEach(mark -> requireNoCopy(database, read, mark)))));
+  }
+
+  private CompletableFuture<UndoReply> undo(UndoRequest request) {
+    long tid = inRange(request.getTid(), "tid");
+    Optional<Order.Ticket> ticket = ticketOf(request);
+    return rescue(
+        database -> {
+          Api.Undone undone = new Rescues(database).undo(ticket, tid, request.getLinksOnly());
+          return UndoReply.newBuilder()
+              .setTid(undone.tid())
+              .addAllWritten(Longs.asList(undone.written()))
+              .addAllReclaimed(Longs.asList(undone.reclaimed()))
+              .build();
+        });
+  }
+
+  private <R> CompletableFuture<R> rescue(Function<Database, R> work) {
+    return rescueMemory.reserve(Api.MAX_READ_BYTES, () -> lanes.run(work));
+  }
+
+  private static void requireNoCopy(Database database, StoreCalls.Stored parent, CopyMark mark) {
+    OptionalLong copy =
+        mark.findAmong(
+            parent.refs(),
+            ids ->
+                database.versions(ids, 0).objects().stream()
+                    .allMatch(object -> object.state() == StoreCalls.State.ABSENT));
+    if (copy.isPresent()) {
+      throw new Refusal(
+          Refusal.Code.INVALID,
+          "%d already refers to another copy, %d".formatted(parent.id(), copy.getAsLong()),
+          copy.getAsLong());
+    }
+  }
+
+  /** The ledger refuses an invalid limit, and says which forms there are. */
+  private static SweepLimit sweepLimit(SetSweepLimitRequest request) {
+    if (request.getText().isEmpty()) {
+      return SweepLimit.ofObjects(request.getObjects());
+    }
+    return SweepLimit.parse(request.getText())
+        .filter(_ -> request.getObjects() == 0)
+        .orElse(SweepLimit.ofObjects(0));
+  }
+}
