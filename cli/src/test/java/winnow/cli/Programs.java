@@ -7,11 +7,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 
 /** Runs programs as separate processes. */
-final class Programs {
-  static final Path CHECKOUT = Path.of("..").toAbsolutePath().normalize();
+public final class Programs {
+  public static final Path CHECKOUT = Path.of("..").toAbsolutePath().normalize();
 
-  record Result(int exit, String output) {
-    String succeeded() {
+  public record Result(int exit, String output) {
+    public String succeeded() {
       assertThat(exit).as(output).isZero();
       return output;
     }
@@ -19,7 +19,8 @@ final class Programs {
 
   private Programs() {}
 
-  static Result run(Path folder, String... command) throws IOException, InterruptedException {
+  public static Result run(Path folder, String... command)
+      throws IOException, InterruptedException {
     Process process =
         new ProcessBuilder(command).directory(folder.toFile()).redirectErrorStream(true).start();
     String output = process.inputReader().readAllAsString();
@@ -27,7 +28,7 @@ final class Programs {
   }
 
   /** In an empty network namespace, whose end also ends all that the command has started. */
-  static Result runInOwnNetwork(Path folder, String... command)
+  public static Result runInOwnNetwork(Path folder, String... command)
       throws IOException, InterruptedException {
     String isolated = "exec unshare --map-root-user --net --pid --fork --kill-child ";
     SharedCluster.needs(

@@ -28,9 +28,9 @@ import winnow.testkit.TestCluster;
 import winnow.testkit.Time;
 
 /** One cluster of real processes for the tests of the public interface. Each leaves it healthy. */
-final class SharedCluster implements AutoCloseable {
+public final class SharedCluster implements AutoCloseable {
   /** Hands the cluster to test classes' constructors, and stops it after the last of them. */
-  static final class Resolver implements ParameterResolver {
+  public static final class Resolver implements ParameterResolver {
     @Override
     public boolean supportsParameter(ParameterContext parameter, ExtensionContext context) {
       return parameter.getParameter().getType() == SharedCluster.class;
@@ -45,24 +45,24 @@ final class SharedCluster implements AutoCloseable {
     }
   }
 
-  record Output(int exitCode, String out, String err) {}
+  public record Output(int exitCode, String out, String err) {}
 
-  final TestCluster nodes =
+  public final TestCluster nodes =
       TestCluster.throwaway(
           Path.of(System.getProperty("java.io.tmpdir")),
           new LocalCluster.Options().port(0).partitions(4).stores(4));
-  final ClusterFile file = nodes.local().file();
-  final WinnowClient client = nodes.client();
+  public final ClusterFile file = nodes.local().file();
+  public final WinnowClient client = nodes.client();
 
   /** Outside CI, a test that needs something which this machine lacks is skipped. */
-  static void needs(boolean present, String what) {
+  public static void needs(boolean present, String what) {
     if (System.getenv("CI") != null) {
       assertThat(present).as("CI has %s", what).isTrue();
     }
     assumeTrue(present, "needs " + what);
   }
 
-  static Optional<Path> onPath(String program) {
+  public static Optional<Path> onPath(String program) {
     return Splitter.on(':')
         .splitToStream(System.getenv("PATH"))
         .map(folder -> Path.of(folder, program))
@@ -71,12 +71,12 @@ final class SharedCluster implements AutoCloseable {
   }
 
   /** Runs a command with --dir. */
-  Output winnow(Object... words) {
+  public Output winnow(Object... words) {
     return command(
         Stream.concat(Stream.of(words), Stream.of("--dir", nodes.local().dir())).toArray());
   }
 
-  static Output command(Object... words) {
+  public static Output command(Object... words) {
     StringWriter out = new StringWriter();
     StringWriter err = new StringWriter();
     int exitCode =
@@ -88,7 +88,7 @@ final class SharedCluster implements AutoCloseable {
   }
 
   /** Makes one JSON call with the operator's token, and returns the reply or the error. */
-  String post(String call, String json) {
+  public String post(String call, String json) {
     HttpRequest request =
         HttpRequest.newBuilder(URI.create(file.gateways().getFirst() + "/v1/" + call))
             .header("Authorization", "Bearer " + file.token())
@@ -100,7 +100,7 @@ final class SharedCluster implements AutoCloseable {
   }
 
   /** Links a folder with one document of 5 bytes under the root, and returns the folder. */
-  long publish() {
+  public long publish() {
     return client
         .transact(
             transaction -> {
@@ -112,11 +112,11 @@ final class SharedCluster implements AutoCloseable {
         .value();
   }
 
-  long detach(long folder) {
+  public long detach(long folder) {
     return client.update(transaction -> transaction.unlink(0, folder));
   }
 
-  static void await(String what, BooleanSupplier condition) {
+  public static void await(String what, BooleanSupplier condition) {
     Time.await(Duration.ofMinutes(2), () -> "still waiting until " + what, condition);
   }
 

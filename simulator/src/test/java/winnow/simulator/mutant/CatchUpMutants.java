@@ -9,7 +9,7 @@ import winnow.simulator.mutant.ToldMutants.Told;
 /** The rules by which a store that is behind the log catches up in place. */
 final class CatchUpMutants {
   private static final String FILLER = "store/bulk/ReplicaBackfill";
-  private static final String LONG_ABSENCE = "LongAbsenceStoriesTest";
+  private static final String LONG_ABSENCE = "failure.LongAbsenceStoriesTest";
   private static final String SALVAGE = "salvageReadsItAsItWasUntilItHasCaughtUp";
 
   static final List<Told> TOLD =
@@ -54,6 +54,6 @@ final class CatchUpMutants {
   private CatchUpMutants() {}
 
   private static Told told(String rule, Mutant.Edit edit, String story, String symptom) {
-    return new Told(new Mutant(rule, edit), "RebootStoriesTest", story, symptom);
+    return new Told(new Mutant(rule, edit), "failure.RebootStoriesTest", story, symptom);
   }
 }

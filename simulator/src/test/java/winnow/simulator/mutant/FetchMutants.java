@@ -9,7 +9,7 @@ import winnow.simulator.mutant.ToldMutants.Told;
 /** The rules of reads that do not ask the leader. */
 final class FetchMutants {
   private static final String FETCHES = "gateway/read/Fetches";
-  private static final String STORIES = "FetchStoriesTest";
+  private static final String STORIES = "api.FetchStoriesTest";
 
   static final List<Told> TOLD =
       List.of(

@@ -27,8 +27,8 @@ final class JudgeMutants {
   private static final String MARKS = "collector/index/Marks";
   private static final String REVIEW = "collector/limit/QuestionReview";
   private static final String ANCHOR = "collector/search/Anchor";
-  private static final String STORIES = "JudgeStoriesTest";
-  private static final String QUESTIONS = "SweepQuestionStoriesTest";
+  private static final String STORIES = "judge.JudgeStoriesTest";
+  private static final String QUESTIONS = "judge.SweepQuestionStoriesTest";
 
   static final List<Mutant> SEEDED =
       List.of(
@@ -171,7 +171,7 @@ final class JudgeMutants {
               new Mutant(
                   "created_later",
                   swap(READING, "row.rank().major() <= view.lens().asOf() &&", "")),
-              "ChainStoriesTest",
+              "sweep.ChainStoriesTest",
               "linksThatAreAppendedAfterTheCutAreNotItsOrphans",
               "WRONG_VERDICT"),
           new Told(
@@ -203,7 +203,7 @@ final class JudgeMutants {
               new Mutant(
                   "late_lines",
                   never(SUSPECT_APPLIER, "!marks.of(row).isSetBy(reranks.horizon())")),
-              "RankStoriesTest",
+              "sweep.RankStoriesTest",
               "aSweepsLineThatComesAfterARelinkIsIgnored",
               "support of lower rank"),
           new Told(
@@ -214,7 +214,7 @@ final class JudgeMutants {
               "COVERAGE"),
           new Told(
               new Mutant("judge_is_no_witness", swap(LARGE, "base.copies().asked()", "List.of()")),
-              "WrongIndexStoriesTest",
+              "index.WrongIndexStoriesTest",
               "norCanOneThatOnlyTheJudgeRead",
               "RECLAIMED_IN_WINDOW"),
           new Told(
@@ -313,13 +313,13 @@ final class JudgeMutants {
               new Mutant(
                   "link_into_old_ring",
                   swap(SUSPECT_APPLIER, ": row.hints().withoutSupport();", ": row.hints();")),
-              "RankStoriesTest",
+              "sweep.RankStoriesTest",
               "aRingOfGarbageThatIsLinkedDuringABuildCanStillGo",
               "WRONG_VERDICT"),
           new Told(
               new Mutant(
                   "prepared_group_stays", never("collector/sweep/LargeGroups", "isPrepared(id)")),
-              "EarlySweepStoriesTest",
+              "space.EarlySweepStoriesTest",
               "aUseThatReachesAllOfItHasItPreparedAgainForTheLaterWindow",
               "after the window"));
 
@@ -336,6 +336,8 @@ final class JudgeMutants {
 
   /** As with a seed, any failure counts, since the real code passes the same histories. */
   private static List<Told> byHistories(List<Mutant> mutants, String kind) {
-    return mutants.stream().map(it -> new Told(it, "JudgeHistoriesTest", kind, "history")).toList();
+    return mutants.stream()
+        .map(it -> new Told(it, "judge.JudgeHistoriesTest", kind, "history"))
+        .toList();
   }
 }

@@ -9,7 +9,7 @@ import winnow.simulator.mutant.ToldMutants.Told;
 
 /** The rules of a commit's edits. */
 final class ListEditMutants {
-  private static final String STORIES = "ListEditStoriesTest";
+  private static final String STORIES = "api.ListEditStoriesTest";
 
   private static final String DROPPED_FIRST =
       "anAddOfWhatWasThereIsValidatedAgainIfThatIsDroppedFirst";
@@ -48,12 +48,12 @@ final class ListEditMutants {
           new Told(
               new Mutant(
                   "edits_while_a_list_is_fetched", never(UNKNOWN, "edit.tid() > found.version()")),
-              "RebootStoriesTest",
+              "failure.RebootStoriesTest",
               "listsThatAreEditedBeforeANewCopyHasThemAreWholeInTheEnd",
               "WRONG_ANSWER"),
           new Told(
               new Mutant("guessed_old_lists", drop(UNKNOWN, "mendOld(filling, peers, ids);")),
-              "RebootStoriesTest",
+              "failure.RebootStoriesTest",
               "listsThatAreEditedWhileItCatchesUpHaveTheEditsThatItMissed",
               "WRONG_ANSWER"),
           new Told(

@@ -10,7 +10,7 @@ import winnow.simulator.mutant.ToldMutants.Told;
 final class OneTripMutants {
   private static final String EARLY = "gateway/read/EarlyRead";
   private static final String POLL = "gateway/TermPoll";
-  private static final String STORIES = "OneTripStoriesTest";
+  private static final String STORIES = "api.OneTripStoriesTest";
 
   static final List<Told> TOLD =
       List.of(

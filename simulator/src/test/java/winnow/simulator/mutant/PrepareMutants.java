@@ -17,7 +17,7 @@ final class PrepareMutants {
   private static final String OUTCOMES = "ledger/leader/commit/PreparedOutcomes";
   private static final String RECORDS = "ledger/state/PreparedRecords";
   private static final String PURPOSE = "gateway/commit/Purpose";
-  private static final String STORIES = "PrepareStoriesTest";
+  private static final String STORIES = "api.PrepareStoriesTest";
 
   static final List<Mutant> SEEDED =
       List.of(
@@ -65,14 +65,14 @@ final class PrepareMutants {
               new Mutant(
                   "prepared_after_seal",
                   never(ADMISSION, "sweeps.awaitSealChange(prepare.kept())")),
-              "SealStoriesTest",
+              "sweep.SealStoriesTest",
               "aTransactionThatChecksASealedObjectWaitsToBePrepared",
               "the wait of a prepare"),
           new Told(
               new Mutant(
                   "prepared_unlinks_kept",
                   drop(PURPOSE, "kept.addElements(kept.size(), write.undo().middle());")),
-              "SealStoriesTest",
+              "sweep.SealStoriesTest",
               "whatAPreparedTransactionUnlinksIsSparedBeforeTheSeal",
               "the sealed objects"),
           new Told(
@@ -129,7 +129,7 @@ final class PrepareMutants {
               new Mutant(
                   "prepared_place_saved",
                   drop(ATTEMPT, "room.savePlace(proposal.commit().request(), own);")),
-              "LockWaitStoriesTest",
+              "api.LockWaitStoriesTest",
               "aRequestThatIsTooLargeToWaitKeepsItsPlaceWhileItIsRepeated",
               "the late checker"),
           new Told(
@@ -138,14 +138,14 @@ final class PrepareMutants {
                   drop(
                       "ledger/state/LedgerTable",
                       "state.staged().save(state.clockMs(), rows::add);")),
-              "PartStoriesTest",
+              "api.PartStoriesTest",
               "partsReferToEachOtherAndOutliveLogCutsStateCopiesAndRestarts",
               "was not staged"),
           new Told(
               new Mutant(
                   "staged_lease_ends",
                   drop("ledger/leader/Leader", "staging.expire(state.clockMs());")),
-              "PartStoriesTest",
+              "api.PartStoriesTest",
               "abandonedPartsAreAbortedWithTheirLeaseAndErasedAlsoAfterARestart",
               "staged long past its lease"),
           new Told(

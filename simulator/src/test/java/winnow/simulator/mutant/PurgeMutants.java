@@ -21,7 +21,7 @@ final class PurgeMutants {
                   "survivors_by_relays",
                   swap(
                       "collector/purge/SurvivorRelay", "shares.size() <= mostDirectCalls", "true")),
-              "IndexPurgeStoriesTest",
+              "sweep.IndexPurgeStoriesTest",
               "partitionsDoNotAllAskEachOtherAboutSurvivors",
               "questions"),
           new Told(
@@ -30,7 +30,7 @@ final class PurgeMutants {
                   drop(
                       "collector/index/dead/Compaction",
                       "first = tryCompact(this::compactRange) ? -1 : first;")),
-              "IndexPurgeStoriesTest",
+              "sweep.IndexPurgeStoriesTest",
               "theIndexIsCompactedAsItsDeadRowsGo",
               "the most disk use"),
           told(
@@ -72,6 +72,6 @@ final class PurgeMutants {
   private PurgeMutants() {}
 
   private static Told told(String rule, Mutant.Edit edit, String story, String symptom) {
-    return new Told(new Mutant(rule, edit), "ParkedReleaseStoriesTest", story, symptom);
+    return new Told(new Mutant(rule, edit), "sweep.ParkedReleaseStoriesTest", story, symptom);
   }
 }

@@ -19,17 +19,17 @@ final class ToldMutants {
 
   private static final String FILLER = "store/bulk/ReplicaBackfill";
   private static final String REPLICA = "replica/partition/LocalReplica";
-  private static final String COPIES = "CopyStoriesTest";
-  private static final String PLANS = "PlanStoriesTest";
+  private static final String COPIES = "failure.CopyStoriesTest";
+  private static final String PLANS = "space.PlanStoriesTest";
   private static final String PLANNER = "store/freeing/FreeingPlanner";
   private static final String REFILL = "replica/partition/RebuildSession";
-  private static final String SLOW_COLLECTOR = "SlowCollectorStoriesTest";
-  private static final String REBUILD = "RebuildStoriesTest";
-  private static final String REPLAY = "WindowReplayStoriesTest";
-  private static final String WRONG_INDEX = "WrongIndexStoriesTest";
-  private static final String RANK_STORIES = "RankStoriesTest";
-  private static final String SPREAD_SWEEP = "SpreadSweepStoriesTest";
-  private static final String SPREAD_SEARCH = "SpreadSearchStoriesTest";
+  private static final String SLOW_COLLECTOR = "load.SlowCollectorStoriesTest";
+  private static final String REBUILD = "index.RebuildStoriesTest";
+  private static final String REPLAY = "index.WindowReplayStoriesTest";
+  private static final String WRONG_INDEX = "index.WrongIndexStoriesTest";
+  private static final String RANK_STORIES = "sweep.RankStoriesTest";
+  private static final String SPREAD_SWEEP = "sweep.SpreadSweepStoriesTest";
+  private static final String SPREAD_SEARCH = "sweep.SpreadSearchStoriesTest";
 
   static final List<Told> ALL =
       List.of(
@@ -45,7 +45,7 @@ final class ToldMutants {
           new Told(
               new Mutant(
                   "chain_gaps", never("collector/search/PartitionedWalk", "flood.mayHaveJumped()")),
-              "ChainStoriesTest",
+              "sweep.ChainStoriesTest",
               "aListThatIsHeldAtItsFarEndIsSettledAtTheFirstTry",
               "searches tried again"),
           new Told(
@@ -55,14 +55,14 @@ final class ToldMutants {
                       "collector/search/chain/ChainService",
                       "row.referrers().count() == 1 ? referrers",
                       "true ? new long[] {row.lead()}")),
-              "ChainStoriesTest",
+              "sweep.ChainStoriesTest",
               "onlyThePartAboveASecondHolderGoes",
               "searches tried again"),
           new Told(
               new Mutant(
                   "silent_set",
                   never(GATE, "loop.millis() - sweep.heardAtMs >= SweepStep.SILENCE_MS")),
-              "KillStoriesTest",
+              "failure.KillStoriesTest",
               "theCoordinator",
               "added by a kill"),
           new Told(
@@ -100,7 +100,7 @@ final class ToldMutants {
           new Told(
               new Mutant(
                   "disk_hurry", swap("replica/pacing/Pacer", "Math.max(hurry, ", "Math.max(0, ")),
-              "SlowStoreStoriesTest",
+              "load.SlowStoreStoriesTest",
               "aDiskThatIsMinutesLateIsNotRested",
               "rests while late"),
           new Told(
@@ -225,7 +225,7 @@ final class ToldMutants {
           new Told(
               new Mutant(
                   "audit_excuses", swap("audit/Verdicts", "wrong.and(unjudged)", "wrong.copy()")),
-              "AuditStoriesTest",
+              "index.AuditStoriesTest",
               "soIsAMarkOnAReachableObject",
               "findings"),
           new Told(
@@ -280,7 +280,7 @@ final class ToldMutants {
                       "collector/rebuild/HintSetter",
                       "row != null && isSupportedLeaf(row)",
                       "false")),
-              "LargeBuildStoriesTest",
+              "index.LargeBuildStoriesTest",
               "leavesCrowdNoFolderOutOfTheFloodOfSupports",
               "given a support"),
           new Told(
@@ -290,7 +290,7 @@ final class ToldMutants {
                       "collector/rebuild/IndexRebuild",
                       "long deadline = Long.MAX_VALUE;",
                       "long deadline = loop.millis() + patienceMs;")),
-              "LargeBuildStoriesTest",
+              "index.LargeBuildStoriesTest",
               "anAuditThatFirstFailsAfterTenMinutesIsTriedAgain",
               "builds begun"),
           new Told(
@@ -331,14 +331,14 @@ final class ToldMutants {
               new Mutant(
                   "backdated_ticket",
                   swap("gateway/OrderForwarder", "stalls.earliestSentMs()", "loop.millis()")),
-              "OrderStoriesTest",
+              "operator.OrderStoriesTest",
               "aHoldThatWaitedInAFrozenGatewayDoesNotUndoItsRelease",
               "holds that came back"),
           new Told(
               new Mutant(
                   "window_stops",
                   swap("ledger/leader/window/Timekeeper", "runs && ranAtLastTick", "true")),
-              "OutageStoriesTest",
+              "failure.OutageStoriesTest",
               "anUploadOutlivesAnOutageOfEveryGateway",
               "to contain exactly"),
           new Told(
@@ -348,7 +348,7 @@ final class ToldMutants {
                       VISIT,
                       "replica.awaitSaved(); segments.awaitOffloaded();",
                       "segments.awaitOffloaded();")),
-              "PunchStoriesTest",
+              "space.PunchStoriesTest",
               "bodiesThatWereMovedSurviveACrashAtThePunchOfTheirOldPlace",
               "damaged reads"),
           new Told(
@@ -412,30 +412,30 @@ final class ToldMutants {
               "repairs"),
           new Told(
               new Mutant("seal_unlinks", never(SWEEPS, "anySealed(write.undo().middle())")),
-              "SealStoriesTest",
+              "sweep.SealStoriesTest",
               "aCommitThatUnlinksASealedObjectWaits",
               "the wait of an unlink"),
           new Told(
               new Mutant(
                   "drain_mark", drop("replica/DrainMark", "set = !disk.list(FOLDER).isEmpty();")),
-              "OrderStoriesTest",
+              "operator.OrderStoriesTest",
               "aDrainedStoreIsNotFilledAgainUntilItsFolderIsEmptied",
               "copies on the drained store"),
           new Told(
               new Mutant(
                   "newest_evidence", never(GATE, "execute.evidenceAt() != set.newestRecord()")),
-              "SealStoriesTest",
+              "sweep.SealStoriesTest",
               "aLateExecuteDeletesNothingUnderALaterSeal",
               "reachable"),
           new Told(
               new Mutant(
                   "confirmed_leader", drop("ledger/leader/ReadAnswers", "leadership.confirm();")),
-              "CommitPathStoriesTest",
+              "api.CommitPathStoriesTest",
               "aDeposedLeaderThatIsUnawareGivesReadersNoPosition",
               "to raise a throwable"),
           new Told(
               new Mutant("stale_seal", never(GATE, "after != sweep.set.newestRecord()")),
-              "SealStoriesTest",
+              "sweep.SealStoriesTest",
               "aLateRepeatOfASealHoldsUpNoCommit",
               "the wait of a re-link"),
           new Told(
@@ -500,46 +500,46 @@ final class ToldMutants {
               new Mutant(
                   "export_ends_in_its_window",
                   swap("transfer/Pass", ".oldestSnapshot() <= tid", "!= null")),
-              "ExportStoriesTest",
+              "operator.ExportStoriesTest",
               "spaceComesBackMeanwhileAndTheExportIsOneMomentThoughEveryStoreRestarts",
               "in the export"),
           new Told(
               new Mutant("export_takes_a_hold", drop("transfer/Passes", "hold.take();")),
-              "ExportStoriesTest",
+              "operator.ExportStoriesTest",
               "ifEveryPassOutlastsTheWindowTheLastIsHeldAndTheStatusNamesIt",
               "the export has ended"),
           new Told(
               new Mutant(
                   "evacuate_only_the_newest",
                   swap("store/freeing/Evacuation", "&& isStillTheNewest(header)", "")),
-              "ChurnStoriesTest",
+              "space.ChurnStoriesTest",
               "thoseRewrittenDuringAnyOfSeveralReadsKeepTheirNewVersions",
               "WRONG_ANSWER"),
           new Told(
               new Mutant(
                   "evacuate_no_member",
                   swap("store/freeing/Evacuation", "set.condemned().contains(id)", "false")),
-              "ChurnStoriesTest",
+              "space.ChurnStoriesTest",
               "oneThatAPlanHasFoundStaysWhereItIsAndIsErasedOnTime",
               "live bytes"),
           new Told(
               new Mutant(
                   "fsync_after_punch", swap("store/freeing/Wipe", "files.file(file).sync()", "{}")),
-              "PunchStoriesTest",
+              "space.PunchStoriesTest",
               "spaceThatHasComeBackStaysSoAfterAPowerCut",
               "bytes on disk"),
           new Told(
               new Mutant(
                   "reclaimed_stays_reclaimed",
                   swap(RECENT, "wasReclaimed(id) ? appended", "wasReclaimed(id) ? end")),
-              "ReadStoriesTest",
+              "api.ReadStoriesTest",
               "anObjectThatReadAsReclaimedStaysSoWhileTheLeaderLags",
               "shows as PRESENT"),
           new Told(
               new Mutant(
                   "many_stay_reclaimed",
                   swap("gateway/NewestPosition", "end.appended()", "end.newest().position()")),
-              "ReadStoriesTest",
+              "api.ReadStoriesTest",
               "manyObjectsThatReadAsReclaimedStaySoWhileTheLeaderLags",
               "shows as PRESENT"));
 

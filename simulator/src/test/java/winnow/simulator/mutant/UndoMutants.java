@@ -86,6 +86,6 @@ final class UndoMutants {
   private UndoMutants() {}
 
   private static Told told(String rule, Mutant.Edit edit, String story, String symptom) {
-    return new Told(new Mutant(rule, edit), "UndoStoriesTest", story, symptom);
+    return new Told(new Mutant(rule, edit), "judge.UndoStoriesTest", story, symptom);
   }
 }

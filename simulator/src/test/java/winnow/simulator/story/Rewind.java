@@ -12,7 +12,7 @@ import winnow.simulator.cluster.Node;
  * Takes a story's ledger back to a copy of its disks. The oracle knows only one history, so from
  * then on the story calls a gateway directly, and judges the answers itself.
  */
-final class Rewind {
+public final class Rewind {
   private static final long DAY_MS = 86_400_000;
   private static final long RETRY_MS = 20;
 
@@ -20,20 +20,20 @@ final class Rewind {
   private final List<Node> members;
   private List<Runnable> restores = List.of();
 
-  Rewind(Story story) {
+  public Rewind(Story story) {
     this.story = story;
     members = story.fleet.nodes(Role.LEDGER);
   }
 
   /** The members' clocks are wrong for a moment, after which TIDs rise by one for each record. */
-  void putTidsADayAhead() {
+  public void putTidsADayAhead() {
     members.forEach(member -> member.machine().jumpClock(DAY_MS));
     story.world.runFor(500);
     members.forEach(member -> member.machine().jumpClock(-DAY_MS));
   }
 
   /** Stops these stores first, so that they will not be ahead of the copy. */
-  void copyLedger(String... storesToStop) {
+  public void copyLedger(String... storesToStop) {
     story.world.runFor(2_000);
     List.of(storesToStop).forEach(store -> story.fleet.node(store).machine().kill());
     story.world.runFor(200);
@@ -41,23 +41,23 @@ final class Rewind {
   }
 
   /** Leaves the members stopped, with the disks that were copied. */
-  void loseLedger() {
+  public void loseLedger() {
     story.fleet.dismissOracle();
     restores.forEach(Runnable::run);
     story.fleet.quorum().loseWhatNoMemberHolds();
   }
 
-  void startEveryNode() {
+  public void startEveryNode() {
     story.fleet.nodes().forEach(Node::start);
   }
 
-  void forceRecovery() {
+  public void forceRecovery() {
     story.fleet.quorum().force(story.oracle.position() + 1_000_000);
     startEveryNode();
   }
 
   /** Repeats the call while it is unavailable, as every client does. */
-  <T> Promise<T> begin(Function<Database, T> call) {
+  public <T> Promise<T> begin(Function<Database, T> call) {
     Database gateway = gateway();
     Promise<T> answer = new Promise<>();
     gateway
@@ -73,12 +73,12 @@ final class Rewind {
     return answer;
   }
 
-  <T> T finish(Promise<T> answer) {
+  public <T> T finish(Promise<T> answer) {
     story.world.runUntil(answer::isDone);
     return answer.await();
   }
 
-  <T> T ask(Function<Database, T> call) {
+  public <T> T ask(Function<Database, T> call) {
     return finish(begin(call));
   }
 

@@ -32,12 +32,12 @@ import winnow.world.Wires;
  * in the simulator, so the collector's batches are small, and a stage is made slow by delaying one
  * of its messages. The oracle walks the whole graph for each record, and cannot follow so many.
  */
-final class SteadyLoad {
+public final class SteadyLoad {
   private static final int EDITORS = 15;
   private static final int FOLDER_OBJECTS = 10;
 
   /** Each leaves the stage able to follow about a third of the editors' commits. */
-  enum Bottleneck implements ToLongFunction<Wires.Message> {
+  public enum Bottleneck implements ToLongFunction<Wires.Message> {
     JUDGE,
     SWEEPS,
     RELEASES;
@@ -61,7 +61,7 @@ final class SteadyLoad {
     }
   }
 
-  final Story story =
+  public final Story story =
       new Story(1, new Layout(3, 0, 3, 3, 2, Story.PARTITIONS, Story.GRACE_MS, smallBatches()));
 
   private final Database gateway = story.fleet.nodes(Role.GATEWAY).getFirst().lanes().getFirst();
@@ -72,23 +72,23 @@ final class SteadyLoad {
   private long pauseMs = 250;
   private boolean stopped;
 
-  SteadyLoad() {
+  public SteadyLoad() {
     story.fleet.dismissOracle();
   }
 
-  void start() {
+  public void start() {
     for (int editor = 0; editor < EDITORS; editor++) {
       long home = newHome();
       gateway.loop().spawn(() -> edit(home));
     }
   }
 
-  void setPauseMs(long pauseMs) {
+  public void setPauseMs(long pauseMs) {
     this.pauseMs = pauseMs;
   }
 
   /** Commits an empty object under the root. */
-  long newHome() {
+  public long newHome() {
     long home = story.newId();
     homes.add(home);
     commit(List.of(put(Ids.ROOT, homes.toLongArray()), put(home)));
@@ -96,39 +96,39 @@ final class SteadyLoad {
   }
 
   /** Commits a home with a new tree of so many objects. */
-  long newHomeOf(int objects, int fanOut) {
+  public long newHomeOf(int objects, int fanOut) {
     long home = newHome();
     commit(tree(home, objects, fanOut));
     return home;
   }
 
-  long empty(long home) {
+  public long empty(long home) {
     return commit(List.of(put(home)));
   }
 
-  Api.Put put(long id, long... refs) {
+  public Api.Put put(long id, long... refs) {
     return new Api.Put(id, versions.getOrDefault(id, 0L), refs, new byte[16]);
   }
 
-  Api.Transaction transaction(List<Api.Put> puts) {
+  public Api.Transaction transaction(List<Api.Put> puts) {
     return new Api.Transaction("load-" + ++requests, puts, List.of());
   }
 
   /** Repeats the call until it is answered. */
-  <T> T ask(Function<Database, T> call) {
+  public <T> T ask(Function<Database, T> call) {
     return story.world.call(gateway.loop(), () -> insist(call));
   }
 
-  Status status() {
+  public Status status() {
     return ask(Database::status);
   }
 
-  void order(Order order) {
+  public void order(Order order) {
     ask(database -> database.order(Optional.of(database.newTicket()), order));
   }
 
   /** Lets time pass, and returns the reclaim lag of each second. */
-  LongSummaryStatistics lagsOver(int seconds) {
+  public LongSummaryStatistics lagsOver(int seconds) {
     LongSummaryStatistics lags = new LongSummaryStatistics();
     for (int second = 0; second < seconds; second++) {
       story.world.runFor(1_000);
@@ -138,7 +138,7 @@ final class SteadyLoad {
   }
 
   /** Checks that exactly the garbage goes. */
-  void stopAndSettle() {
+  public void stopAndSettle() {
     stopped = true;
     story.world.wires().heal();
     story.world.runFor(8_000);

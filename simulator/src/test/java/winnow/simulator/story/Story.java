@@ -34,30 +34,30 @@ import winnow.simulator.workload.Draft;
 import winnow.world.World;
 
 /** A cluster and one client, for scripted histories. The oracle judges all that happens. */
-final class Story {
-  static final long ROOT = Ids.ROOT;
-  static final long GRACE_MS = 2_000;
-  static final int PARTITIONS = 4;
+public final class Story {
+  public static final long ROOT = Ids.ROOT;
+  public static final long GRACE_MS = 2_000;
+  public static final int PARTITIONS = 4;
 
-  final World world;
-  final Fleet fleet;
-  final Client client;
-  final Oracle oracle;
-  final Rest rest;
+  public final World world;
+  public final Fleet fleet;
+  public final Client client;
+  public final Oracle oracle;
+  public final Rest rest;
   private long firstId;
   private final int[] taken;
   private int objects;
   private int requests;
 
-  Story(long seed, int stores, int collectors) {
+  public Story(long seed, int stores, int collectors) {
     this(seed, layout(stores, collectors));
   }
 
-  Story() {
+  public Story() {
     this(1, 3, 3);
   }
 
-  Story(long seed, Layout layout) {
+  public Story(long seed, Layout layout) {
     this(seed, layout, true);
   }
 
@@ -79,7 +79,7 @@ final class Story {
   }
 
   /** It takes ids only when it needs one, since a database that has given any refuses an import. */
-  static Story beforeAnImport() {
+  public static Story beforeAnImport() {
     return new Story(1, layout(3, 3), false);
   }
 
@@ -92,7 +92,7 @@ final class Story {
   }
 
   /** Each is in another block than the one before, and so usually in another partition. */
-  long newId() {
+  public long newId() {
     if (firstId == 0) {
       takeIds();
     }
@@ -100,19 +100,19 @@ final class Story {
     return firstId + ((long) block << Ids.BLOCK_BITS) + taken[block]++;
   }
 
-  long[] newIds(int count) {
+  public long[] newIds(int count) {
     return LongStream.generate(this::newId).limit(count).toArray();
   }
 
   /** Commits a new object under a parent. */
-  long child(long parent) {
+  public long child(long parent) {
     long id = newId();
     commit(draft -> draft.create(id).link(parent, id));
     return id;
   }
 
   /** Commits a new folder of documents under the root. The folder comes first in the result. */
-  long[] folder(int documents, int bodyBytes) {
+  public long[] folder(int documents, int bodyBytes) {
     long[] ids = newIds(1 + documents);
     commit(
         bodyBytes,
@@ -124,7 +124,7 @@ final class Story {
   }
 
   /** Commits a new tree under the root. Its top comes first in the result. */
-  long[] treeWithParentPointers(int size, int fanOut) {
+  public long[] treeWithParentPointers(int size, int fanOut) {
     long[] ids = newIds(size);
     commit(
         draft -> {
@@ -136,35 +136,35 @@ final class Story {
     return ids;
   }
 
-  long link(long from, long to) {
+  public long link(long from, long to) {
     return commit(draft -> draft.link(from, to));
   }
 
-  long unlink(long from, long to) {
+  public long unlink(long from, long to) {
     return commit(draft -> draft.unlink(from, to));
   }
 
-  long commit(Consumer<Draft> edit) {
+  public long commit(Consumer<Draft> edit) {
     return commit(16, edit);
   }
 
-  long commit(int bodyBytes, Consumer<Draft> edit) {
+  public long commit(int bodyBytes, Consumer<Draft> edit) {
     Api.Transaction transaction = transaction(bodyBytes, edit);
     return ask(() -> client.commit(transaction));
   }
 
-  Api.Transaction transaction(int bodyBytes, Consumer<Draft> edit) {
+  public Api.Transaction transaction(int bodyBytes, Consumer<Draft> edit) {
     Draft draft = new Draft(oracle.graph());
     edit.accept(draft);
     return draft.finish("request-" + ++requests, () -> body(bodyBytes));
   }
 
   /** Sends a commit without repeating it. */
-  long tryOnce(Api.Transaction transaction) {
+  public long tryOnce(Api.Transaction transaction) {
     return rest.within("an answer", () -> client.commit(transaction));
   }
 
-  void order(Order order) {
+  public void order(Order order) {
     ask(
         () -> {
           client.order(order);
@@ -173,29 +173,29 @@ final class Story {
   }
 
   /** Asks the ledger's leader from outside the cluster, unjudged. */
-  <R> R forge(Request<R> request) {
+  public <R> R forge(Request<R> request) {
     return forge(fleet.quorum().leader().orElseThrow(), request);
   }
 
-  <R> R forge(String node, Request<R> request) {
+  public <R> R forge(String node, Request<R> request) {
     Host host = world.host("forger");
     Loop loop = host.newLoop("forger");
     return world.call(loop, () -> host.network(loop).call(node, request, 1_000).await());
   }
 
   /** Like {@link #forge}, without waiting for the answer. */
-  void send(String node, Request<?> request) {
+  public void send(String node, Request<?> request) {
     Host host = world.host("forger");
     Loop loop = host.newLoop("forger");
     loop.execute(() -> host.network(loop).call(node, request, 1_000));
   }
 
-  Status status() {
+  public Status status() {
     return ask(client::status);
   }
 
   /** The ids that read as present now. */
-  List<Long> present(long... ids) {
+  public List<Long> present(long... ids) {
     return ask(() -> client.read(ids, 0)).objects().stream()
         .filter(object -> object.state() == StoreCalls.State.PRESENT)
         .map(StoreCalls.Stored::id)
@@ -203,14 +203,14 @@ final class Story {
   }
 
   /** Runs until the log has a record that matches. */
-  void runUntil(Predicate<LogRecord> wanted) {
+  public void runUntil(Predicate<LogRecord> wanted) {
     boolean[] seen = {false};
     oracle.watch(entry -> seen[0] |= wanted.test(entry.record()));
     world.runUntil(() -> seen[0]);
   }
 
   /** The marker of each attempt to build the index from now on. */
-  List<Long> watchBuildAttempts() {
+  public List<Long> watchBuildAttempts() {
     List<Long> attempts = new ArrayList<>();
     oracle.watch(
         entry -> {
@@ -222,7 +222,7 @@ final class Story {
   }
 
   /** The ranks and supports that verdicts give from now on. */
-  List<CollectorRecord.Lowered> watchVerdictLines() {
+  public List<CollectorRecord.Lowered> watchVerdictLines() {
     List<CollectorRecord.Lowered> lines = new ArrayList<>();
     oracle.watch(
         entry -> {
@@ -233,17 +233,17 @@ final class Story {
     return lines;
   }
 
-  void runUntilFloorPasses(long tid) {
+  public void runUntilFloorPasses(long tid) {
     world.runUntil(() -> oracle.window().time().floor() >= tid);
   }
 
   /** Waits for all garbage to go, then checks every copy and runs an audit. */
-  void settle() {
+  public void settle() {
     rest.check();
   }
 
   /** The collector that judges. */
-  Node judge() {
+  public Node judge() {
     Topology topology = oracle.topology().orElseThrow();
     return topology.copies(Role.COLLECTOR, topology.partitionOf(ROOT)).stream()
         .filter(Topology.Node::up)
@@ -255,7 +255,7 @@ final class Story {
   /**
    * Once the log so far has been cut, each member in turn loses its disk and copies a peer's state.
    */
-  void replaceEveryLedgerMember() {
+  public void replaceEveryLedgerMember() {
     long position = oracle.position();
     runUntil(record -> record instanceof LedgerRecord.Cut cut && cut.stores() > position);
     for (Node member : fleet.nodes(Role.LEDGER)) {
@@ -266,23 +266,23 @@ final class Story {
     }
   }
 
-  void restart(List<Node> nodes) {
+  public void restart(List<Node> nodes) {
     nodes.forEach(node -> node.machine().crash());
     nodes.forEach(Node::start);
   }
 
   /** Summed over the nodes that are up. */
-  long counted(String counter) {
+  public long counted(String counter) {
     return fleet.nodes().stream().mapToLong(node -> node.counter(counter)).sum();
   }
 
-  long diskBytes(Role role) {
+  public long diskBytes(Role role) {
     return fleet.nodes(role).stream()
         .mapToLong(node -> node.machine().disk().allocatedBytes(""))
         .sum();
   }
 
-  <T> T ask(Supplier<T> question) {
+  public <T> T ask(Supplier<T> question) {
     return rest.within("an answer", () -> client.insist(question));
   }
 

@@ -7,7 +7,7 @@ import java.util.TreeMap;
 import winnow.world.Wires;
 
 /** What a cluster sent while it was watched, by kind of request. Figures are for one second. */
-final class Traffic {
+public final class Traffic {
   private static final String ALL = "all";
 
   /** Bytes are those of requests and replies together. */
@@ -30,7 +30,7 @@ final class Traffic {
   }
 
   /** Runs the story's world for so long. */
-  static Traffic during(Story story, long millis) {
+  public static Traffic during(Story story, long millis) {
     Traffic traffic = new Traffic(story.fleet.quorum().leader().orElseThrow(), millis);
     story.world.wires().watch(traffic::count);
     long before = story.world.steps();
@@ -40,15 +40,15 @@ final class Traffic {
     return traffic;
   }
 
-  double tasks() {
+  public double tasks() {
     return tasks / seconds;
   }
 
-  double calls() {
+  public double calls() {
     return of(ALL).calls / seconds;
   }
 
-  double calls(String kind) {
+  public double calls(String kind) {
     return of(kind).calls / seconds;
   }
 
@@ -56,15 +56,15 @@ final class Traffic {
     return of(ALL).bytes / seconds;
   }
 
-  double bytes(String kind) {
+  public double bytes(String kind) {
     return of(kind).bytes / seconds;
   }
 
-  double leaderCalls() {
+  public double leaderCalls() {
     return of(ALL).leaderCalls / seconds;
   }
 
-  double leaderBytes() {
+  public double leaderBytes() {
     return of(ALL).leaderBytes / seconds;
   }
 

@@ -1,0 +1,142 @@
+package winnow.cli.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.grpc.Server;
+import io.grpc.Status;
+import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import winnow.cli.SharedCluster;
+import winnow.cli.SharedCluster.Output;
+import winnow.v1.CommitReply;
+import winnow.v1.Done;
+import winnow.v1.ExplainReply;
+import winnow.v1.ExplainRequest;
+import winnow.v1.OperatorGrpc;
+import winnow.v1.PreviewReply;
+import winnow.v1.PreviewRequest;
+import winnow.v1.RelinkRequest;
+import winnow.v1.SetGraceRequest;
+import winnow.v1.StatusReply;
+import winnow.v1.StatusRequest;
+import winnow.v1.TicketReply;
+import winnow.v1.TicketRequest;
+import winnow.v1.WinnowGrpc;
+
+/** The commands that guard against a loss fail when a gateway cannot tell them what is so. */
+class UnsureAnswersTest {
+  private static final long UNDECIDED = 7;
+  private static final long UNANSWERED = 8;
+  private static final long REACHABLE = 9;
+
+  private final List<String> calls = new CopyOnWriteArrayList<>();
+  private volatile boolean previewIsComplete;
+
+  private final Server gateway =
+      NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0))
+          .addService(new Applications())
+          .addService(new Operators())
+          .build();
+
+  UnsureAnswersTest() throws IOException {
+    gateway.start();
+  }
+
+  @AfterEach
+  void stop() {
+    gateway.shutdownNow();
+  }
+
+  @Test
+  void relinkSucceedsOnlyIfTheRootIsKnownToReachTheObject() {
+    assertThat(winnow("relink", REACHABLE, "--under", 1).exitCode()).isZero();
+
+    for (long id : new long[] {UNDECIDED, UNANSWERED}) {
+      Output output = winnow("relink", id, "--under", 1);
+
+      assertThat(output.exitCode()).isOne();
+      assertThat(output.err()).contains("the link is made", "NOT KNOWN");
+    }
+  }
+
+  @Test
+  void graceIsNotShortenedOnTheWordOfAnEmptyPreviewThatIsIncomplete() {
+    Output output = winnow("grace", "1s");
+
+    assertThat(output.exitCode()).isOne();
+    assertThat(output.err()).contains("not known", "--yes");
+  }
+
+  /** The ledger refuses the order if the window was set after its ticket was made. */
+  @Test
+  void graceTakesItsTicketBeforeItLooks() {
+    previewIsComplete = true;
+
+    assertThat(winnow("grace", "1s").exitCode()).isZero();
+
+    assertThat(calls).containsExactly("ticket", "status", "preview", "grace");
+  }
+
+  private Output winnow(Object... words) {
+    Stream<String> options =
+        Stream.of("--url=http://127.0.0.1:" + gateway.getPort(), "--token=any", "--timeout=5s");
+    return SharedCluster.command(Stream.concat(Stream.of(words), options).toArray());
+  }
+
+  private static <T> void answer(StreamObserver<T> observer, T reply) {
+    observer.onNext(reply);
+    observer.onCompleted();
+  }
+
+  private final class Applications extends WinnowGrpc.WinnowImplBase {
+    @Override
+    public void status(StatusRequest request, StreamObserver<StatusReply> observer) {
+      calls.add("status");
+      answer(observer, StatusReply.newBuilder().setGraceMs(600_000).build());
+    }
+
+    @Override
+    public void explain(ExplainRequest request, StreamObserver<ExplainReply> observer) {
+      if (request.getId() == UNANSWERED) {
+        observer.onError(Status.UNAVAILABLE.asException());
+        return;
+      }
+      var fate =
+          request.getId() == UNDECIDED ? ExplainReply.Fate.UNDECIDED : ExplainReply.Fate.REACHABLE;
+      answer(observer, ExplainReply.newBuilder().setFate(fate).build());
+    }
+  }
+
+  private final class Operators extends OperatorGrpc.OperatorImplBase {
+    @Override
+    public void ticket(TicketRequest request, StreamObserver<TicketReply> observer) {
+      calls.add("ticket");
+      answer(observer, TicketReply.newBuilder().setTicket("0".repeat(32)).build());
+    }
+
+    @Override
+    public void relink(RelinkRequest request, StreamObserver<CommitReply> observer) {
+      answer(observer, CommitReply.newBuilder().setTid(1).build());
+    }
+
+    @Override
+    public void preview(PreviewRequest request, StreamObserver<PreviewReply> observer) {
+      calls.add("preview");
+      answer(observer, PreviewReply.newBuilder().setComplete(previewIsComplete).build());
+    }
+
+    @Override
+    public void setGrace(SetGraceRequest request, StreamObserver<Done> observer) {
+      calls.add("grace");
+      answer(observer, Done.newBuilder().setTid(1).build());
+    }
+  }
+}

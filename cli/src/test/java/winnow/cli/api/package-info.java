@@ -1,0 +1,2 @@
+/** Tests of the API, the clients and the examples, on real processes. */
+package winnow.cli.api;

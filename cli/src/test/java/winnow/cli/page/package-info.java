@@ -1,0 +1,2 @@
+/** Tests of the status page in a browser, and of the monitoring dashboard. */
+package winnow.cli.page;

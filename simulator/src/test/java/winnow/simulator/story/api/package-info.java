@@ -1,0 +1,2 @@
+/** Stories of an application's calls: commits, locks, reads, lists and the feed. */
+package winnow.simulator.story.api;

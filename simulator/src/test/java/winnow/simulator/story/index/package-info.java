@@ -1,0 +1,2 @@
+/** Stories of auditing the index and building it anew. */
+package winnow.simulator.story.index;

@@ -1,0 +1,205 @@
+package winnow.simulator.story.judge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static winnow.simulator.story.Story.ROOT;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import winnow.collector.index.CollectorTuning;
+import winnow.gateway.Refusal;
+import winnow.model.Role;
+import winnow.model.message.Order;
+import winnow.simulator.Dice;
+import winnow.simulator.cluster.Layout;
+import winnow.simulator.cluster.Node;
+import winnow.simulator.oracle.Life;
+import winnow.simulator.story.Story;
+import winnow.simulator.workload.Draft;
+import winnow.world.RequestNames;
+
+/**
+ * Dense random histories against a judge that keeps falling behind. The simulator's editors pause
+ * between commits, so its batches mostly hold one. {@code -Dhistories=N} tries more.
+ */
+class JudgeHistoriesTest {
+  private static final int FIRST = Integer.getInteger("first", 0);
+  private static final int HISTORIES = Integer.getInteger("histories", 12);
+  private static final int COMMITS = 300;
+  private static final int LIVING = 25;
+
+  @Test
+  void inBatches() {
+    runEach(2_048);
+  }
+
+  @Test
+  void inBatchesAndAlone() {
+    runEach(8);
+  }
+
+  @Test
+  void mostlyAlone() {
+    runEach(3);
+  }
+
+  private static void runEach(int batchRows) {
+    for (int seed = FIRST; seed < FIRST + HISTORIES; seed++) {
+      try {
+        new History(seed, batchRows).run();
+      } catch (AssertionError | RuntimeException e) {
+        throw new AssertionError("history " + seed + ": " + e.getMessage(), e);
+      }
+    }
+  }
+
+  private static final class History {
+    private final Dice dice;
+    private final Story story;
+    private final double backLinks;
+
+    /** Objects that have lately lost a reference. */
+    private final List<Long> clipboard = new ArrayList<>();
+
+    History(int seed, int batchRows) {
+      dice = new Dice(new SplittableRandom(31L * seed + batchRows));
+      long graceMs = dice.oneOf(300L, 2_000L);
+      story = new Story(seed, new Layout(3, 0, 1, 2, 1, 3, graceMs, tuning(batchRows)));
+      backLinks = dice.oneOf(0.0, 0.3, 1.0);
+    }
+
+    void run() {
+      if (dice.chance(0.3)) {
+        story.order(new Order.SetSweepLimit(dice.oneOf(2, 5)));
+      }
+      for (int commits = 0; commits < COMMITS; ) {
+        Node judge = story.judge();
+        slowSomeRequests();
+        boolean frozen = dice.chance(0.4);
+        if (frozen) {
+          judge.machine().pause();
+        }
+        for (int burst = 1 + dice.below(12); burst > 0; burst--, commits++) {
+          commit();
+          story.world.runFor(dice.spread(20));
+        }
+        if (frozen) {
+          judge.machine().resume();
+        }
+        if (dice.chance(0.04)) {
+          story.restart(List.of(dice.among(story.fleet.nodes(Role.COLLECTOR))));
+        }
+        story.world.runFor(dice.spread(600));
+      }
+      story.world.wires().heal();
+      story.settle();
+      assertThat(story.counted("safety_alarms") + story.counted("index_rows_missing"))
+          .as("alarms")
+          .isZero();
+    }
+
+    private void slowSomeRequests() {
+      String name = dice.oneOf("GetEvents", "GetRows", "GetTouched", "GetSupports");
+      long delayMs = dice.oneOf(0L, 0L, 0L, 30L, name.equals("GetTouched") ? 700L : 0L);
+      story.world.wires().delay(it -> RequestNames.is(name, it.request()) ? delayMs : 0);
+    }
+
+    private void commit() {
+      try {
+        story.commit(
+            draft -> {
+              for (int edits = dice.oneOf(1, 1, 1, 2, 3); edits > 0; edits--) {
+                edit(draft);
+              }
+            });
+      } catch (Refusal _) {
+        // It named an object that was reclaimed on the way, and the oracle has checked that.
+      }
+    }
+
+    private void edit(Draft draft) {
+      int choice = dice.below(10);
+      if (choice < (living().size() < LIVING ? 3 : 0)) {
+        grow(draft);
+      } else if (choice < 7) {
+        cut(draft);
+      } else if (choice < 9 && !clipboard.isEmpty()) {
+        draft.link(some(), clipboard.removeLast());
+      } else {
+        draft.link(some(), some());
+      }
+    }
+
+    private void cut(Draft draft) {
+      long parent = some();
+      for (int tries = 0; tries < 3 && refsOf(parent).isEmpty(); tries++) {
+        parent = some();
+      }
+      List<Long> refs = draft.write(parent);
+      if (!refs.isEmpty()) {
+        Long child = dice.among(refs);
+        refs.removeAll(Set.of(child));
+        clipboard.add(child);
+      }
+    }
+
+    private void grow(Draft draft) {
+      List<Long> family = new ArrayList<>(List.of(some()));
+      for (int left = 1 + dice.below(6); left > 0; left--) {
+        long parent = dice.chance(0.6) ? family.getLast() : dice.among(family);
+        long child = story.newId();
+        draft.create(child);
+        if (dice.chance(0.9)) {
+          draft.link(parent, child);
+        }
+        if (dice.chance(backLinks)) {
+          draft.link(child, parent);
+        }
+        if (dice.chance(0.3)) {
+          draft.link(child, some());
+        }
+        family.add(child);
+      }
+    }
+
+    private List<Long> refsOf(long id) {
+      return story.oracle.graph().get(id).newest().refs();
+    }
+
+    private long some() {
+      List<Life> orphans = story.oracle.graph().orphans();
+      if (!orphans.isEmpty() && dice.chance(0.2)) {
+        return dice.among(orphans).id();
+      }
+      return dice.chance(0.03) ? ROOT : dice.among(living());
+    }
+
+    private List<Long> living() {
+      var graph = story.oracle.graph();
+      return graph.present().stream().map(Life::id).filter(graph::isReachable).toList();
+    }
+
+    private CollectorTuning tuning(int batchRows) {
+      CollectorTuning usual = CollectorTuning.STANDARD;
+      return new CollectorTuning(
+          dice.oneOf(1, 2, 64),
+          4,
+          batchRows,
+          dice.oneOf(2, 100),
+          dice.oneOf(4, 50_000),
+          usual.followRows(),
+          dice.oneOf(2, 100),
+          usual.purgeIds(),
+          usual.cacheBytes(),
+          new CollectorTuning.Paging(
+              dice.oneOf(8, 4_096), 4_096, dice.oneOf(1, 100), 128, 64, 64, 64, 4_096, 3),
+          new CollectorTuning.Searching(dice.oneOf(1, 2, 48), 128, 100, 2_000),
+          usual.sweeping(),
+          new CollectorTuning.Early(batchRows + 1, 4, 120_000),
+          usual.spreading(),
+          usual.storage());
+    }
+  }
+}

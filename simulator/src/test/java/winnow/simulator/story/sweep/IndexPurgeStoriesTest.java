@@ -1,0 +1,96 @@
+package winnow.simulator.story.sweep;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static winnow.model.Ids.ROOT;
+
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import winnow.collector.index.CollectorTuning;
+import winnow.model.Ids;
+import winnow.model.Role;
+import winnow.simulator.cluster.Layout;
+import winnow.simulator.story.Story;
+import winnow.world.RequestNames;
+
+/** What the purge of a large set costs the collectors. */
+class IndexPurgeStoriesTest {
+  private static final CollectorTuning SMALL_CACHE =
+      new CollectorTuning(64, 256, 256, 16_384, 50_000, 32_768, 131_072, 16_384, 50_000);
+
+  @Test
+  void theIndexIsCompactedAsItsDeadRowsGo() {
+    Story story = new Story(1, new Layout(1, 0, 1, 1, 1, 1, Story.GRACE_MS, SMALL_CACHE));
+    long lowest = story.ask(() -> story.client.allocate(60_000));
+    // Three trees, which take runs of ten ids in turn.
+    long[] ids =
+        LongStream.range(0, 60_000)
+            .map(i -> lowest + i / 30 * 30 + i % 3 * 10 + i / 3 % 10)
+            .toArray();
+    for (int first = 0; first < ids.length; first += 6_000) {
+      int from = first;
+      story.commit(
+          draft -> {
+            for (int i = from; i < from + 6_000; i++) {
+              draft.create(ids[i]).link(i < 3 ? ROOT : ids[(i / 3 - 1) / 10 * 3 + i % 3], ids[i]);
+            }
+          });
+    }
+    story.unlink(ROOT, ids[0]);
+    story.world.runUntil(() -> story.counted("index_dead_rows") == ids.length / 3);
+
+    long before = story.diskBytes(Role.COLLECTOR);
+    long[] most = {0};
+    story.world.runUntil(
+        () -> {
+          most[0] = Math.max(most[0], story.diskBytes(Role.COLLECTOR));
+          return story.counted("index_compactions") > 0;
+        });
+
+    assertThat(most[0]).as("the most disk use").isLessThan(before * 13 / 10);
+    assertThat(story.diskBytes(Role.COLLECTOR)).isLessThan(before * 8 / 10);
+    assertThat(story.counted("index_dead_rows")).isZero();
+    assertThat(story.ask(story.client::unjudgedAudit).examples()).isEmpty();
+  }
+
+  @Test
+  void partitionsDoNotAllAskEachOtherAboutSurvivors() {
+    int partitions = 90;
+    int block = 1 << Ids.BLOCK_BITS;
+    Story story =
+        new Story(
+            1, new Layout(1, 0, 1, 1, 1, partitions, Story.GRACE_MS, CollectorTuning.STANDARD));
+    long top = story.child(ROOT);
+    Map<Integer, Long> living = new TreeMap<>();
+    while (living.size() < partitions) {
+      long id = story.ask(() -> story.client.allocate(block));
+      if (living.putIfAbsent(Ids.partition(id, partitions), id) == null) {
+        story.commit(draft -> draft.create(id, id + 1).link(ROOT, id).link(top, id + 1));
+      }
+    }
+    story.commit(
+        draft ->
+            living.values().forEach(id -> living.values().forEach(to -> draft.link(id + 1, to))));
+    int[] questions = {0};
+    story
+        .world
+        .wires()
+        .drop(
+            message -> {
+              boolean asks =
+                  RequestNames.is("FindSurvivors", message.request())
+                      || RequestNames.is("AskGroup", message.request());
+              questions[0] += asks && message.reply() == null ? 1 : 0;
+              return false;
+            });
+
+    story.unlink(ROOT, top);
+    story.world.runFor(20_000);
+
+    assertThat(questions[0]).as("questions").isBetween(partitions, partitions * partitions / 2);
+    assertThat(story.counted("survivors_released")).isEqualTo((long) partitions * partitions);
+    assertThat(story.counted("index_dead_rows")).isZero();
+    assertThat(story.ask(story.client::unjudgedAudit).examples()).isEmpty();
+  }
+}

@@ -1,0 +1,73 @@
+package winnow.simulator.story.sweep;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashSet;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import winnow.model.log.SweepRecord;
+import winnow.simulator.cluster.Node;
+
+/** A sweep's own search, which must also mind the uses since its horizon. */
+class SpreadSweepStoriesTest extends SpreadSearchStories {
+  SpreadSweepStoriesTest() {
+    super(true);
+  }
+
+  @Test
+  void aLinkFromAnOrphanThatTheMarksDoNotKnowOfRaisesNoAlarm() {
+    detachAndSearchMostOfIt();
+    Node first = story.fleet.node(coordinator);
+    story.world.wires().drop(message -> isRequest(message, "Read"));
+    long holder = story.newId();
+    long linked = story.commit(draft -> draft.link(holder, linkNotWalkedBy(first)));
+    first.machine().crash();
+    while (story.oracle.window().time().floor() < linked) {
+      keepInUse(holder, 500);
+    }
+    keepInUse(holder, 1_000);
+    story.world.wires().heal();
+    keepInUse(holder, LONG_ENOUGH_MS);
+
+    assertThat(story.counted("searches_resumed")).isPositive();
+    assertThat(story.counted("safety_alarms")).as("alarms").isZero();
+    assertThat(story.present(chain)).hasSize(LINKS);
+  }
+
+  @Test
+  void theSetNamesEveryCopyThatAWorkerRead() {
+    detach();
+    Set<SweepRecord.Searched> asked = new HashSet<>();
+    Set<SweepRecord.Searched> named = new HashSet<>();
+    story
+        .world
+        .wires()
+        .watch(
+            message -> {
+              if (isRequest(message, "Deliver")) {
+                asked.add(new SweepRecord.Searched(message.request().partition(), message.to()));
+              }
+            });
+    story.oracle.watch(
+        entry -> {
+          if (entry.record() instanceof SweepRecord.Close close) {
+            named.addAll(close.handover().searched());
+          }
+        });
+    searchMostOfIt();
+    Node lost = collectorOtherThanTheCoordinator();
+    lost.machine().crash();
+    story.world.runFor(LONG_ENOUGH_MS);
+
+    asked.removeIf(copy -> copy.address().equals(lost.name()));
+    assertThat(asked).isNotEmpty();
+    assertThat(named).as("copies named").containsAll(asked);
+  }
+
+  private void keepInUse(long id, long millis) {
+    for (long ms = 0; ms < millis; ms += 500) {
+      story.commit(draft -> draft.write(id));
+      story.world.runFor(500);
+    }
+  }
+}

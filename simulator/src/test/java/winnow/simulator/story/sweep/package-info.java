@@ -1,0 +1,2 @@
+/** Stories of finding orphans and reclaiming them. */
+package winnow.simulator.story.sweep;
