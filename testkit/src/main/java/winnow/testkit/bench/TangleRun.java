@@ -3,8 +3,11 @@ package winnow.testkit.bench;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.HdrHistogram.Histogram;
+import winnow.testkit.Parallel;
 import winnow.testkit.Time;
+import winnow.testkit.graph.Archive;
 import winnow.testkit.graph.Tangle;
 import winnow.testkit.measure.Meter;
 import winnow.testkit.measure.OrphanWatch;
@@ -14,6 +17,8 @@ import winnow.v1.StatusReply;
 
 /** Whether the collector's work for each commit stays level while a {@link Tangle} ages. */
 final class TangleRun {
+  static final int USUAL_SIZE = 20_000;
+
   private static final int QUARTERS = 4;
   private static final Duration SURVEY_EVERY = Duration.ofMillis(250);
 
@@ -23,33 +28,51 @@ final class TangleRun {
   private final OrphanWatch watch;
   private final Meter meter = new Meter();
 
-  private TangleRun(Bench bench, OrphanWatch watch) {
+  private TangleRun(Bench bench, OrphanWatch watch, long size) {
     this.bench = bench;
     this.watch = watch;
     settings = bench.settings();
-    tangle =
-        bench
-            .site()
-            .add(new Tangle(bench.session(), bench.site(), settings.size(), bench.random()));
+    tangle = bench.site().add(new Tangle(bench.session(), bench.site(), size, bench.random()));
   }
 
   static void run(Bench bench) {
     bench.describe(bench.settings().size());
+    run(bench, bench.settings().size(), () -> {});
+  }
+
+  /** A large subtree is detached half way, between the two quarters that are compared. */
+  static void withBurst(Bench bench) {
+    Archive archive = bench.loadSubtree();
+    run(
+        bench,
+        Math.min(USUAL_SIZE, bench.settings().size()),
+        () -> {
+          Burst burst = Burst.detach(bench, archive, bench.session().edit()).awaitWindowEnd();
+          burst.awaitReclaimed();
+          burst.awaitPurged();
+        });
+  }
+
+  private static void run(Bench bench, long size, Runnable halfWay) {
     // One drop can orphan most of a tangle, so the database needs other objects for a limit to
     // bind.
     bench.loadLibrary();
-    bench.mayOrphan(2 * bench.settings().size() + bench.settings().rate());
+    bench.mayOrphan(2 * size + bench.settings().rate());
     var watch = new OrphanWatch(bench.session());
-    var run = new TangleRun(bench, watch);
+    var run = new TangleRun(bench, watch, size);
     watch.pollDuring(() -> run.changeFor(bench.settings().warmUp()));
-    run.measure();
+    run.measure(halfWay);
   }
 
-  private void measure() {
+  private void measure(Runnable halfWay) {
     Report report = bench.report();
     List<Double> rows = new ArrayList<>();
     List<Phase> phases = new ArrayList<>();
+    CompletableFuture<Void> beside = CompletableFuture.completedFuture(null);
     for (int quarter = 1; quarter <= QUARTERS; quarter++) {
+      if (quarter == QUARTERS / 2 + 1) {
+        beside = Parallel.start(halfWay);
+      }
       meter.read();
       Duration length = settings.duration().dividedBy(QUARTERS);
       Phase phase = Phase.of(bench.cluster(), () -> watch.pollDuring(() -> changeFor(length)));
@@ -65,6 +88,7 @@ final class TangleRun {
           phase.counted(Phase.CPU_MS).getOrDefault("collector", 0L) * 1e3 / commits,
           phase.worst(StatusReply::getReclaimLagMs));
     }
+    Parallel.join(beside);
     watch.awaitSettled(phases.getLast().end());
     Histogram delays = watch.delays(phases.getFirst().start(), phases.getLast().end());
     report.add("reclaimed after the window", delays);

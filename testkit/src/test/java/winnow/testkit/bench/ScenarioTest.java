@@ -67,6 +67,7 @@ class ScenarioTest {
         "dead-hub",
         "whole-graph",
         "tangle",
+        "tangled-burst",
         "linked-burst"
       })
   void aScenarioEndsWithItsCheck(String name) {
