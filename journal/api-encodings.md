@@ -52,7 +52,7 @@ A commit of 100,000 writes, of 16 MiB, or of 1,000,000 references passes this la
 
 `bench transports` showed small gRPC calls 40 to 90% slower than JSON on an idle cluster, on a quiet machine and on a busy one. But
 it timed gRPC first, and most of the path is shared, so gRPC paid for compiling it. The scenario now warms every call before it
-times any (`8fcbccc`); [docs/performance.md](../docs/performance.md) has the figures. In a profile of the whole scenario, writing and reading JSON
+times any (`8fcbccc`); [earlier-figures.md](earlier-figures.md) has the figures. In a profile of the whole scenario, writing and reading JSON
 took a sixth as much CPU as the stores' loops did, so neither encoding is worth more tuning. What was slow in both was a commit that
 rewrites what it has just written: see [read-path.md](read-path.md).
 

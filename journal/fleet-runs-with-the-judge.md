@@ -57,7 +57,7 @@ The builds took 451 s with cold JVMs, and then about 200 s each.
 
 ### The burst, and the rack
 
-That start, at about `315edcf3`, went on to pass its check and its audit. [The manual](../docs/performance.md#1000-nodes) has its figures. It was right throughout, and slow:
+That start, at about `315edcf3`, went on to pass its check and its audit. [Earlier figures](earlier-figures.md#1000-nodes) has its figures. It was right throughout, and slow:
 
 - **The judge's walk took 32 and 40 s when it ran undisturbed, but the verdict came after 355 s.** The walk's first minutes went to opening up to 240,000 TLS connections, at four nodes a core. Up to 43 collectors then missed
   their heartbeats, and their shares were walked again. A walk that had just ended was thrown away when the leader was killed. A piece is now sent up to six times; that this was the call which failed is our reading.

@@ -1,7 +1,7 @@
 # From 28 machines to 772
 
 **Question.** Message counts in the simulator said that nothing grows with the fleet. Is that so on machines, and what breaks first?
-[docs/performance.md](../docs/performance.md#separate-machines) has the hardware and the figures of the runs that count.
+[earlier-figures.md](earlier-figures.md#separate-machines) has the hardware and the figures of the runs that count.
 
 | storage machines | commit | graph | outcome |
 | --- | --- | --- | --- |

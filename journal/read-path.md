@@ -67,4 +67,4 @@ the tail is already inside its target and messages are the cost.
 | with paced punches too: two runs of 10 and 24 s, on smaller graphs | 7.8 and 9.4 ms | 22 and 32 ms |
 
 The first two runs differ in the loops' naps ([throughput.md](throughput.md)), and the host withheld some CPU during them.
-[docs/performance.md](../docs/performance.md) has runs of full length.
+[earlier-figures.md](earlier-figures.md) has runs of full length.

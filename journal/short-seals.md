@@ -24,7 +24,7 @@ took 11,819 re-links in time and reclaimed the rest in 13 s, on an overloaded ma
 **The stall is at Execute.** At 50M, commit p99 while reclaiming was 3.5 times that with reclaiming paused. Profiles showed little
 work at the ledger, but each store turning its millions of ids into runs, one id at a time, on the loop that serves reads.
 `IdSet` now reads runs straight from its containers. That this was the main cause is an inference; the current figure is in
-`docs/performance.md`.
+[earlier-figures.md](earlier-figures.md).
 
 The leader had the same kind of stall. It merged each sweep's members into one set of held ids, one of sealed ids and one of reclaimed ids,
 on the loop that admits commits: several passes over 1.6M runs for a 50M burst. It now tests the few sealed sweeps' own sets, and keeps a large
@@ -41,4 +41,4 @@ The old rule's seal was never timed. A 30M burst with nothing to spare was seale
 records and a round of reports, so on a saturated machine the target has little room.
 
 **The waits themselves.** A client cannot tell which of its commits met a seal, and the sweep's own figure is only an upper bound. So the leader counts them, by length (`27f60ba`). At 50M, in the first run, 75 of
-18,656 re-links met one. They waited 42 ms on average, and none over 100 ms, while the slowest of all re-links took 231 ms. With so few, the p99 is the worst. [The manual](../docs/performance.md) has three later runs.
+18,656 re-links met one. They waited 42 ms on average, and none over 100 ms, while the slowest of all re-links took 231 ms. With so few, the p99 is the worst. [earlier-figures.md](earlier-figures.md) has three later runs.

@@ -63,7 +63,7 @@ settings were system properties on a throwaway branch, and several changed at on
 | the second row, on G1 with a 5 ms goal | 19,279 | 21.3 | 1.10 ms | 85 ms |
 
 A second set, on 1M objects, gave 16,400 to 21,900 while the host withheld 1 to 5 cores, and ranks nothing. The mix that was kept was
-not among these rows. At `6883484` it gave 17,408, and 20,004 for a minute with a p99 of 459 ms; [docs/performance.md](../docs/performance.md) has today's figures.
+not among these rows. At `6883484` it gave 17,408, and 20,004 for a minute with a p99 of 459 ms; [earlier-figures.md](earlier-figures.md) has the figures of 0.1.0.
 
 - **Batches 2 ms apart** cost 0.8 ms at the median at 4,000 commits/s. There they cut the disk's writes from 7,700 to 4,900 a second, and
   the ledger's CPU from 2.8 to 2.2 cores (14 cores, in a run that also changed G1's flags). A batch costs Ratis about the same whatever it holds.

@@ -34,7 +34,7 @@ import winnow.testkit.measure.Report;
     name = "bench",
     sortOptions = false,
     description =
-        "Runs a seeded benchmark through the public API, checks every answer, and prints its figures last. docs/benchmarks.md has the scenarios and their defaults.")
+        "Runs a seeded benchmark through the public API, checks every answer, and prints its figures last. docs/performance.md describes the main scenarios.")
 final class BenchCommand implements Runnable {
   @Parameters(
       paramLabel = "SCENARIO",
