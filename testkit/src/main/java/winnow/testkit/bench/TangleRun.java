@@ -100,18 +100,28 @@ final class TangleRun {
   /** Each round makes the commits that have fallen due during the one before. */
   private void changeFor(Duration length) {
     long start = System.nanoTime();
-    long surveyed = start;
+    long nextSurvey = start + SURVEY_EVERY.toNanos();
     for (long made = 0; Time.since(start).compareTo(length) < 0; ) {
       long due = 1 + Time.since(start).toMillis() * settings.rate() / 1_000 - made;
       for (var receipt : tangle.change(Math.clamp(due, 0, settings.connections()))) {
         meter.committed(receipt.sent(), receipt);
         made++;
       }
-      if (Time.since(surveyed).compareTo(SURVEY_EVERY) >= 0) {
-        surveyed = System.nanoTime();
-        tangle.survey().forEach(orphan -> watch.follow(orphan.id(), orphan.windowEnd()));
+      if (Time.since(nextSurvey).isPositive()) {
+        nextSurvey = survey();
       }
       Time.sleep(Duration.ofMillis(1));
     }
+  }
+
+  /**
+   * Gives the instant of the next one. The detached objects that stay in use keep growing in
+   * number, and so does a survey's time. Commits get at least as long, or their rate would fall.
+   */
+  private long survey() {
+    long start = System.nanoTime();
+    tangle.survey().forEach(orphan -> watch.follow(orphan.id(), orphan.windowEnd()));
+    long end = System.nanoTime();
+    return end + Math.max(SURVEY_EVERY.toNanos(), end - start);
   }
 }
