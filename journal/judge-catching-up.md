@@ -16,8 +16,8 @@
 | Stop the index from running far ahead of the judge | no | Verdicts arrive at the log's end, behind the commits that it would not have applied |
 | Keep a row's references in every sixteenth change | no | Does nothing for wide rows, which are the busy ones |
 | A second key for each change, by object | no | Reads faster, and is still quadratic. It also doubles the writes |
-| Only double or cut the span by what the last batch covered (`BatchSpan`, in `3b53f7cd`) | yes | Found separately, under overload. A batch that overshoots still ends after one commit. `Stride` replaced it; they were not timed against each other |
-| List a batch again as of its own end, and learn the span that fits (`Stride`) | yes | Ends causes 1 and 2 |
+| Only double or cut the span by what the last batch covered (`BatchSpan`, in `3b53f7cd`) | yes | Found separately, under overload. A batch that overshoots still ends after one commit. `BatchSpan` replaced it; they were not timed against each other |
+| List a batch again as of its own end, and learn the span that fits (`BatchSpan`) | yes | Ends causes 1 and 2 |
 | Keep the sum of a busy object's later changes, and move it along with the judge (`LaterChanges`) | yes | Ends cause 3, while the busy objects fit 4 MiB a partition |
 
 ## Figures

@@ -16,4 +16,4 @@ The false alarm was a preview's row whose top had been linked again, after an ed
 
 Two tests had become looser, and were mended: the oracle's upper bound on a preview that lacks a commit, and `ExplainTest`'s look at the end of a scattered set.
 
-Only read: the overload brake, pacing by harm, and the judge's `Stride`, `LaterChanges` and `ForgottenSizes`. Not tried: any of this on a full disk, and erasure before a store has caught up.
+Only read: the overload brake, pacing by harm, and the judge's `BatchSpan`, `LaterChanges` and `ForgottenSizes`. Not tried: any of this on a full disk, and erasure before a store has caught up.

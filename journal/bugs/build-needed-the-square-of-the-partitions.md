@@ -4,7 +4,7 @@
 - **How it would show.** With 4,096 partitions the coordinator encodes 1,463 MiB at once, and its deputy then does the same.
 - **Cause.** Each request for a slice carried all 3 × P receivers, and all P requests went together.
 - **The same mistake elsewhere.** Each step of the flood of hints carried all P walkers. An audit kept P sums for each of 3 × P store copies: 400 MB.
-- **Fix.** A request only names the list of receivers. A store that lacks it says so, and `Briefings` sends it, in at most 64 calls at once. Up to 64 partitions, requests carry it as before.
+- **Fix.** A request only names the list of receivers. A store that lacks it says so, and `ReceiverLists` sends it, in at most 64 calls at once. Up to 64 partitions, requests carry it as before.
   Walkers get their list once, as they are enlisted. The audit adds the sums of one copy of each partition straight into the total, and sums again only if one of those differs from its peers.
 
 | option | why not |

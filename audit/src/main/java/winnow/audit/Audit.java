@@ -43,7 +43,8 @@ final class Audit {
     Topology topology = cluster.topology();
     try (var _ = new Checkpoints(loop, network, topology, marker, Role.STORE, Role.COLLECTOR)) {
       Comparison comparison =
-          new Comparison(loop, new Panel(loop, network, topology, marker, tuning, true), true);
+          new Comparison(
+              loop, new CheckpointHolders(loop, network, topology, marker, tuning, true), true);
       Verdicts verdicts = comparison.verdicts();
       Mark mark = new Mark(loop, newRun(marker, marker, 0), comparison.soundStores(), tuning);
       long reachable = mark.from(IdSet.of(Ids.ROOT));
@@ -90,7 +91,8 @@ final class Audit {
     Topology topology = cluster.topology();
     try (var _ = new Checkpoints(loop, network, topology, marker, Role.STORE, Role.COLLECTOR)) {
       var comparison =
-          new Comparison(loop, new Panel(loop, network, topology, marker, tuning, true), false);
+          new Comparison(
+              loop, new CheckpointHolders(loop, network, topology, marker, tuning, true), false);
       AuditCalls.Findings findings =
           findings(
               marker,
@@ -106,9 +108,10 @@ final class Audit {
 
   /** In a fiber: a mark that has yet to start, over one store of each partition. */
   Mark markOfStores(long marker, long asOf, int takeovers) {
-    var panel = new Panel(loop, network, cluster.topology(), marker, tuning, false);
+    var auditCopies =
+        new CheckpointHolders(loop, network, cluster.topology(), marker, tuning, false);
     List<Witness> stores =
-        panel.copies(Role.STORE).stream()
+        auditCopies.copies(Role.STORE).stream()
             .map(copies -> copies.get(copies.getFirst().partition() % copies.size()))
             .toList();
     return new Mark(loop, newRun(marker, asOf, takeovers), stores, tuning);

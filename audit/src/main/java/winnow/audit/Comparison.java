@@ -23,7 +23,7 @@ final class Comparison {
 
   private record IndexTotals(long rows, long edges, long marks) {}
 
-  private final Panel panel;
+  private final CheckpointHolders auditCopies;
   private final boolean sampled;
   private final long[] objects;
   private final long[] expectedRows;
@@ -41,24 +41,24 @@ final class Comparison {
    *
    * @param sampled whether {@link #unsupported} will be asked
    */
-  Comparison(Loop loop, Panel panel, boolean sampled) {
+  Comparison(Loop loop, CheckpointHolders auditCopies, boolean sampled) {
     this.sampled = sampled;
-    this.panel = panel;
-    ranks = new RankCheck(panel, verdicts);
-    objects = new long[panel.partitions()];
-    expectedRows = new long[panel.partitions()];
-    expectedEdges = new long[panel.partitions()];
+    this.auditCopies = auditCopies;
+    ranks = new RankCheck(auditCopies, verdicts);
+    objects = new long[auditCopies.partitions()];
+    expectedRows = new long[auditCopies.partitions()];
+    expectedEdges = new long[auditCopies.partitions()];
     unreleased =
-        IntStream.range(0, panel.partitions())
+        IntStream.range(0, auditCopies.partitions())
             .mapToObj(partition -> new Calls.Unreleased(partition, new IdSet(), new IdSet()))
             .toList();
 
-    List<List<Long>> largeDetaches = panel.askAll(Role.COLLECTOR, this::takeVerdicts);
+    List<List<Long>> largeDetaches = auditCopies.askAll(Role.COLLECTOR, this::takeVerdicts);
     Promise<List<List<IndexTotals>>> summing =
-        loop.fork(() -> panel.askAll(Role.COLLECTOR, this::sumIndex));
+        loop.fork(() -> auditCopies.askAll(Role.COLLECTOR, this::sumIndex));
     List<List<StoreTotals>> stores =
-        panel.askAll(Role.STORE, copy -> sumStore(copy, isFavourite(copy)));
-    for (int partition = 0; partition < panel.partitions(); partition++) {
+        auditCopies.askAll(Role.STORE, copy -> sumStore(copy, isFavourite(copy)));
+    for (int partition = 0; partition < auditCopies.partitions(); partition++) {
       compareStores(partition, stores.get(partition));
     }
     if (!soundStores.stream().allMatch(this::isFavourite)) {
@@ -67,16 +67,16 @@ final class Comparison {
           soundStores.stream().map(copy -> loop.fork(() -> sumStore(copy, true))).toList());
     }
     List<List<IndexTotals>> indexes = summing.await();
-    panel.askAll(
+    auditCopies.askAll(
         Role.COLLECTOR,
         copy ->
             compareIndex(
                 copy,
                 indexes
                     .get(copy.partition())
-                    .get(panel.copies(Role.COLLECTOR).get(copy.partition()).indexOf(copy))));
+                    .get(auditCopies.copies(Role.COLLECTOR).get(copy.partition()).indexOf(copy))));
     for (int partition = 0;
-        partition < panel.partitions() && indexMismatches.isEmpty();
+        partition < auditCopies.partitions() && indexMismatches.isEmpty();
         partition++) {
       if (largeDetaches.get(partition).stream().distinct().count() > 1
           || indexes.get(partition).stream().map(IndexTotals::marks).distinct().count() > 1) {
@@ -123,7 +123,7 @@ final class Comparison {
 
   /** A different copy for each partition, which spreads the marking over the nodes. */
   private boolean isFavourite(Witness copy) {
-    List<Witness> copies = panel.copies(Role.STORE).get(copy.partition());
+    List<Witness> copies = auditCopies.copies(Role.STORE).get(copy.partition());
     return copies.indexOf(copy) == copy.partition() % copies.size();
   }
 
@@ -134,7 +134,8 @@ final class Comparison {
   private StoreTotals sumStore(Witness copy, boolean withEdges) {
     StoreTotals total = new StoreTotals(0, 0, 0);
     for (long from = 0; from != Slices.END; ) {
-      Calls.StoreSums slice = copy.ask(new Calls.SumStore(copy.partition(), panel.marker(), from));
+      Calls.StoreSums slice =
+          copy.ask(new Calls.SumStore(copy.partition(), auditCopies.marker(), from));
       if (withEdges) {
         add(expectedEdges, slice.edges());
       }
@@ -150,7 +151,7 @@ final class Comparison {
 
   /** Returns a hash of the copy's large detaches. */
   private long takeVerdicts(Witness copy) {
-    Calls.Verdicts own = copy.ask(new Calls.GetVerdicts(copy.partition(), panel.marker()));
+    Calls.Verdicts own = copy.ask(new Calls.GetVerdicts(copy.partition(), auditCopies.marker()));
     verdicts.unjudged().addAll(own.pinned());
     verdicts.detached().addAll(own.largeDetaches());
     long[] hash = {0};
@@ -164,7 +165,7 @@ final class Comparison {
     long edges = 0;
     for (long from = 0; from != Slices.END; ) {
       Calls.IndexSums slice =
-          copy.ask(new Calls.SumIndex(copy.partition(), panel.marker(), from, sampled));
+          copy.ask(new Calls.SumIndex(copy.partition(), auditCopies.marker(), from, sampled));
       rows += slice.rows();
       edges += slice.edges();
       marks += slice.marks();
@@ -181,7 +182,7 @@ final class Comparison {
   }
 
   private void compareStores(int partition, List<StoreTotals> sums) {
-    List<Witness> copies = panel.copies(Role.STORE).get(partition);
+    List<Witness> copies = auditCopies.copies(Role.STORE).get(partition);
     // Among equals the first wins, which is the favourite.
     int sound =
         IntStream.range(0, sums.size())
@@ -208,9 +209,9 @@ final class Comparison {
   private boolean compareIndex(Witness copy, IndexTotals totals) {
     int partition = copy.partition();
     long edges = totals.edges();
-    IdSet willVisit = copy.ask(new Calls.GetQueued(partition, panel.marker())).ids().copy();
+    IdSet willVisit = copy.ask(new Calls.GetQueued(partition, auditCopies.marker())).ids().copy();
     IdSet toBeReleased = unreleased.get(partition).targets();
-    Calls.Unreleased parked = copy.ask(new Calls.GetParked(partition, panel.marker()));
+    Calls.Unreleased parked = copy.ask(new Calls.GetParked(partition, auditCopies.marker()));
     IdSet excused = unreleased.get(partition).referrers().copy();
     excused.addAll(parked.referrers());
     IdSet targets = toBeReleased.copy();
@@ -219,7 +220,10 @@ final class Comparison {
       Calls.FoundUnreleased found =
           copy.ask(
               new Calls.FindUnreleased(
-                  partition, panel.marker(), excused, targets.take(panel.tuning().requestIds())));
+                  partition,
+                  auditCopies.marker(),
+                  excused,
+                  targets.take(auditCopies.tuning().requestIds())));
       edges -= found.edges();
       // A parked release will queue nothing, so it covers no orphan.
       willVisit.addAll(found.targets().and(toBeReleased));

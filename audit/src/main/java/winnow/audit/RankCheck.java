@@ -26,21 +26,21 @@ final class RankCheck {
    */
   record Unsupported(IdSet living, IdSet detached) {}
 
-  private final Panel panel;
+  private final CheckpointHolders auditCopies;
   private final Verdicts verdicts;
   private final Unsupported unsupported = new Unsupported(new IdSet(), new IdSet());
   private List<Calls.Sampled> waiting = new ArrayList<>();
 
   /** By the first {@link #add}, the verdicts must have the large detaches. */
-  RankCheck(Panel panel, Verdicts verdicts) {
-    this.panel = panel;
+  RankCheck(CheckpointHolders auditCopies, Verdicts verdicts) {
+    this.auditCopies = auditCopies;
     this.verdicts = verdicts;
   }
 
   /** In a fiber. Objects gather, so that each partition is asked about many at once. */
   void add(List<Calls.Sampled> sample) {
     waiting.addAll(sample);
-    if (waiting.size() >= panel.tuning().requestIds()) {
+    if (waiting.size() >= auditCopies.tuning().requestIds()) {
       checkWaiting();
     }
   }
@@ -59,8 +59,8 @@ final class RankCheck {
     objects.forEach(object -> Arrays.stream(object.referrers()).forEach(referrers::add));
     Map<Long, Rank> ranks = new HashMap<>();
     IdSet gone = referrers.and(verdicts.detached());
-    Map<Integer, IdSet> shares = referrers.byPartition(panel.partitions());
-    panel.askAll(
+    Map<Integer, IdSet> shares = referrers.byPartition(auditCopies.partitions());
+    auditCopies.askAll(
         Role.COLLECTOR,
         copy -> lookUp(copy, shares.getOrDefault(copy.partition(), new IdSet()), ranks, gone));
     for (Calls.Sampled object : objects) {
@@ -87,7 +87,8 @@ final class RankCheck {
   private boolean lookUp(Witness copy, IdSet ids, Map<Long, Rank> ranks, IdSet gone) {
     while (!ids.isEmpty()) {
       long[] some = ids.take(REQUEST_IDS).toArray();
-      Calls.Ranks found = copy.ask(new Calls.GetRanks(copy.partition(), panel.marker(), some));
+      Calls.Ranks found =
+          copy.ask(new Calls.GetRanks(copy.partition(), auditCopies.marker(), some));
       gone.addAll(found.gone());
       for (int i = 0; i < some.length; i++) {
         ranks.put(some[i], found.ranks().get(i));

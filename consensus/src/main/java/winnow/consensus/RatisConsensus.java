@@ -21,11 +21,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.consensus.disk.SlowLeaderWatch;
 import winnow.consensus.restart.LeaderExitWatch;
+import winnow.consensus.restart.LeaderHandover;
 import winnow.consensus.restart.Losses;
 import winnow.consensus.restart.MemberCalls;
 import winnow.consensus.restart.Participant;
 import winnow.consensus.restart.RestartRule;
-import winnow.consensus.restart.Succession;
 import winnow.model.log.LedgerRecord;
 import winnow.model.message.Request;
 import winnow.runtime.Addressing;
@@ -321,7 +321,7 @@ public final class RatisConsensus implements Consensus, Closeable {
     OpenLog open = log();
     boolean leads = open.leads(open.term());
     if (leads) {
-      new Succession(loop, network, settings.self(), settings.members())
+      new LeaderHandover(loop, network, settings.self(), settings.members())
           .passOn(
               () -> {
                 handOver();

@@ -130,7 +130,7 @@ final class CommitBatch {
    * With many partitions, most of a batch's time is for its calls, however few rows each brings.
    */
   private long mostRehearsed() {
-    return (context.replica().partitions() > Stride.FEW_PARTITIONS ? 2L : 1L)
+    return (context.replica().partitions() > BatchSpan.FEW_PARTITIONS ? 2L : 1L)
         * context.limits().quickRows();
   }
 

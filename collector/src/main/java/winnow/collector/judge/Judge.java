@@ -60,7 +60,7 @@ public final class Judge {
   private final IndexClient copies;
   private final Reclaimer reclaimer;
   private final OrdinaryCommits ordinary;
-  private final Stride stride;
+  private final BatchSpan batchSpan;
   private @Nullable LargeCommit large;
   private long largeSinceMs;
 
@@ -75,7 +75,7 @@ public final class Judge {
     this.index = index;
     this.copies = copies;
     this.reclaimer = reclaimer;
-    stride = new Stride(replica.partitions());
+    batchSpan = new BatchSpan(replica.partitions());
     ordinary =
         new OrdinaryCommits(Math.min(DetachCalls.LEAST_LISTED, index.limits().early().objects()));
   }
@@ -126,7 +126,7 @@ public final class Judge {
       }
     } catch (Unavailable e) {
       LOG.debug("the judge will try again: {}", e.getMessage());
-      stride.failed();
+      batchSpan.failed();
       replica.counters().get("verdicts_retried").increment();
     } catch (Inconsistent e) {
       // This throws if another judge has come between, which would explain it.
@@ -142,7 +142,7 @@ public final class Judge {
    */
   private void judgeNext(Verdicts verdicts, long lastCommit) {
     long after = verdicts.last().through();
-    long end = stride.end(after, lastCommit);
+    long end = batchSpan.end(after, lastCommit);
     CommitBatch batch = new CommitBatch(context(verdicts, end, false, 0), verdicts.last());
     boolean wasTooLong = batch.end() < end;
     if (wasTooLong) {
@@ -150,7 +150,7 @@ public final class Judge {
       batch = new CommitBatch(context(verdicts, end, false, 0), verdicts.last());
     }
     if (batch.isTooFullToRehearse()) {
-      stride.took(end - after, true, batch.fullness());
+      batchSpan.took(end - after, true, batch.fullness());
       return;
     }
     JudgeRecord.Verdict verdict = batch.judge(verdicts.newName());
@@ -161,9 +161,9 @@ public final class Judge {
     if (batch.large() != 0) {
       judgeLarge(verdicts, batch.large());
     } else if (verdict.result().through() == lastCommit) {
-      stride.caughtUp(end - after, batch.fullness());
+      batchSpan.caughtUp(end - after, batch.fullness());
     } else {
-      stride.took(end - after, wasTooLong, batch.fullness());
+      batchSpan.took(end - after, wasTooLong, batch.fullness());
     }
   }
 

@@ -58,7 +58,7 @@ public final class IndexRebuild {
   private final Cluster cluster;
   private final Fanout fanout;
   private final HintFlood hints;
-  private final Briefings briefings;
+  private final ReceiverLists receiverLists;
   private final WindowSender window;
   private final Build build;
   private final long marker;
@@ -131,7 +131,7 @@ public final class IndexRebuild {
     hints = new HintFlood(fanout, marker, limits);
     window = new WindowSender(fanout, cluster, disk, build, limits);
     receivers = new ArrayList<>(from.receivers());
-    briefings = new Briefings(cluster, receivers, fanout.callsAtOnce());
+    receiverLists = new ReceiverLists(cluster, receivers, fanout.callsAtOnce());
     next = from.next().clone();
     sums = from.sums().clone();
     version = from.version();
@@ -294,9 +294,9 @@ public final class IndexRebuild {
   private boolean sendGraph(int partition) {
     SourceCopy source = new SourceCopy(fanout, cluster, partition);
     while (next[partition] != Slices.END && isSending()) {
-      GraphSender.Sent sent = source.ask(briefings.request(partition, build, next[partition]));
+      GraphSender.Sent sent = source.ask(receiverLists.request(partition, build, next[partition]));
       if (sent.needsBriefing()) {
-        briefings.brief(source);
+        receiverLists.brief(source);
       } else {
         noteSent(partition, sent.next(), sent.sums(), sent.failed());
       }

@@ -22,13 +22,13 @@ final class RocksHandle {
 
   private final Path folder;
   private final RocksDB db;
-  private final Gate gate;
+  private final CloseGuard closeGuard;
   private final Set<Part> parts = ConcurrentHashMap.newKeySet();
   private volatile boolean closing;
 
   RocksHandle(Path folder, Options options, boolean readOnly) {
     this.folder = folder;
-    gate = new Gate("the table in " + folder);
+    closeGuard = new CloseGuard("the table in " + folder);
     try {
       db =
           readOnly
@@ -40,14 +40,14 @@ final class RocksHandle {
   }
 
   <T extends @Nullable Object> T use(Use<T> use) {
-    return gate.pass(() -> call(use));
+    return closeGuard.pass(() -> call(use));
   }
 
   void close() {
     closing = true;
     // A long compaction would keep the gate from closing.
-    gate.ifOpen(() -> db.cancelAllBackgroundWork(false));
-    gate.close(
+    closeGuard.ifOpen(() -> db.cancelAllBackgroundWork(false));
+    closeGuard.close(
         () -> {
           parts.forEach(Part::release);
           db.close();
@@ -83,7 +83,7 @@ final class RocksHandle {
 
   /** A snapshot or an iterator, which must be freed before its database. Made inside a use. */
   final class Part {
-    private final Gate own = new Gate("this snapshot or scan");
+    private final CloseGuard own = new CloseGuard("this snapshot or scan");
     private final Runnable free;
 
     Part(Runnable free) {
@@ -92,11 +92,11 @@ final class RocksHandle {
     }
 
     <T extends @Nullable Object> T use(Use<T> use) {
-      return gate.pass(() -> own.pass(() -> call(use)));
+      return closeGuard.pass(() -> own.pass(() -> call(use)));
     }
 
     void close() {
-      gate.ifOpen(this::release);
+      closeGuard.ifOpen(this::release);
     }
 
     private void release() {

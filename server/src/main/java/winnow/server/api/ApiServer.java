@@ -94,7 +94,7 @@ public final class ApiServer implements AutoCloseable {
 
   /** Closes the port, and answers the clients that are connected until they have gone elsewhere. */
   public void drain(Duration patience) {
-    budget.departure().leave(budget::calls, patience);
+    budget.connectionDrain().leave(budget::calls, patience);
     close();
   }
 
@@ -124,7 +124,8 @@ public final class ApiServer implements AutoCloseable {
             .requestTimeout(Duration.ofMinutes(2))
             .idleTimeout(Duration.ofHours(1))
             .bossGroupFactory(
-                name -> new AcceptingThread(name, budget.maxConnections(), budget.departure()))
+                name ->
+                    new AcceptingThread(name, budget.maxConnections(), budget.connectionDrain()))
             .http2MaxStreamsPerConnection(HTTP2_STREAMS)
             .http1MaxChunkSize(Budget.BULKY_BYTES)
             .http2InitialConnectionWindowSize(2 * HTTP2_WINDOW_BYTES)

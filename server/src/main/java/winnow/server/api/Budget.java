@@ -6,7 +6,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import winnow.runtime.Heap;
 import winnow.server.api.clients.ClientConnection;
-import winnow.server.api.clients.Departure;
+import winnow.server.api.clients.ConnectionDrain;
 import winnow.server.api.clients.OtherRequests;
 
 /**
@@ -33,7 +33,7 @@ public final class Budget {
   private final int maxPipes = withinHeap(MAX_PIPES);
   private final long maxBytes;
   private final ClientConnection.Patience patience;
-  private final Departure departure = new Departure();
+  private final ConnectionDrain connectionDrain = new ConnectionDrain();
   private final AtomicLong refusals = new AtomicLong();
   private final AtomicInteger calls = new AtomicInteger();
   private final AtomicInteger pipes = new AtomicInteger();
@@ -101,8 +101,8 @@ public final class Budget {
     return new Share(open);
   }
 
-  Departure departure() {
-    return departure;
+  ConnectionDrain connectionDrain() {
+    return connectionDrain;
   }
 
   int calls() {

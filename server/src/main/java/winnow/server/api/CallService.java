@@ -85,7 +85,7 @@ final class CallService implements HttpService {
   @SuppressWarnings("FutureReturnValueIgnored") // Closing a share cannot fail.
   public HttpResponse serve(ServiceRequestContext context, HttpRequest request) {
     long start = System.nanoTime();
-    budget.departure().sendsAway(context);
+    budget.connectionDrain().sendsAway(context);
     Encoding encoding = encodingOf(request.headers());
     Access access;
     Call call;

@@ -93,7 +93,7 @@ final class Pipe implements Subscriber<HttpObject> {
       } catch (Rejection rejection) {
         end(GrpcEncoding.trailers(rejection));
       }
-      if (calls.budget().departure().sendsAway(context)) {
+      if (calls.budget().connectionDrain().sendsAway(context)) {
         end(GrpcEncoding.trailers(Rejection.unavailable("the gateway is stopping; use another")));
       }
     }

@@ -199,19 +199,6 @@ public final class Graph {
     return walk(from, id -> present.containsKey(id) ? get(id).newest().refs() : List.of());
   }
 
-  /** The same, over every reference that has existed at or since a TID. */
-  Set<Long> reachIgnoringUnlinksAfter(long tid, Collection<Long> from) {
-    return walk(
-        from,
-        id -> {
-          long oldest = get(id).at(tid).map(Life.Version::tid).orElse(tid);
-          return get(id).versions().stream()
-              .filter(version -> version.tid() >= oldest)
-              .flatMap(version -> version.refs().stream())
-              .toList();
-        });
-  }
-
   /** What the last commit cut off from the root, or created unreachable. */
   Set<Long> lastOrphaned() {
     return lastOrphaned;

@@ -232,7 +232,7 @@ final class Mutants {
               "spread_unchanged",
               swap(SPREAD_FLOOD, "idle && changes.equals(before)", "idle"),
               never(
-                  "collector/search/spread/Gathering",
+                  "collector/search/spread/WorkerResults",
                   "changes.orElse(page.changes()) != page.changes()")),
           new Mutant(
               "spread_acknowledged",

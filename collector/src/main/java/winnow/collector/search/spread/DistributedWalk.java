@@ -51,7 +51,7 @@ public final class DistributedWalk {
 
   private final SearchContext context;
   private final Loop loop;
-  private final Roster roster;
+  private final WorkerGroup workerGroup;
   private final IdSet dead;
   private final Outbox seeds;
   private final boolean adopted;
@@ -90,21 +90,21 @@ public final class DistributedWalk {
     this.mayJump = mayJump;
     joiner = new Joiner(context.limits().mostShared());
     loop = context.replica().loop();
-    roster = new Roster(context);
+    workerGroup = new WorkerGroup(context);
     var name =
         new Plan.Name(
             context.replica().partition(), along, context.view().lens(), from.next(0), from.size());
     // An early sweep would only lose by the lower horizon that older marks call for.
     Optional<Plan> left =
-        (mayJump ? roster.find(name) : Optional.<Plan>empty())
+        (mayJump ? workerGroup.find(name) : Optional.<Plan>empty())
             .filter(old -> !context.isEarly() || old.since() >= context.view().horizon());
     adopted = left.isPresent();
     Plan first =
         left.orElseGet(
             () -> {
               var workers =
-                  roster.enlist(
-                      roster.allPartitions(), along == Along.REFERRERS ? dead : new IdSet());
+                  workerGroup.enlist(
+                      workerGroup.allPartitions(), along == Along.REFERRERS ? dead : new IdSet());
               return new Plan(
                   name,
                   context.view().position(),
@@ -157,7 +157,7 @@ public final class DistributedWalk {
       List<OptionalLong> changes = reports.stream().map(r -> OptionalLong.of(r.changes())).toList();
       if (idle && changes.equals(before)) {
         long walkedMs = loop.millis() - beganMs;
-        Gathering all = new Gathering(roster);
+        WorkerResults all = new WorkerResults(workerGroup);
         if (all.run(plan.workers(), changes)) {
           LOG.info(
               "sweep {} found {} objects along {} with {} workers in {} ms, and gathered them in {} ms",
@@ -197,14 +197,14 @@ public final class DistributedWalk {
     List<Promise<Report>> replies = new ArrayList<>();
     for (Plan.Contact worker : plan.workers()) {
       var request = new SpreadCalls.Poll(worker.host(), worker.id(), news, mostWaiting, surveys);
-      replies.add(roster.fork(() -> roster.call(worker.address(), request)));
+      replies.add(workerGroup.fork(() -> workerGroup.call(worker.address(), request)));
     }
     IdSet lost = IdSet.of(seeds.unreachable());
     List<Report> reports = new ArrayList<>();
     Map<String, Effort> efforts = new TreeMap<>();
     for (int i = 0; i < replies.size(); i++) {
       Plan.Contact worker = plan.workers().get(i);
-      Optional<Report> report = Roster.answer(replies.get(i));
+      Optional<Report> report = WorkerGroup.answer(replies.get(i));
       report.ifPresentOrElse(reports::add, () -> lost.add(worker.id()));
       report.ifPresent(own -> efforts.merge(worker.address(), own.effort(), Effort::beside));
     }
@@ -292,14 +292,14 @@ public final class DistributedWalk {
       throw new Unavailable("the collectors keep losing their parts of a search");
     }
     context.replica().counters().get("search_shares_replaced").add(orphaned.size());
-    workers.addAll(roster.enlist(orphaned, isUpward() ? dead : new IdSet()));
+    workers.addAll(workerGroup.enlist(orphaned, isUpward() ? dead : new IdSet()));
     plan = plan.next(context.view(), context.walker(true), workers);
     seeds.follow(plan);
   }
 
   /** The way to an anchor that an earlier sweep took may have been cut since. */
   private Followed halt(Followed halted) {
-    Gathering part = new Gathering(roster);
+    WorkerResults part = new WorkerResults(workerGroup);
     dismiss(true);
     if (halted.halt().keeps() && !adopted) {
       part.run(plan.workers(), plan.workers().stream().map(_ -> OptionalLong.empty()).toList());
@@ -312,7 +312,7 @@ public final class DistributedWalk {
     return halted.haltedAfter(part.visited);
   }
 
-  private Followed ranOut(Gathering all) {
+  private Followed ranOut(WorkerResults all) {
     if (isUpward() && !all.presumed.without(dead).isEmpty()) {
       dismiss(false);
       throw new Unavailable("part of this set hangs from objects that are not known to be dead");

@@ -132,7 +132,7 @@ public final class Overlay implements Rows {
 
   @Override
   public void readAhead(long[] ids, LongConsumer... lookUps) {
-    Rehearsal.run(loop, this, ids, lookUps);
+    RowPrefetch.run(loop, this, ids, lookUps);
   }
 
   @Override

@@ -16,9 +16,9 @@ import winnow.platform.net.ConnectionLimit;
  */
 public final class AcceptingThread extends MultiThreadIoEventLoopGroup {
   private final int mostConnections;
-  private final Departure departure;
+  private final ConnectionDrain connectionDrain;
 
-  public AcceptingThread(String name, int mostConnections, Departure departure) {
+  public AcceptingThread(String name, int mostConnections, ConnectionDrain connectionDrain) {
     super(
         1,
         ThreadFactories.newEventLoopThreadFactory(name, false),
@@ -26,13 +26,13 @@ public final class AcceptingThread extends MultiThreadIoEventLoopGroup {
             ? EpollIoHandler.newFactory()
             : NioIoHandler.newFactory());
     this.mostConnections = mostConnections;
-    this.departure = departure;
+    this.connectionDrain = connectionDrain;
   }
 
   @Override
   public ChannelFuture register(Channel listener) {
     listener.pipeline().addFirst(ConnectionLimit.forClients(listener, mostConnections));
-    departure.listensOn(listener);
+    connectionDrain.listensOn(listener);
     return super.register(listener);
   }
 }

@@ -10,7 +10,7 @@ import winnow.runtime.Promise;
 import winnow.runtime.Unavailable;
 
 /** What the workers of a flood have ended with, fetched a page at a time and put together. */
-final class Gathering {
+final class WorkerResults {
   final IdSet visited = new IdSet();
   final IdSet spared = new IdSet();
   final IdSet aside = new IdSet();
@@ -18,10 +18,10 @@ final class Gathering {
   final LongArrayList shared = new LongArrayList();
   long due = Long.MAX_VALUE;
 
-  private final Roster roster;
+  private final WorkerGroup workerGroup;
 
-  Gathering(Roster roster) {
-    this.roster = roster;
+  WorkerResults(WorkerGroup workerGroup) {
+    this.workerGroup = workerGroup;
   }
 
   /**
@@ -34,7 +34,7 @@ final class Gathering {
       Plan.Contact worker = workers.get(i);
       OptionalLong expected = changes.get(i);
       fetches.add(
-          roster.fork(
+          workerGroup.fork(
               () -> {
                 fetch(worker, expected, SpreadCalls.Part.VISITED, visited);
                 fetch(worker, expected, SpreadCalls.Part.SPARED, spared);
@@ -43,13 +43,13 @@ final class Gathering {
                 return true;
               }));
     }
-    return fetches.stream().filter(fetch -> Roster.answer(fetch).isEmpty()).count() == 0;
+    return fetches.stream().filter(fetch -> WorkerGroup.answer(fetch).isEmpty()).count() == 0;
   }
 
   private void fetch(Plan.Contact worker, OptionalLong changes, SpreadCalls.Part part, IdSet into) {
     for (long from = 0; ; ) {
       SpreadCalls.Page page =
-          roster.call(
+          workerGroup.call(
               worker.address(), new SpreadCalls.Fetch(worker.host(), worker.id(), part, from));
       if (changes.orElse(page.changes()) != page.changes()) {
         throw new Unavailable("a worker has been given more to do");

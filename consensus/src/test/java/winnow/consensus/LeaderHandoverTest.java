@@ -9,7 +9,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class SuccessionTest {
+class LeaderHandoverTest {
   @ParameterizedTest
   @ValueSource(ints = {3, 5})
   void aLeaderThatRetiresIsReplacedWhileItStillRuns(int size, @TempDir Path root)

@@ -18,8 +18,8 @@ import winnow.runtime.Network;
  * and starts an ordinary election early. Both may happen at any time, so a failure here costs
  * nothing but the usual wait.
  */
-public record Succession(Loop loop, Network network, String self, List<String> members) {
-  private static final Logger LOG = LoggerFactory.getLogger(Succession.class);
+public record LeaderHandover(Loop loop, Network network, String self, List<String> members) {
+  private static final Logger LOG = LoggerFactory.getLogger(LeaderHandover.class);
   private static final long CALL_MS = 500;
   private static final long PATIENCE_MS = 3_000;
   private static final long POLL_MS = 20;

@@ -14,7 +14,7 @@ import winnow.runtime.Promise;
 import winnow.runtime.Unavailable;
 
 /** The copies that have the checkpoint of one marker. */
-final class Panel {
+final class CheckpointHolders {
   private final Loop loop;
   private final long marker;
   private final AuditTuning tuning;
@@ -22,7 +22,7 @@ final class Panel {
   private final List<List<Witness>> indexes;
 
   /** In a fiber. Copies that are down or behind are left out, but each partition needs one. */
-  Panel(
+  CheckpointHolders(
       Loop loop,
       Network network,
       Topology topology,
@@ -78,16 +78,16 @@ final class Panel {
                                     network, node.member(), partition, tuning.callTimeoutMs()))
                         .toList())
             .toList();
-    List<List<Witness>> panel = new ArrayList<>();
+    List<List<Witness>> auditCopies = new ArrayList<>();
     for (List<Promise<Optional<Witness>>> answers : forkAll(candidates, this::ifReady)) {
       List<Witness> copies = Promise.awaitAll(answers).stream().flatMap(Optional::stream).toList();
       if (copies.isEmpty()) {
         throw new Unavailable(
-            "no " + role.word() + " of partition " + panel.size() + " is up and caught up");
+            "no " + role.word() + " of partition " + auditCopies.size() + " is up and caught up");
       }
-      panel.add(copies);
+      auditCopies.add(copies);
     }
-    return panel;
+    return auditCopies;
   }
 
   private Optional<Witness> ifReady(Witness witness) {

@@ -17,10 +17,10 @@ import winnow.runtime.Promise;
 import winnow.runtime.Unavailable;
 
 /** Finds, enlists and calls the workers of a flood. Every call is made in a fiber. */
-final class Roster {
+final class WorkerGroup {
   private final SearchContext context;
 
-  Roster(SearchContext context) {
+  WorkerGroup(SearchContext context) {
     this.context = context;
   }
 

@@ -4,7 +4,7 @@ package winnow.collector.judge;
  * How many TIDs the next batch of a backlog should span. One that is too long is listed twice, or
  * holds more rows than it can use. One that is too short costs a record for a few commits.
  */
-final class Stride {
+final class BatchSpan {
   private static final double BEST_FULLNESS = 0.5;
   private static final double AFTER_TOO_LONG = 0.7;
   private static final double GROWTH = 1.1;
@@ -24,7 +24,7 @@ final class Stride {
   private double growth = GROWTH;
   private long tried;
 
-  Stride(int partitions) {
+  BatchSpan(int partitions) {
     few = partitions <= FEW_PARTITIONS;
     tids = guess(0);
   }

@@ -13,7 +13,7 @@ import winnow.runtime.Promise;
  * list, so sending it to all at once would take memory for the square of the partitions: 1.4 GiB
  * for 4,096. Only a few calls carry it at a time.
  */
-final class Briefings {
+final class ReceiverLists {
   private final Cluster cluster;
   private final List<Receiver> receivers;
 
@@ -21,7 +21,7 @@ final class Briefings {
   private final List<Promise<Boolean>> last;
 
   /** It sees later changes to {@code receivers}. */
-  Briefings(Cluster cluster, List<Receiver> receivers, int callsAtOnce) {
+  ReceiverLists(Cluster cluster, List<Receiver> receivers, int callsAtOnce) {
     this.cluster = cluster;
     this.receivers = receivers;
     last = new ArrayList<>(Collections.nCopies(callsAtOnce, Promise.of(true)));

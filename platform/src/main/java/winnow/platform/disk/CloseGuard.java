@@ -6,12 +6,12 @@ import org.jspecify.annotations.Nullable;
 import winnow.runtime.Unavailable;
 
 /** Keeps native memory from being freed while a thread uses it, and from being used afterwards. */
-final class Gate {
+final class CloseGuard {
   private final StampedLock lock = new StampedLock();
   private final String what;
   private boolean closed;
 
-  Gate(String what) {
+  CloseGuard(String what) {
     this.what = what;
   }
 

@@ -14,7 +14,7 @@ import winnow.runtime.NotInMemory;
  * that they missed read at once, and tries again those that missed. So it need not know which rows
  * a look-up wants, even where one row names the next.
  */
-final class Rehearsal {
+final class RowPrefetch {
   /** Others run between so many ids. */
   private static final int IDS_A_TURN = 256;
 
@@ -26,7 +26,7 @@ final class Rehearsal {
 
   private record LookUp(long id, LongConsumer reads) {}
 
-  private Rehearsal() {}
+  private RowPrefetch() {}
 
   /** In a fiber. */
   static void run(Loop loop, Overlay rows, long[] ids, LongConsumer[] lookUps) {

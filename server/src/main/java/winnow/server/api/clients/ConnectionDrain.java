@@ -12,7 +12,7 @@ import java.util.function.IntSupplier;
  * Sends a gateway's clients elsewhere before it stops, without failing a call. New connections are
  * refused, and each old one is closed after the next call that it brings. Thread-safe.
  */
-public final class Departure {
+public final class ConnectionDrain {
   /** Long enough for a busy connection to bring its next call. */
   private static final Duration QUIET = Duration.ofMillis(200);
 
