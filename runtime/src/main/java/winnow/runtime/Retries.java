@@ -1,6 +1,7 @@
 package winnow.runtime;
 
 import java.util.function.IntToLongFunction;
+import java.util.function.Supplier;
 import winnow.model.message.Request;
 
 /**
@@ -23,6 +24,17 @@ public record Retries(int attempts, IntToLongFunction timeoutMs, IntToLongFuncti
       long pause = pauseMs.applyAsLong(attempt);
       if (pause > 0) {
         Fiber.current().loop().sleep(pause);
+      }
+    }
+  }
+
+  /** In a fiber of {@code loop}: repeats the call for as long as it throws {@link Unavailable}. */
+  public static <R> R untilAnswered(Loop loop, long pauseMs, Supplier<R> call) {
+    while (true) {
+      try {
+        return call.get();
+      } catch (Unavailable _) {
+        loop.sleep(pauseMs);
       }
     }
   }

@@ -4,6 +4,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.model.log.LedgerRecord;
 import winnow.replica.Replica;
+import winnow.runtime.Retries;
 import winnow.runtime.Unavailable;
 
 /**
@@ -50,13 +51,6 @@ public final class Alarm {
   }
 
   private void report(LedgerRecord.IndexFault fault) {
-    while (true) {
-      try {
-        replica.cluster().submit(fault);
-        return;
-      } catch (Unavailable e) {
-        replica.loop().sleep(RETRY_MS);
-      }
-    }
+    Retries.untilAnswered(replica.loop(), RETRY_MS, () -> replica.cluster().submit(fault));
   }
 }

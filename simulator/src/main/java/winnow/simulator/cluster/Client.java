@@ -23,6 +23,7 @@ import winnow.runtime.Host;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
 import winnow.runtime.Promise;
+import winnow.runtime.Retries;
 import winnow.runtime.Unavailable;
 import winnow.simulator.Trace;
 import winnow.simulator.oracle.Answers;
@@ -389,13 +390,7 @@ public final class Client {
 
   /** Makes the call again until its outcome is known. */
   public <T> T insist(Supplier<T> call) {
-    while (true) {
-      try {
-        return call.get();
-      } catch (Unavailable _) {
-        loop.sleep(50);
-      }
-    }
+    return Retries.untilAnswered(loop, 50, call);
   }
 
   private <T> T call(long timeoutMs, Function<Database, T> question) {

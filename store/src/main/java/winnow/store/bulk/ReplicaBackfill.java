@@ -14,6 +14,7 @@ import winnow.replica.Replica;
 import winnow.replica.ReplicaKind;
 import winnow.runtime.Keys;
 import winnow.runtime.Promise;
+import winnow.runtime.Retries;
 import winnow.runtime.Unavailable;
 import winnow.store.BulkCalls;
 import winnow.store.Contents;
@@ -201,12 +202,11 @@ public final class ReplicaBackfill {
   /** Its row holds the key of the header or old version that comes next, and at the end nothing. */
   private boolean fill(BulkCalls.Stripe stripe) {
     for (byte[] from = next(stripe); from.length > 0; ) {
-      try {
-        from = takeNext(stripe, from, filling.start());
-        replica.rows().put(key(stripe.number()), from);
-      } catch (Unavailable e) {
-        replica.loop().sleep(RETRY_MS);
-      }
+      byte[] start = from;
+      from =
+          Retries.untilAnswered(
+              replica.loop(), RETRY_MS, () -> takeNext(stripe, start, filling.start()));
+      replica.rows().put(key(stripe.number()), from);
     }
     return true;
   }
