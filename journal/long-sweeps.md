@@ -25,7 +25,7 @@ starve. For claims that would let each retry displace a search that was nearly d
 
 **A sweep that ends tells every copy to drop its claims** (`2634c80`). It used to tell the copy that it would ask next. But a sweep is most often dropped
 because a copy stalled, and that copy is then avoided, so it kept the claims for their full 20 s and parked the retry. In a fault run a burst waited 21 s;
-`candidates_parked` rose all through the wait. The first guess was a lost message. The first fix told only the copies that were up, and a reviewer saw that a stall of 2 s marks a copy down.
+`candidates_parked` rose all through the wait. The first guess was a lost message. The first fix told only the copies that were up, and a review by a model showed that a stall of 2 s marks a copy down.
 The claims of a coordinator that dies still run out by themselves.
 
 **Only tops are queued** of what a commit creates unlinked (`80dec7b`): first the objects that nothing refers to, then one of

@@ -13,7 +13,7 @@
 | Count specks in `purgeLagMs` | Not tried. Every busy store has some, so the lag would stand at weeks and hide all other lag |
 
 - **What is left.** The ration is 2.8 GiB a day for each copy. A partition of 58 GB with specks in every region takes three weeks.
-  Ten minutes are out of reach there: returning one part in 50 means writing the other 49, which is 2.8 TB on a node of the brief's size. Less than a page of a region can never be returned.
+  Ten minutes are out of reach there: returning one part in 50 means writing the other 49, which is 2.8 TB on each of 64 stores that hold 60 TB three times. Less than a page of a region can never be returned.
 - **Shown as bytes.** Nothing showed that space, so the status said that all had come back. `FileCheck` already reads every map in each round, and now sums the pages that packing each region would return.
   The status has the total as `bytesWaiting`. A running total in the rows would be fresher, but needs a first count for old folders, and can drift. The sum is as old as a round: about 90 s for 58 GB, by its pauses.
 - **Cost.** Up to 35 KB/s of writes for each copy, while it has specks.
