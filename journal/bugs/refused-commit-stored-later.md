@@ -20,6 +20,6 @@ At first only the first refusal was logged, so a repeat in the tenth minute boun
 **Cost.** A second look-up in memory for each commit, and a small record for each such refusal; neither was timed. A client that creates the missing object must send its commit with a new
 `requestId`, since nothing tells that from the late attempt. An attempt that is over ten minutes late is a new request, as it is after a commit.
 
-**Not covered.** The `TOO_LARGE` of a gateway that cannot take the request is not logged. It passes only if a gateway with more memory starts while an attempt is held up.
+A small gateway's own `TOO_LARGE` was [covered later](small-gateways-refusal-was-not-final.md).
 
 **Tests.** `RefusalStoriesTest`.

@@ -9,6 +9,7 @@ import winnow.ledger.feed.ChangePage;
 import winnow.model.HistoryId;
 import winnow.model.IdSet;
 import winnow.model.log.Amount;
+import winnow.model.log.RequestKey;
 import winnow.model.message.Api;
 import winnow.model.message.AuditCalls;
 import winnow.model.message.ExplainCalls;
@@ -110,6 +111,9 @@ public interface Database {
    * committed.
    */
   OptionalLong committedAt(String requestId);
+
+  /** Bars every attempt at this request. It is UNAVAILABLE if one may have been taken. */
+  void refuseAsTooLarge(RequestKey key);
 
   /** Up to {@code limit} referrers of {@code id}, ascending from {@code from}. */
   IndexCalls.Referrers referrers(long id, long from, long limit);

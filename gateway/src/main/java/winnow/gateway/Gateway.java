@@ -17,6 +17,7 @@ import winnow.ledger.feed.FeedTuning;
 import winnow.model.HistoryId;
 import winnow.model.IdSet;
 import winnow.model.Topology;
+import winnow.model.log.RequestKey;
 import winnow.model.message.Api;
 import winnow.model.message.AuditCalls;
 import winnow.model.message.ExplainCalls;
@@ -162,6 +163,15 @@ public final class Gateway implements Database {
   @Override
   public OptionalLong abort(String requestId) {
     return refusing(() -> commits.abort(requestId));
+  }
+
+  @Override
+  public void refuseAsTooLarge(RequestKey key) {
+    refusing(
+        () -> {
+          commits.refuseAsTooLarge(key);
+          return true;
+        });
   }
 
   @Override

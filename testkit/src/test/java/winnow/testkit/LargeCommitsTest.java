@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -87,6 +89,46 @@ class LargeCommitsTest {
           .matches(refusal -> refusal.error() == Failure.Error.UNAVAILABLE)
           .withMessageContaining("has committed");
     }
+  }
+
+  @Test
+  void aCommitThatWasTooLargeIsNotStoredOnceTheGatewayHasMoreMemory(@TempDir Path folder)
+      throws IOException {
+    Path heap = Files.writeString(folder.resolve("heap"), "-Xmx200m");
+    var options =
+        TestCluster.smallest()
+            .memoryMib(1024)
+            .wrappers(
+                name ->
+                    name.startsWith("gateway")
+                        ? List.of("env", "_JAVA_OPTIONS=-XX:VMOptionsFile=" + heap)
+                        : List.of());
+    try (TestCluster cluster = TestCluster.throwaway(folder, options)) {
+      cluster.awaitHealthy();
+      WinnowClient client = cluster.client();
+      long id = client.newId();
+      CommitRequest.Builder commit =
+          creating(id, ByteString.copyFrom(new byte[10 * MIB])).toBuilder();
+      commit.getWritesBuilder(0).addRefs(id);
+      commit.addChecksBuilder().setId(client.newId());
+      commit.setMetadata(ByteString.copyFromUtf8("why")).addEditsBuilder().addAdd(id).addDrop(7);
+      assertTooLarge(client, commit.build());
+
+      Files.writeString(heap, "-Xmx700m");
+      cluster.local().kill("gateway-1");
+      cluster.local().start("gateway-1");
+      cluster.awaitHealthy();
+
+      // Nothing tells this from an attempt that a proxy has held.
+      assertTooLarge(client, commit.build());
+      assertThat(client.commit(commit.setRequestId("another").build())).isPositive();
+    }
+  }
+
+  private static void assertTooLarge(WinnowClient client, CommitRequest commit) {
+    assertThatExceptionOfType(WinnowException.class)
+        .isThrownBy(() -> client.commit(commit))
+        .matches(refusal -> refusal.error() == Failure.Error.TOO_LARGE);
   }
 
   private static WinnowClient only(TestCluster cluster, int gateway) {

@@ -2,11 +2,6 @@ package winnow.gateway.commit;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.hash.Hasher;
-import com.google.common.hash.Hashing;
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -103,7 +98,7 @@ public final class Commits {
 
   private Api.Vote submit(Api.Transaction transaction, Purpose purpose, long sentMs) {
     RequestChecks.checkCommit(transaction);
-    return submit(transaction, purpose, keyOf(transaction), sentMs);
+    return submit(transaction, purpose, ContentHash.keyOf(transaction), sentMs);
   }
 
   /** The transaction must have passed the checks that need no state. */
@@ -271,6 +266,18 @@ public final class Commits {
     return tidIn(cluster.askLedger(new CommitCalls.Recall(keyOf(requestId))));
   }
 
+  /** In a fiber. */
+  public void refuseAsTooLarge(RequestKey key) {
+    long term = cluster.topology().term();
+    var verdict = cluster.askLedger(new CommitCalls.Refuse(key, Ground.TOO_LARGE, term));
+    boolean barred =
+        verdict instanceof CommitCalls.Aborted
+            || (verdict instanceof CommitCalls.NotCommitted open && open.newest().term() == term);
+    if (!barred) {
+      throw new Unavailable("the ledger has not taken this gateway's refusal of the request");
+    }
+  }
+
   private static OptionalLong tidIn(CommitCalls.Verdict verdict) {
     return switch (verdict) {
       case CommitCalls.Committed(long tid) -> OptionalLong.of(tid);
@@ -338,36 +345,6 @@ public final class Commits {
   /** For a question about the request id, whatever its content. */
   private static RequestKey keyOf(String requestId) {
     RequestChecks.checkRequestId(requestId);
-    return keyOf(new Api.Transaction(requestId, List.of(), List.of()));
-  }
-
-  static RequestKey keyOf(Api.Transaction transaction) {
-    ByteBuffer id =
-        ByteBuffer.wrap(
-            Hashing.sha256().hashString(transaction.requestId(), StandardCharsets.UTF_8).asBytes());
-    Hasher content = Hashing.murmur3_128().newHasher().putInt(transaction.writes().size());
-    for (Api.Put put : transaction.writes()) {
-      content
-          .putLong(put.id())
-          .putLong(put.version())
-          .putInt(put.refs().length)
-          .putInt(put.body().length);
-      for (long ref : put.refs()) {
-        content.putLong(ref);
-      }
-      content.putBytes(put.body());
-    }
-    transaction.checks().forEach(check -> content.putLong(check.id()).putLong(check.version()));
-    // With none, a request that an earlier release took keeps its key.
-    if (transaction.metadata().length > 0) {
-      content.putBytes(transaction.metadata()).putInt(transaction.metadata().length);
-    }
-    for (Api.Edit edit : transaction.edits()) {
-      // No id is negative, so this cannot be taken for a check.
-      content.putLong(~edit.id()).putInt(edit.add().length).putInt(edit.drop().length);
-      Arrays.stream(edit.add()).forEach(content::putLong);
-      Arrays.stream(edit.drop()).forEach(content::putLong);
-    }
-    return new RequestKey(id.getLong(), id.getLong(), content.hash().asLong());
+    return ContentHash.keyOf(new Api.Transaction(requestId, List.of(), List.of()));
   }
 }

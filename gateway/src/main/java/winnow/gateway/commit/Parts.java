@@ -1,9 +1,7 @@
 package winnow.gateway.commit;
 
-import com.google.common.hash.Hasher;
-import com.google.common.hash.Hashing;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +32,7 @@ public record Parts(Cluster cluster, Commits commits) {
   public Api.Staged stage(Api.Transaction part, long leaseMs) {
     RequestChecks.checkCommit(part);
     RequestChecks.checkLease(leaseMs);
-    RequestKey hashes = Commits.keyOf(part);
+    RequestKey hashes = ContentHash.keyOf(part);
     // Like an id, a part's name must fit a signed number.
     long name = hashes.content() >>> 1;
     var call =
@@ -55,11 +53,7 @@ public record Parts(Cluster cluster, Commits commits) {
     RequestChecks.checkCommit(own);
     RequestChecks.checkLease(lease.ms());
     RequestChecks.checkParts(parts);
-    // The names are hashes of the contents, so a repeat is known without reading any part.
-    RequestKey ownKey = Commits.keyOf(own);
-    Hasher content = Hashing.murmur3_128().newHasher().putLong(ownKey.content());
-    Arrays.stream(parts).forEach(content::putLong);
-    RequestKey key = ownKey.withContent(content.hash().asLong());
+    RequestKey key = ContentHash.withParts(ContentHash.keyOf(own), LongArrayList.wrap(parts));
     var gather = new PartCalls.Gather(key, parts, Amount.of(own), lease.ms());
     return switch (cluster.askLedger(gather)) {
       case PartCalls.Decided(CommitCalls.Verdict verdict) -> repeat(verdict, key, lease);

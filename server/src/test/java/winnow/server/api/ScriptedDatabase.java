@@ -29,6 +29,7 @@ import winnow.model.Ids;
 import winnow.model.Member;
 import winnow.model.Role;
 import winnow.model.SweepLimit;
+import winnow.model.log.RequestKey;
 import winnow.model.log.Write;
 import winnow.model.message.Api;
 import winnow.model.message.AuditCalls;
@@ -287,6 +288,9 @@ public final class ScriptedDatabase implements Database, Loop, AutoCloseable {
   public OptionalLong abort(String requestId) {
     throw new UnsupportedOperationException("tested on a real cluster");
   }
+
+  @Override
+  public void refuseAsTooLarge(RequestKey key) {}
 
   @Override
   public OptionalLong committedAt(String requestId) {

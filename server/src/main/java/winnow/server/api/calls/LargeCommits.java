@@ -1,12 +1,17 @@
 package winnow.server.api.calls;
 
+import it.unimi.dsi.fastutil.longs.AbstractLongList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import winnow.gateway.Database;
+import winnow.gateway.commit.ContentHash;
 import winnow.ledger.CommitMemory;
 import winnow.model.Role;
+import winnow.model.log.RequestKey;
 import winnow.model.message.Status;
 import winnow.server.api.Budget;
 import winnow.server.api.Lanes;
@@ -37,12 +42,14 @@ public final class LargeCommits {
    */
   public <T> CompletableFuture<T> admit(
       CommitRequest request, Supplier<CompletableFuture<T>> work) {
-    return admitWithParts(request, _ -> work.get());
+    return admitWithParts(request, List.of(), _ -> work.get());
   }
 
   /** The same for work that learns only later how large the whole transaction is. */
   <T> CompletableFuture<T> admitWithParts(
-      CommitRequest request, Function<Database.PartsMemory, CompletableFuture<T>> work) {
+      CommitRequest request,
+      List<Long> parts,
+      Function<Database.PartsMemory, CompletableFuture<T>> work) {
     long bytes = 0;
     for (Write write : request.getWritesList()) {
       bytes += write.getData().size() + (long) Long.BYTES * write.getRefsCount();
@@ -60,9 +67,10 @@ public final class LargeCommits {
     String excess = CommitMemory.excess(() -> size, "this gateway", heapBytes);
     if (!excess.isEmpty()) {
       String requestId = request.getRequestId();
+      RequestKey key = keyOf(request, parts);
       return lanes.run(
           database -> {
-            throw refusal(database, requestId, size, excess);
+            throw refusal(database, requestId, key, size, excess);
           });
     }
     take(weight, 0);
@@ -90,10 +98,11 @@ public final class LargeCommits {
 
   /**
    * In a fiber. TOO_LARGE says that nothing was stored, so it is the answer only if this request
-   * has not committed, and no gateway with more memory could be working on it.
+   * has not committed, and no gateway with more memory could be working on it. One may yet start,
+   * so the ledger remembers the refusal.
    */
   private static Rejection refusal(
-      Database database, String requestId, CommitMemory.Size size, String excess) {
+      Database database, String requestId, RequestKey key, CommitMemory.Size size, String excess) {
     if (database.committedAt(requestId).isPresent()) {
       return Rejection.unavailable(
           "this requestId has committed or is prepared, but only a gateway with more memory can compare its content and give the TID");
@@ -105,7 +114,41 @@ public final class LargeCommits {
                 .formatted(node.member().name(), node.counters().isEmpty() ? "may have" : "has"));
       }
     }
+    database.refuseAsTooLarge(key);
     return Rejection.tooLarge(excess);
+  }
+
+  /** It copies nothing, since there is no memory for that. */
+  private static RequestKey keyOf(CommitRequest request, List<Long> parts) {
+    ContentHash hash = new ContentHash(request.getWritesCount());
+    for (Write write : request.getWritesList()) {
+      hash.addWrite(
+          write.getId(),
+          write.getVersion(),
+          view(write.getRefsList()),
+          write.getData().asReadOnlyByteBuffer());
+    }
+    request.getChecksList().forEach(check -> hash.addCheck(check.getId(), check.getVersion()));
+    hash.addMetadata(request.getMetadata().asReadOnlyByteBuffer());
+    for (Edit edit : request.getEditsList()) {
+      hash.addEdit(edit.getId(), view(edit.getAddList()), view(edit.getDropList()));
+    }
+    RequestKey own = hash.key(request.getRequestId());
+    return parts.isEmpty() ? own : ContentHash.withParts(own, view(parts));
+  }
+
+  private static LongList view(List<Long> numbers) {
+    return new AbstractLongList() {
+      @Override
+      public long getLong(int index) {
+        return numbers.get(index);
+      }
+
+      @Override
+      public int size() {
+        return numbers.size();
+      }
+    };
   }
 
   /** A new leader does not know the heap of a silent gateway, which may hold an earlier attempt. */

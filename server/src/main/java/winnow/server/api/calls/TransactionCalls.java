@@ -80,6 +80,7 @@ public final class TransactionCalls {
       return largeCommits
           .admitWithParts(
               content,
+              request.getPartsList(),
               room -> {
                 Api.Transaction own = transactionOf(content);
                 return lanes.run(database -> database.prepare(own, parts, lease, room));
