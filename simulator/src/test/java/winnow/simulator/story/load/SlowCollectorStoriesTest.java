@@ -9,9 +9,15 @@ import com.google.common.collect.SetMultimap;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.collector.index.CollectorTuning;
 import winnow.model.Role;
 import winnow.model.Topology;
+import winnow.model.log.LedgerRecord;
+import winnow.model.log.SweepRecord;
+import winnow.model.message.Order;
 import winnow.simulator.cluster.Layout;
 import winnow.simulator.cluster.Node;
 import winnow.simulator.story.Story;
@@ -19,6 +25,7 @@ import winnow.world.Wires;
 
 /** A large sweep does not wait for one collector that reads far slower than the others. */
 class SlowCollectorStoriesTest {
+  private static final String OPEN = "journal/bugs/waiting-for-the-slowest-machine.md";
   private static final int OBJECTS = 8_000;
   private static final int PARTITIONS = 12;
   private static final long LATE_MS = 100;
@@ -102,6 +109,62 @@ class SlowCollectorStoriesTest {
             .boxed()
             .toList();
     assertThat(itsOwn.stream().map(searchers::get).distinct()).hasSizeGreaterThan(1);
+  }
+
+  /** Work that reads or writes a share on every collector. */
+  enum Work {
+    REBUILD,
+    AUDIT,
+    PURGE
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void equalCollectorsDoOtherWorkSoon(Work work) {
+    assertDoneSoon(work, () -> {});
+  }
+
+  @Test
+  @ExpectedToFail(value = OPEN, withExceptions = AssertionError.class)
+  void aRebuildDoesNotWaitForASlowCollector() {
+    assertDoneSoon(Work.REBUILD, this::slowDownTimersAndDisk);
+  }
+
+  @Test
+  @ExpectedToFail(value = OPEN, withExceptions = AssertionError.class)
+  void anAuditDoesNotWaitForASlowCollector() {
+    assertDoneSoon(Work.AUDIT, this::slowDownTimersAndDisk);
+  }
+
+  @Test
+  @ExpectedToFail(value = OPEN, withExceptions = AssertionError.class)
+  void aPurgeDoesNotWaitForASlowCollector() {
+    assertDoneSoon(Work.PURGE, this::slowDownTimersAndDisk);
+  }
+
+  private void slowDownTimersAndDisk() {
+    odd.machine().setTimersLate(LATE_MS);
+    odd.machine().setSlowestOffload(400);
+  }
+
+  private void assertDoneSoon(Work work, Runnable atItsStart) {
+    if (work == Work.PURGE) {
+      detachAndJudge();
+      story.runUntil(record -> record instanceof SweepRecord.Execute);
+    } else {
+      story.world.runFor(10_000);
+    }
+    atItsStart.run();
+    long beganMs = story.world.millis();
+    switch (work) {
+      case REBUILD -> {
+        story.order(new Order.Rebuild());
+        story.runUntil(record -> record instanceof LedgerRecord.Rebuilt);
+      }
+      case AUDIT -> story.ask(story.client::audit);
+      case PURGE -> story.world.runUntil(() -> story.counted("purge_rows_read") >= OBJECTS);
+    }
+    assertThat(story.world.millis() - beganMs).as("ms for the " + work).isLessThan(SOON_MS);
   }
 
   private void slowDownAtTheFirstReport(Wires.Message message) {

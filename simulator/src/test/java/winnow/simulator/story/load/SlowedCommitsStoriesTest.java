@@ -9,6 +9,7 @@ import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.gateway.Database;
 import winnow.gateway.Rescues;
 import winnow.model.message.Api;
@@ -46,6 +47,15 @@ class SlowedCommitsStoriesTest {
     load.stopAndSettle();
     story.world.runFor(12_000);
     assertThat(limit()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/sudden-overload.md", withExceptions = AssertionError.class)
+  void theLagAlsoStaysUnderAMinuteIfCommitsComeTenTimesTooFast() {
+    story.world.wires().delay(message -> Bottleneck.JUDGE.applyAsLong(message) * 10 / 3);
+    load.start();
+
+    assertThat(load.lagsOver(150).getMax()).as("worst reclaim lag").isLessThan(60_000);
   }
 
   @Test
