@@ -36,6 +36,6 @@ The second cold run in the manual had it.
 ## What is left
 
 A cold burst costs two fifths more CPU than it did with blocking reads, and took longer. We suppose two causes, and have tested neither: dense passes fetch row by row where they used to scan 64 blocks,
-and a walk that steps into a neighbouring block waits for that block alone. Fetching dense stretches by one scan is the next thing to try.
+and a walk that steps into a neighbouring block waits for that block alone. Dense stretches have [since been fetched by scans](bugs/cold-pass-read-row-by-row.md).
 
 The index's cache of open blocks stays at 2 MiB a copy. A miss there is two look-ups in the cache of rows, which is now a tenth of the heap, and behind that RocksDB has a quarter of the node's memory.

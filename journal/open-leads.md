@@ -9,7 +9,7 @@ Each was read in the code or seen once, by a model. None has a test. Remove a li
 - Random seeds have no restore or recovery that loses commits, because the oracle knows one history.
 - `Redial` on starved cores; `SmallestHeap`'s refusal may stop being true; a member left on an old release; moving a member; gateways that reach only a relay.
 - The ledger's memory under many large pulls at once.
-- A gateway's own `TOO_LARGE` is not logged as a refusal. Elections about once a second all but stop the window's clock. The `ageMs` of sweeps and questions leaves out time with no leader.
+- Elections about once a second all but stop the window's clock. The `ageMs` of sweeps and questions leaves out time with no leader.
 - Commits once stopped for 72 s after a member lost power, on starved cores.
 - A commit in the 100 ms before a new leader's first tick is charged with the stop before it. Moving one of three members paused commits for 25 and 39 s, on starved cores. An overtaken candidacy may raise the term once more.
 
@@ -40,17 +40,16 @@ Each was read in the code or seen once, by a model. None has a test. Remove a li
 - The oracle checks no count of a preview that lacks the log's last commit, though the orphans as of its `judged` are a lower bound. It compares the rows' objects only once all their bytes are counted.
 - Eight quick sweeps at once were not tried on small heaps.
 - A pause keeps replaced versions after their commit's orphans have been linked again.
-- A set that is reachable only between two looks keeps its age as a set in use. With a floor that moves in steps of 1 s, as from 500 partitions × gateways on, one went unnamed for three windows.
 - The survey of a long live list gains less as the index grows.
 - An audit's `GetRanks`, `FindUnreleased` and `GetRefs` are cut by ids, not bytes, and `Witness` retries a refusal with no pause. 4,096 partitions have not been run.
-- `CandidateQueue.groupOldLists`, and the room checks in `RowRemoval` and `Evacuation`, have no test of their own.
+- The room checks in `RowRemoval` and `Evacuation` have no test of their own.
 - A dead chain of 201,000 links that commits had loaded took 146 s on a crowded machine. Long holds over heavy churn.
 
 ## Clients and tools
 
 - An export's TID, a ticket and `preview --since` name no history, so another cluster's may pass.
 - The inputs of `import`, `restore` and `salvage` are not checked for their owner, nor is a secret that all can read refused. Another user could take a stopped cluster's port, and hear its token.
-- A prepared link on a large orphan has it swept again and again during the lease. A pause keeps replaced versions even after their orphans are relinked.
+- A prepared link on a large orphan has it swept again and again during the lease.
 - Streamed JSON reads were not tried with slow clients or small gateways. The ledger's rows of feed positions grow through a long hold.
 - 60 previews at once each took over 40 s, and one under faults took 63 s. `ReadMemory` ends a wait only when another turn starts or ends. Wide commits may starve in `ReplacedRefs`.
 - Under a mix of large calls, a gateway with 256 MiB refused all of 53 reads near the size limit. One gateway exited round a freeze with nothing in its log, perhaps by the tester's own harness.
@@ -67,5 +66,5 @@ Each was read in the code or seen once, by a model. None has a test. Remove a li
 - Stores moved 45 MB/s to give back 12 MB/s of everyday garbage.
 - Single small sweeps stayed open for 30 s on 1,000 nodes.
 - A sketch, the judge's hedged rounds and its stride after a failure have no test of their own. Nor has the import's send window.
-- A cold burst is slower with read-ahead than it was without. One collector of 256 MiB ran out of heap while it built 8M objects.
+- One collector of 256 MiB ran out of heap while it built 8M objects.
 - Not yet tried by an independent tester: rotating credentials, and nodes that share one certificate; the page's actions; the purge by ranges; relays for survivors; edits on a full disk.
