@@ -3,7 +3,7 @@
 ## The problem
 
 Rows and small bodies were read on the loop that needed them. With the files evicted, one reader of 10,000 ids a second took the others' commit p99 to 19 times the warm one.
-`/proc/PID/task/*/io` showed the loops' own threads reading hundreds of mebibytes. The figures with and without the change are in [the manual](../docs/cold-data.md#measured).
+`/proc/PID/task/*/io` showed the loops' own threads reading hundreds of mebibytes. The figures with and without the change are [below](#before-and-after).
 
 ## Options
 
@@ -39,3 +39,24 @@ A cold burst costs two fifths more CPU than it did with blocking reads, and took
 and a walk that steps into a neighbouring block waits for that block alone. Dense stretches have [since been fetched by scans](bugs/cold-pass-read-row-by-row.md).
 
 The index's cache of open blocks stays at 2 MiB a copy. A miss there is two look-ups in the cache of rows, which is now a tenth of the heap, and behind that RocksDB has a quarter of the node's memory.
+
+## Before and after
+
+These are single runs on seven shared cores of an overloaded machine, with 256 MiB a node. Bytes and CPU say more than the times.
+
+12M objects on three stores, 200 commits a second, and one reader of 10,000 random ids a second:
+
+| | p99 of a read and its commit, warm | cold, two phases of 15 s | read by the stores' loops in each |
+| --- | --- | --- | --- |
+| without reading ahead | 271 ms | 2,506 and 1,101 ms | 844 and 614 MiB |
+| with it | 311 ms | 672 and 250 ms | 14 and 13 MiB |
+
+`./winnow bench burst --dir DIR --import --size 2000000 --objects 100000 --rate 300 --connections 64 --cold`, on one node of each role, with a 10 s window:
+
+| | all reclaimed | CPU for a dead object: collector; store | read by the collector's loops | editorial load afterwards: p50; p99 |
+| --- | --- | --- | --- | --- |
+| warm | 49 s | 24; 5.4 µs | 0 | 17; 125 ms |
+| cold, without reading ahead | 46 s | 29; 5.1 µs | 2,494 MiB | 6.6; 28 ms |
+| cold, two runs | 72 and 103 s | 41; 7.4 to 8.9 µs | 99 and 31 MiB | 6.3 to 7.3; 24 to 44 ms |
+
+So with a fast disk and no spare core, **reading ahead makes a cold burst slower**. Commit p99 during it was also worse: 116 and 198 ms against 44.

@@ -2,7 +2,7 @@
 
 A forced recovery, a restored ledger, an import and a newly founded ledger each start another history. Each reader had its own test for that, or
 none, and all the tests compared TIDs. That works only while a lost history's TIDs fall into a gap of the new log, and while the test is made after the
-answer, not before a wait. [The manual](../docs/ledger-recovery.md#histories) has the result.
+answer, not before a wait. [The last section](#the-result) has the result.
 
 ## Options
 
@@ -45,3 +45,30 @@ answer, not before a wait. [The manual](../docs/ledger-recovery.md#histories) ha
 - A position from more than 64 terms ago is judged by the gaps alone, as are those that earlier releases saved.
 - A restore pauses reclaiming only if some node of the lost history is heard. [Ids](bugs/restored-ledger-gives-ids-again.md) are skipped in any case.
 - The oracle knows one history. `HistoryStoriesTest` judges these events itself, over 16 seeds; random seeds do not have them.
+
+## The result
+
+**A position names its history, and whoever answers from a position checks that when it answers.** A forced recovery, a ledger that is restored
+from an older copy, an import and a newly founded ledger each start another history, and a TID alone cannot tell them apart.
+
+Each leader draws a random id for its term. A position is a TID with that id. The topology lists the last 64 terms and where each ended, and
+each copy saves the terms that it has passed.
+
+| who | what it does about another history |
+| --- | --- |
+| the leader | answers only nodes that know its term, admits only commits that were validated in it, and takes no record from a copy of a lost history |
+| a member or relay that serves the log | gives none to a copy whose position it has not passed through. A relay forgets its part of the log once the ledger has been silent for 2 s |
+| a copy | answers no caller of another history, and stops once it learns that its own is lost |
+| a read `at` a lost TID, and the feed after one | fail with `SNAPSHOT_TOO_OLD`, also if the call was under way. The Java client's cache then empties itself |
+| an export | asks the leader, after its last read, whether every position that it read at is kept and no import has come between. It fails otherwise |
+| `salvage` | takes one history's copies |
+
+A client that sends a TID with its `history` is judged by that list of terms. A bare TID of a lost history lies in a gap of the log, as a time inside an outage does.
+The gap counts as lost if recovery was forced, or once the leader hears from a node that was in it. If a clock was wrong,
+the ledger may give lost TIDs again. As soon as the leader hears from a node that saw that history, it jumps past them with a commit that writes
+nothing, and every earlier bare TID counts as lost. If no such node is left, a bare TID that was lost cannot be told, so restart the applications after a restore.
+
+A leader that hears of a lost history pauses reclaiming, since holds may be lost too. A ticket or a hold that names a lost TID is refused.
+
+When all members have restarted, the ledger cannot tell whether it was restored. So ids then jump by 1,024 for each microsecond since they last jumped, or by a
+random amount if the clock is behind the TIDs. Ids that an application already holds stay good.

@@ -4,7 +4,7 @@
 and still 195 once [walks were shared](shared-walks.md). And a burst released one live object for every ten dead ones. Each became a candidate, at 18 rows and two calls, which
 kept a fleet of one-core machines busy for minutes.
 
-**Design.** Every object has a referrer of lower rank, or is queued; [collector.md](../docs/collector.md#ranks) has the rules. The idea is that of Arborescent Garbage Collection (ISMM 2025),
+**Design.** Every object has a referrer of lower rank, or is queued; [the manual](../docs/design.md#why-the-work-stays-small) has the rules. The idea is that of Arborescent Garbage Collection (ISMM 2025),
 made concurrent and durable. A row also marks one referrer as its support, once that is known to be lower. A release then needs no other row to see that a survivor is safe.
 
 ## The comparison

@@ -20,7 +20,7 @@ The same byte stops a program that is too old, after the handshake has authentic
 
 Backups send no heartbeat, so their report in the log names their newest version. Imports and exports are not known to the ledger, and fail with the reason.
 
-**Not covered.** Rows that are encoded by hand or name no schema are only kept right by the rule in `docs/formats.md`. The simulator runs one version. A node whose disk is at zero when the rise comes cannot mark its folder, and stops.
+**Not covered.** Rows that are encoded by hand or name no schema are only kept right by the rule in `docs/reference/formats.md`. The simulator runs one version. A node whose disk is at zero when the rise comes cannot mark its folder, and stops.
 
 ## Passing the lead on
 

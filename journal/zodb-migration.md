@@ -23,7 +23,7 @@ The options below were weighed by reading; only the chosen ones were built.
 
 ## A Plone site
 
-One run, by a model that followed [the guide](../docs/zodb-migration.md), with the package installed from a local git URL. Plone 6.2.4, after 2,933 scripted editorial actions: an unpacked `Data.fs` of 929 MiB, and 131 MiB of blobs.
+One run, by a model that followed [the guide](../docs/zodb.md#from-datafs-to-the-first-reclaimed-folder), with the package installed from a local git URL. Plone 6.2.4, after 2,933 scripted editorial actions: an unpacked `Data.fs` of 929 MiB, and 131 MiB of blobs.
 Eleven nodes, Plone and the command shared six cores with other work, on a machine with a load of about 80.
 
 | step | result |

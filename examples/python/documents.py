@@ -1,7 +1,7 @@
 """Links a new document under the root, using only the stock gRPC library.
 
 Usage: WINNOW_TOKEN=... python3 documents.py HOST:PORT
-docs/client.md shows how to generate the package winnow.v1.
+docs/reference/clients.md shows how to generate the package winnow.v1.
 """
 
 import json

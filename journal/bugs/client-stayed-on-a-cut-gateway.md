@@ -5,7 +5,7 @@
   The client also repeated a proxy's 413 until its timeout.
 - **Cause.** The client took one URL for one gateway. The cut gateway answered pings, so repeats and probes stayed on its connection. gRPC used only a name's first address.
   Every answer without Winnow's trailer counted as a lost connection.
-- **Fix.** Both ends give up a connection on which a call was `UNAVAILABLE`; [the manual](../../docs/proxies.md#leaving-a-gateway) has the rules. The gateway's half serves every client, and only the client's half helps against a frozen gateway.
+- **Fix.** Both ends give up a connection on which a call was `UNAVAILABLE`; [the manual](../../docs/reference/limits.md#connections) has the rules. The gateway's half serves every client, and only the client's half helps against a frozen gateway.
   A proxy's 401, 403 and 413 end a call. They are no verdict on its earlier attempts, nor on the calls in a pipe, so those stay open. A call's third attempt leaves the pipe, so that a proxy can refuse it alone.
 
 | option | why not |

@@ -8,7 +8,7 @@
   `Purge` never looked at the free space, and `DiskRoom` charged a commit only its own bytes.
 - **The same mistake elsewhere.** Pruning, a collector's removal of rows and its following of the log, and the emptying of old segments. A new test also showed that
   the cleaner moved its first region, up to 1 MiB in each partition, whatever was free.
-- **Fix.** `RowRoom` says how much a copy's background work may write, from the free space less what is unsaved. [store.md](../../docs/store.md#on-a-full-disk) has the table.
+- **Fix.** `RowRoom` says how much a copy's background work may write, from the free space less what is unsaved. The table is below.
   Without room, a purge frees the bodies and leaves the headers in its backlog, as it did after a plan. `DiskRoom` charges the largest possible page for each page that a commit changes.
 
 | option | why not |
@@ -24,3 +24,17 @@
 - **On real processes** the steps above stopped all three stores before the fix. After it they keep 9.5 MiB free, also across a restart.
 - **Tests.** In `SpaceStoriesTest`: `purgingOneObjectOfEachPage…`, `emptyingOneObjectOfEachPage…`, `aFullDiskStillFrees…`, `pruningOnAFullDisk…` and `aCollectorWithoutRoom…`.
   `PlanTest.withoutRoomTheBodiesGoAndTheHeadersWaitEvenAfterARestart` covers the cleaner. The checks in `RowRemoval` and `Evacuation` have no test of their own.
+
+## What waits for room
+
+Removing a row takes space until its table is compacted, so background work asks `RowRoom` first.
+
+| work | needs this much free | without it |
+| --- | --- | --- |
+| Removing headers, and a collector's rows | The least of 1.25 reserves, three times the table, and 2 GiB | The rows wait. Bodies are freed, and the objects count as purged |
+| Pruning | A sixteenth of the reserve, or 8 MiB if that is less | It waits, and the status shows the lag |
+| A collector's save | The same, and twice the save | The copy stops following the log, and the status shows the lag |
+| Building an index copy | The same, for each write | The copy drops out of the build. If a partition loses all, the build starts again |
+| Moving a table's write-ahead log into a file | The log's size. The rows above leave that much free too | The log stays |
+| Moving survivors | Four times the moved bytes, so 4 MiB at most | Dead bytes are zeroed in place. The move follows once there is room, and the status shows the lag |
+| Emptying old segments | Twice the reserve | It waits |

@@ -17,7 +17,7 @@ That helped only in part. Under a limit and at 3,900 commits a second, the lag w
 
 ## With marks
 
-A row could not say when its object had been cut off, so it took the date of whatever released it. A [mark](../../docs/judge.md) says so. An old date now passes only to orphans that are as old, and those run out.
+A row could not say when its object had been cut off, so it took the date of whatever released it. A [mark](../../docs/design.md#one-orphan-from-commit-to-freed-page) says so. An old date now passes only to orphans that are as old, and those run out.
 So `Tops` went, and with it the splitting of jobs and of releases by age.
 
 **The wrong guess** was that this would be all. The oracle had only a lower bound. We gave it the true lag, and wrote stories that compare the status with that four times a second. Seven of eight failed with marks:

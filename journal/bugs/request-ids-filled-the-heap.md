@@ -18,7 +18,7 @@ keeps the index within a quarter of the smallest member's heap. The rows' format
 | Refuse at a fixed count | All commits, re-links too, would stop for minutes, until the oldest ids expire |
 | Memory off the heap | It would be as unbounded, and outside `memory-mib` |
 
-**Cost.** A sustained rate is limited by the members' memory; [deployment.md](../../docs/deployment.md#memory) has the table. After a burst the rate dips below it: with 512 MiB, a load of 20,000 a second
+**Cost.** A sustained rate is limited by the members' memory; [deployment.md](../../docs/reference/limits.md#memory) has the table. After a burst the rate dips below it: with 512 MiB, a load of 20,000 a second
 fell to about 3,300 in its eleventh minute, before the first ids expired. A repeat that is older than two seconds reads a row.
 
 A steady 4,000 a second is never slowed, even at 256 MiB: with ten minutes of its ids there is room for over 12,000 a second. Only a burst of minutes

@@ -44,7 +44,7 @@ def test_the_manual_runs_from_a_wheel_on_the_oldest_protobuf(
     shutil.rmtree(sources)
     python = install(tmp_path, *tmp_path.glob("*.whl"), "protobuf==4.25.*")
     assert_has_the_section_and_the_command(python)
-    manual = (CHECKOUT / "docs/python.md").read_text()
+    manual = (CHECKOUT / "docs/applications.md").read_text()
     program = "".join(re.findall(r"```python\n(.*?)```", manual, re.DOTALL))
     (tmp_path / "manual.py").write_text(program.replace("~/winnow-data", str(cluster.folder)))
 

@@ -1,7 +1,7 @@
 <component>
   <import package="ZODB"/>
   <sectiontype name="winnow" datatype="winnow_zodb._config.Section" implements="ZODB.storage">
-    <description>A storage in a Winnow cluster. Winnow's docs/zodb.md describes the keys.</description>
+    <description>A storage in a Winnow cluster. Winnow's docs/reference/clients.md describes the keys.</description>
     <key name="cluster" datatype="existing-file"/>
     <multikey name="gateway" attribute="gateways"/>
     <key name="token"/>

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Follows docs/credentials.md inside an empty network namespace, whose end also ends the nodes.
+# Follows docs/maintenance.md inside an empty network namespace, whose end also ends the nodes.
 set -euo pipefail
 winnow=$1
 

@@ -65,7 +65,7 @@ class ReleasedFormsTest {
         int schema = Integer.parseInt(lines.getFirst().substring(HEAD.length()));
         assertThat(breaks(Set.copyOf(lines.subList(1, lines.size())), Forms.of(types, schema)))
             .as(
-                "Release %s could not read this. Mark what is new @Since(%d), as docs/formats.md says."
+                "Release %s could not read this. Mark what is new @Since(%d), as docs/reference/formats.md says."
                     + " After a mere rename, rename it in %s.forms too",
                 release, schema + 1, release)
             .isEmpty();

@@ -39,7 +39,7 @@ public final class UpgradeCommand extends ClusterCommand {
       throw new ParameterException(
           spec.commandLine(),
           "only a cluster in --dir can be restarted from here. On separate machines, restart each"
-              + " node as docs/upgrade.md says, and then use --finalize");
+              + " node as docs/maintenance.md says, and then use --finalize");
     }
     if (finalizes) {
       return screen.done(

@@ -17,7 +17,7 @@ import winnow.v1.ReadRequest;
 import winnow.v1.ReferrersRequest;
 import winnow.v1.Write;
 
-/** Real nodes refuse what is one past each limit in docs/api.md, and say which. */
+/** Real nodes refuse what is one past each limit in docs/reference/limits.md, and say which. */
 @ExtendWith(SharedCluster.Resolver.class)
 class StatedLimitsTest {
   private final WinnowClient client;

@@ -1,0 +1,332 @@
+# Bugs
+
+Each file records one bug, with its cause and what was done about it. The [known issues](../../README.md#known-issues) name those that are still open.
+
+## Backup, restore, import, export and salvage
+
+- [A backup's damaged file blocked restores that did not need it](backup-damage-blocked-other-restores.md)
+- [A running backup exited when its newest log file was removed](backup-exits-when-its-log-is-removed.md)
+- [A backup joined two histories of a restored ledger](backup-joined-two-histories.md)
+- [The backup's lag began again at an election](backup-lag-began-again-at-an-election.md)
+- [A backup's file names had the locale's digits](backup-names-followed-the-locale.md)
+- [`backup --once` never finished a later base](backup-once-never-finished-a-base.md)
+- [`backupTid` stood after damage inside a file](backup-tid-stood-after-damage.md)
+- [A backup that had lost a file went on reporting its TIDs](backup-trusted-its-catalog.md)
+- [A jump of the time of day deleted a backup's history](clock-jump-deleted-backups.md)
+- [A zstd file that was cut in a later frame passed as sound](cut-zstd-file-passed.md)
+- [An export across a forced recovery held half a commit](export-across-a-recovery.md)
+- [An export that met an import wrote a part of it as the whole](export-during-an-import.md)
+- [An export gave a body as lost that a store had](export-trusted-a-stale-mark.md)
+- [A base with holes was published after a failed fsync](failed-fsync-left-holes-in-a-base.md)
+- [The feed refused the TID of the cluster's own export](feed-refused-an-export-tid.md)
+- [A finished base named a TID that the backup did not cover](finished-base-named-an-uncovered-tid.md)
+- [A backup on a full disk could not delete what had expired](full-backup-disk-stayed-full.md)
+- [An import could be finished after a writer had failed](import-finished-after-a-failed-writer.md)
+- [An import stored dangling references](import-stores-dangling-references.md)
+- [An import took ids that clients already held](import-took-ids-that-were-handed-out.md)
+- [The reclaimed ids of an import stopped the stores](imported-reclaimed-ids-stopped-the-stores.md)
+- [An interrupted restore could not be finished if the backup had gone on](interrupted-restore-could-not-finish.md)
+- [The Java `Import` took an id twice, and handed out reclaimed ids](java-import-leads.md)
+- [The Java `Import` took objects past the limits](java-import-passed-the-limits.md)
+- [A lost body was restored as a sound, empty one](lost-body-was-restored-as-empty.md)
+- [Reading the log of an import stopped a ledger member](old-log-of-an-import-stopped-the-ledger.md)
+- [One bad bit in the catalog made a whole backup useless](one-bit-spoiled-a-backup.md)
+- [A read at a time of day showed half an import](read-during-an-import.md)
+- [Three leads on restore and salvage that lose nothing](restore-and-salvage-leads.md)
+- [`restore --at` a lost TID gave the kept history's state](restore-at-a-tid-that-the-backup-never-saw.md)
+- [`restore --at` a time before a forced recovery gave an older state](restore-at-skipped-lost-commits.md)
+- [A restore gave a body as lost that the backup had](restore-missed-a-sound-body.md)
+- [`restore-subtree`, run again after a kill, linked a second copy](restore-subtree-linked-twice.md)
+- [`restore-subtree` made a commit that was too large](restore-subtree-made-too-large-a-commit.md)
+- [A restore that was run again freed reclaimed ids, and kept reclaimed bodies](resumed-restore-loaded-another-state.md)
+- [The lag of a retired backup grew for ever](retired-backup-lagged-for-ever.md)
+- [`salvage` and `up` gave wrong advice, and `backup` gave up at its start](salvage-and-up-gave-wrong-advice.md)
+- [Salvage dropped orphans that were inside their window](salvage-dropped-orphans.md)
+- [One damaged table of three made salvage give up](salvage-gave-up-on-one-damaged-table.md)
+- [One lost body made salvage write nothing](salvage-gave-up-on-one-lost-body.md)
+- [`salvage` guessed the number of partitions](salvage-guessed-the-partitions.md)
+- [`salvage` left behind a body that two stores had whole](salvage-hid-an-earlier-body.md)
+- [Salvage called a body lost that an older generation had](salvage-ignored-older-generations.md)
+- [`salvage` after an orderly stop lacked the last commits](salvage-lacked-the-last-commits.md)
+- [Salvage mixed two histories](salvage-mixed-two-histories.md)
+- [One damaged block stopped `salvage`](salvage-stopped-at-a-damaged-block.md)
+- [After salvage, ids could begin below those of the old cluster](salvage-went-on-below-earlier-ids.md)
+- [`restore-subtree` brought back a deleted sibling, and copied shared objects twice](subtree-brought-back-its-parent.md)
+- [`restore-subtree` took a stale state, or none](subtree-came-back-stale.md)
+- [`restore-subtree` grafted from another database's backup](subtree-from-another-database.md)
+- [An interrupted `restore-subtree --map` could not be run again](subtree-map-blocked-the-next-run.md)
+- [Three faults of the check that links a subtree once](subtree-map-of-the-loser.md)
+- [`restore-subtree` missed a copy that had been moved](subtree-missed-a-moved-copy.md)
+- [A repeated undo said that it had left out objects which it had restored](undo-repeat-called-restored-objects-left-out.md)
+- [An audit of a wide level never ended, and so neither did an import](wide-level-kept-an-import-from-ending.md)
+
+## Preview, explain, undo and the status page
+
+- [`explain` blamed a move into a detached folder, and called a build a commit](explain-blamed-a-move-or-a-build.md)
+- [`explain` called a dangling id reachable](explain-calls-a-dangling-id-reachable.md)
+- [`explain` dated what 0.1.0 had reclaimed to the moment of the upgrade](explain-dated-old-reclaims-to-the-upgrade.md)
+- [`grace` took its ticket too late, and `relink` took any ticket from the future](grace-and-relink-tickets.md)
+- [A late `relink` undid a later detach](late-relink-undid-a-later-detach.md)
+- [After an election, the status page gave a node that was down "0 B" free](page-gives-a-down-node-no-free-space.md)
+- [`preview` hid an accident in the row of an older orphan that linked to it](preview-absorbed-a-newer-detach.md)
+- [A preview read marks of different times](preview-across-verdicts.md)
+- [A complete preview counted objects that were never orphans](preview-counted-live-objects.md)
+- [`preview` gave a due time up to a window too late](preview-due-time-too-late.md)
+- [`preview` said that nothing waits while the index was built](preview-empty-during-a-build.md)
+- [A set that was linked again hid new detaches inside it](preview-hid-a-detach-in-a-relinked-set.md)
+- [`preview` hid a large set whose drop was not known](preview-hid-a-set-with-no-known-drop.md)
+- [`preview` showed nothing for a large detach with several tops](preview-hid-an-emptied-folder.md)
+- [Uploads kept a preview from being complete](preview-incomplete-under-uploads.md)
+- [An edit inside a detached folder took its top out of `preview`](preview-lost-a-top-after-an-edit.md)
+- [`preview` showed two tops as one](preview-merged-tops.md)
+- [`preview` miscounted objects that moved while it ran](preview-miscounted-moves.md)
+- [`preview` missed orphans that only a reclaimed object led to](preview-missed-unreleased-references.md)
+- [A complete preview left out what hung from an object that was reclaimed while it ran](preview-missed-what-a-reclaimed-top-held.md)
+- [A preview since a TID of a lost history claimed to be complete](preview-since-a-lost-tid.md)
+- [A question stood on after its relink, or kept its first count](question-outlived-its-relink.md)
+- [Partly open: what a partial relink left before the first count went without approval](relink-before-the-count.md)
+- [One `relink` committed twice, and undid a newer detach](relink-committed-twice.md)
+- [`relink` exited 0 for an object that stayed detached](relink-exited-0-while-detached.md)
+- [A relink of more objects was taken for a repeat](relink-of-more-taken-for-a-repeat.md)
+- [A relink that its twin overtook gave a later TID](relink-overtaken-by-its-twin.md)
+- [A set that was linked again stayed in the status](relinked-set-stayed-in-the-status.md)
+- [Many relinks under one wide parent stopped a gateway](relinks-filled-the-gateways-heap.md)
+- [The repeat of a stored relink was refused](repeat-of-a-relink-was-refused.md)
+- [The status page showed things that were false or stale](status-page-showed-stale-things.md)
+- [An undo between a cut and its paste](undo-inside-a-move.md)
+
+## The sweep limit and the judge
+
+- [Approving one commit took the orphans of another](approval-took-another-commit.md)
+- [The 257th approval forgot the first](approvals-were-forgotten.md)
+- [Part of an approved detach was asked about again](approved-set-asked-again.md)
+- [Once the sweep limit could bind, everyday reclaiming fell behind for good](count-slowed-everyday-sweeps.md)
+- [The count for the sweep limit stopped after eight vain climbs](count-stopped-after-vain-climbs.md)
+- [The count for the sweep limit stopped on a long chain of another commit's orphans](count-stops-on-a-long-dead-chain.md)
+- [Under a sweep limit, an orphan waited for walks of a long live list](count-walked-a-live-list.md)
+- [A deposed leader told collectors the old sweep limit](deposed-leader-told-the-limit.md)
+- [An earlier commit's orphan hid a detach from the sweep limit](earlier-orphan-hid-a-large-detach.md)
+- [A detach was taken for an edit, once the path above it was forgotten](forgotten-path-hid-a-detach.md)
+- [The judge's copy could be a large set's only witness](judges-copy-was-the-only-witness.md)
+- [A lowered sweep limit did not stop a pending detach](lowered-limit-missed-early-sets.md)
+- [Moving one document out of a detached folder let the detach pass the sweep limit](move-out-split-the-count.md)
+- [After a rebuild, a preview's row claimed one top where it had several](old-garbage-claimed-one-top.md)
+- [An upgrade under a pause forgot a pending approval, and a partial re-link then let the rest go](pause-hid-a-question.md)
+- [A pause kept the versions of moves that were judged late](pause-kept-what-a-late-judge-cleared.md)
+- [A large detach was not listed if a folder below its top had parent pointers](probe-took-undecided-for-small.md)
+- [While a question stood, every later candidate stayed in the queue](question-held-the-cursor.md)
+- [The status asked about sweep 0, whose objects were already reclaimed](question-with-the-id-0.md)
+- [After a rebuild, an approval took a larger detach that nobody was asked about](rebuild-widened-an-approval.md)
+- [Saves inside a detached ring let its commit pass the sweep limit](ring-in-use-passed-the-limit.md)
+- [One save kept a large detach out of the status](save-hid-a-large-detach.md)
+- [One save inside a detach let it pass the sweep limit](save-passed-the-limit.md)
+- [A detached set that moves kept in use was never named, and an election forgot its age](set-in-use-was-never-named.md)
+- [The leader's list of sets in use slowed commits](sets-in-use-slowed-commits.md)
+- [Short detaches were named as a detached set in use, and a folder that one document kept visiting was not](short-detaches-named-as-in-use.md)
+- [A sift joined unrelated detaches, which then waited for an approval that they did not need](sift-joined-unrelated-detaches.md)
+- [An upload under 4 MiB could return an id that was already reclaimed](small-upload-is-not-kept-in-use.md)
+- [A limit that was lowered just before a window ended did not count that detach](stale-limit-settled-a-detach.md)
+
+## The window, lags and orders
+
+- [An order without a ticket, held up in a proxy, ended a newer pause or hold](delayed-order-ended-a-newer-pause.md)
+- ["Due for" counted up inside the window](due-for-counted-inside-the-window.md)
+- [A list of millions of due candidates was decoded many times a second](due-list-was-read-for-every-lag.md)
+- [The erasure lag began again when a store came back](erasure-lag-forgot-a-returning-store.md)
+- [The erasure lag left out files that a ledger member had yet to delete](erasure-lag-left-out-log-files.md)
+- [The search for detached sets in use raised a false alarm](false-alarm-from-a-lagging-copy.md)
+- [A flapping store or gateway slowed windows far more than it had to](flapping-slowed-windows.md)
+- [`hold add --from` took a TID that was yet to come](hold-from-a-future-tid.md)
+- [A hold from an old TID took over another hold's floor](hold-keeps-older-orphans.md)
+- [The lags left out time in which the ledger had no leader](lag-leaves-out-time-with-no-leader.md)
+- [The reclaim lag grew although nothing was left](lag-outlived-its-settled-list.md)
+- [Lags fell when a node restarted](lags-low-after-a-restart.md)
+- [A new leader understated the purge and erasure lags](lags-low-after-election.md)
+- [After a long stop, an idle database said that its windows were late](late-windows-in-an-idle-database.md)
+- [With `--json`, orders printed `{}`](orders-printed-empty-json.md)
+- [The purge lag grew for ever, with nothing left to purge](purge-lag-that-never-ended.md)
+- [A rebuild started every window again](rebuild-restarts-every-window.md)
+- [A rebuild shortened the reclaim lag](rebuild-shortened-the-lag.md)
+- [`resume 0` ended whichever pause stood](resume-zero-ends-any-pause.md)
+- [An order with another order's ticket was answered with success and not carried out](ticket-for-another-order.md)
+- [A window could end in an outage that was not yet noticed](window-ends-in-an-unnoticed-outage.md)
+- [The window ran out while no gateway could reach a store](window-ran-in-an-outage.md)
+
+## Sweeps, the index and the audit
+
+- [A live referent ended sifting](a-live-referent-ended-sifting.md)
+- [An audit read its marks while another thread added to them](audit-read-marks-while-they-grew.md)
+- [A build's coordinator needed memory for the square of the partitions](build-needed-the-square-of-the-partitions.md)
+- [A build that lacked room started again and again, and the status named no disk](build-without-room-named-no-disk.md)
+- [Orphans went one level every 20 s, under "the promise is being kept"](cascade-of-releases.md)
+- [An upgrade threw the index away if converting it took 15 s](conversion-taken-for-lost-index.md)
+- [Copies could queue different candidates](copies-queued-different-candidates.md)
+- [Building the index stopped the stores](index-build-stopped-the-stores.md)
+- [An index whose collectors were all lost was never built again](lost-index-was-never-placed.md)
+- [Under a steady load the lag grew, though the orphans went](old-orphans-dated-new-sets.md)
+- [A limit that was lowered around a rebuild missed the rest of an old detach](rebuild-forgets-sizes.md)
+- [After a rebuild, pending orphans counted as one commit](rebuild-merged-commits.md)
+- [After a rebuild, the ledger read the same log once for each lane](rebuild-read-the-log-once-for-each-lane.md)
+- [Open: a rebuild under load slows commits](rebuild-slows-commits.md)
+- [Behind a proxy, one `winnow audit` ran four audits and failed](repeats-started-more-audits.md)
+- [A dead ring waited for a live list's new ranks](ring-waited-for-a-lowering.md)
+- [A collector on a slow link had a sound index rebuilt](slow-link-false-alarm.md)
+- [Shapes that took a round trip a link](slow-shapes.md)
+- [A small orphan waited for the walk of a long live list](small-orphan-waits-for-chain.md)
+- [A sweep that had to lower a long list failed for ever](way-down-never-ends.md)
+- [A quick sweep over many wide objects timed out for ever](wide-rows-time-out.md)
+
+## Disk space and erasure
+
+- [The ballast's surplus could keep a disk full](ballast-kept-a-disk-full.md)
+- [A collector stopped on a nearly full disk, and again at its restart](collector-stopped-on-a-nearly-full-disk.md)
+- [A compaction on a full disk stopped every store](compaction-used-up-the-reserve.md)
+- [An emptied store filled up with its own copies](emptied-store-filled-up.md)
+- [Holes that a copying tool had filled never came back](filled-holes-stayed-filled.md)
+- [On full disks, purging scattered objects stopped every store](full-disk-purge-rewrites-pages.md)
+- [The planner gave new copies to a node whose disk was full](full-node-got-new-copies.md)
+- [A set of hashed ids was purged at a fixed, slow rate](hashed-ids-are-purged-slowly.md)
+- [After an upgrade, a large set waited for all old regions to be erased](large-set-waited-for-old-erasure.md)
+- [A node whose disk was at zero bytes could not start](nodes-could-not-start-at-zero-bytes.md)
+- [An archive of schema 1 kept its bodies](old-archive-kept-bodies.md)
+- [The purge after a plan allowed itself all ten minutes](purge-allowed-itself-ten-minutes.md)
+- [Saves on a full disk used up the reserve, and stopped every store](saves-used-up-the-reserve.md)
+- [A store with too small a disk stopped commits on a roomy cluster](small-store-stopped-commits.md)
+- [Tiny scattered bodies kept their space](specks-keep-their-space.md)
+- [A store with a stalled disk kept dead bodies in the ledger's log, and counted as healthy](stalled-store-keeps-bodies-in-the-log.md)
+- [A ledger member that got no appends kept erased bodies, under an erasure lag of 0](stuck-member-kept-bodies-unreported.md)
+
+## Damage, copies and placement
+
+- [The manual advised emptying the only copies of the database](advice-to-empty-the-last-copies.md)
+- [One damaged byte put a store in a crash loop](check-of-all-bodies-looped-a-store.md)
+- [Damage that a peer's state copy met stopped the leader, and its table was kept](damage-met-by-a-state-copy.md)
+- [A store with a damaged table counted as a sound copy](damaged-table-counted-as-healthy.md)
+- [A drain dropped a partition's last current copy](drain-dropped-the-last-copy.md)
+- [A store that was down throughout its drain was filled again](drained-node-was-refilled.md)
+- [An empty generation hid a sound one for good](empty-generation-hid-a-sound-one.md)
+- [A bad bit in the change feed stopped the leader, again after its restart](feed-damage-stopped-the-leader.md)
+- [The last sound copy of a lost body expired from the backup](last-sound-body-expired.md)
+- [A late copy of an edit was applied again](late-copy-of-an-edit.md)
+- [The status undercounted the lost bodies that it did not name](lost-bodies-were-undercounted.md)
+- [The error for a lost body often did not name it](lost-body-error-was-vague.md)
+- [A move deleted a partition's only copy on a rack](move-deleted-a-racks-only-copy.md)
+- [A move hid that a spare file had been cut short](move-hid-a-short-spare-file.md)
+- [A new copy kept stopping three damaged tables, and never finished](new-copy-stopped-three-damaged-tables.md)
+- [A new copy counted before it was read back](new-copy-was-not-read-back.md)
+- [A store added to one of three racks stayed almost empty](new-store-stayed-empty.md)
+- [Placement by room left a rack unused, and moved a copy for ever](placement-by-room-regressions.md)
+- [A copy forgot ids that it had just reclaimed](reclaimed-ids-forgotten.md)
+- [A removed segment was checked through its open handle](removed-segment-passed-its-check.md)
+- [A restart made a damaged table pass for sound](restart-forgot-a-damaged-table.md)
+- [A returning store deleted the last sound copy of a body](returning-store-deleted-the-last-body.md)
+- [An export named a body as lost that a returning store had](returning-store-kept-its-bodies-back.md)
+- [A store that caught up on large commits ran out of heap](saved-bodies-stayed-on-the-heap.md)
+- [After a power loss, a damaged table could go back unnoticed](table-went-back-after-a-power-loss.md)
+- [Three damaged tables never mended, and one bad row could stop a partition](three-damaged-tables-never-mended.md)
+- [Two drains never ended](two-drains-never-ended.md)
+
+## The ledger and its recovery
+
+- [The client's cache kept commits that a recovery had lost](cache-kept-lost-commits.md)
+- [The cache kept a lost commit for ever](cache-passed-a-lost-commit.md)
+- [A restored ledger took a commit that was validated in the lost history](commit-validated-in-a-lost-history.md)
+- [A leader that only its fellow members reached kept the lead](cut-off-leader-kept-the-lead.md)
+- [An empty member trusted a leader, or a log, that named no database](empty-member-trusted-an-unknown-leader.md)
+- [The feed passed over a forced recovery in silence](feed-passed-over-a-recovery.md)
+- [A TID that another cluster gave while this one ran](feed-takes-a-tid-of-a-parallel-cluster.md)
+- [One flipped bit in a member's file started a forced recovery](flipped-bit-forced-a-recovery.md)
+- [Followers kept the whole log on their heaps](followers-cached-the-whole-log.md)
+- [A forced recovery could count on a store that the kept log was about to be cut above](forced-recovery-missed-a-cut.md)
+- [A forced recovery took a slow member for a missing one](forced-recovery-missed-a-slow-member.md)
+- [A copy that had saved only a database's founding records was taken for one of a lost history](founding-records-taken-for-a-lost-history.md)
+- [Gateways joined the database that empty members founded](gateway-joined-an-empty-ledger.md)
+- [An empty ledger stopped the stores for good](held-pull-answered-by-another-database.md)
+- [Idle connections to Raft's port stopped a ledger member](idle-connections-at-rafts-port.md)
+- [A test stopped the leader before every member was proven](leader-stopped-before-all-were-proven.md)
+- [A leader that gateways reached, but no store did, kept the lead](leader-without-stores-keeps-the-lead.md)
+- [A ledger member trusted the page cache after a failed fsync](ledger-trusted-pages-after-failed-fsync.md)
+- [A member that had lost part of the kept log counted as sound](member-proven-without-the-kept-log.md)
+- [One legal commit stopped every ledger member, again at each restart](one-commit-stopped-the-ledger.md)
+- [The ledger took a collector's record from a lost history](record-from-a-lost-history.md)
+- [Request ids filled the ledger's heap](request-ids-filled-the-heap.md)
+- [A restored cluster answered at the old database's TIDs](restored-cluster-answered-an-old-tid.md)
+- [A restored ledger gave the same TIDs again, and lost new commits](restored-ledger-gave-the-same-tids.md)
+- [A restored ledger gave ids again](restored-ledger-gives-ids-again.md)
+- [A follower that answered heartbeats got no entries](silent-append-connection.md)
+- [A leader whose disk stalled never handed over](stalled-leader-never-handed-over.md)
+- [Not a bug: the status of a deposed leader](status-from-a-deposed-leader.md)
+- [A ZODB transaction committed what it had read from lost commits](zodb-committed-what-a-recovery-had-lost.md)
+
+## Gateways, clients and commits
+
+- [The client's cache answered from before a pause](cache-fresh-after-a-pause.md)
+- [The cache showed an object as reclaimed after a recovery had brought it back](cache-kept-a-lost-sweep.md)
+- [The cache counted as fresh behind a slow feed](cache-was-fresh-behind-a-slow-feed.md)
+- [Commits with many checks stopped every gateway](checks-filled-the-gateways-heap.md)
+- [Behind one address, clients stayed on a gateway that had lost the ledger](client-stayed-on-a-cut-gateway.md)
+- [A pass over a cold index read its blocks one by one](cold-pass-read-row-by-row.md)
+- [A connection that never opened was not dialled again](connection-that-never-opened.md)
+- [A gateway that woke from a long freeze made an edit again](frozen-gateway-edited-twice.md)
+- [While one kind of call was refused, a frozen gateway went on getting a third of the rest](frozen-gateway-keeps-getting-calls.md)
+- [One frozen gateway got an upload reclaimed](frozen-gateway-lost-an-upload.md)
+- [Idle connections with no token stopped a gateway](idle-connections-stopped-a-gateway.md)
+- [A pipe that reached its two minutes ended with `INTERNAL`](idle-pipe-ends-as-internal.md)
+- [A JSON read of long ids was refused far below the limit](json-read-of-long-ids-was-too-large.md)
+- [Small requests with large replies stopped the gateways](large-replies-stopped-the-gateways.md)
+- [The largest commit could stop a collector if it all fell in one partition](largest-commit-in-one-partition.md)
+- [A long poll failed with its gateway, and never tried another](long-poll-never-failed-over.md)
+- [One read at an old snapshot stopped every store](old-snapshot-read-stopped-the-stores.md)
+- [Parts that could be staged but never prepared](parts-staged-past-the-limit.md)
+- [A commit that was refused for good could be stored later](refused-commit-stored-later.md)
+- [Waiting replies were bounded only for each connection](replies-were-bounded-only-by-connection.md)
+- [A `requestId`'s limit counts UTF-16 units](request-id-counts-utf-16-units.md)
+- [With one gateway frozen, half of all `preview`, `grace` and `audit` commands hung](slow-call-waits-on-a-frozen-gateway.md)
+- [A commit that took over 20 s to validate was never made](slow-validation-never-commits.md)
+- [400 small commits stopped every store](small-commits-stopped-the-stores.md)
+- [A small gateway's TOO_LARGE was not final](small-gateways-refusal-was-not-final.md)
+- [After a rebuild, the status named a commit that never was](status-named-a-commit-that-never-was.md)
+- [A subscription never got past a reply that took over 3 s to arrive](subscription-restarts-a-slow-reply.md)
+- [Past 1,024 subscriptions to a gateway, every other call of that Java client failed](subscriptions-starve-other-calls.md)
+- [A commit was refused as TOO_LARGE and then stored](too-large-commit-was-stored.md)
+- [`transact` failed because an object that it only read had gone](transact-failed-on-what-it-only-read.md)
+- [A legal wide commit was never made, and blocked every store](wide-commit-blocked-the-stores.md)
+- [An append lost a blob's content, once its local copy had been trimmed](zodb-append-lost-a-trimmed-blob.md)
+
+## Nodes, commands and the rest
+
+- [A collector could answer for the dead store whose address it had taken](another-role-answered-for-a-dead-node.md)
+- [The release archive lacked the upgrade steps](archive-lacked-the-changelog.md)
+- [Five wrong assumptions about libraries and the kernel](disk-calls-that-differ-from-their-names.md)
+- [After a JDK update, `down` stopped nothing and exited 0](down-after-a-jdk-update.md)
+- [An empty `dir` made the working directory the node's folder](empty-dir-took-the-working-directory.md)
+- [The status was healthy on the last word of a node that had been emptied](healthy-on-a-dead-nodes-word.md)
+- [An IPv6 node's default name is refused as `--name`](ipv6-default-name-is-refused.md)
+- [`add-hold` failed for ever if its JSON had the field `shorten`](json-shorten-always-failed.md)
+- [A command whose output could not be written exited 0](lost-output-exited-0.md)
+- [A gateway's name kept a dead store listed as up](name-kept-a-dead-store-up.md)
+- [newId failed long before its timeout](new-id-inherited-a-deadline.md)
+- [Nodes that swapped IP addresses stopped all commits](nodes-that-swap-addresses.md)
+- [A temporary folder mounted `noexec` stopped nodes with no word of why](noexec-temporary-folder.md)
+- [Copying a partition stopped the stores that it was copied from](old-lists-stopped-the-peers.md)
+- [Starting 0.1.0 once on upgraded folders destroyed the ledger](old-program-wiped-upgraded-folders.md)
+- [One cluster hid another's alerts, and the page showed old figures as new](one-cluster-hid-anothers-alerts.md)
+- [Refusing a sweep destroyed the tops that were not yet relinked](refusal-lost-the-rest.md)
+- [A commit that was refused for a reused request id could be stored later](reused-id-refusal-lapsed.md)
+- [Settings that were ignored, or lost in a restore](settings-ignored-or-lost.md)
+- [Open: stalls and growth that were seen once or twice](stalls-that-were-seen-once.md)
+- [Open: a sudden large overload takes the reclaim lag past a minute](sudden-overload.md)
+- [A ledger host with `_` in its name was taken, and no cluster formed](underscore-in-a-host-name.md)
+- [`up` adopted another user's folder and secret](up-adopted-a-foreign-folder.md)
+- [An upgrade in the middle of a fold left dead rows in the index](upgrade-in-a-fold-left-dead-rows.md)
+- [An upgrade could not go on after two kinds of failure](upgrade-met-a-failure.md)
+- [Open: a rebuild, an audit and a purge wait for the slowest machine](waiting-for-the-slowest-machine.md)
+
+## Tests and benchmarks
+
+- [`bench dead-chain --no-import` waited for a collector that it had paused](benchmark-waited-for-its-own-pause.md)
+- [The story of a rewrite during an evacuation depended on luck](evacuation-story-depended-on-luck.md)
+- [Tests that had been loosened, and rules that had none](loosened-tests.md)
+- [The manual contradicted itself in seventeen places](manual-contradicted-itself.md)
+- [The server's tests logged a leaked buffer](tests-leaked-buffers.md)
+- [Tests could skip in silence in CI](tests-skipped-in-silence.md)
