@@ -2,6 +2,7 @@ import io
 import random
 import time
 from pathlib import Path
+from unittest import mock
 
 import pytest
 from cluster import Cluster, await_reclaimed, is_reclaimed, publish, run, until, window
@@ -66,3 +67,18 @@ def test_one_that_is_not_whole_fails_to_read(client: winnow.Client) -> None:
     await_reclaimed(client, chunk)
     with pytest.raises(OSError, match="reclaimed"):
         file.read()
+
+
+@pytest.mark.parametrize("size", [-1, 5 * MIB])
+def test_a_read_that_is_tried_again_skips_nothing(client: winnow.Client, size: int) -> None:
+    file = client.attachments.open(client.attachments.write(bytes(6 * MIB)))
+    file.read(1)
+
+    with (
+        mock.patch.object(client, "read", side_effect=winnow.UnavailableError("no answer")),
+        pytest.raises(winnow.UnavailableError),
+    ):
+        file.read(size)
+
+    with pytest.raises(OSError, match="open it again"):
+        file.read(size)

@@ -89,7 +89,7 @@ def _read_chunk(file: Readable) -> bytes:
 
 
 class _Download(io.RawIOBase):
-    """A read that fails moves nothing on, so it may be tried again."""
+    """After one failure it always fails, since the buffer above it drops what it had gathered."""
 
     def __init__(self, client: "Client", manifest: StoredObject) -> None:
         self._client = client
@@ -97,6 +97,7 @@ class _Download(io.RawIOBase):
         self._fetched = io.BytesIO()
         self._next_chunk = 0
         self._length = 0
+        self._failed = False
 
     def readable(self) -> bool:
         return True
@@ -116,11 +117,14 @@ class _Download(io.RawIOBase):
             yield self._fetched.read()
 
     def _fetch(self) -> bool:
+        if self._failed:
+            raise OSError(f"a read of attachment {self._manifest.id} has failed; open it again")
         ids = self._manifest.refs[self._next_chunk : self._next_chunk + _CHUNKS_A_CALL]
         if not ids:
             if self._manifest.data != _MANIFEST + b"%d" % self._length:
                 raise OSError(f"the chunks of attachment {self._manifest.id} were changed")
             return False
+        self._failed = True  # Until the chunks have come.
         chunks = self._client.read(ids).objects
         if any(chunk.state != StoredObject.PRESENT for chunk in chunks):
             raise OSError(f"attachment {self._manifest.id} was reclaimed as it was read")
@@ -128,6 +132,7 @@ class _Download(io.RawIOBase):
         self._fetched = io.BytesIO(data)
         self._length += len(data)
         self._next_chunk += len(ids)
+        self._failed = False
         return True
 
 
