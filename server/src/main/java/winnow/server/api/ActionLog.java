@@ -39,12 +39,18 @@ final class ActionLog {
                   exchange.context().id().shortText(),
                   exchange.context().remoteAddress().getAddress().getHostAddress(),
                   call.name());
-      String arguments = TextFormat.printer().emittingSingleLine(true).printToString(request);
-      LOG.info("{} {{}}", action, oneLine(arguments.strip()));
+      LOG.info("{} {{}}", action, argumentsOf(request));
       return CompletableFuture.completedFuture(request)
           .thenCompose(_ -> call.handler().answer(request, exchange))
           .handle((reply, thrown) -> thrown == null ? done(action, reply) : failed(action, thrown));
     };
+  }
+
+  /** A request takes many times its size while it is printed, and nothing charges for that. */
+  private static String argumentsOf(Message request) {
+    return request.getSerializedSize() > Budget.BULKY_BYTES
+        ? "a request of " + request.getSerializedSize() + " bytes"
+        : oneLine(TextFormat.printer().emittingSingleLine(true).printToString(request).strip());
   }
 
   private static HttpResponse done(String action, HttpResponse reply) {

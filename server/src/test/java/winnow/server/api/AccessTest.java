@@ -53,6 +53,7 @@ class AccessTest {
       gateway.post("/v1/read", "{'ids': ['0']}");
       gateway.post("/v1/pause", "{'reason': 'two\\nlines'}");
       assertThat(gateway.post("/v1/drain", "{'ticket': 'none'}").status()).isEqualTo(400);
+      gateway.post("/v1/pause", "{'reason': '" + "x".repeat(100_000) + "'}");
     } finally {
       log.detachAppender(lines);
       log.setLevel(null);
@@ -64,6 +65,8 @@ class AccessTest {
             "from 127.0.0.1: pause {reason: \"two\\nlines\"}",
             "from 127.0.0.1: pause is done",
             "from 127.0.0.1: drain {ticket: \"none\"}",
-            "from 127.0.0.1: drain ended with INVALID: this is no ticket; get one from /v1/ticket");
+            "from 127.0.0.1: drain ended with INVALID: this is no ticket; get one from /v1/ticket",
+            "from 127.0.0.1: pause {a request of 100004 bytes}",
+            "from 127.0.0.1: pause ended with TOO_LARGE: an order may have at most 4096 bytes");
   }
 }
