@@ -32,4 +32,7 @@ class Section(BaseConfig):
         return str(self.config.token or cluster.get("applicationToken") or cluster.get("token", ""))
 
     def _cluster(self) -> Any:
-        return json.loads(Path(self.config.cluster).read_text()) if self.config.cluster else {}
+        try:
+            return json.loads(Path(self.config.cluster).read_bytes()) if self.config.cluster else {}
+        except ValueError as error:
+            raise ConfigurationError(f"{self.config.cluster} is not a cluster.json") from error

@@ -4,6 +4,7 @@ from typing import Any
 
 import pytest
 import ZODB.config
+from ZConfig import ConfigurationError
 from ZODB.POSException import ReadOnlyError, StorageError, Unsupported
 from ZODB.tests.hexstorage import HexStorage
 
@@ -31,6 +32,12 @@ def test_a_section_names_a_cluster_file_or_gateways(databases: Databases, tmp_pa
 
     with pytest.raises(StorageError, match="token"):
         opened(*gateways, "token wrong")
+
+
+def test_a_cluster_file_that_is_none_is_named(tmp_path: Path) -> None:
+    (tmp_path / "empty").touch()
+    with pytest.raises(ConfigurationError, match="empty is not a cluster"):
+        opened(f"cluster {tmp_path}/empty")
 
 
 def test_a_wrapper_that_changes_records_is_refused(databases: Databases) -> None:

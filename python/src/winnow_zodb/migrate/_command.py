@@ -69,7 +69,7 @@ def _parse(arguments: Sequence[str] | None) -> argparse.Namespace:
 
 def _connect(options: argparse.Namespace) -> winnow.Client:
     try:
-        cluster = json.loads(options.cluster.read_text()) if options.cluster else {}
+        cluster = json.loads(options.cluster.read_bytes()) if options.cluster else {}
         token = options.token_file.read_text().strip() if options.token_file else cluster["token"]
         return winnow.Client(options.gateway or cluster["gateways"], token, trust=options.trust)
     except (json.JSONDecodeError, KeyError, TypeError):

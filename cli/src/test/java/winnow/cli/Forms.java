@@ -12,6 +12,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import winnow.model.codec.Codec;
 import winnow.model.codec.Since;
 import winnow.model.codec.Tag;
 import winnow.model.message.Request;
@@ -34,6 +35,13 @@ final class Forms {
     Forms forms = new Forms(schema);
     types.stream().filter(forms::has).forEach(forms::add);
     return forms.lines;
+  }
+
+  /** The types that {@link #of} would describe, and the basic ones that they use. */
+  static Set<Class<?>> typesIn(Collection<Class<?>> types) {
+    Forms forms = new Forms(Codec.SCHEMA);
+    types.forEach(forms::add);
+    return forms.seen;
   }
 
   /** The arguments that a type, or any interface above it, gives to a generic type. */

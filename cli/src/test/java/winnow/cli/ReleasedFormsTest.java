@@ -159,7 +159,7 @@ class ReleasedFormsTest {
         Sets.filter(Sets.difference(present, released), line -> line.startsWith(Forms.REQUEST)));
   }
 
-  private static List<Class<?>> sentOrStored() throws IOException {
+  static List<Class<?>> sentOrStored() throws IOException {
     List<Class<?>> classes =
         ClassPath.from(Main.class.getClassLoader()).getAllClasses().stream()
             .filter(type -> type.getName().matches("winnow\\.(?!v1|simulator|testkit|world).*"))

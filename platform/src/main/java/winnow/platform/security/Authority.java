@@ -83,6 +83,8 @@ public record Authority(String certificate, String key) {
                       false,
                       new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(own.getPublicKey())),
               Certificates.parseKey(key));
+      // A damaged key still signs, and every node would then refuse what it signed.
+      issued.verify(own.getPublicKey());
       return new KeyedCertificate(keys.getPrivate(), List.of(issued, own));
     } catch (GeneralSecurityException | IOException | OperatorCreationException e) {
       throw new SetupFailure("the cluster's authority is damaged: " + e.getMessage(), e);

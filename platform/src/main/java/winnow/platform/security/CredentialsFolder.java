@@ -39,7 +39,14 @@ public final class CredentialsFolder {
    *
    * @param dropping whether some node may still accept the keys that the last step dropped
    */
-  record KeyFile(int format, List<Authority> authorities, boolean dropping) {}
+  record KeyFile(int format, List<Authority> authorities, boolean dropping) {
+    private boolean isReadable() {
+      return format == FORMAT
+          && authorities != null
+          && authorities.stream()
+              .allMatch(it -> it != null && it.certificate() != null && it.key() != null);
+    }
+  }
 
   private final Path folder;
   private final Path secretFile;
@@ -163,7 +170,7 @@ public final class CredentialsFolder {
       return new KeyFile(FORMAT, List.of(), false);
     }
     KeyFile content = JsonFiles.read(TrustedPaths.require(file), KeyFile.class);
-    if (content.format != FORMAT || content.authorities == null) {
+    if (!content.isReadable()) {
       throw new SetupFailure(file + " is damaged, or a later version wrote it.");
     }
     return content;

@@ -1,6 +1,7 @@
 package winnow.platform.security;
 
 import java.io.IOException;
+import java.io.StringReader;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -106,9 +107,7 @@ public record KeyedCertificate(PrivateKey key, List<X509Certificate> chain) {
       throw new SetupFailure("there is no file " + file + ".");
     }
     List<Object> found = new ArrayList<>();
-    try (PEMParser pem =
-        new PEMParser(
-            Files.newBufferedReader(TrustedPaths.require(file), StandardCharsets.ISO_8859_1))) {
+    try (PEMParser pem = new PEMParser(new StringReader(textOf(file)))) {
       for (Object read = pem.readObject(); read != null; read = pem.readObject()) {
         found.add(read instanceof PEMKeyPair pair ? pair.getPrivateKeyInfo() : read);
       }
@@ -116,6 +115,12 @@ public record KeyedCertificate(PrivateKey key, List<X509Certificate> chain) {
       throw new SetupFailure("cannot read " + file + " as PEM: " + e, e);
     }
     return found;
+  }
+
+  /** The parser would pass over an entry that follows a byte order mark. */
+  private static String textOf(Path file) throws IOException {
+    byte[] bytes = Files.readAllBytes(TrustedPaths.require(file));
+    return new String(bytes, StandardCharsets.UTF_8).replace("\uFEFF", "");
   }
 
   private static <T> List<T> find(Path file, List<?> entries, Class<T> type, String what) {

@@ -266,7 +266,7 @@ public final class Dates {
     };
   }
 
-  private static Page decode(long tid, long bound, byte[] bytes) {
+  static Page decode(long tid, long bound, byte[] bytes) {
     Decoder in = new Decoder(bytes);
     int created = (int) in.number();
     List<Change> changes = new ArrayList<>();

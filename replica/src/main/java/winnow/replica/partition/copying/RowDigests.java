@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import winnow.model.codec.Decoder;
 import winnow.model.codec.Encoder;
+import winnow.model.codec.Malformed;
 import winnow.runtime.RowPage;
 
 /**
@@ -40,7 +41,11 @@ record RowDigests(long secret) {
     List<RowPage.Row> rows = new ArrayList<>();
     byte[] key = {};
     for (Decoder in = new Decoder(entries); in.remaining() > 0; ) {
-      key = Bytes.concat(Arrays.copyOf(key, (int) in.number()), in.bytes());
+      long shared = in.number();
+      if (shared < 0 || shared > key.length) {
+        throw new Malformed("a key cannot share " + shared + " bytes with one of " + key.length);
+      }
+      key = Bytes.concat(Arrays.copyOf(key, (int) shared), in.bytes());
       rows.add(new RowPage.Row(key, in.bytes()));
     }
     return rows;

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import winnow.model.message.ExplainCalls.Cause;
@@ -59,6 +61,25 @@ class PreviewsTest {
         .isEqualTo(database.nextPage);
     for (String page : List.of("12", "0-5", "5-0", "-1-5", "1-99999999999999999999")) {
       assertThatThrownBy(() -> Previews.cursorOf(page)).isInstanceOf(Rejection.class);
+    }
+  }
+
+  @Test
+  void anyTextForAPageOrAHistoryIsReadOrRefused() {
+    List<String> pieces = List.of("-", "-", "0", "7", "z", "+", " ", "\u0663", "9".repeat(17));
+    SplittableRandom random = new SplittableRandom(1);
+    for (Consumer<String> reader :
+        List.<Consumer<String>>of(Previews::cursorOf, RequestFields::historyIn)) {
+      int refused = 0;
+      for (int round = 0; round < 20_000; round++) {
+        var text = random.ints(random.nextInt(6), 0, pieces.size()).mapToObj(pieces::get);
+        try {
+          reader.accept(String.join("", text.toList()));
+        } catch (Rejection _) {
+          refused++;
+        }
+      }
+      assertThat(refused).isBetween(1, 19_999);
     }
   }
 
