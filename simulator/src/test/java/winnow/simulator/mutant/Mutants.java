@@ -50,7 +50,7 @@ final class Mutants {
                   "Math.max(position % Long.MAX_VALUE, answer.position())")),
           new Mutant(
               "check_after_wait",
-              swap(SWEEPS, "private boolean sealsAny(", "boolean sealsAny("),
+              swap(SWEEPS, "private boolean sealsAny(", "public boolean sealsAny("),
               swap(
                   ADMISSION,
                   "RequestKey key = proposal.commit().request();",
