@@ -43,10 +43,13 @@ A wrong guess was that a `fetch`'s `skip`, which is not charged, would fill the 
 **Libraries.** RocksDB's reads from its cache alone, `preadv2` with `RWF_NOWAIT`, the calls into Ratis's elections, the limit on Raft's port and the trust in members were read. Their sources were not opened.
 
 **Decoders.** `FormsFuzzTest` finds every type that has a codec, so it covers log records, messages, marks, parked releases and backups' frames, and any later ones. Others cover dates, a build's references, reclaimed runs,
-a peer's digests, credentials, pages and histories. Exports had a fuzz test already.
+a peer's digests, credentials, pages and histories. Exports had a fuzz test already. The credentials' keys differ in each run, so 40,000 further cases were run once, and none failed.
+
+**Files.** An export of format 4, a token file and a migration's `zope.conf` were saved in 51 other ways. None was misread. An export is refused with its line.
 
 ## Not tried
 
 - Bytes that decode but mean nonsense, sent to a running node. Checksums and the handshake are all that keep those out.
 - A store's hand-encoded rows, the status page in a browser, and limits over TLS or behind a proxy.
+- Damage to the migration's `checklist.sqlite`, which has no checksums, or to its marker. Fork and thread use were only read.
 - A transaction in parts at its largest, which needs nodes of 1,900 MiB.
