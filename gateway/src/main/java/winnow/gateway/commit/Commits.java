@@ -110,10 +110,12 @@ public final class Commits {
       Api.Transaction transaction, Purpose purpose, RequestKey key, long sentMs) {
     long deadline = loop.millis() + tuning.commitMs();
     Newest fresh = null;
+    boolean askedForLocks = false;
     // Only a second validation can refuse, however long the first took.
     for (int pass = 0; pass < 2 || loop.millis() < deadline; pass++) {
       long term = cluster.topology().term();
-      Answer outcome = validateAndAsk(transaction, purpose, key, sentMs, fresh);
+      Answer outcome = validateAndAsk(transaction, purpose, key, sentMs, fresh, askedForLocks);
+      askedForLocks |= outcome.askedForLocks();
       Refusal refusal = outcome.refusal();
       CommitCalls.Verdict verdict = outcome.verdict();
       if (verdict instanceof CommitCalls.PreparedBefore) {
@@ -169,15 +171,20 @@ public final class Commits {
   }
 
   /** The ledger's verdict, and the fault that a final validation found, if it found one. */
-  private record Answer(CommitCalls.Verdict verdict, @Nullable Refusal refusal) {}
+  private record Answer(
+      CommitCalls.Verdict verdict, @Nullable Refusal refusal, boolean askedForLocks) {}
 
-  /** The validation is final if {@code fresh} is given. */
+  /**
+   * The validation is final if {@code fresh} is given, unless it finds a conflict that is to keep
+   * locks for which no pass has asked yet.
+   */
   private Answer validateAndAsk(
       Api.Transaction transaction,
       Purpose purpose,
       RequestKey key,
       long sentMs,
-      @Nullable Newest fresh) {
+      @Nullable Newest fresh,
+      boolean askedForLocks) {
     Runnable watch =
         () -> cluster.askLedger(new CommitCalls.Watch(key, Validation.expectedIds(transaction)));
     ReplacedRefs.Pass<Answer> pass =
@@ -211,15 +218,19 @@ public final class Commits {
             }
             keepOnly.accept(0);
             // The fault may be a stale answer, or the work of this very request, sent before.
-            refusal = fresh == null ? null : e;
+            Newest finalAt = purpose.keepsLocksAfter(e) && !askedForLocks ? null : fresh;
+            refusal = finalAt == null ? null : e;
             request =
-                fresh == null ? purpose.ifDoubted(key, e) : lastWord(transaction, key, e, fresh);
+                finalAt == null
+                    ? purpose.ifDoubted(key, e)
+                    : lastWord(transaction, key, e, finalAt);
           }
           // After this check, a freeze makes the validation too old for the leader.
           if (loop.millis() - sentMs >= LONGEST_HOLD_MS) {
             throw new Unavailable("this gateway has been frozen; send the request again");
           }
-          return Optional.of(new Answer(verdict(request, key), refusal));
+          return Optional.of(
+              new Answer(verdict(request, key), refusal, request instanceof PrepareCalls.Prepare));
         };
     return replacedRefs.run(loop, transaction, cluster.topology().partitions(), pass);
   }

@@ -33,6 +33,11 @@ public sealed interface Purpose {
     throw refusal;
   }
 
+  /** Whether this fault is to be reported only once the transaction has its locks. */
+  default boolean keepsLocksAfter(Refusal refusal) {
+    return false;
+  }
+
   /** A commit of the very request that is prepared finishes it. */
   record Commit() implements Purpose {
     @Override
@@ -93,7 +98,8 @@ public sealed interface Purpose {
           : Purpose.super.ifRefused(refusal);
     }
 
-    private boolean keepsLocksAfter(Refusal refusal) {
+    @Override
+    public boolean keepsLocksAfter(Refusal refusal) {
       return lease.keepLocks() && refusal.code() == Refusal.Code.CONFLICT;
     }
   }

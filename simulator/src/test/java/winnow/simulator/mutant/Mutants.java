@@ -296,7 +296,7 @@ final class Mutants {
               "recall_before_refusal",
               swap(
                   "gateway/commit/Commits",
-                  "refusal = fresh == null ? null : e;",
+                  "refusal = finalAt == null ? null : e;",
                   "if (fresh != null) { throw e; }")),
           new Mutant(
               "request_ids_saved",

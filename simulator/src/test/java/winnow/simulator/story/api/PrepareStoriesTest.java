@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import winnow.gateway.Refusal;
+import winnow.ledger.CommitCalls;
 import winnow.ledger.CommitMemory;
 import winnow.model.Role;
 import winnow.model.log.LedgerRecord;
@@ -166,6 +167,24 @@ class PrepareStoriesTest {
     assertThat(commit.isDone()).isFalse();
     story.world.runFor(2_500);
     assertThat(commit.succeeded()).isTrue();
+  }
+
+  @Test
+  void locksAreKeptAlsoIfTheFirstValidationFoundAnotherFault() {
+    long late = story.newId();
+    Api.Transaction linking = story.transaction(16, draft -> draft.link(ROOT, late));
+    story.world.wires().delay(it -> it.request() instanceof CommitCalls.Recall ? 700 : 0);
+    Promise<Api.Vote> vote = start(() -> story.client.prepare(linking, KEEPING_LOCKS));
+    story.world.wires().delay(_ -> 0);
+
+    story.commit(draft -> draft.create(late).write(ROOT));
+
+    story.world.runUntil(vote::isDone);
+    assertThat(vote.await()).isInstanceOf(Api.Conflicts.class);
+    assertThat(story.status().prepared().oldest())
+        .as("those that hold locks")
+        .singleElement()
+        .matches(Status.Prepared::resolving);
   }
 
   @Test
