@@ -35,6 +35,9 @@ final class Fixture {
   /** Rewritten by {@link #REQUEST}. The hold keeps the version before. */
   static final long EDITED = 10;
 
+  /** Imported, with an id far above the others. */
+  static final long FAR = 1L << 40;
+
   static final String REQUEST = "the last edit";
 
   /** From 0.3.0: a transaction that is prepared and renewed, and would empty {@link #EDITED}. */
@@ -43,6 +46,15 @@ final class Fixture {
   /** From 0.3.0: a request id that was aborted. */
   static final String ABORTED = "an aborted edit";
 
+  /**
+   * From 0.3.0: a transaction with one staged part, which would empty {@link #FAR}. The part's
+   * number is the metadata of the last commit but one.
+   */
+  static final String STAGED = "a staged edit";
+
+  /** From 0.3.0: a backup's folder, whose log has every commit since the import. */
+  static final String BACKUP = "backup";
+
   static final String HOLD = "for the fixture";
   static final String PAUSE = "a fixture is written";
 
@@ -50,7 +62,8 @@ final class Fixture {
 
   static void pack(Path cluster, Path zip) throws IOException {
     try (FileSystem packed = FileSystems.newFileSystem(zip, Map.of("create", true))) {
-      for (String name : Stream.concat(NODES.stream(), Stream.of(BINARY, JSON_LINES)).toList()) {
+      for (String name :
+          Stream.concat(NODES.stream(), Stream.of(BINARY, JSON_LINES, BACKUP)).toList()) {
         copy(cluster.resolve(name), packed.getPath(name));
       }
     }

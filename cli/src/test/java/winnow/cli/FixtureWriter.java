@@ -1,7 +1,9 @@
 package winnow.cli;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.cli.Fixture.EDITED;
+import static winnow.cli.Fixture.FAR;
 import static winnow.cli.Fixture.HUB;
 import static winnow.cli.Fixture.ORPHAN;
 import static winnow.cli.Fixture.RECLAIMED;
@@ -17,14 +19,18 @@ import java.util.stream.LongStream;
 import winnow.backup.DirectClient;
 import winnow.backup.Export;
 import winnow.backup.Import;
+import winnow.backup.continuous.Backup;
 import winnow.client.WinnowClient;
 import winnow.client.WinnowException;
 import winnow.model.IdSet;
+import winnow.model.Ids;
 import winnow.model.message.Api;
 import winnow.server.local.LocalCluster;
 import winnow.testkit.TestCluster;
 import winnow.v1.CommitRequest;
+import winnow.v1.Edit;
 import winnow.v1.PrepareRequest;
+import winnow.v1.StageRequest;
 import winnow.v1.StatusReply;
 import winnow.v1.StoredObject;
 import winnow.v1.Write;
@@ -32,6 +38,10 @@ import winnow.v1.Write;
 /** Makes a {@link Fixture} with this version, leaving as many kinds of row and record as it can. */
 final class FixtureWriter {
   private static final int DOCUMENTS = 3_000;
+
+  /** With fewer dead rows a partition parks no release, and with more it does not wait. */
+  private static final int ROWS_THAT_PARK = 16_384;
+
   private static final CommitRequest REFUSED =
       CommitRequest.newBuilder()
           .setRequestId("a stale edit")
@@ -65,29 +75,38 @@ final class FixtureWriter {
     try (DirectClient visit = cluster.visit()) {
       load(Import.begin(visit, 1, 0));
       client.operator().resume();
-      leaveHoles();
-      leaveWorkPending();
+      try (Backup backup =
+          new Backup(visit, dir.resolve(Fixture.BACKUP), Backup.Retention.STANDARD, _ -> {})) {
+        assertThat(backup.catchUpWithin(Duration.ofMinutes(2))).isTrue();
+        long folder = leaveHoles();
+        leaveAQuestion();
+        stopTheCollectorWithParkedReleases(client.read(folder).getRefsList());
+        leaveWorkPending();
+        moveTheFirstEntryToTheEnd(folder, Long.toString(stageAPart()));
+        client.declareBodiesHoldIds();
+        assertThat(backup.catchUpWithin(Duration.ofMinutes(2))).isTrue();
+      }
       Export.write(visit, dir.resolve(Fixture.BINARY), true, (_, _, _) -> {});
       Export.write(visit, dir.resolve(Fixture.JSON_LINES), false, (_, _, _) -> {});
+      awaitSavedRows();
     }
   }
 
   private static void load(Import load) {
-    long far = 1L << 40;
     Import.Writer writer = load.writer();
-    writer.add(0, new long[] {HUB, RECLAIMED, ORPHAN, EDITED, far}, new byte[0]);
+    writer.add(0, new long[] {HUB, RECLAIMED, ORPHAN, EDITED, FAR}, new byte[0]);
     writer.add(HUB, new long[] {HUB, 0, 0}, body(HUB, 100_000).toByteArray());
     writer.add(RECLAIMED, new long[] {HUB}, body(RECLAIMED, 50_000).toByteArray());
     writer.add(ORPHAN, new long[] {11}, new byte[] {0, -1});
     writer.add(11, new long[] {ORPHAN}, new byte[0]);
     writer.add(EDITED, new long[0], body(EDITED, 10).toByteArray());
-    writer.add(far, new long[0], body(far, 10).toByteArray());
+    writer.add(FAR, new long[0], body(FAR, 10).toByteArray());
     writer.flush();
-    load.finish(7, far + 1, IdSet.of(20, 21));
+    load.finish(7, FAR + 1, IdSet.of(20, 21));
   }
 
   /** Two thirds of a wide folder die, in runs, so that the store moves and frees bytes. */
-  private void leaveHoles() {
+  private long leaveHoles() {
     long folder =
         client
             .transact(
@@ -114,17 +133,56 @@ final class FixtureWriter {
     await(
         "the orphans are reclaimed",
         () -> client.status().getObjectsReclaimed() == 3 + DOCUMENTS - kept.size());
-    await(
-        "their bytes are back",
-        () ->
-            client.status().getNodesList().stream()
-                .anyMatch(node -> node.getCountersOrDefault("store_returned_bytes", 0) > 500_000));
+    await("their bytes are back", () -> counted("store-1", "store_returned_bytes") > 500_000);
+    return folder;
   }
 
-  private void leaveWorkPending() {
+  private void leaveAQuestion() {
     client.operator().setSweepLimit(1);
     client.update(edit -> edit.unlink(0, ORPHAN));
     await("the sweep limit asks", () -> !questions(client).isEmpty());
+  }
+
+  /** Releases stay parked for only 2 s. If the machine is too slow for that, this fails. */
+  private void stopTheCollectorWithParkedReleases(List<Long> survivors) {
+    long top = createSetBeside(survivors);
+    await("earlier dead rows are gone", () -> counted("collector-1", "index_dead_rows") == 0);
+    // The first audit is the slowest, so let it be this one.
+    client.operator().audit();
+    long detach = client.update(edit -> edit.unlink(FAR, top));
+    await("the sweep limit asks again", () -> questions(client).contains(detach));
+    client.operator().approveSweep(detach);
+    await("releases are parked", () -> counted("collector-1", "index_parked_releases") > 0);
+    // An audit makes every copy save.
+    client.operator().audit();
+    assertThat(counted("collector-1", "index_parked_releases")).as("still parked").isPositive();
+    cluster.local().kill("collector-1");
+  }
+
+  private long createSetBeside(List<Long> referents) {
+    int count = 8 * ROWS_THAT_PARK;
+    long first = client.allocate(count);
+    int partitions = client.status().getPartitions();
+    int partition = Ids.partition(referents.getFirst(), partitions);
+    List<Long> ids =
+        LongStream.range(first, first + count)
+            // The gaps make so many runs that these ids, once reclaimed, are stored as a bitmap.
+            .filter(id -> Ids.partition(id, partitions) == partition && id % 23 != 0)
+            .limit(ROWS_THAT_PARK)
+            .boxed()
+            .toList();
+    long top = ids.getFirst();
+    List<Long> leaves = ids.subList(1, ROWS_THAT_PARK);
+    CommitRequest.Builder commit =
+        CommitRequest.newBuilder()
+            .addEdits(Edit.newBuilder().setId(FAR).addAdd(top))
+            .addWrites(Write.newBuilder().setId(top).addAllRefs(leaves).addAllRefs(referents));
+    leaves.forEach(id -> commit.addWrites(Write.newBuilder().setId(id)));
+    client.commit(commit.build());
+    return top;
+  }
+
+  private void leaveWorkPending() {
     client.operator().addHold(Fixture.HOLD, Duration.ofDays(365));
     client.operator().pause(Fixture.PAUSE);
     client.commit(lastEdit(client.read(EDITED).getVersion()));
@@ -137,6 +195,40 @@ final class FixtureWriter {
                 Write.newBuilder().setId(EDITED).setVersion(client.read(EDITED).getVersion()));
     client.prepare(prepared.build());
     client.prepare(prepared.setLeaseMs(Api.MAX_LEASE_MS).build());
+  }
+
+  private long stageAPart() {
+    return client
+        .stage(
+            StageRequest.newBuilder()
+                .setRequestId(Fixture.STAGED)
+                .setLeaseMs(Api.MAX_LEASE_MS)
+                .addWrites(Write.newBuilder().setId(FAR).setVersion(client.read(FAR).getVersion()))
+                .build())
+        .getPart();
+  }
+
+  private void moveTheFirstEntryToTheEnd(long folder, String metadata) {
+    long entry = client.read(folder).getRefs(0);
+    client.commit(
+        CommitRequest.newBuilder()
+            .setMetadata(ByteString.copyFromUtf8(metadata))
+            .addEdits(Edit.newBuilder().setId(folder).addDrop(entry))
+            .build());
+    client.update(edit -> edit.link(folder, entry));
+  }
+
+  /** Otherwise the last commits would be only in the log. An idle copy saves every 5 s. */
+  private void awaitSavedRows() {
+    long enough = counted("store-1", "replica_saves") + 3L * client.status().getPartitions();
+    await("the store has saved", () -> counted("store-1", "replica_saves") >= enough);
+  }
+
+  private long counted(String nodeName, String name) {
+    return client.status().getNodesList().stream()
+        .filter(node -> node.getName().equals(nodeName))
+        .mapToLong(node -> node.getCountersOrDefault(name, 0))
+        .sum();
   }
 
   static List<Long> questions(WinnowClient client) {

@@ -8,6 +8,7 @@ import static winnow.cli.Fixture.RECLAIMED;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -33,7 +34,6 @@ import winnow.client.WinnowClient;
 import winnow.server.local.LocalCluster;
 import winnow.testkit.TestCluster;
 import winnow.v1.AuditReply;
-import winnow.v1.CommitRequest;
 import winnow.v1.ReadRequest;
 import winnow.v1.ReferrersRequest;
 import winnow.v1.StoredObject;
@@ -53,21 +53,25 @@ class FormatsTest {
   private final Path dir;
   private final boolean knowsAges;
   private final boolean keepsQuestions;
-  private final boolean hasPrepared;
 
-  /** By id, without versions. It is read from the JSON export, and by none of Winnow's code. */
-  private final Map<Long, StoredObject> expected = new TreeMap<>();
+  private final Map<Long, StoredObject> expected;
 
   FormatsTest(Path zip) throws IOException {
     dir = Files.createTempDirectory(scratch, "cluster");
     Fixture.unpack(zip, dir);
     knowsAges = !zip.getFileName().toString().startsWith("0.1.0");
     keepsQuestions = knowsAges && !zip.endsWith("fd991a4.zip");
-    hasPrepared = keepsQuestions && !zip.endsWith("0.2.0.zip");
+    expected = objectsOf(dir);
+  }
+
+  /** By id, without versions. It is read from the JSON export, and by none of Winnow's code. */
+  static Map<Long, StoredObject> objectsOf(Path dir) throws IOException {
+    Map<Long, StoredObject> objects = new TreeMap<>();
     ObjectMapper json = new ObjectMapper();
     for (String line : Files.readAllLines(dir.resolve(Fixture.JSON_LINES))) {
-      expect(json.readTree(line));
+      expect(json.readTree(line), objects);
     }
+    return objects;
   }
 
   static List<Path> fixtures() throws IOException {
@@ -102,14 +106,6 @@ class FormatsTest {
       AuditReply audit = client.operator().audit();
       assertThat(audit.getExamplesList()).isEmpty();
       assertThat(audit.getReachable()).isEqualTo(audit.getObjects() - 2);
-
-      if (hasPrepared) {
-        assertThat(client.finish(Fixture.PREPARED)).isEqualTo(client.read(EDITED).getVersion());
-        assertThatThrownBy(
-                () ->
-                    client.commit(CommitRequest.newBuilder().setRequestId(Fixture.ABORTED).build()))
-            .hasMessageContaining("EXPIRED");
-      }
 
       client.operator().releaseHold(Fixture.HOLD);
       client.operator().resume();
@@ -147,14 +143,13 @@ class FormatsTest {
     }
   }
 
-  private static void assertHolds(WinnowClient client, Map<Long, StoredObject> objects) {
+  static void assertHolds(WinnowClient client, Map<Long, StoredObject> objects) {
     assertThat(objects).hasSizeGreaterThan(3_000);
-    assertThat(
-            client
-                .read(ReadRequest.newBuilder().addAllIds(objects.keySet()).build())
-                .getObjectsList())
-        .map(object -> object.toBuilder().clearVersion().build())
-        .containsExactlyElementsOf(objects.values());
+    for (List<Long> ids : Iterables.partition(objects.keySet(), 1_000)) {
+      assertThat(client.read(ReadRequest.newBuilder().addAllIds(ids).build()).getObjectsList())
+          .map(object -> object.toBuilder().clearVersion().build())
+          .containsExactlyElementsOf(ids.stream().map(objects::get).toList());
+    }
   }
 
   private void assertIndexed(WinnowClient client) {
@@ -186,7 +181,7 @@ class FormatsTest {
     assertThat(client.commit(FixtureWriter.lastEdit(before.getVersion()))).isEqualTo(edit);
   }
 
-  private void expect(JsonNode line) throws IOException {
+  private static void expect(JsonNode line, Map<Long, StoredObject> expected) throws IOException {
     if (line.has("id")) {
       var object = StoredObject.newBuilder().setId(line.get("id").asLong()).setState(State.PRESENT);
       line.get("refs").forEach(ref -> object.addRefs(ref.asLong()));
