@@ -1,5 +1,11 @@
 /**
  * Builds the index from the stores. The collector whose {@link RebuildScheduler} it is runs the
  * {@link IndexRebuild}, and a {@link GraphSender} on each store sends its share to the new copies.
+ *
+ * <p>A build sends the graph as of the floor, replays the window's commits, audits the result, and
+ * gives each row its support by a walk from the root. Each copy also compares a sum of what it
+ * wrote with a sum of what was sent. If the audit fails, a reference dangled at the floor or the
+ * coordinator's disk is full, the next attempt starts from the present. A second collector takes
+ * over if the coordinator's reports stop.
  */
 package winnow.collector.rebuild;
