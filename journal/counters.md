@@ -1,0 +1,63 @@
+# Counters for diagnosis, as of 0.3.0
+
+The runs in this journal quote these counters. The manual lists [those that operators need](../docs/reference/metrics.md#nodes-counters).
+
+## Collectors
+
+They are in `./winnow status --json` and `/metrics`, for each node.
+
+| counter | counts |
+| --- | --- |
+| `index_rows_read`, `purge_rows_read` | Rows read by the judge, sweeps and witnesses, and by purging |
+| `due_rows_read` | Rows read to find later uses above an orphan, for the lag and for previews |
+| `judge_rounds`, `commits_judged_alone`, `verdicts_retried`, `objects_overtaking` | The judge's rounds of reads for batches; its large commits; its attempts that failed; orphans of commits that overtook it |
+| `candidates_kept`, `candidates_parked` | Candidates found alive or left to another turn; each time that one waited for an older walk |
+| `ranks_lowered` | Lines of `Rerank` records, and of the judge's searches for large commits |
+| `sweeps_executed`, `objects_swept`, `objects_spared` | Sweeps that reclaimed something, what they reclaimed, and what they condemned and let go |
+| `sweeps_early`, `sweeps_adopted`, `early_wasted_ms` | Sets that were closed inside their window; sets that were taken over from another coordinator; time spent on early sweeps that came to nothing |
+| `sweeps_thorough`, `sweeps_blocked`, `sweeps_retried` | Thorough sweeps; sweeps that met another's set; sweeps that got no answer |
+| `searches_spread`, `searches_resumed`, `search_shares_replaced`, `search_batches` | Searches that moved to workers; those taken over from an earlier sweep; partitions that had to be walked again; batches that workers took |
+| `searches_surveyed`, `survey_rows_read` | Searches that met a long chain; rows read by their walks from sampled links |
+| `collectors_found_slow`, `witnesses_raced` | Times that a coordinator began to avoid a slow collector; slow witnesses that were given a rival |
+| `searches_sifted` | Sifts that were begun |
+| `survivors_released`, `survivors_queued`, `index_dead_rows`, `index_compactions` | Survivors named in `Release` records; those that a copy queued for want of a support; rows of reclaimed objects that are still to be removed; compactions |
+| `releases_parked`, `index_parked_releases`, `index_blocks_read`, `index_blocks_written` | Survivors whose release a copy has parked; references that are parked now; blocks that were read into the cache, and saves of a block or its delta |
+| `safety_alarms`, `index_rows_missing` | Alarms: those for a missing row, and all others on a collector |
+| `evidence_from_searched_copy` | Times that no other copy of a partition served, so that one copy both searched and gave evidence |
+| `seal_waits`, `seal_wait_ms`, `seal_waits_over_N_ms` | On the ledger's leader: commits that met a seal, the sum of their waits, and those that waited more than 25, 50, 100 and 250 ms |
+| `index_builds_without_room` | Copies whose build ran out of disk space, and that have not been built or copied since |
+| `index_shares_replayed` | Shares of the window's commits that newly built copies have applied |
+| `index_builds_inexact` | Built copies that were thrown away, because their sum was not what the stores had sent |
+
+A sweep of more than 50,000 objects also logs its size, how long each stage took, and its longest seal.
+
+## Stores
+
+Each is for one node, and is in the status and the metrics.
+
+| counter | meaning |
+| --- | --- |
+| `store_objects`, `store_live_bytes` | Objects that are not purged; the bytes of all bodies that are not yet freed, old versions included |
+| `store_file_bytes`, `store_table_bytes` | The space of the segments and of the tables, as the file system counts it |
+| `store_waiting_bytes` | The space that is erased and has yet to come back: in the segments, as measured with the files' lengths, and in dead headers |
+| `store_dead_headers`, `store_tables_to_shrink` | Purged objects whose headers are still in the tables; the passes over those, and the compactions, that are due or under way |
+| `store_purged_objects`, `store_pruned_versions` | Since the node started, as are those below |
+| `store_punches`, `store_returned_bytes` | Calls to the file system; the bytes returned, less those that moves took |
+| `store_rewritten_bytes`, `store_zeroed_bytes` | Live bytes that were moved; bytes that were overwritten with zeros |
+| `store_lists_loaded` | Wide lists that were read for an edit. If it rises with the edits, the busy lists do not fit in memory |
+| `store_evacuated_bytes` | Live bytes that were appended again, to empty sparse segments |
+| `store_set_aside_bytes` | Bytes of doomed bodies that were moved to doomed files |
+| `store_damaged_reads`, `store_repaired_bodies` | Damaged bodies found, and repairs. Any at all is a reason to check the disk |
+| `store_lost_bodies` | Bodies that are now damaged in every copy |
+
+## Copies
+
+| counter | meaning |
+| --- | --- |
+| `replicas_damaged` | times that a copy met a failed checksum |
+| `replicas_copied`, `replicas_caught_up` | new generations that came from peers; a store's partitions that caught up in place |
+| `replica_bytes_copied` | bytes fetched from peers for both |
+| `replica_bytes_claimed`, `replicas_without_room` | the size of the copies that a store is taking; how many it has not begun for lack of room |
+| `replica_saves` | saves of rows and position |
+| `feed_pulls` | pulls that this ledger member or relay served |
+| `hedged_calls` | calls sent to a second copy while the first was still open |
