@@ -153,6 +153,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [Edits, fetches and catching up, tried by a tester](tested-edits-fetch-and-catching-up.md)
 - [A trial of cold reads, upgrades and migration](tested-cold-reads-and-upgrades.md)
 - [Leads that nobody has followed](open-leads.md)
+- [Limits, libraries and fuzzing before 0.3.0](limits-and-fuzzing.md)
 
 ## Measurements
 
