@@ -139,6 +139,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [Tens of RocksDB instances in one node](many-small-tables.md)
 - [What the code assumes of its libraries and disks](library-assumptions.md)
 - [Which classes were split, and which mechanisms stay apart](splits-and-mechanisms.md)
+- [A short manual](short-manual.md)
 
 ## Tests and trials
 
@@ -154,6 +155,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [A trial of cold reads, upgrades and migration](tested-cold-reads-and-upgrades.md)
 - [Leads that nobody has followed](open-leads.md)
 - [Limits, libraries and fuzzing before 0.3.0](limits-and-fuzzing.md)
+- [The promises of 0.3.0, checked against a record of calls](promise-check-of-0.3.0.md)
 
 ## Measurements
 

@@ -297,6 +297,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 
 - [A collector could answer for the dead store whose address it had taken](another-role-answered-for-a-dead-node.md)
 - [The release archive lacked the upgrade steps](archive-lacked-the-changelog.md)
+- [A prepare with `keepLocks` could report conflicts without holding its locks](conflicts-came-without-their-locks.md)
 - [Five wrong assumptions about libraries and the kernel](disk-calls-that-differ-from-their-names.md)
 - [After a JDK update, `down` stopped nothing and exited 0](down-after-a-jdk-update.md)
 - [An empty `dir` made the working directory the node's folder](empty-dir-took-the-working-directory.md)
