@@ -78,6 +78,11 @@ final class Front {
     return present.lagMs();
   }
 
+  /** Its lag, in units of its patience. */
+  double lateness() {
+    return (double) lagMs() / patienceMs;
+  }
+
   /** Its last moves, over about the stage's patience. Empty if it has stood still for that long. */
   Optional<Advance> lately() {
     if (moves.size() < 2 || present.clockMs() - moves.getLast().clockMs() > patienceMs) {

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import winnow.ledger.placement.NodeReports;
 import winnow.ledger.state.LedgerState;
@@ -40,7 +41,10 @@ final class OverloadControl {
   /** A stage that is behind by less of its patience could do more than it has been given. */
   private static final double IDLE_LATENESS = 0.25;
 
-  /** Slower commits leave the collector more time, so a quick rise would overshoot. */
+  /**
+   * Slower commits leave the collector more time, so a quick rise would overshoot. It does not hold
+   * once the stages have been idle for a while, since whatever held them up has then passed.
+   */
   private static final double MOST_RISE = 1.02;
 
   private static final double MOST_FALL = 0.8;
@@ -50,6 +54,12 @@ final class OverloadControl {
 
   /** Garbage that comes so many times faster than commits write is a burst. */
   private static final int BURST_TIMES = 2;
+
+  /** A burst excuses no lag beyond this, and none that begins so long after it. */
+  private static final long AFTERMATH_MS = 300_000;
+
+  /** A slow machine should be replaced. It slows everyone only to keep the promise. */
+  private static final long FEW_MAY_LAG_MS = 120_000;
 
   private final LedgerState state;
   private final StageReports reports;
@@ -66,6 +76,9 @@ final class OverloadControl {
   /** The log's clock when a commit last had to wait. */
   private long boundMs;
 
+  /** The log's clock when an overloaded stage last had enough to do. */
+  private long busyMs;
+
   /** It goes on with the slowdown that the log has. */
   OverloadControl(LedgerState state, NodeReports roster) {
     this.state = state;
@@ -77,6 +90,7 @@ final class OverloadControl {
     slowdown = inherited;
     stagesOf(slowdown).forEach(overloaded::add);
     boundMs = state.clockMs();
+    busyMs = state.clockMs();
   }
 
   static Status.Slowed describe(Slowdown slowdown) {
@@ -118,7 +132,12 @@ final class OverloadControl {
 
   private void observe(Stage stage, Front front) {
     long frontMs = state.clockMs() - reports.lagMs(stage);
-    front.observe(state.clockMs(), frontMs, isAtABurst(stage, frontMs) || !isOutrun(stage, front));
+    boolean excused =
+        isAtABurst(stage, frontMs)
+            || !isOutrun(stage, front)
+            || (front.lagMs() < AFTERMATH_MS && followsABurst())
+            || (front.lagMs() < FEW_MAY_LAG_MS && reports.areFewLate(stage, front.lagMs() / 4));
+    front.observe(state.clockMs(), frontMs, excused);
     if (reports.isHindered(stage)) {
       front.forgive();
       overloaded.remove(stage);
@@ -144,6 +163,18 @@ final class OverloadControl {
           reclaimed.rate(frontMs - NOW_MS, frontMs + NOW_MS, 0)
               > BURST_TIMES * Math.max(orphaning, writing);
     };
+  }
+
+  /**
+   * Witnessing and purging a burst take the machines from every stage, long after its verdict. It
+   * is to blame for as long as it outweighs all that commits have written since.
+   */
+  private boolean followsABurst() {
+    return LongStream.iterate(LATELY_MS, ms -> ms <= AFTERMATH_MS, ms -> ms + LATELY_MS)
+        .anyMatch(
+            ms ->
+                Math.max(rate(orphaned, ms), rate(reclaimed, ms))
+                    > BURST_TIMES * Math.max(rate(written, ms), (double) slowdown.before()));
   }
 
   /** The rate of writing whose work the stage has lately got through. */
@@ -180,7 +211,11 @@ final class OverloadControl {
             .mapToDouble(each -> aimFor(each.getKey(), each.getValue()))
             .min()
             .orElseThrow();
-    limit *= Math.clamp(Math.pow(aim / limit, GAIN), MOST_FALL, MOST_RISE);
+    if (overloaded.stream().map(fronts::get).anyMatch(front -> front.lateness() >= IDLE_LATENESS)) {
+      busyMs = state.clockMs();
+    }
+    double mostRise = state.clockMs() - busyMs > NOW_MS ? Double.MAX_VALUE : MOST_RISE;
+    limit *= Math.clamp(Math.pow(aim / limit, GAIN), MOST_FALL, mostRise);
     double least = Math.max(LEAST_LIMIT, LEAST_PART * slowdown.before());
     return new Slowdown(
         Math.round(Math.max(least, limit)), slowdown.before(), slowdown.sinceMs(), stages);
@@ -191,7 +226,7 @@ final class OverloadControl {
     if (isAtABurst(stage, state.clockMs() - front.lagMs()) && stage != Stage.SWEEPS) {
       return slowdown.limit();
     }
-    double lateness = (double) front.lagMs() / stage.patienceMs;
+    double lateness = front.lateness();
     if (stage == Stage.PURGING) {
       // A store frees the ripest space first, not the oldest, so its front's speed says little.
       return slowdown.before() / lateness;

@@ -1,5 +1,6 @@
 package winnow.ledger.overload;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -10,6 +11,7 @@ import java.util.stream.Stream;
 import winnow.ledger.placement.NodeReports;
 import winnow.ledger.state.LedgerState;
 import winnow.model.Role;
+import winnow.model.Topology;
 import winnow.model.message.Heartbeat.Progress;
 
 /** What the log and the heartbeats say of each stage. */
@@ -35,8 +37,7 @@ final class StageReports {
     return switch (stage) {
       case ANALYSIS -> ofMiddleCopies(Role.COLLECTOR, copy -> nowMs - copy.clockMs());
       case JUDGE -> judgeLagMs();
-      case SWEEPS -> ofLeadingCopies(copy -> copy.waits().candidatesMs());
-      case RELEASES -> ofLeadingCopies(copy -> copy.waits().deadRowsMs());
+      case SWEEPS, RELEASES -> waitsByCollector(stage).stream().reduce(0L, Math::max);
       case PURGING -> ofMiddleCopies(Role.STORE, copy -> copy.clockMs() - copy.settledMs());
     };
   }
@@ -49,6 +50,16 @@ final class StageReports {
     return stage == Stage.PURGING
         ? lacksACopy(Role.STORE)
         : state.rebuild().wanted() || lacksACopy(Role.COLLECTOR);
+  }
+
+  /** Whether just one of several collectors is so late, or at most a tenth of them. */
+  boolean areFewLate(Stage stage, long lateMs) {
+    if (stage != Stage.SWEEPS && stage != Stage.RELEASES) {
+      return false;
+    }
+    Collection<Long> waits = waitsByCollector(stage);
+    long late = waits.stream().filter(ms -> ms > lateMs).count();
+    return late > 0 && late < waits.size() && late <= Math.max(1, waits.size() / 10);
   }
 
   boolean isJudgeOnALongWalk() {
@@ -92,9 +103,21 @@ final class StageReports {
         .reduce(0, Math::max);
   }
 
-  /** The other copies report no wait. */
-  private long ofLeadingCopies(ToLongFunction<Progress> lagMs) {
-    return byPartition(Role.COLLECTOR).flatMap(List::stream).mapToLong(lagMs).reduce(0, Math::max);
+  /** The worst of the partitions that each comes first in. Only a leading copy reports a wait. */
+  private Collection<Long> waitsByCollector(Stage stage) {
+    Topology topology = state.topology();
+    Map<String, Long> worst = new TreeMap<>();
+    for (int partition = 0; partition < topology.partitions(); partition++) {
+      long waitMs =
+          roster.serving(topology, Role.COLLECTOR, partition).stream()
+              .map(Progress::waits)
+              .mapToLong(it -> stage == Stage.SWEEPS ? it.candidatesMs() : it.deadRowsMs())
+              .reduce(0, Math::max);
+      topology.copies(Role.COLLECTOR, partition).stream()
+          .findFirst()
+          .ifPresent(first -> worst.merge(first.member().name(), waitMs, Math::max));
+    }
+    return worst.values();
   }
 
   private Stream<List<Progress>> byPartition(Role role) {

@@ -87,6 +87,18 @@ public final class SteadyLoad {
     this.pauseMs = pauseMs;
   }
 
+  public void slowTheSweepsOfOneCollector() {
+    String slow = story.fleet.nodes(Role.COLLECTOR).getLast().name();
+    story
+        .world
+        .wires()
+        .delay(
+            message ->
+                message.from().equals(slow)
+                    ? Math.min(4_800, 3 * Bottleneck.SWEEPS.applyAsLong(message))
+                    : 0);
+  }
+
   /** Commits an empty object under the root. */
   public long newHome() {
     long home = story.newId();

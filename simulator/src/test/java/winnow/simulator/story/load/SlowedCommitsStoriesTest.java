@@ -109,6 +109,30 @@ class SlowedCommitsStoriesTest {
     assertThat(limit()).isZero();
   }
 
+  @Test
+  void aLowLimitEndsSoonAfterItsStageHasCaughtUp() {
+    story.world.wires().delay(message -> 4 * Bottleneck.JUDGE.applyAsLong(message));
+    load.start();
+    story.world.runFor(70_000);
+    assertThat(limit()).isBetween(1L, 120L);
+    story.world.wires().heal();
+    story.world.runFor(75_000);
+    assertThat(limit()).isZero();
+  }
+
+  @Test
+  void oneCollectorThatNeverFollowsSlowsCommitsBeforeThePromiseBreaks() {
+    load.slowTheSweepsOfOneCollector();
+    load.setPauseMs(500);
+    load.start();
+    while (limit() == 0) {
+      assertThat(load.lagsOver(5).getMax()).isLessThan(300_000);
+      assertThat(story.world.millis()).isLessThan(900_000);
+    }
+    assertThat(load.status().slowed().stages()).isEqualTo("sweeps");
+    assertThat(load.status().reclaimLagMs()).isGreaterThan(120_000);
+  }
+
   private void overloadSweeps() {
     story.world.wires().delay(Bottleneck.SWEEPS);
     load.start();

@@ -149,6 +149,27 @@ class UnslowedCommitsStoriesTest {
     assertALagAndNoSlowing();
   }
 
+  @Test
+  void oneSlowCollector() {
+    load.slowTheSweepsOfOneCollector();
+    load.setPauseMs(USUAL_PAUSE_MS);
+    load.start();
+    assertALagAndNoSlowing();
+  }
+
+  /** The searchers, witnesses and stores that work on a large set take the judge's machines. */
+  @Test
+  void aJudgeThatIsSlowAfterABurst() {
+    long[] folders = LongStream.generate(() -> load.newHomeOf(12_000, 50)).limit(2).toArray();
+    startLoad(Bottleneck.JUDGE);
+    long drop = Arrays.stream(folders).map(load::empty).max().orElseThrow();
+    while (load.status().detached().judged() < drop) {
+      story.world.runFor(100);
+    }
+    story.world.wires().delay(message -> 6 * Bottleneck.JUDGE.applyAsLong(message));
+    assertALagAndNoSlowing();
+  }
+
   private void startLoad(Bottleneck bottleneck) {
     story.world.runFor(10_000);
     story.world.wires().delay(bottleneck);
