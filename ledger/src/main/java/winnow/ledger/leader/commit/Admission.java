@@ -235,7 +235,11 @@ public final class Admission {
     if (!objection.isEmpty()) {
       return new CommitCalls.Overloaded(objection);
     }
-    return prepare == null ? admit(proposal.commit()) : admitPrepared(prepare, locks.claim());
+    if (prepare != null) {
+      return admitPrepared(prepare, locks.claim());
+    }
+    backpressure.admitLists(proposal);
+    return admit(proposal.commit());
   }
 
   /**
@@ -280,6 +284,7 @@ public final class Admission {
           "the ledger has no memory for more prepared transactions of this size");
     }
     backpressure.admitted(proposal.commit());
+    backpressure.reserveLists(proposal);
     sequencer.append(record).await();
     return new CommitCalls.Leased(Math.max(1, record.untilMs() - clockMs.getAsLong()));
   }

@@ -134,6 +134,14 @@ public final class Backpressure {
     disks.release(commit);
   }
 
+  void admitLists(Propose proposal) {
+    disks.admitLists(proposal);
+  }
+
+  void reserveLists(Propose proposal) {
+    disks.reserveLists(proposal);
+  }
+
   void admitted(Commit commit) {
     disks.admitted(commit);
   }

@@ -2,6 +2,7 @@ package winnow.ledger.leader.commit;
 
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -10,6 +11,7 @@ import java.util.TreeMap;
 import winnow.ledger.CommitCalls.Propose;
 import winnow.model.Role;
 import winnow.model.log.Commit;
+import winnow.model.log.RequestKey;
 import winnow.model.log.Write;
 import winnow.model.message.Heartbeat;
 import winnow.store.objects.HeaderPage;
@@ -54,7 +56,15 @@ final class DiskRoom {
   private final NavigableMap<Long, Long> marks = new TreeMap<>();
 
   private final Map<Kind, Limit> limits = new TreeMap<>();
+  private final EditedLists lists = new EditedLists();
+
+  /** The size of the lists that each prepared transaction edits. It is not in the log. */
+  private final Map<RequestKey, Long> preparedLists = new HashMap<>();
+
   private long admitted;
+
+  /** How much of {@link #admitted} every node has reported as durable. */
+  private long everywhere;
 
   /** What prepared transactions will take when they finish. */
   private long reserved;
@@ -69,16 +79,30 @@ final class DiskRoom {
     }
     limits.clear();
     fullNode = "";
+    everywhere = admitted;
     for (Heartbeat node : up) {
       Role role = node.member().role();
       if ((role == Role.STORE || role == Role.LEDGER) && !node.replicas().isEmpty()) {
         note(node);
       }
     }
+    lists.durableBefore(everywhere);
   }
 
   void admitted(Commit commit) {
-    admitted += bytesOnDisk(commit);
+    admitted += bytesOnDisk(commit) + preparedLists.getOrDefault(commit.request(), 0L);
+  }
+
+  /** Counts the edited lists of a commit that is about to be admitted. */
+  void admitLists(Propose proposal) {
+    admitted += lists.admit(proposal, admitted);
+  }
+
+  /** Keeps room for a prepared transaction's edited lists, until its {@link #release}. */
+  void reserveLists(Propose proposal) {
+    long bytes = EditedLists.wholeBytes(proposal);
+    preparedLists.put(proposal.commit().request(), bytes);
+    reserved += bytes;
   }
 
   void reserve(Commit commit) {
@@ -86,7 +110,8 @@ final class DiskRoom {
   }
 
   void release(Commit commit) {
-    reserved -= bytesOnDisk(commit);
+    reserved -= bytesOnDisk(commit) + preparedLists.getOrDefault(commit.request(), 0L);
+    preparedLists.remove(commit.request());
   }
 
   /** Why there is no room for the commit. */
@@ -97,7 +122,8 @@ final class DiskRoom {
               + fullNode
               + " is full; only commits that detach, re-link or empty objects are taken until space is reclaimed or added");
     }
-    return objectionTo(Kind.of(proposal), bytesOnDisk(proposal.commit()));
+    return objectionTo(
+        Kind.of(proposal), bytesOnDisk(proposal.commit()) + EditedLists.wholeBytes(proposal));
   }
 
   /**
@@ -114,7 +140,7 @@ final class DiskRoom {
 
   private Optional<String> objectionTo(Kind kind, long bytes) {
     Limit limit = limits.get(kind);
-    return limit == null || admitted + reserved + 2 * bytes <= limit.until()
+    return limit == null || admitted + reserved + lists.keptBytes() + 2 * bytes <= limit.until()
         ? Optional.empty()
         : Optional.of(
             "the disk of %s is full, or nearly: it has no room for a commit that may take %d bytes until space is reclaimed or added"
@@ -147,6 +173,7 @@ final class DiskRoom {
             .orElse(Long.MAX_VALUE);
     Map.Entry<Long, Long> mark = marks.floorEntry(durable);
     long onDisk = (mark == null ? marks.firstEntry() : mark).getValue();
+    everywhere = Math.min(everywhere, onDisk);
     for (Kind kind : Kind.values()) {
       Limit limit = new Limit(name, onDisk + node.freeBytes() - reserve / kind.parts);
       limits.merge(kind, limit, (one, other) -> one.until() <= other.until() ? one : other);

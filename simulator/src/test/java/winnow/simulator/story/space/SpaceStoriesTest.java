@@ -4,13 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.simulator.story.Story.ROOT;
 
+import com.google.common.primitives.Longs;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import winnow.model.Role;
 import winnow.model.message.Api;
 import winnow.model.message.Order;
@@ -22,6 +27,7 @@ import winnow.runtime.Unavailable;
 import winnow.simulator.cluster.Node;
 import winnow.simulator.story.Story;
 import winnow.simulator.workload.Draft;
+import winnow.store.ListTuning;
 import winnow.world.MemoryDisk;
 
 /** Space must come back when nothing else stirs the disk, and when there is hardly any left. */
@@ -156,6 +162,54 @@ class SpaceStoriesTest {
     long before = story.diskBytes(Role.STORE);
     nodes.forEach(node -> node.machine().disk().relent());
     story.rest.await("the rows' space", () -> story.diskBytes(Role.STORE) < before - 20_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void smallEditsThatRewriteWholeListsOnAFullDiskStopNoStore(boolean prepared) {
+    int width = 20_000;
+    story.order(new Order.SetGrace(600_000));
+    long[] tags = story.folder(width, 0);
+    long[] lists = story.folder(20, 0);
+    Collections.shuffle(Longs.asList(tags), story.world.random());
+    story.commit(
+        0, draft -> Arrays.stream(lists).forEach(id -> draft.write(id).addAll(Longs.asList(tags))));
+    // After this, one more change has each list written whole.
+    int apart = ListTuning.STANDARD.changesKeptApart(width - width / 33);
+    story.tryOnce(dropping("first", lists, Arrays.copyOfRange(tags, 10, 10 + apart)));
+    story.world.runFor(30_000);
+    List<Node> stores = story.fleet.nodes(Role.STORE);
+    for (Node store : stores) {
+      store.machine().disk().setTotalBytes(8 << 20);
+      store.machine().disk().fill(300_000);
+    }
+    story.world.runFor(2_000);
+
+    for (int i = 1; i < 6; i++) {
+      Api.Transaction edits = dropping("drop-" + i, lists, tags[i]);
+      try {
+        if (prepared) {
+          story.rest.within(
+              "an answer", () -> story.client.prepare(edits, new Api.Lease(60_000, false)));
+          story.ask(() -> story.client.finish(edits.requestId()));
+        } else {
+          story.tryOnce(edits);
+        }
+      } catch (Unavailable refused) {
+        assertThat(refused).hasMessageContaining("is full");
+      }
+    }
+    story.world.runFor(10_000);
+
+    assertThat(stores).as("stores that are up").allMatch(store -> store.machine().isUp());
+    story.tryOnce(dropping("small", new long[] {ROOT}, lists[0]));
+  }
+
+  private static Api.Transaction dropping(String name, long[] lists, long... ids) {
+    List<Api.Edit> edits =
+        Arrays.stream(lists).mapToObj(id -> new Api.Edit(id, new long[0], ids)).toList();
+    return new Api.Transaction(
+        name, List.of(), edits, List.of(), name.getBytes(StandardCharsets.UTF_8));
   }
 
   @Test
