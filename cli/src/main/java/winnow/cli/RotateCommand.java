@@ -3,6 +3,9 @@ package winnow.cli;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,6 +21,7 @@ import picocli.CommandLine.Spec;
 import winnow.client.WinnowClient;
 import winnow.model.message.Heartbeat;
 import winnow.platform.FileLocks;
+import winnow.platform.Folders;
 import winnow.platform.SetupFailure;
 import winnow.platform.TrustedPaths;
 import winnow.platform.security.CredentialsFolder;
@@ -94,8 +98,12 @@ final class RotateCommand implements Runnable {
     if (resumes) {
       say("A rotation is under way. " + title(credentials.step()));
     }
-    boolean stepped = restartThoseBehind(credentials, cluster) && resumes;
+    // A step is over only once the operator has been told what to give the clients.
+    Path unfinished = dir.resolve(".stepping");
+    boolean stepped =
+        (restartThoseBehind(credentials, cluster) || Folders.exists(unfinished)) && resumes;
     while (credentials.step() != Step.DROP_OLD && !(oneStep && stepped)) {
+      Folders.replace(unfinished, "", "rw-------");
       credentials.advance();
       cluster.publish();
       say(title(credentials.step()));
@@ -107,6 +115,11 @@ final class RotateCommand implements Runnable {
       say(title(Step.NONE));
     } else {
       say(forClients(credentials.step()) + "Then run this command again.");
+    }
+    try {
+      Files.deleteIfExists(unfinished);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

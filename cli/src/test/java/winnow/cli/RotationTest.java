@@ -53,10 +53,12 @@ class RotationTest {
         assertThat(rotate("--step")).contains("under way", "ca.pem").doesNotContain("Step 2");
         assertThat(cluster.file().token()).isEqualTo(old.token());
 
-        killRotationAt("Step 2", "Restarting gateway-1");
+        killRotationAt("Step 2", "Restarting gateway-2");
         assertThat(cluster.file().token()).isNotEqualTo(old.token());
         askStatus(gateways, old.token());
         askStatus(gateways, cluster.file().monitoringToken());
+        assertThat(rotate("--step")).contains("the new tokens").doesNotContain("Step 3");
+        askStatus(gateways, old.token());
         cluster.kill("ledger-1");
 
         killRotationAt("Step 3", "Restarting ledger");
