@@ -37,7 +37,11 @@ final class SendWindow {
     return () -> leave(taken, System.nanoTime() - began < PROMPT.toNanos());
   }
 
-  private synchronized void leave(int taken, boolean prompt) {
+  synchronized int size() {
+    return size;
+  }
+
+  synchronized void leave(int taken, boolean prompt) {
     int growth = size < USUAL_BYTES ? taken / 2 : taken / PROMPT_FOR_ONE_LATE;
     int resized = Math.clamp(size + (prompt ? growth : -taken), LEAST_BYTES, mostBytes);
     room.release(taken + resized - size);

@@ -88,6 +88,7 @@ final class BatchRows {
     hold(reply.rows());
     reply.sketches().forEach(sketch -> sketches.put(sketch.id(), sketch));
     weight += reply.sketches().size();
+    replica.counters().get("judge_sketches").add(reply.sketches().size());
   }
 
   private void hold(List<DatedRow> arrived) {

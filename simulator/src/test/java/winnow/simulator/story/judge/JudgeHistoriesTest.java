@@ -45,10 +45,21 @@ class JudgeHistoriesTest {
     runEach(3);
   }
 
+  /**
+   * A judge that is seconds behind gets sketches. On so many partitions it also gets neighbours.
+   */
+  @Test
+  void farBehindOnManyPartitions() {
+    History history = new History(FIRST, 2_048, 81);
+    history.run();
+    assertThat(history.story.counted("judge_sketches")).as("sketches").isPositive();
+    assertThat(history.story.counted("hedged_calls")).as("hedged calls").isPositive();
+  }
+
   private static void runEach(int batchRows) {
     for (int seed = FIRST; seed < FIRST + HISTORIES; seed++) {
       try {
-        new History(seed, batchRows).run();
+        new History(seed, batchRows, 3).run();
       } catch (AssertionError | RuntimeException e) {
         throw new AssertionError("history " + seed + ": " + e.getMessage(), e);
       }
@@ -60,13 +71,17 @@ class JudgeHistoriesTest {
     private final Story story;
     private final double backLinks;
 
+    /** Whether the judge hears nothing for seconds, and some of its calls lag. */
+    private final boolean strained;
+
     /** Objects that have lately lost a reference. */
     private final List<Long> clipboard = new ArrayList<>();
 
-    History(int seed, int batchRows) {
+    History(int seed, int batchRows, int partitions) {
+      strained = partitions > 3;
       dice = new Dice(new SplittableRandom(31L * seed + batchRows));
       long graceMs = dice.oneOf(300L, 2_000L);
-      story = new Story(seed, new Layout(3, 0, 1, 2, 1, 3, graceMs, tuning(batchRows)));
+      story = new Story(seed, new Layout(3, 0, 1, 2, 1, partitions, graceMs, tuning(batchRows)));
       backLinks = dice.oneOf(0.0, 0.3, 1.0);
     }
 
@@ -74,16 +89,29 @@ class JudgeHistoriesTest {
       if (dice.chance(0.3)) {
         story.order(new Order.SetSweepLimit(dice.oneOf(2, 5)));
       }
-      for (int commits = 0; commits < COMMITS; ) {
+      for (int commits = 0; commits < (strained ? COMMITS / 3 : COMMITS); ) {
         Node judge = story.judge();
         slowSomeRequests();
-        boolean frozen = dice.chance(0.4);
+        if (strained) {
+          story.world.wires().drop(it -> RequestNames.is("GetEvents", it.request()));
+        }
+        boolean frozen = !strained && dice.chance(0.4);
         if (frozen) {
           judge.machine().pause();
         }
         for (int burst = 1 + dice.below(12); burst > 0; burst--, commits++) {
           commit();
-          story.world.runFor(dice.spread(20));
+          story.world.runFor(strained ? 600 : dice.spread(20));
+        }
+        if (strained) {
+          story.world.wires().heal();
+          story
+              .world
+              .wires()
+              .delay(
+                  it -> RequestNames.is("GetEvents", it.request()) && dice.chance(0.2) ? 100 : 0);
+          story.world.runUntil(
+              () -> story.oracle.verdicts().judged().through() >= story.oracle.lastCommit());
         }
         if (frozen) {
           judge.machine().resume();
