@@ -19,10 +19,23 @@ What do a reboot and a lost machine cost the editors when each machine holds 94 
 | 38 min | The index was written, at 1.2 GB a machine. It was thrown away, since some partitions had lost every store and so their checkpoints |
 
 The one death that we looked at was the kernel's: a store that was given 1,394 MiB had 2,107 MiB resident. `fleet-run` does not restart a node, as a service manager would.
-We lost the machines before we had fetched their logs, so **neither cause is known**. For the second build we suspect the leader's watch for lost index partitions,
+We lost the machines before we had fetched their logs, so **why the build began again is not known**. For that we suspect the leader's watch for lost index partitions,
 since the deputy would have gone on with the old marker. There was no load, burst, reboot or audit.
 
 ## An eighth of it
 
 **Question.** Does a store outgrow its memory because of the 94 million objects that it holds, or because of its 63 peers? Eight such machines with 250 million objects hold as much each.
-One machine cannot answer this, as it has neither the disk nor the same limit on memory.
+
+**It is the data.** Ten minutes into the build, six of the eight stores had 1,940 to 2,350 MiB resident. The other two had been left behind by the import, and held far less.
+The Java heap was within its 906 MiB. We asked the C library's allocator on three stores:
+
+| resident, MiB | the allocator held | of which free | resident after `malloc_trim` |
+| --- | --- | --- | --- |
+| 1,989 | 1,198 | 794 | 1,446 |
+| 2,348 | 1,418 | 1,013 | 1,622 |
+| 2,315 | 1,415 | 1,012 | 1,603 |
+
+So about 400 MiB were in use, which is RocksDB's 348 and the JVM's own. Our reading is that a cache which turns over is filled by many threads, and each thread's arena grows to hold much of it.
+Data that fits the cache never shows this. Nodes now run with `-XX:TrimNativeHeapInterval=30000`, which makes that same call twice a minute.
+It leaves a store up to 16% over its share. Fewer arenas or another allocator might close that, and were not tried.
+**The option has no test, and the published figures were taken without it.** Its cost to commit p99 is not measured.

@@ -317,6 +317,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [Settings that were ignored, or lost in a restore](settings-ignored-or-lost.md)
 - [Open: stalls and growth that were seen once or twice](stalls-that-were-seen-once.md)
 - [Open: a sudden large overload takes the reclaim lag past a minute](sudden-overload.md)
+- [Commits were slowed without an overload](commits-slowed-without-overload.md)
 - [A ledger host with `_` in its name was taken, and no cluster formed](underscore-in-a-host-name.md)
 - [`up` adopted another user's folder and secret](up-adopted-a-foreign-folder.md)
 - [An upgrade in the middle of a fold left dead rows in the index](upgrade-in-a-fold-left-dead-rows.md)

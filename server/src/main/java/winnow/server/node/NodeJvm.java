@@ -83,6 +83,8 @@ public final class NodeJvm {
         "-Dio.netty.leakDetection.level=disabled",
         "-Dorg.apache.ratis.thirdparty.io.netty.leakDetection.level=disabled",
         "-XX:ActiveProcessorCount=" + share.cores(),
+        // The C library keeps what RocksDB's cache frees, which can be three times that cache.
+        "-XX:TrimNativeHeapInterval=30000",
         "-XX:+ExitOnOutOfMemoryError",
         "-XX:ErrorFile=" + settings.log() + ".crash",
         "-XX:+PerfDisableSharedMem");
