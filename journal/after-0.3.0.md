@@ -16,6 +16,8 @@
 - `Loading.requireWhole` brings every id to the importer. It passed at two billion, with 32 GiB there.
 - Ratis still takes about a third of the ledger's CPU. No other Raft library was tried, and the peak on four cores is no better than 0.2.0's.
 - A commit of only edits, sent by hand without `after`, can still be applied twice if a proxy holds a copy for over ten minutes.
+- A new leader keeps no disk room for the lists that transactions prepared before it will rewrite.
+- No independent tester has tried these on real processes: purging by ranges, the page's actions, a rotation with TLS, and `after` across a restore.
 - The simulator has not run 100,000 seeds on this release.
 
 [Open leads](open-leads.md) has the older suspicions.

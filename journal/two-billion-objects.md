@@ -37,5 +37,9 @@ The Java heap was within its 906 MiB. We asked the C library's allocator on thre
 
 So about 400 MiB were in use, which is RocksDB's 348 and the JVM's own. Our reading is that a cache which turns over is filled by many threads, and each thread's arena grows to hold much of it.
 Data that fits the cache never shows this. Nodes now run with `-XX:TrimNativeHeapInterval=30000`, which makes that same call twice a minute.
-It leaves a store up to 16% over its share. Fewer arenas or another allocator might close that, and were not tried.
+We made it by hand at that rate for two minutes, and stores peaked at 1,804 MiB, which is 29% over their share.
+Collectors, which we did not trim, reached 1,761 MiB in the audit. Fewer arenas or another allocator might close that, and were not tried.
 **The option has no test, and the published figures were taken without it.** Its cost to commit p99 is not measured.
+
+On these eight machines the import took 748 s, sending the objects 398 s, and writing the rows 338 s. No node died, and the build did not begin again.
+We stopped eight minutes into its audit, before any load.
