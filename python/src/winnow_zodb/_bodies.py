@@ -1,13 +1,17 @@
-"""The two kinds of body that a migration writes, beside ZODB's plain records.
+"""The kinds of body that a migration writes, beside ZODB's plain records.
 
 A migrated record is followed by its old serial, since ZODB takes `_p_mtime` from that. The next
 write of the object is a plain record again. And until the migration ends, the root holds a marker.
+After that, the root's last reference is to the keeper, an object that no pickle names. The keeper
+reaches every migrated object, until the operator releases them.
 """
 
+import winnow
 from winnow import api
 from winnow_zodb._serials import serial_of
 
 MARKER = b"zodb-migration/1 "
+KEEPER = b"zodb-keeper/1 "
 
 # A pickle ends with a full stop, so no plain record ends like this.
 _AFTER_SERIAL = b"serial/1"
@@ -31,3 +35,8 @@ def serial_in(body: bytes, version: int) -> bytes:
 def record_and_serial(stored: api.StoredObject) -> tuple[bytes, bytes]:
     body = stored.data
     return record_in(body), serial_in(body, stored.version)
+
+
+def keeper_of(client: winnow.Client, root: api.StoredObject) -> api.StoredObject | None:
+    last = client.get(root.refs[-1]) if root.refs else None
+    return last if last and last.data.startswith(KEEPER) else None

@@ -17,7 +17,7 @@ from winnow_zodb._database import Database
 from winnow_zodb._errors import UnfinishedCommitError
 from winnow_zodb._history import metadata_of
 from winnow_zodb._parts import needs_parts, split
-from winnow_zodb._pickles import merge, references
+from winnow_zodb._pickles import merge
 from winnow_zodb._reader import Reader
 from winnow_zodb._reads import read_all
 from winnow_zodb._serials import oid_of, serial_of
@@ -106,7 +106,8 @@ class Commit:
             _log.warning("An aborted transaction keeps its locks until its lease ends: %s", error)
 
     def _write(self, id: int, version: int, serial: bytes, data: bytes) -> None:
-        self.writes[id] = api.Write(id=id, version=version, refs=references(data), data=data)
+        refs = self._database.references_of(id, data)
+        self.writes[id] = api.Write(id=id, version=version, refs=refs, data=data)
         self._serials[id] = serial
 
     def _attach(self, path: Path) -> int:
@@ -188,8 +189,9 @@ class Commit:
                 raise POSException.ConflictError
             return record.data
 
-        if ours.id == winnow.ROOT and not (ours.version or theirs.data or theirs.refs):
-            ours.version = theirs.version  # ZODB creates the root that Winnow has from the start.
+        if theirs.version and not (ours.version or theirs.data or theirs.refs):
+            # ZODB creates what is an empty object here: the root, or a dangling reference's target.
+            ours.version = theirs.version
         elif not theirs.data:
             raise POSException.ConflictError(oid=oid_of(ours.id))
         else:

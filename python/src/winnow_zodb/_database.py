@@ -9,7 +9,7 @@ from ZODB.POSException import ReadConflictError, StorageError
 import winnow
 from winnow._per_process import PerProcess
 from winnow_zodb._blob_files import BlobFiles
-from winnow_zodb._bodies import MARKER
+from winnow_zodb._bodies import MARKER, keeper_of
 from winnow_zodb._cache import Cache
 from winnow_zodb._pickles import references
 from winnow_zodb._reads import IDS_A_READ
@@ -41,9 +41,15 @@ class Database:
         self.founded = status.founded
         self.empty_at = 0 if start.objects[0].data else start.tid
         """A TID at which ZODB had not yet made its root, if one is known."""
+        keeper = keeper_of(client, start.objects[0])
+        self._keeper = [keeper.id] if keeper else []
         self.cache = Cache(client, start, cache_size)
         self.votes = PerProcess(lambda: Votes(lease))
         self.blob_files = BlobFiles(blob_dir, status.founded, blob_cache_size)
+
+    def references_of(self, id: int, record: bytes) -> list[int]:
+        """Those in the record. The root also goes on referring to a migration's keeper."""
+        return references(record) + (self._keeper if id == winnow.ROOT else [])
 
     def refuse_reclaimed(self, ids: Sequence[int]) -> None:
         """Raises a conflict if one of these was reclaimed, since another try may not need it."""

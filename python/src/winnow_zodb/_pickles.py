@@ -7,7 +7,7 @@ from typing import Any
 
 from ZODB._compat import PersistentUnpickler
 from ZODB.ConflictResolution import tryToResolveConflict
-from ZODB.POSException import StorageError, Unsupported
+from ZODB.POSException import ConflictError, StorageError, Unsupported
 
 from winnow import api
 from winnow_zodb._bodies import record_and_serial
@@ -41,10 +41,24 @@ def references(record: bytes) -> list[int]:
 def merge(base: Callable[[], bytes], serial: bytes, ours: bytes, theirs: api.StoredObject) -> bytes:
     """Lets the object's class join two changes to that version, or raises `ConflictError`.
     The version's own record is asked for only if the class can use it."""
+    failures: list[BaseException] = []
+
+    def load_base(*_: bytes) -> bytes:
+        try:
+            return base()
+        except BaseException as error:
+            failures.append(error)
+            raise
+
     storage = SimpleNamespace(
-        loadSerial=lambda *_: base(),
+        loadSerial=load_base,
         _crs_transform_record_data=bytes,
         _crs_untransform_record_data=bytes,
     )
     record, newest = record_and_serial(theirs)
-    return bytes(tryToResolveConflict(storage, oid_of(theirs.id), newest, serial, ours, record))
+    try:
+        return bytes(tryToResolveConflict(storage, oid_of(theirs.id), newest, serial, ours, record))
+    except ConflictError:  # ZODB turns every exception into this one, even an outage.
+        if failures and not isinstance(failures[0], ConflictError):
+            raise failures[0] from None
+        raise

@@ -20,6 +20,7 @@ from winnow_zodb._bodies import record_and_serial
 from winnow_zodb._commit import Commit
 from winnow_zodb._database import Database
 from winnow_zodb._errors import translated
+from winnow_zodb._exports import report_failed_loads
 from winnow_zodb._history import Entry, part_of, revisions, transactions
 from winnow_zodb._reader import Reader
 from winnow_zodb._reads import read_as_of
@@ -297,6 +298,12 @@ class WinnowStorage(UndoLogCompatible):
     def supportsUndo(self) -> bool:
         return True
 
+    @translated
+    def _never_stored(self, oid: bytes) -> bool:
+        """Tells the target of a dangling reference from an object that the window has taken."""
+        stored = self._client.get(id_of(oid))
+        return not stored.data and stored.state != stored.RECLAIMED
+
     def _is_committing(self, transaction: Any) -> bool:
         commit = self._commit
         return commit is not None and commit.transaction is transaction
@@ -318,3 +325,4 @@ class WinnowStorage(UndoLogCompatible):
 
 
 load_before_edits(WinnowStorage)
+report_failed_loads(WinnowStorage)
