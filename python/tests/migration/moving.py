@@ -9,13 +9,14 @@ from pathlib import Path
 from typing import Any
 
 import ZODB.config
-from cluster import Cluster, until
+from cluster import Cluster, await_reclaimed, until
 from persistent.timestamp import TimeStamp
 from storage.databases import Session
 from ZODB.blob import is_blob_record
 from ZODB.POSException import POSKeyError
 from ZODB.serialize import referencesf
 
+import winnow
 from winnow_zodb import WinnowStorage
 
 KINDS = "file", "zeo", "relstorage", "relstorage-without-history"
@@ -28,15 +29,15 @@ class Move(contextlib.ExitStack[None]):
         self._cluster = cluster
         self.folder = folder
         self.client = self.enter_context(cluster.client())
-        self._section = self._serve(kind)
-        directives, bracket, rest = self._section.partition("<")
+        self.section = self._serve(kind)
+        directives, bracket, rest = self.section.partition("<")
         (folder / "zope.conf").write_text(
             f"{directives}debug-mode off\n<zodb_db main>\n{bracket}{rest}mount-point /\n</zodb_db>"
         )
         self.source = ["Data.fs", "--blob-dir=blobs"] if kind == "file" else ["zope.conf"]
 
     def old(self) -> Session:
-        return self._session(ZODB.config.storageFromString(self._section))
+        return self._session(ZODB.config.storageFromString(self.section))
 
     def new(self, **settings: Any) -> Session:
         token = self._cluster.application_token
@@ -63,6 +64,17 @@ class Move(contextlib.ExitStack[None]):
         with (self.folder / "winnow-migration" / f"{name}.csv").open() as file:
             return {int(oid, 16): fact for oid, _, fact in list(csv.reader(file))[1:]}
 
+    def zeo_server(self, home: Path, *, read_only: bool = False) -> Path:
+        """Serves the folder's Data.fs, and returns the socket."""
+        socket = Path(self.enter_context(tempfile.TemporaryDirectory())) / "zeo"
+        (home / "zeo.conf").write_text(
+            f"<zeo>\naddress {socket}\nread-only {read_only}\n</zeo>\n{_file_section(home)}"
+        )
+        server = subprocess.Popen([PROGRAMS / "runzeo", "-C", home / "zeo.conf"])
+        self.callback(self.enter_context(server).kill)
+        until(socket.exists)
+        return socket
+
     def _session(self, storage: Any) -> Session:
         db = ZODB.DB(storage)
         self.callback(lambda: db.close())  # A closed one replaces the method.
@@ -70,21 +82,26 @@ class Move(contextlib.ExitStack[None]):
 
     def _serve(self, kind: str) -> str:
         home = self.folder
-        file = f"<filestorage>\npath {home}/Data.fs\nblob-dir {home}/blobs\n</filestorage>\n"
         if kind == "file":
-            return file
+            return _file_section(home)
         if kind == "zeo":
-            socket = Path(self.enter_context(tempfile.TemporaryDirectory())) / "zeo"
-            (home / "zeo.conf").write_text(f"<zeo>\naddress {socket}\n</zeo>\n{file}")
-            server = subprocess.Popen([PROGRAMS / "runzeo", "-C", home / "zeo.conf"])
-            self.callback(self.enter_context(server).kill)
-            until(socket.exists)
+            socket = self.zeo_server(home)
             return f"<zeoclient>\nserver {socket}\nblob-dir {home}/cache\n</zeoclient>\n"
         return (
             f"%import relstorage\n%define HOME {home}\n<relstorage>\n"
             f"keep-history {kind == 'relstorage'}\nshared-blob-dir false\nblob-dir $HOME/cache\n"
             "<sqlite3>\ndata-dir $HOME/sqlite\n</sqlite3>\n</relstorage>\n"
         )
+
+
+def _file_section(home: Path) -> str:
+    return f"<filestorage>\npath {home}/Data.fs\nblob-dir {home}/blobs\n</filestorage>\n"
+
+
+def let_a_window_pass(client: winnow.Client) -> None:
+    orphan = client.new_id()
+    client.commit([winnow.api.Write(id=orphan)])
+    await_reclaimed(client, orphan)
 
 
 def contents(session: Session) -> dict[int, tuple[bytes, float, bytes]]:

@@ -7,15 +7,14 @@ import zlib
 from pathlib import Path
 
 import pytest
-from cluster import Cluster, is_reclaimed, until, window
+from cluster import Cluster
 from persistent.mapping import PersistentMapping
 from storage.databases import Session, id_of
 from ZODB.blob import Blob
 from ZODB.Connection import TransactionMetaData
 from ZODB.POSException import POSKeyError
 
-import winnow
-from migration.moving import Move, contents
+from migration.moving import Move, contents, let_a_window_pass
 
 # Dies just before or just after one of its commits and saves, with batches of three objects.
 DYING = """
@@ -58,13 +57,6 @@ def store_raw(session: Session, oid: bytes, serial: bytes, record: bytes) -> Non
     storage.tpc_finish(transaction)
 
 
-def let_a_window_pass(client: winnow.Client) -> None:
-    orphan = client.new_id()
-    client.commit([winnow.api.Write(id=orphan)])
-    with window(client, 1):
-        until(lambda: is_reclaimed(client, orphan))
-
-
 @pytest.mark.timeout(900)
 def test_kills_packs_and_passing_windows_lose_nothing(cluster: Cluster, tmp_path: Path) -> None:
     with Move("file", cluster, tmp_path) as move:
@@ -93,7 +85,7 @@ def test_kills_packs_and_passing_windows_lose_nothing(cluster: Cluster, tmp_path
         move.run()
         for moment in range(6):
             move.run("--finish", first=DYING.format(moment), code=-signal.SIGKILL)
-        move.run("--finish")
+        move.run("--finish", "--release")
         move.client.operator.resume()
         let_a_window_pass(move.client)
         assert contents(move.new()) == expected
@@ -120,9 +112,10 @@ def test_flaws_are_listed_and_those_that_lose_data_stop_it(
         assert move.listed("failed").keys() == {id_of(broken)}
         old.put(broken=None)
         old.db.close()
-        assert "--allow-missing-blobs" in move.run("--finish", code=1)
+        assert "another database may refer" in move.run("--finish", code=1)
+        assert "--allow-missing-blobs" in move.run("--finish", "--release", code=1)
         assert "another migration has begun" in move.run("--work=other", code=1)
-        move.run("--finish", "--allow-missing-blobs")
+        move.run("--finish", "--release", "--allow-missing-blobs")
         assert "has been used" in move.run("--work=other", code=1)
         assert move.listed("missing-blobs").keys() == {id_of(lost)}
         assert move.listed("dangling") == {id_of(holder): hex(70_000)}
@@ -132,6 +125,8 @@ def test_flaws_are_listed_and_those_that_lose_data_stop_it(
             new.root["holder"]["still"] = "writable"
         with pytest.raises(POSKeyError):
             new.root["holder"]["absent"]._p_activate()
+        store_raw(new, absent._p_oid, bytes(8), new.db.storage.load(text._p_oid)[0])
+        assert move.new().root["holder"]["absent"]["it"] == "precious"
         with pytest.raises(POSKeyError):
             new.root["lost"].open()
         assert (

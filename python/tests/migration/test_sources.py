@@ -71,6 +71,7 @@ def test_a_database_moves_while_it_takes_commits(
 
         expected = contents(new)
         assert "migrated" in move.client.status().pause_reason
+        move.run("--finish", "--release")
         move.client.operator.resume()
         for id in garbage:
             await_reclaimed(move.client, id)

@@ -23,6 +23,9 @@ class Step(enum.IntEnum):
     VERIFIED = 4
 
 
+GONE = "the old database no longer gives it"
+
+
 class Outcome(NamedTuple):
     id: int
     step: Step
@@ -40,10 +43,13 @@ _TABLES = """
     CREATE INDEX IF NOT EXISTS unverified ON objects (step, serial) WHERE step < 4;
     CREATE TABLE IF NOT EXISTS reached (turn INTEGER PRIMARY KEY, id INTEGER UNIQUE);
     CREATE TABLE IF NOT EXISTS dangling (id INTEGER, target INTEGER);
+    DROP TABLE IF EXISTS needed;
+    CREATE TABLE needed (turn INTEGER PRIMARY KEY, id INTEGER UNIQUE);
 """
 # The first term lets SQLite use the index.
 _AT_STEP = "step < 4 AND step = ?"
 _REACHED = "id IN (SELECT id FROM reached)"
+_NEEDED = f"({_REACHED} OR id IN (SELECT id FROM needed))"
 
 
 class Checklist:
@@ -115,6 +121,15 @@ class Checklist:
     def without_blobs(self) -> Iterator[tuple[int, int]]:
         return self._run(f"SELECT id, serial FROM objects WHERE {_AT_STEP}", [Step.NO_BLOB])
 
+    def need(self, ids: Iterable[int]) -> None:
+        """Queues objects for this run's final check, each once."""
+        self._file.executemany("INSERT OR IGNORE INTO needed (id) VALUES (?)", ([id] for id in ids))
+
+    def needed_after(self, count: int) -> int | None:
+        """The object that was queued after so many others."""
+        row = self._run("SELECT id FROM needed WHERE turn = ?", [count + 1]).fetchone()
+        return int(row[0]) if row else None
+
     def mark(self) -> Iterator[int]:
         """Walks from the root, and gives each object as it is reached."""
         self._run("DELETE FROM reached")
@@ -131,6 +146,9 @@ class Checklist:
                     self._run("INSERT INTO dangling VALUES (?, ?)", [id, target])
             yield id
 
+    def is_reached(self, id: int) -> bool:
+        return bool(self._run("SELECT 1 FROM reached WHERE id = ?", [id]).fetchone())
+
     # What the last mark found: each object's id and class, and one more fact.
 
     def unreachable(self) -> Iterator[tuple[int, str, int]]:
@@ -139,6 +157,7 @@ class Checklist:
     def dangling(self) -> Iterator[tuple[int, str, int]]:
         return self._run("SELECT id, class, target FROM dangling JOIN objects USING (id)")
 
-    def reached_at(self, step: Step) -> Iterator[tuple[int, str, str]]:
-        query = f"SELECT id, class, problem FROM objects WHERE {_AT_STEP} AND {_REACHED}"
+    def needed_at(self, step: Step) -> Iterator[tuple[int, str, str]]:
+        """Those that it reached, and those of the final check."""
+        query = f"SELECT id, class, problem FROM objects WHERE {_AT_STEP} AND {_NEEDED}"
         return self._run(query, [step])

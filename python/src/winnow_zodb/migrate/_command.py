@@ -2,11 +2,13 @@
 
 The old database is only read, and may go on taking commits. Run this again to catch up, or after
 any interruption. At the end, stop the old database's clients, and run it with --finish.
+Every migrated object is then kept until you run it with --release.
 """
 
 import argparse
 import contextlib
 import json
+import logging
 import sqlite3
 import sys
 from collections.abc import Sequence
@@ -17,7 +19,7 @@ from ZConfig import ConfigurationError
 from ZODB.POSException import POSError
 
 import winnow
-from winnow_zodb.migrate import MigrationError
+from winnow_zodb.migrate import MigrationError, _keeper
 from winnow_zodb.migrate._checklist import Checklist, Step
 from winnow_zodb.migrate._migration import Migration
 from winnow_zodb.migrate._opening import open_source
@@ -29,11 +31,11 @@ _NAME = "winnow-zodb-migrate"
 
 def main(arguments: Sequence[str] | None = None) -> int:
     options = _parse(arguments)
+    # ZEO would print a traceback for each replica that it passes over.
+    logging.getLogger("ZEO.asyncio.client").addHandler(logging.NullHandler())
     try:
-        # The last commit of a killed run may land just before this run's first.
-        with contextlib.suppress(winnow.ConflictError):
-            return _migrate(options)
-        return _migrate(options)
+        _run(options)
+        return 0
     except (MigrationError, ConfigurationError, OSError) as error:
         print(f"{_NAME}: {error}", file=sys.stderr)
     except (winnow.WinnowError, POSError, sqlite3.Error) as error:
@@ -47,7 +49,7 @@ def _parse(arguments: Sequence[str] | None) -> argparse.Namespace:
     parser = argparse.ArgumentParser(_NAME, description=__doc__)
     path = partial(parser.add_argument, type=Path, metavar="FILE")
     flag = partial(parser.add_argument, action="store_true")
-    path("source", metavar="SOURCE", help="a Data.fs, or a file such as zope.conf with one storage")
+    path("source", metavar="SOURCE", nargs="?", help="a Data.fs, or a zope.conf with one storage")
     path("--blob-dir", metavar="FOLDER", help="the blobs of that Data.fs")
     path("--cluster", help="the new cluster's cluster.json")
     parser.add_argument("--gateway", action="append", metavar="URL", help="or each gateway")
@@ -59,11 +61,16 @@ def _parse(arguments: Sequence[str] | None) -> argparse.Namespace:
         default="winnow-migration",
         help="for its progress and its lists (default: %(default)s)",
     )
-    flag("--finish", help="copy the rest, and open the cluster to ZODB with reclaiming paused")
+    flag("--finish", help="compare it all, and open the cluster to ZODB with reclaiming paused")
+    flag("--release", help="let migrated objects go, since no other database refers to them")
     flag("--allow-missing-blobs", help="go on although the old database lacks some blobs' files")
     options = parser.parse_args(arguments)
     if not (options.cluster or (options.gateway and options.token_file)):
         parser.error("give --cluster, or else --gateway and --token-file")
+    if not options.source and (options.finish or not options.release):
+        parser.error("give the SOURCE")
+    if options.source and options.release and not options.finish:
+        parser.error("give --release with --finish, or afterwards with no SOURCE")
     return options
 
 
@@ -78,49 +85,87 @@ def _connect(options: argparse.Namespace) -> winnow.Client:
         raise MigrationError(str(error)) from error
 
 
-def _migrate(options: argparse.Namespace) -> int:
+def _run(options: argparse.Namespace) -> None:
+    with _connect(options) as client:
+        if options.source and not _migrate(client, options):
+            print("To switch, stop all the old database's clients, and add --finish.")
+            return
+        if options.release and (tid := _keeper.release(client)):
+            print(f"Commit {tid} has detached what the root does not reach, as you asked.")
+        if _keeper.keeps_objects(client):
+            print(
+                "Every migrated object is kept, even if it is deleted. Unless another database"
+                " refers into this one, run this with --release in place of the source."
+            )
+        if client.status().pause_reason:
+            print("Nothing is reclaimed until 'winnow resume'.")
+
+
+def _migrate(client: winnow.Client, options: argparse.Namespace) -> bool:
+    """Returns whether the migration has ended."""
     work = options.work
     source = partial(open_source, options.source, options.blob_dir, work / "winnow-downloads")
     work.mkdir(0o700, parents=True, exist_ok=True)
-    with (
-        _connect(options) as client,
-        contextlib.closing(Checklist(work / "checklist.sqlite")) as checklist,
-    ):
-        with source() as opened:
-            if checklist["through"] and checklist["source"] != opened.name:
-                raise MigrationError(f"{work} is for the migration of {checklist['source']}")
-            checklist["source"] = opened.name
-        target = Target(client, checklist)
-        migration = Migration(source, target, checklist)
-        if not target.finished:
-            migration.catch_up()
-        # The walk may be long, so the end waits for it only if it could find an obstacle.
-        obstacles = [Step.FAILED] if options.allow_missing_blobs else [Step.FAILED, Step.NO_BLOB]
-        if doubtful := not target.finished and any(checklist.span(it)[0] for it in obstacles):
-            migration.mark()
-            report(checklist, work)
-            _refuse_obstacles(checklist, obstacles)
-        if options.finish and not target.finished:
-            migration.refuse_running_source()
-            target.finish()
-        if target.finished:
-            migration.refuse_later_commits()
-            print("The migration has ended: start the application on the cluster.", flush=True)
-        if not doubtful:
-            migration.mark()
-            report(checklist, work)
-        if not target.finished:
-            print("To switch, stop all that writes to the old database, and add --finish.")
-        elif client.status().pause_reason:
-            print("Nothing is reclaimed until 'winnow resume'.")
-    return 0
+    lasts: list[int] = []
+
+    def attempt() -> bool:
+        with contextlib.closing(Checklist(work / "checklist.sqlite")) as checklist:
+            with source() as opened:
+                if checklist["through"] and checklist["source"] != opened.name:
+                    raise MigrationError(f"{work} is for the migration of {checklist['source']}")
+                checklist["source"] = opened.name
+                lasts.append(opened.last)
+            target = Target(client, checklist)
+            _advance(Migration(source, target, checklist), target, checklist, lasts[0], options)
+            return target.finished
+
+    # The last commit of a killed run may land just before this run's first.
+    with contextlib.suppress(winnow.ConflictError):
+        return attempt()
+    return attempt()
+
+
+def _advance(
+    migration: Migration,
+    target: Target,
+    checklist: Checklist,
+    last_at_start: int,
+    options: argparse.Namespace,
+) -> None:
+    if not target.finished:
+        migration.catch_up()
+    if finishing := options.finish and not target.finished:
+        migration.refuse_running_source(last_at_start)
+        migration.check_finally(with_unreachable=not options.release)
+    # The walk may be long, so the end waits for it only if it could find an obstacle.
+    obstacles = [Step.FAILED] if options.allow_missing_blobs else [Step.FAILED, Step.NO_BLOB]
+    if doubtful := not target.finished and any(checklist.span(it)[0] for it in obstacles):
+        migration.mark()
+        report(checklist, options.work)
+        _refuse_obstacles(checklist, obstacles)
+    if finishing:
+        migration.refuse_running_source(last_at_start)
+        target.finish()
+    if target.finished:
+        _keeper.seal(target.client)
+        migration.refuse_later_commits()
+        print("The migration has ended: start the application on the cluster.", flush=True)
+    if not doubtful:
+        migration.mark()
+        report(checklist, options.work)
 
 
 def _refuse_obstacles(checklist: Checklist, steps: list[Step]) -> None:
     for step in steps:
-        for id, _, problem in checklist.reached_at(step):
+        for id, _, problem in checklist.needed_at(step):
+            repair = "repair or unlink" if (reached := checklist.is_reached(id)) else "repair"
             advice = {
-                Step.FAILED: "repair or unlink it in the old database, and run this again",
+                Step.FAILED: f"{repair} it in the old database, and run this again",
                 Step.NO_BLOB: "check the blobs' folder, or give --allow-missing-blobs",
-            }
-            raise MigrationError(f"object {id:#x} is reachable, but: {problem}; {advice[step]}")
+            }[step]
+            if reached:
+                raise MigrationError(f"object {id:#x} is reachable, but: {problem}; {advice}")
+            raise MigrationError(
+                f"another database may refer to object {id:#x}, but: {problem}; {advice}. If no"
+                " other database refers into this one, add --release instead"
+            )

@@ -60,6 +60,7 @@ class Copier:
 
     def flush(self) -> None:
         if self._objects:
+            self._checklist.save()  # So every copy has its row, even after a kill.
             self._target.write(list(self._objects.values()), self._pieces)
         self._checklist.move(Outcome(id, Step.COPIED) for id in self._objects)
         self._checklist.save()

@@ -2,14 +2,16 @@
 
 A round reads the old database's new transactions three times: to note each object's newest
 revision, to copy only those, and to verify them. What it commits meanwhile is for the next round.
+The rounds only prepare the end. Whether the copy is complete is for the final check to say.
 """
 
 import contextlib
 from collections.abc import Callable
 
 from winnow_zodb.migrate import MigrationError
-from winnow_zodb.migrate._checklist import Checklist, Outcome, Step
+from winnow_zodb.migrate._checklist import GONE, Checklist, Outcome, Step
 from winnow_zodb.migrate._copying import Copier
+from winnow_zodb.migrate._final_check import FinalCheck
 from winnow_zodb.migrate._progress import Progress
 from winnow_zodb.migrate._sources import Source
 from winnow_zodb.migrate._target import HIGHEST_OID, Target
@@ -35,17 +37,23 @@ class Migration:
         while work and (left := self._round()) <= work // 2:
             work = left
 
-    def refuse_running_source(self) -> None:
+    def check_finally(self, *, with_unreachable: bool) -> None:
         with self._open_source() as source:
-            if source.is_open_elsewhere() or source.last != self._checklist["through"]:
+            FinalCheck(source, self._target, self._checklist).run(with_unreachable=with_unreachable)
+
+    def refuse_running_source(self, last_at_start: int) -> None:
+        """Any commit since the command began shows that something still writes."""
+        with self._open_source() as source:
+            seen = {last_at_start, self._checklist["through"], source.last}
+            if len(seen) > 1 or source.is_open_elsewhere():
                 raise MigrationError(
-                    "the old database is still in use; stop all that can write to it, and run"
-                    " this again"
+                    "the old database is still in use; stop all its other clients, and run this"
+                    " again"
                 )
 
     def refuse_later_commits(self) -> None:
         with self._open_source() as source:
-            if source.last != self._checklist["through"]:
+            if source.last > self._checklist["through"]:
                 raise MigrationError(
                     "the migration has ended, but the old database has taken commits since; the"
                     " cluster does not have them"
@@ -104,6 +112,6 @@ class Migration:
                         progress.add(worker.add(revision))
                 worker.flush()
             # A pack took the rest. Each is garbage, or has a newer revision for the next round.
-            self._checklist.move_all(step, Step.FAILED, "the old database no longer gives it")
+            self._checklist.move_all(step, Step.FAILED, GONE)
             self._checklist.save()
         return count

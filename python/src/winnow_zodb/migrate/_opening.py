@@ -11,9 +11,10 @@ from typing import Any
 import ZConfig
 import ZODB.config
 from ZODB.FileStorage import packed_version
+from ZODB.POSException import StorageError
 
 from winnow_zodb.migrate import MigrationError
-from winnow_zodb.migrate._sources import FileSource, RelStorageSource, Source, StorageSource
+from winnow_zodb.migrate._sources import FileSource, RelStorageSource, Source, ZeoSource
 
 _LARGEST_CONFIGURATION = 1 << 20
 _DIRECTIVE = re.compile(r"^[ \t]*%(?:import|define)\s.*$", re.M)
@@ -28,7 +29,8 @@ def open_source(path: Path, blob_dir: Path | None, downloads: Path) -> Iterator[
     with path.open("rb") as file:
         start = file.read(_LARGEST_CONFIGURATION)
     if start.startswith(packed_version):
-        yield FileSource(path, blob_dir)
+        with contextlib.closing(FileSource(path, blob_dir)) as file_source:
+            yield file_source
         return
     if start.startswith(b"FS21"):
         raise MigrationError(f"{path} is from Python 2; convert it with zodbupdate first")
@@ -40,7 +42,8 @@ def open_source(path: Path, blob_dir: Path | None, downloads: Path) -> Iterator[
     if settings.getSectionType() == "blobstorage":
         settings = settings.base.config
     if settings.getSectionType() == "filestorage":
-        yield FileSource(Path(settings.path), folder)
+        with contextlib.closing(FileSource(Path(settings.path), folder)) as file_source:
+            yield file_source
     elif settings is not factory.config:
         raise MigrationError("a <blobstorage> can be read only around a <filestorage>")
     else:
@@ -62,25 +65,44 @@ def _storage_section(path: Path, text: str) -> Any:
 
 @contextlib.contextmanager
 def _connected(factory: Any, downloads: Path) -> Iterator[Source]:
-    """Keeps out of the caches that the configuration names, since a running Zope uses them."""
+    """Keeps out of the caches that the configuration names, since a running Zope uses them.
+
+    It reads only the primary, since a replica may lack the last commits. A ZEO client that asks for
+    a writable server finds the primary as the site does, and asking writes nothing.
+    """
     settings = factory.config
+    zeo = settings.getSectionType() != "relstorage"
+    if not zeo and settings.replica_conf:
+        raise MigrationError(
+            "with replica-conf, a replica that lacks the last commits may answer; give a"
+            " <relstorage> section that names only the primary"
+        )
     downloading = not (settings.blob_dir and getattr(settings, "shared_blob_dir", True))
     changes: dict[str, object] = dict.fromkeys(["client", "cache_path", "cache_local_dir"])
-    changes |= {"read_only": True, "create_schema": False, "blob_cache_size": None}
-    changes["ro_replica_conf"] = None  # A replica may lack the last commits.
+    changes |= {"create_schema": False, "blob_cache_size": None}
+    changes |= {"read_only": not zeo, "read_only_fallback": False, "ro_replica_conf": None}
     if downloading:
         shutil.rmtree(downloads, ignore_errors=True)
         changes |= {"blob_dir": str(downloads), "shared_blob_dir": False}
     for key in changes.keys() & settings.getSectionAttributes():
         setattr(settings, key, changes[key])
-    with contextlib.closing(factory.open()) as storage:
-        if settings.getSectionType() == "relstorage":
+    if zeo:
+        servers = ", ".join(str(it.address) for it in settings.server)
+        with contextlib.closing(_zeo_primary(factory, servers)) as storage:
+            yield ZeoSource(storage, f"ZEO storage {settings.storage} at {servers}", downloading)
+    else:
+        with contextlib.closing(factory.open()) as storage:
             yield RelStorageSource(storage, f"RelStorage at {_address(settings)}", downloading)
-        else:
-            servers = ", ".join(str(it.address) for it in settings.server)
-            yield StorageSource(
-                storage, f"ZEO storage {settings.storage} at {servers}", downloading
-            )
+
+
+def _zeo_primary(factory: Any, servers: str) -> Any:
+    try:
+        return factory.open()
+    except StorageError as error:
+        raise MigrationError(
+            f"no writable ZEO server answers at {servers}, and a read-only one may be a replica"
+            f" that lacks the last commits: {error}"
+        ) from error
 
 
 def _address(settings: Any) -> str:

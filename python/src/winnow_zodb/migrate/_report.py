@@ -23,11 +23,11 @@ def report(checklist: Checklist, folder: Path) -> None:
     time = datetime.fromtimestamp(tid_of(oid_of(checklist["through"] or 0)) / 1e6, timezone.utc)
     garbage = sum(size for _, _, size in checklist.unreachable()) / 1e6
     dangling = ((id, name, hex(target)) for id, name, target in checklist.dangling())
-    no_blob, failed = checklist.reached_at(Step.NO_BLOB), checklist.reached_at(Step.FAILED)
+    no_blob, failed = checklist.needed_at(Step.NO_BLOB), checklist.needed_at(Step.FAILED)
     print(f"The old database, through its transaction of {time:%Y-%m-%d %H:%M:%S} UTC:")
     print(f"{checklist['reachable']:>13,} reachable objects")
-    listed("failed", "of them not copied and verified", "problem", failed)
-    listed("missing-blobs", "of them blobs that have no file", "problem", no_blob)
+    listed("failed", "objects not copied and verified", "problem", failed)
+    listed("missing-blobs", "blobs that have no file", "problem", no_blob)
     listed("dangling", "dangling references", "missing oid", dangling)
     listed(
         "unreachable", f"unreachable objects, {garbage:,.1f} MB", "bytes", checklist.unreachable()

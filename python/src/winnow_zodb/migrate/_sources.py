@@ -1,4 +1,4 @@
-"""The old database, read through the iterator that every kind of storage has."""
+"""The old database. It is copied through its iterator, and checked through its `load`."""
 
 import abc
 import contextlib
@@ -12,8 +12,8 @@ from pathlib import Path
 from typing import Any, BinaryIO, NamedTuple, TypeVar
 
 from ZODB.blob import FilesystemHelper
-from ZODB.FileStorage import FileIterator, packed_version
-from ZODB.POSException import POSKeyError
+from ZODB.FileStorage import FileIterator, FileStorage, packed_version
+from ZODB.POSException import POSKeyError, StorageError
 
 from winnow_zodb._serials import id_of, oid_of
 from winnow_zodb.migrate import MigrationError
@@ -25,6 +25,12 @@ _DAY = 24 * 60 << 32
 _BEFORE_ZODB = (1996 - 1900) * 12 * 31 * _DAY
 
 _TRANSACTIONS_A_LIST = 20_000
+
+# What the index of a FileStorage says at its end.
+_NO_FURTHER_OID = "empty tree", "no key satisfies the conditions"
+
+# How long a ZEO server gets to notice that a client has left.
+_LEAVING_SECONDS = 5
 
 
 class Revision(NamedTuple):
@@ -48,24 +54,47 @@ class Source(abc.ABC):
 
     def revisions_after(self, known: int) -> Iterator[Revision]:
         """All that follow a transaction which was read earlier, or an error."""
-        reached = 0
-        for transaction in self._through(known or 1, self.last) if known <= self.last else ():
-            serial = id_of(transaction.tid)
-            if known and not reached and serial != known and transaction.status != "p":
-                break  # It has gone, and not in a pack.
-            reached = serial
-            if serial != known:
-                yield from self._revisions_in(transaction)
-        if known and not reached:
+        if known and self._has_lost(known):
             raise MigrationError(
                 "the old database has lost transactions that were read from it, as after a"
                 " restore; migrate into a new cluster"
             )
-        if reached != self.last:  # ZODB's iterators end quietly at damage.
+        reached = known
+        for transaction in self._through(known or 1, self.last):
+            reached = id_of(transaction.tid)
+            if reached != known:
+                yield from self._revisions_in(transaction)
+        # ZODB's iterators end quietly at damage.
+        if reached < self.last and not self._pack_took_last():
             raise MigrationError(
                 f"the old database cannot be read past transaction {reached:#x}, though its last"
                 f" is {self.last:#x}; it may be damaged"
             )
+
+    def load(self, id: int) -> Revision:
+        """What a site reads. It is empty if there is no such object."""
+        try:
+            data, serial = self._site_storage().load(oid_of(id))
+        except POSKeyError:
+            return Revision(id, 0, b"")
+        return _revision(oid_of(id), serial, data)
+
+    def ids(self) -> Iterator[int]:
+        """Of all the objects that can be loaded, from the storage's own index."""
+        storage, place = self._site_storage(), None
+        while True:
+            try:
+                oid, _, _, place = storage.record_iternext(place)
+            except POSKeyError as undone:  # An undone creation stays in a FileStorage's index.
+                place = oid_of(id_of(undone.args[0]) + 1)
+                continue
+            except (ValueError, StorageError) as error:  # ZEO wraps the first in the second.
+                if any(it in str(error) for it in _NO_FURTHER_OID):
+                    return
+                raise
+            yield id_of(oid)
+            if place is None:
+                return
 
     @abc.abstractmethod
     def open_blob(self, id: int, serial: int) -> BinaryIO | None: ...
@@ -74,19 +103,33 @@ class Source(abc.ABC):
         """False also if that cannot be known."""
         return False
 
+    def _has_lost(self, known: int) -> bool:
+        """A pack is no loss, though it drops a transaction that is empty or wrote only garbage."""
+        for transaction in self._through(known, self.last):
+            if id_of(transaction.tid) == known or transaction.status == "p":
+                return False
+            break
+        return not self._is_packed_through(known)
+
+    def _is_packed_through(self, serial: int) -> bool:
+        return all(it.status == "p" for it in self._through(1, min(serial, self.last)))
+
+    def _pack_took_last(self) -> bool:
+        return False
+
     def _through(self, first: int, last: int) -> Iterator[Any]:
-        for transaction in self._transactions(first, last):
+        for transaction in self._transactions(first, last) if first <= last else ():
             yield transaction
             if id_of(transaction.tid) == last:  # The next may be half written.
                 return
 
     def _revisions_in(self, transaction: Any) -> Iterator[Revision]:
         for record in self._records(transaction):
-            data = bytes(record.data or b"")
-            if data.startswith(b".z"):  # As zc.zlibstorage writes it.
-                with contextlib.suppress(zlib.error):
-                    data = zlib.decompress(data[2:])
-            yield Revision(id_of(record.oid), id_of(transaction.tid), data)
+            yield _revision(record.oid, transaction.tid, record.data)
+
+    @abc.abstractmethod
+    def _site_storage(self) -> Any:
+        """The ZODB storage through which a site would read."""
 
     @abc.abstractmethod
     def _transactions(self, first: int, last: int) -> Iterator[Any]: ...
@@ -97,7 +140,7 @@ class Source(abc.ABC):
 
 
 class FileSource(Source):
-    """Reads the file itself, since a FileStorage holds an index of all objects in memory."""
+    """Only the final check opens a FileStorage, which holds an index of all objects in memory."""
 
     def __init__(self, path: Path, blob_dir: Path | None) -> None:
         if blob_dir and not blob_dir.is_dir():
@@ -106,6 +149,11 @@ class FileSource(Source):
         self._blobs = FilesystemHelper(str(blob_dir)) if blob_dir else None
         self.name = str(path.resolve())
         self.last = _between_commits(self._last_committed)
+        self._storage: Any = None
+
+    def close(self) -> None:
+        if self._storage is not None:
+            self._storage.close()
 
     def open_blob(self, id: int, serial: int) -> BinaryIO | None:
         if self._blobs is None:
@@ -122,6 +170,11 @@ class FileSource(Source):
         except BlockingIOError:
             return True
         return False
+
+    def _site_storage(self) -> Any:
+        if self._storage is None:
+            self._storage = FileStorage(str(self._path), read_only=True)
+        return self._storage
 
     def _transactions(self, first: int, last: int) -> Iterator[Any]:
         opened = _between_commits(lambda: FileIterator(self.name, oid_of(first), oid_of(last)))
@@ -171,9 +224,27 @@ class StorageSource(Source):
             path.unlink()
         return file
 
+    def _site_storage(self) -> Any:
+        return self._storage
+
     def _transactions(self, first: int, last: int) -> Iterator[Any]:
         opened = _between_commits(lambda: self._storage.iterator(oid_of(first), oid_of(last)))
         return (transaction for transaction in opened)
+
+
+class ZeoSource(StorageSource):
+    def is_open_elsewhere(self) -> bool:
+        deadline = time.monotonic() + _LEAVING_SECONDS
+        while (status := self._storage.server_status())["connections"] > 1:
+            if time.monotonic() > deadline:
+                return True
+            time.sleep(0.1)
+        # A client may have committed just before it left.
+        return int(status["last-transaction"], 16) != self.last
+
+    def _pack_took_last(self) -> bool:
+        """A running server goes on naming its last transaction after a pack has dropped it."""
+        return self._is_packed_through(self.last)
 
 
 class RelStorageSource(StorageSource):
@@ -186,6 +257,14 @@ class RelStorageSource(StorageSource):
                 count += 1
                 yield transaction
             first, span = end + 1, min(7 * _DAY, span * _TRANSACTIONS_A_LIST // (count + 10_000))
+
+
+def _revision(oid: bytes, serial: bytes, record: bytes | None) -> Revision:
+    data = bytes(record or b"")
+    if data.startswith(b".z"):  # As zc.zlibstorage writes it.
+        with contextlib.suppress(zlib.error):
+            data = zlib.decompress(data[2:])
+    return Revision(id_of(oid), id_of(serial), data)
 
 
 def _between_commits(read: Callable[[], T]) -> T:

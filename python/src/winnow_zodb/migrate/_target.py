@@ -2,7 +2,8 @@
 
 The root holds a marker, which keeps ZODB out. Every commit adds an anchor that refers to what it
 wrote and to the anchor before it, and the root refers to the last. So all is reachable, and nothing
-can be reclaimed, whatever the window is. The last commit puts the real root in the marker's place.
+can be reclaimed, whatever the window is. The last commit puts the real root in the marker's place,
+and turns the object that held it so far into the keeper of the anchors.
 
 An object that is referred to before it is copied is created empty. ZODB takes that for no object,
 so a reference that dangled in the old database does the same here.
@@ -17,7 +18,7 @@ import winnow
 from winnow import api
 from winnow_zodb._bodies import MARKER
 from winnow_zodb._reads import read_all
-from winnow_zodb.migrate import MigrationError
+from winnow_zodb.migrate import MigrationError, _keeper
 from winnow_zodb.migrate._checklist import Checklist
 from winnow_zodb.migrate._progress import Progress
 
@@ -55,6 +56,8 @@ class Target:
             client.commit([api.Write(id=winnow.ROOT, version=root.version, data=marker)])
         self.finished = bool(checklist["ending"] and root.data and not root.data.startswith(MARKER))
         self.end_of_oids = 0 if self.finished else self._root()[1].end_of_oids
+        if not status.bodies_hold_ids:
+            client.declare_bodies_hold_ids()
         checklist["cluster"] = status.founded
         checklist.save()
 
@@ -100,8 +103,10 @@ class Target:
             self.client.operator.pause(_PAUSE)
         self._checklist["ending"] = 1
         self._checklist.save()
+        keeper = api.Write(id=real.id, version=real.version, refs=root.refs, data=_keeper.NEW)
+        refs = [*real.refs, keeper.id]
         self.client.commit(
-            [api.Write(id=winnow.ROOT, version=root.version, refs=real.refs, data=real.data)]
+            [keeper, api.Write(id=winnow.ROOT, version=root.version, refs=refs, data=real.data)]
         )
         self.finished = True
 

@@ -26,10 +26,13 @@ class Verifier:
         return 0
 
     def flush(self) -> None:
-        copies = self._target.read(it.id for it in self._batch)
-        self._checklist.move([self._compare(*it) for it in zip(self._batch, copies, strict=True)])
+        self._checklist.move(self.compare(self._batch))
         self._checklist.save()
         self._batch, self._bytes = [], 0
+
+    def compare(self, revisions: list[Revision]) -> list[Outcome]:
+        copies = self._target.read(it.id for it in revisions)
+        return [self._compare(*it) for it in zip(revisions, copies, strict=True)]
 
     def _compare(self, revision: Revision, copy: api.StoredObject) -> Outcome:
         id, serial, data = revision

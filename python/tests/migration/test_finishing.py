@@ -1,0 +1,155 @@
+"""Cases in which the rounds alone would take an incomplete copy for a complete one."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+from cluster import Cluster, await_reclaimed, is_reclaimed
+from persistent.mapping import PersistentMapping
+from storage.databases import id_of
+from ZODB.blob import Blob
+from ZODB.POSException import StorageError
+
+import winnow
+from migration.moving import Move, contents, let_a_window_pass
+
+pytestmark = pytest.mark.filterwarnings("ignore::ResourceWarning", "ignore::DeprecationWarning")
+
+# A job that connects, commits and leaves, after the command has begun and before its first round.
+VISITING = """
+import ZODB.config
+from winnow_zodb.migrate._migration import Migration
+catch_up = Migration.catch_up
+def visited(migration):
+    db = ZODB.DB(ZODB.config.storageFromString({!r}))
+    with db.transaction() as connection:
+        connection.root.order = "paid"
+    db.close()
+    catch_up(migration)
+Migration.catch_up = visited
+"""
+
+
+def test_only_a_primary_that_is_left_alone_ends_it(cluster: Cluster, tmp_path: Path) -> None:
+    with Move("zeo", cluster, tmp_path) as move:
+        old = move.old()
+        old.put(first=1)
+        (tmp_path / "replica").mkdir()
+        shutil.copy(tmp_path / "Data.fs", tmp_path / "replica")
+        replica = f"server {move.zeo_server(tmp_path / 'replica', read_only=True)}\n"
+        old.put(second=2)
+
+        (tmp_path / "replica.conf").write_text(
+            f"%import ZEO\n<clientstorage>\n{replica}wait-timeout 2\n</clientstorage>"
+        )
+        move.source = ["replica.conf"]
+        assert "no writable ZEO server" in move.run("--finish", code=1)
+
+        (tmp_path / "both.conf").write_text(move.section.replace("server ", replica + "server "))
+        move.source = ["both.conf"]
+        assert "still in use" in move.run("--finish", code=1)
+        old.db.close()
+        assert "still in use" in move.run("--finish", first=VISITING.format(move.section), code=1)
+        with pytest.raises(StorageError, match="has not ended"):
+            move.new()
+
+        move.run("--finish")
+        assert dict(move.new().root) == {"first": 1, "second": 2, "order": "paid"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="RelStorage does not list clients")
+def test_an_idle_client_of_relstorage_stops_it(cluster: Cluster, tmp_path: Path) -> None:
+    with Move("relstorage", cluster, tmp_path) as move:
+        move.old().put(first=1)
+        move.run("--finish", code=1)
+
+
+def test_what_the_iterator_skips_and_a_blob_that_grew_are_copied(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    with Move("zeo", cluster, tmp_path) as move:
+        old, path = move.old(), tmp_path / "Data.fs"
+        page, file, mounted = PersistentMapping(), Blob(b"whole"), PersistentMapping(text="kept")
+        old.put(page=page, file=file)
+        start = path.stat().st_size
+        with old.manager:
+            old.root["edits"] = 1
+            page["child"] = PersistentMapping(file=Blob(b"new"))
+            old.connection.add(mounted)
+        header = path.read_bytes().index(old.root._p_oid + old.root._p_serial, start)
+        old.put(edits=2, undone=PersistentMapping())
+        with old.manager as transaction:
+            old.db.undo(old.db.undoLog(0, 1)[0]["id"], transaction)
+        old.put(edits=3)
+        expected = contents(old)
+        old.db.close()
+        with path.open("r+b") as data:  # The replaced record's pointer to its transaction.
+            data.seek(header + 24)
+            data.write(bytes(8))
+        (blob,) = (it for it in tmp_path.glob("blobs/**/*.blob") if it.read_bytes() == b"whole")
+        blob.chmod(0o600)
+        blob.write_bytes(b"who")
+        move.run()
+        blob.write_bytes(b"whole")
+
+        move.run("--finish")
+
+        new = move.new()
+        assert contents(new) == expected
+        assert new.connection.get(mounted._p_oid)["text"] == "kept"
+
+
+@pytest.mark.parametrize("kind", ["file", "zeo"])
+def test_a_pack_may_drop_the_last_transaction(kind: str, cluster: Cluster, tmp_path: Path) -> None:
+    with Move(kind, cluster, tmp_path) as move:
+        old = move.old()
+
+        def write_only_garbage() -> None:
+            with old.manager:
+                old.connection.add(PersistentMapping())
+
+        write_only_garbage()
+        move.run()
+        old.db.pack()
+        old.put(news="today")
+        write_only_garbage()
+        move.run()
+        write_only_garbage()
+        old.db.pack(days=-1)
+        old.db.close()
+
+        move.run("--finish")
+        assert move.new().root["news"] == "today"
+
+
+def test_all_is_kept_until_it_is_released_and_no_rescue_harms_it(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    with Move("file", cluster, tmp_path) as move:
+        old, client = move.old(), move.client
+        moved, shared = PersistentMapping(), PersistentMapping()
+        old.put(moved=moved, shared=shared)
+        old.put(moved=None)
+        old.db.close()
+        move.run()
+        start = client.read([])
+        move.run("--finish")
+
+        with pytest.raises(winnow.InvalidError, match="bodies hold ids"):
+            client.operator.relink(id_of(moved), winnow.ROOT)
+        end, seal = client.changes(start).commits
+        client.operator.undo(seal.tid)
+        with pytest.raises(winnow.ConflictError):
+            client.operator.undo(end.tid)
+
+        move.new().put(shared=None)
+        client.operator.resume()
+        let_a_window_pass(client)
+        assert not is_reclaimed(client, id_of(moved))
+        assert not is_reclaimed(client, id_of(shared))
+
+        move.source = []
+        assert "has detached" in move.run("--release")
+        await_reclaimed(client, id_of(moved))
+        await_reclaimed(client, id_of(shared))
+        move.new().put(still="writable")
