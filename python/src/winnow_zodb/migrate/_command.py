@@ -148,6 +148,8 @@ def _advance(
         target.finish()
     if target.finished:
         _keeper.seal(target.client)
+        # Not sooner, since the storage takes the declaration's TID for the migration's end.
+        target.client.declare_bodies_hold_ids()
         migration.refuse_later_commits()
         print("The migration has ended: start the application on the cluster.", flush=True)
     if not doubtful:

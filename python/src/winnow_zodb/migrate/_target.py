@@ -51,13 +51,12 @@ class Target:
         if checklist["cluster"] not in (None, status.founded):
             raise MigrationError("the work folder is for another cluster; give another --work")
         root = client.get(winnow.ROOT)
-        if status.commits == 1 and not (root.data or root.refs):  # That one made the root.
+        used = root.data or root.refs or status.bodies_hold_ids
+        if status.commits == 1 and not used:  # That one made the root.
             marker = _Marker(checklist["name"]).body()
             client.commit([api.Write(id=winnow.ROOT, version=root.version, data=marker)])
         self.finished = bool(checklist["ending"] and root.data and not root.data.startswith(MARKER))
         self.end_of_oids = 0 if self.finished else self._root()[1].end_of_oids
-        if not status.bodies_hold_ids:
-            client.declare_bodies_hold_ids()
         checklist["cluster"] = status.founded
         checklist.save()
 
