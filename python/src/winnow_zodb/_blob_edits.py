@@ -6,6 +6,7 @@ file, which the next attempt would commit. A storage has no hook there, so the m
 """
 
 import functools
+from pathlib import Path
 from typing import Any
 
 from ZODB.blob import Blob
@@ -19,8 +20,14 @@ def load_before_edits(storage_class: type) -> None:
     def load_and_open(blob: Any, mode: str = "r") -> Any:
         connection = blob._p_jar
         copies = mode in ("a", "r+") and blob._p_blob_committed and not blob._p_blob_uncommitted
-        if copies and isinstance(getattr(connection, "_normal_storage", None), storage_class):
-            connection._storage.loadBlob(blob._p_oid, blob._p_serial)
-        return plain_open(blob, mode)
+        if not (copies and isinstance(getattr(connection, "_normal_storage", None), storage_class)):
+            return plain_open(blob, mode)
+        connection._storage.loadBlob(blob._p_oid, blob._p_serial)
+        try:
+            return plain_open(blob, mode)
+        except BaseException:
+            if blob._p_blob_uncommitted:  # Part of the content, as on a full disk.
+                Path(blob._uncommitted()).unlink(missing_ok=True)
+            raise
 
     Blob.open = load_and_open

@@ -1,13 +1,17 @@
+import errno
+import io
 import os
 import random
 import shutil
+import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
 import pytest
-from cluster import await_reclaimed, run, until
+from cluster import await_reclaimed, needs, run, until
 from ZODB.blob import Blob
 from ZODB.POSException import ConflictError
 
@@ -80,6 +84,71 @@ def test_the_folder_is_trimmed_from_the_longest_unused(tmp_path: Path) -> None:
     paths.append(keep(BlobFiles(tmp_path, 1, 300), 5))
 
     until(lambda: [it.exists() for it in paths] == [True, False, False, False, True, True])
+
+
+def test_a_crawl_is_trimmed_too_but_not_the_name_that_a_thread_was_given(tmp_path: Path) -> None:
+    files = BlobFiles(tmp_path, 1, 300)
+    given = files.download(io.BytesIO(bytes(100)), 0, 1)
+
+    with ThreadPoolExecutor(1) as crawler:
+        list(crawler.map(lambda id: files.download(io.BytesIO(bytes(100)), id, 1), range(1, 20)))
+
+    until(lambda: len(list(tmp_path.rglob("*.blob"))) <= 3)
+    assert given.exists()
+
+
+def test_a_full_disk_is_trimmed_for_an_upload_and_for_a_download(tmp_path: Path) -> None:
+    program = """if True:
+        import io, pathlib, subprocess, sys
+        from winnow_zodb._blob_files import BlobFiles
+
+        disk = pathlib.Path(sys.argv[1])
+        subprocess.run(["mount", "-t", "tmpfs", "-o", "size=10m", "tmpfs", disk], check=True)
+        (disk / "winnow-1/0").mkdir(parents=True)
+        for version in range(10):
+            (disk / f"winnow-1/0/0.{version}.blob").write_bytes(bytes(1 << 20))
+        files = BlobFiles(disk, 1, 1 << 30)
+        (upload := files.temporary / "upload").write_bytes(bytes(3 << 20))
+        upload.unlink()
+        assert files.download(io.BytesIO(bytes(9 << 20)), 1, 1).stat().st_size == 9 << 20
+    """
+    own_mounts = "unshare", "--map-root-user", "--mount"
+    needs(subprocess.run([*own_mounts, "true"]).returncode == 0, "unshare")
+    run(*own_mounts, sys.executable, "-c", program, tmp_path)
+
+
+def test_an_append_that_met_a_full_disk_leaves_no_part_of_the_content(
+    databases: Databases, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def copy_half(source: Any, sink: Any) -> None:
+        with sink:
+            sink.write(source.read(2))
+        raise OSError(errno.ENOSPC, "No space left")
+
+    session = databases.session()
+    session.put(a=Blob(b"kept"))
+    monkeypatch.setattr("ZODB.utils.cp", copy_half)
+    with pytest.raises(OSError, match="No space"), session.manager:
+        session.root["a"].open("a")
+    monkeypatch.undo()
+
+    with session.manager, session.root["a"].open("a") as file:
+        file.write(b"!")
+
+    assert content(databases.session().root["a"]) == b"kept!"
+
+
+def test_the_temporary_folder_of_a_killed_process_goes_with_the_next_one(tmp_path: Path) -> None:
+    start = "from winnow_zodb._blob_files import BlobFiles; files = BlobFiles(None, 1, 1000)\n"
+    killed = "import os; os.kill(os.getpid(), 9)"
+    living = "folder = files.temporary; BlobFiles(None, 1, 1000); assert folder.exists()"
+    environment = os.environ | {"TMPDIR": str(tmp_path)}
+    subprocess.run([sys.executable, "-c", start + killed], env=environment)
+    assert list(tmp_path.iterdir())
+
+    run(sys.executable, "-c", start + living, env=environment)
+
+    assert not list(tmp_path.iterdir())
 
 
 @pytest.mark.parametrize(("mode", "expected"), [("a", b"kept!"), ("r+", b"!ept")])
