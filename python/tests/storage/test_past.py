@@ -73,6 +73,20 @@ def test_the_logs_have_many_pages_and_leave_out_uploads(databases: Databases) ->
         assert [it["number"] for it in reversed(log)] == list(range(120))
 
 
+@pytest.mark.parametrize("info", [10, 11, 65_520])
+def test_a_note_that_does_not_fit_is_cut(databases: Databases, info: int) -> None:
+    session = databases.session()
+    with session.manager as transaction:
+        transaction.user, transaction.description = "zoë", "é" * 32_767
+        transaction.setExtendedInfo("info", "x" * info)
+        session.root["a"] = 1
+
+    entry = session.db.undoLog()[0]
+    assert entry["user_name"] == "zoë"
+    assert entry["description"][32_700:].lstrip("é") == "..."
+    assert ("info" in entry) == (info < 100)
+
+
 def test_an_operators_undo_reaches_the_connections(databases: Databases) -> None:
     session = databases.session()
     session.put(a=1)
