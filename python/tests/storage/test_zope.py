@@ -10,14 +10,18 @@ import subprocess
 import sys
 import urllib.parse
 from collections.abc import Iterator
+from datetime import timedelta
 from pathlib import Path
 
 import pytest
-from cluster import CHECKOUT, run, until
+from cluster import CHECKOUT, run, until, window
+from transaction import TransactionManager
+from ZODB.POSException import UndoError
 
 from storage.databases import Databases
 
 PROGRAMS = Path(sys.executable).parent
+MANUAL = CHECKOUT / "docs/zodb.md"
 FILE_BYTES = 1 << 20
 FILES = 48
 PANEL = "/Control_Panel/Database/main"
@@ -48,8 +52,7 @@ class Site:
 @contextlib.contextmanager
 def zope(home: Path, cluster_folder: Path) -> Iterator[Site]:
     run(PROGRAMS / "mkwsgiinstance", "-d", home, "-u", "admin:secret")
-    manual = (CHECKOUT / "docs/zodb.md").read_text()
-    (section,) = re.findall(r"```\n(%import.*?)```", manual, re.DOTALL)
+    (section,) = re.findall(r"```\n(%import.*?)```", MANUAL.read_text(), re.DOTALL)
     section = section.replace("/srv/winnow", str(cluster_folder))
     (home / "etc/zope.conf").write_text(f"%define INSTANCE {home}\ninstancehome {home}\n{section}")
     settings, log = home / "etc/zope.ini", home / "output"
@@ -114,3 +117,28 @@ def test_a_deleted_folder_is_undone_deleted_again_and_leaves_the_disk(
         assert other.call("GET", "/kept.bin") == (200, b"kept")
     audit = databases.client.operator.audit()
     assert (audit.missed_orphans, audit.dangling_references, audit.index_mismatches) == (0, 0, 0)
+
+
+def test_the_manuals_script_links_a_folder_that_no_undo_brings_back(
+    databases: Databases, tmp_path: Path
+) -> None:
+    client, db = databases.client, databases.db()
+    with zope(tmp_path, databases.cluster.folder) as site:
+        site.submit("/manage_addFolder", {"id": "Plone"})
+        site.submit("/Plone/manage_addFolder", {"id": "press"})
+        site.upload("/Plone/press/report.bin", b"annual")
+        site.submit("/Plone/manage_delObjects", {"ids:list": "press"})
+        deletion = db.undoLog()[0]["id"]
+        site.upload("/Plone/later.bin", b"later")
+        with pytest.raises(UndoError), TransactionManager() as transaction:
+            db.undo(deletion, transaction)
+
+        (script,) = re.findall(r"```python\n(.*?)```", MANUAL.read_text(), re.DOTALL)
+        (tmp_path / "link_again.py").write_text(re.sub(r"\d{16}", deletion.decode(), script))
+        client.operator.add_hold("rescue", timedelta(days=1))
+        databases.callback(client.operator.release_hold, "rescue")
+        with window(client, 0.1):
+            run(PROGRAMS / "zconsole", "run", "etc/zope.conf", "link_again.py", cwd=tmp_path)
+
+        assert site.call("GET", "/Plone/press/report.bin") == (200, b"annual")
+        assert site.call("GET", "/Plone/later.bin") == (200, b"later")
