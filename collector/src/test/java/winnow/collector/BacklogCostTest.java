@@ -3,8 +3,10 @@ package winnow.collector;
 import static org.assertj.core.api.Assertions.assertThat;
 import static winnow.model.Ids.ROOT;
 
+import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.collector.index.CollectorTuning;
 
 /** A judge that is far behind still takes many commits in each batch. */
@@ -40,5 +42,26 @@ class BacklogCostTest {
 
     assertThat(scene.graph.reclaimed().size()).isEqualTo(folders.length + DOCUMENTS);
     assertThat(scene.counter("judge_rounds")).isBetween(1L, COMMITS / 20L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/ring-pointer-stopped-the-collectors.md",
+      withExceptions = AssertionError.class)
+  void aPointerThatJumpedAboutALargeRingCostsAFewWalksOfIt() {
+    long[] ring = LongStream.generate(scene::nearId).limit(10_000).toArray();
+    Scene.Edit creation = scene.edit().link(ROOT, ring[0]);
+    for (int i = 0; i < ring.length; i++) {
+      creation.link(ring[i], ring[(i + 1) % ring.length]);
+    }
+    creation.commit();
+    scene.settle();
+
+    for (int entry : new Random(1).ints(40, 0, ring.length).toArray()) {
+      scene.edit().unlink(ROOT, ring).link(ROOT, ring[entry]).commit();
+    }
+    scene.settle();
+
+    assertThat(scene.counter("index_rows_read")).isLessThan(10L * ring.length);
   }
 }

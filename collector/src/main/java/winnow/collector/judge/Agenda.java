@@ -1,17 +1,18 @@
 package winnow.collector.judge;
 
 import it.unimi.dsi.fastutil.longs.Long2LongRBTreeMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /** The commits of one batch, with the objects to look at for each. */
 final class Agenda {
-  private final NavigableMap<Long, LongList> objects = new TreeMap<>();
+  private final NavigableMap<Long, LongSet> objects = new TreeMap<>();
   private final Long2LongRBTreeMap created = new Long2LongRBTreeMap();
   private long through;
   private long large;
+  private long everListed;
   private boolean orphansInUse;
 
   Agenda(long through) {
@@ -29,7 +30,7 @@ final class Agenda {
   }
 
   /** A view, from which commits may be removed. */
-  NavigableMap<Long, LongList> commitsThrough(long tid) {
+  NavigableMap<Long, LongSet> commitsThrough(long tid) {
     return objects.headMap(tid, true);
   }
 
@@ -52,7 +53,14 @@ final class Agenda {
   }
 
   void lookAt(long tid, long id) {
-    objects.computeIfAbsent(tid, _ -> new LongArrayList(2)).add(id);
+    if (objects.computeIfAbsent(tid, _ -> new LongLinkedOpenHashSet(1)).add(id)) {
+      everListed++;
+    }
+  }
+
+  /** How many objects it has been told to look at, counting each once for a commit. */
+  long everListed() {
+    return everListed;
   }
 
   void endAt(long tid) {

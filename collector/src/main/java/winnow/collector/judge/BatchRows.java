@@ -137,12 +137,15 @@ final class BatchRows {
     return lacking;
   }
 
-  /** Some of a wide row's references at a commit. */
-  Promise<PastLinks.Page> page(long id, boolean ofReferrers, long tid, long from, int limit) {
+  /** Some of a wide row's references at a commit. The first search to ask pays for them. */
+  Promise<PastLinks.Page> page(
+      long id, boolean ofReferrers, long tid, long from, int limit, SearchMemory.Share memory) {
     return pages.computeIfAbsent(
         new PageName(id, ofReferrers, tid, from, limit),
         _ -> {
-          weight += 1 + limit / 16;
+          int asRows = 1 + limit / 16;
+          memory.take(asRows);
+          weight += asRows;
           Viewpoint then = view.through(new Lens(Lens.Side.PAST, tid, 0));
           int partition = Ids.partition(id, replica.partitions());
           return copies.ask(

@@ -1,6 +1,6 @@
 package winnow.collector.judge;
 
-import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -19,10 +19,11 @@ import winnow.runtime.Promise;
  *
  * <p>They must be judged in order, but hardly ever depend on each other. So each is first rehearsed
  * by itself, all side by side, which fetches their rows in a few shared round trips. The real pass
- * then seldom has to wait.
+ * then seldom has to wait. A rehearsal that runs out of {@link SearchMemory} just ends.
  */
 final class CommitBatch {
   private static final int COMMITS_A_TURN = 64;
+  private static final int LOOKS_A_TURN = 4_096;
 
   private final SearchContext context;
   private final Loop loop;
@@ -30,6 +31,7 @@ final class CommitBatch {
   private final BatchRows rows;
   private final Agenda agenda;
   private final List<JudgeRecord.Pin> pins;
+  private final SearchMemory.Share realLooks = SearchMemory.unshared();
   private final Pass real;
   private final List<JudgeRecord.Size> sizes = new ArrayList<>();
   private long reachable;
@@ -43,7 +45,7 @@ final class CommitBatch {
     agenda = rows.listEvents(false);
     pins = before.standingPins();
     pins.forEach(pin -> agenda.lookAt(pin.paste(), pin.id()));
-    real = new Pass(context, rows, agenda, pins);
+    real = new Pass(context, rows, agenda, pins, realLooks);
     reachable = before.reachable();
   }
 
@@ -74,14 +76,17 @@ final class CommitBatch {
   /** In a fiber. */
   JudgeRecord.Verdict judge(long name) {
     List<Promise<Boolean>> rehearsals = new ArrayList<>();
-    agenda
-        .commitsThrough(agenda.through())
-        .forEach((tid, ids) -> rehearsals.add(loop.fork(() -> rehearse(tid, ids))));
+    Map<Long, LongSet> listed = agenda.commitsThrough(agenda.through());
+    SearchMemory memory = new SearchMemory(mostRehearsed(), listed.size());
+    listed.forEach(
+        (tid, ids) -> rehearsals.add(loop.fork(() -> rehearse(tid, ids, memory.share()))));
     Promise.awaitAll(rehearsals);
+    long turnBegan = 0;
     for (int commits = 1; real.next(agenda.through()) != 0; commits++) {
       judgeNext(real.next(agenda.through()));
-      if (commits % COMMITS_A_TURN == 0) {
+      if (commits % COMMITS_A_TURN == 0 || realLooks.used() - turnBegan > LOOKS_A_TURN) {
         loop.giveWay();
+        turnBegan = realLooks.used();
       }
     }
     reachable += agenda.takeCreatedThrough(agenda.through());
@@ -89,14 +94,20 @@ final class CommitBatch {
   }
 
   /** It goes on to the later commits that this one bears on. */
-  private boolean rehearse(long tid, LongList ids) {
+  private boolean rehearse(long tid, LongSet ids, SearchMemory.Share memory) {
     Agenda own = new Agenda(agenda.through());
     ids.forEach(id -> own.lookAt(tid, id));
-    Pass pass = new Pass(context, rows, own, pins);
+    Pass pass = new Pass(context, rows, own, pins, memory);
     for (long next; (next = pass.next(agenda.through())) != 0 && !holdsMoreThan(1); ) {
       try {
+        long listed = own.everListed();
         pass.judgeNext();
+        memory.take(own.everListed() - listed);
       } catch (TooLarge e) {
+        if (memory.isSpent()) {
+          context.replica().counters().get("rehearsals_cut_short").increment();
+          break;
+        }
         agenda.endBeforeLarge(next);
       }
     }

@@ -43,6 +43,7 @@ final class GraphAt {
   private final Long2ObjectMap<Standing> before;
   private final List<JudgeRecord.Pin> pins;
   private final CollectorTuning limits;
+  private final SearchMemory.Share memory;
   private Long2ObjectMap<Standing> changed = new Long2ObjectLinkedOpenHashMap<>(4);
   private long rowsLeft;
   private long looksLeft;
@@ -56,12 +57,14 @@ final class GraphAt {
       BatchRows rows,
       Long2ObjectMap<Standing> before,
       List<JudgeRecord.Pin> pins,
-      CollectorTuning limits) {
+      CollectorTuning limits,
+      SearchMemory.Share memory) {
     this.tid = tid;
     this.rows = rows;
     this.before = before;
     this.pins = pins;
     this.limits = limits;
+    this.memory = memory;
     rowsLeft = limits.probeRows();
     looksLeft = LOOKS_A_ROW * rowsLeft;
     waitsLeft = WAITS_A_QUICK_SEARCH * limits.searching().quickRoundTrips();
@@ -69,7 +72,7 @@ final class GraphAt {
 
   /** The same graph with its own share of round trips, for reading ahead. */
   GraphAt beside() {
-    GraphAt other = new GraphAt(tid, rows, before, pins, limits);
+    GraphAt other = new GraphAt(tid, rows, before, pins, limits, memory);
     other.changed = changed;
     other.waitsLeft = waitsLeft;
     other.rowsLeft = rowsLeft;
@@ -96,10 +99,13 @@ final class GraphAt {
 
   private void fetch(LongCollection ids, boolean sketchesDo) {
     looksLeft -= ids.size();
+    long unread = 0;
     for (var each = ids.iterator(); each.hasNext(); ) {
-      rowsLeft -= rows.hasOrSketches(each.nextLong()) ? 0 : 1;
+      unread += rows.hasOrSketches(each.nextLong()) ? 0 : 1;
     }
+    rowsLeft -= unread;
     requireShare();
+    memory.take(ids.size() + unread * SearchMemory.NEW_ROW);
     if (rows.fetch(ids, sketchesDo)) {
       waitsLeft--;
     }
@@ -227,7 +233,7 @@ final class GraphAt {
       if (!row(id).allReferents()) {
         rowsLeft -= limits.inlineLinks();
         requireShare();
-        rows.page(id, false, tid, 0, limit);
+        rows.page(id, false, tid, 0, limit, memory);
       }
     }
     LongList pairs = new LongArrayList();
@@ -302,7 +308,7 @@ final class GraphAt {
 
   PastLinks.Page page(long id, boolean ofReferrers, long from, int limit) {
     requireShare();
-    Promise<PastLinks.Page> page = rows.page(id, ofReferrers, tid, from, limit);
+    Promise<PastLinks.Page> page = rows.page(id, ofReferrers, tid, from, limit, memory);
     waitsLeft -= page.isDone() ? 0 : 1;
     return page.await();
   }

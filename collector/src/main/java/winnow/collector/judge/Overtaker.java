@@ -1,5 +1,6 @@
 package winnow.collector.judge;
 
+import com.google.common.collect.Lists;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -9,7 +10,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import winnow.collector.search.SearchContext;
 import winnow.model.IdSet;
 import winnow.model.Ids;
@@ -35,9 +39,14 @@ final class Overtaker {
    */
   record Found(IdSet ids, long due, long horizon, long through) {}
 
+  /** Of the searches that ran out of shared memory, so many begin again at a time. */
+  private static final int DEAR_AT_ONCE = 8;
+
   private final SearchContext context;
   private final Predicate<JudgeRecord.Size> mayGo;
   private final BatchRows rows;
+  private final IdSet found = new IdSet();
+  private final LongSummaryStatistics tids = new LongSummaryStatistics();
 
   /**
    * @param context its lens is at the last commit to take, which must be due
@@ -52,39 +61,57 @@ final class Overtaker {
   /** In a fiber. It may stop at an earlier commit than the lens's. */
   Found find() {
     Agenda agenda = rows.listEvents(true);
-    List<Long> commits = new ArrayList<>();
-    List<Promise<LongSet>> searches = new ArrayList<>();
-    agenda
-        .commitsThrough(agenda.through())
-        .forEach(
-            (tid, touched) -> {
-              commits.add(tid);
-              searches.add(context.replica().loop().fork(() -> orphansOf(tid, touched, agenda)));
-            });
-    IdSet ids = new IdSet();
-    LongSummaryStatistics tids = new LongSummaryStatistics();
-    List<LongSet> found = Promise.awaitAll(searches);
-    for (int i = 0; i < commits.size(); i++) {
-      found.get(i).forEach((long id) -> ids.add(id));
-      if (!found.get(i).isEmpty()) {
-        tids.accept(commits.get(i));
+    List<Long> commits = List.copyOf(agenda.commitsThrough(agenda.through()).keySet());
+    int mostRows = context.limits().quickRows();
+    List<Long> dear = search(commits, agenda, new SearchMemory(mostRows, commits.size())::share);
+    for (List<Long> few : Lists.partition(dear, DEAR_AT_ONCE)) {
+      search(few, agenda, SearchMemory::unshared);
+      if (rows.weight() > 3L * mostRows) {
+        agenda.endAt(few.getLast());
+        break;
       }
     }
-    leaveOutWhatOthersReferTo(ids);
-    return new Found(ids, tids.getMin(), tids.getMax(), Math.max(agenda.through(), agenda.large()));
+    leaveOutWhatOthersReferTo(found);
+    return new Found(
+        found, tids.getMin(), tids.getMax(), Math.max(agenda.through(), agenda.large()));
+  }
+
+  /** Searches the commits side by side, and returns those that ran out of memory. */
+  private List<Long> search(
+      List<Long> commits, Agenda agenda, Supplier<SearchMemory.Share> shares) {
+    Set<Long> unfinished = new TreeSet<>();
+    List<Promise<Boolean>> searches = new ArrayList<>();
+    for (long tid : commits) {
+      SearchMemory.Share memory = shares.get();
+      Supplier<Boolean> search =
+          () -> {
+            LongSet orphans = orphansOf(tid, agenda, memory);
+            if (memory.isSpent()) {
+              unfinished.add(tid);
+            } else if (!orphans.isEmpty()) {
+              orphans.forEach((long id) -> found.add(id));
+              tids.accept(tid);
+            }
+            return true;
+          };
+      searches.add(context.replica().loop().fork(search));
+    }
+    Promise.awaitAll(searches);
+    return List.copyOf(unfinished);
   }
 
   /** Those of the commit's orphans that nothing has used since, and whose referrers are known. */
-  private LongSet orphansOf(long tid, LongList touched, Agenda agenda) {
+  private LongSet orphansOf(long tid, Agenda agenda, SearchMemory.Share memory) {
     try {
-      GraphAt graph = graphAt(tid);
+      LongList touched = new LongArrayList(agenda.commitsThrough(tid).lastEntry().getValue());
+      GraphAt graph = graphAt(tid, memory);
       LongSet unreachable = unreachableFrom(touched, graph);
       long most = unreachable.size() + agenda.createdBy(tid);
       // The commit that is being walked may have left nothing reachable.
       if (!mayGo.test(new JudgeRecord.Size(tid, most, 0))) {
         return LongSet.of();
       }
-      LongSet orphans = reachableBefore(touched, unreachable, graph);
+      LongSet orphans = reachableBefore(touched, unreachable, graph, graphAt(tid - 1, memory));
       orphans.removeIf(
           (long id) -> {
             JudgeCalls.DatedRow row = graph.row(id);
@@ -124,8 +151,8 @@ final class Overtaker {
   }
 
   /** The rest was detached already, by a commit that may be past the limit. */
-  private LongSet reachableBefore(LongList touched, LongSet unreachable, GraphAt graph) {
-    GraphAt before = graphAt(graph.tid() - 1);
+  private LongSet reachableBefore(
+      LongList touched, LongSet unreachable, GraphAt graph, GraphAt before) {
     LongSet orphans = new LongOpenHashSet();
     LongList front = new LongArrayList(touched);
     front.removeIf(
@@ -165,7 +192,7 @@ final class Overtaker {
                         || rows.get(above).filter(row -> !row.reclaimed()).isPresent()));
   }
 
-  private GraphAt graphAt(long tid) {
-    return new GraphAt(tid, rows, Long2ObjectMaps.emptyMap(), List.of(), context.limits());
+  private GraphAt graphAt(long tid, SearchMemory.Share memory) {
+    return new GraphAt(tid, rows, Long2ObjectMaps.emptyMap(), List.of(), context.limits(), memory);
   }
 }

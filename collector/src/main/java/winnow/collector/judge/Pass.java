@@ -3,7 +3,9 @@ package winnow.collector.judge;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,14 +23,21 @@ final class Pass {
   private final SearchContext context;
   private final BatchRows rows;
   private final Agenda agenda;
+  private final SearchMemory.Share memory;
   private final Long2ObjectMap<Standing> changed = new Long2ObjectLinkedOpenHashMap<>(4);
   private List<Pin> pins;
 
-  Pass(SearchContext context, BatchRows rows, Agenda agenda, List<Pin> pins) {
+  Pass(
+      SearchContext context,
+      BatchRows rows,
+      Agenda agenda,
+      List<Pin> pins,
+      SearchMemory.Share memory) {
     this.context = context;
     this.rows = rows;
     this.agenda = agenda;
     this.pins = pins;
+    this.memory = memory;
   }
 
   Long2ObjectMap<Standing> changed() {
@@ -47,10 +56,10 @@ final class Pass {
 
   /** In a fiber. If it throws {@link TooLarge}, nothing of the commit has been decided. */
   SmallCommit judgeNext() {
-    Map.Entry<Long, LongList> next = agenda.commitsThrough(Long.MAX_VALUE).pollFirstEntry();
+    Map.Entry<Long, LongSet> next = agenda.commitsThrough(Long.MAX_VALUE).pollFirstEntry();
     long tid = next.getKey();
-    SmallCommit commit =
-        asAMove(tid, next.getValue()).orElseGet(() -> judge(tid, next.getValue(), pins));
+    LongList touched = new LongArrayList(next.getValue());
+    SmallCommit commit = asAMove(tid, touched).orElseGet(() -> judge(tid, touched, pins));
     GraphAt graph = commit.graph();
     changed.putAll(graph.changed());
     graph.changed().forEach((id, standing) -> followUp(graph, id, standing));
@@ -60,7 +69,8 @@ final class Pass {
   private SmallCommit judge(long tid, LongList touched, List<Pin> holding) {
     SmallCommit commit =
         new SmallCommit(
-            new GraphAt(tid, rows, changed, holding, context.limits()), context.replica().loop());
+            new GraphAt(tid, rows, changed, holding, context.limits(), memory),
+            context.replica().loop());
     commit.judge(touched);
     return commit;
   }
@@ -72,7 +82,7 @@ final class Pass {
    */
   private Optional<SmallCommit> asAMove(long tid, LongList touched) {
     try {
-      GraphAt graph = new GraphAt(tid, rows, changed, pins, context.limits());
+      GraphAt graph = new GraphAt(tid, rows, changed, pins, context.limits(), memory);
       graph.fetch(touched);
       List<Pin> pasted = new ArrayList<>();
       for (long id : touched.toLongArray()) {
@@ -113,7 +123,8 @@ final class Pass {
       return Optional.empty();
     }
     for (long tid : links) {
-      var then = new GraphAt(tid, rows, Long2ObjectMaps.emptyMap(), List.of(), context.limits());
+      var then =
+          new GraphAt(tid, rows, Long2ObjectMaps.emptyMap(), List.of(), context.limits(), memory);
       if (then.rootReaches(id)) {
         return Optional.of(tid);
       }
