@@ -1,25 +1,18 @@
 package winnow.collector.explain;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.LongPredicate;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import winnow.collector.explain.Questions.Facts;
 import winnow.collector.explain.Questions.Share;
 import winnow.collector.index.Index;
 import winnow.collector.judge.Judge;
 import winnow.collector.reading.IndexClient;
-import winnow.collector.reading.TrashWalk;
-import winnow.collector.reading.Viewpoint;
 import winnow.model.IdSet;
 import winnow.model.log.JudgeRecord.Size;
 import winnow.model.message.ExplainCalls;
@@ -30,7 +23,6 @@ import winnow.model.message.ExplainCalls.Selection;
 import winnow.model.message.ExplainCalls.Subtree;
 import winnow.model.message.ExplainCalls.Totals;
 import winnow.replica.Replica;
-import winnow.runtime.Promise;
 
 /**
  * Makes one page of a preview from the marks, in a fiber. Every partition orders its commits by how
@@ -43,11 +35,6 @@ final class Previewer {
   private static final int ENOUGH_SUBTREES = 10_000;
 
   private static final int ENOUGH_ROWS = 200_000;
-
-  // Bounds on a page's search for later uses above its tops.
-  private static final long WALK_PATIENCE_MS = 500;
-  private static final int WALKS_AT_ONCE = 16;
-  private static final int ROWS_A_WALK = 65_536;
 
   private final Replica replica;
   private final IndexClient copies;
@@ -141,33 +128,6 @@ final class Previewer {
         sums.stream().allMatch(Questions.Sum::isWhole));
   }
 
-  /** For each top, the last use of it or of anything above it. The largest commits go first. */
-  private Map<Long, Long> lastUses(List<Share> shares, Map<Long, Facts> tops) {
-    Map<Long, Long> lastUses = new HashMap<>();
-    ArrayDeque<Long> referredTo = new ArrayDeque<>();
-    for (Share share : shares) {
-      Facts top = Objects.requireNonNull(tops.get(share.first()));
-      lastUses.put(top.id(), top.used());
-      if (top.referrers().length > 0) {
-        referredTo.add(top.id());
-      }
-    }
-    long deadlineMs = replica.loop().millis() + WALK_PATIENCE_MS;
-    LongPredicate goesOn = rows -> rows < ROWS_A_WALK && replica.loop().millis() < deadlineMs;
-    var view = new Viewpoint(replica.position(), 0, false, replica.time().clockMs());
-    Supplier<Boolean> walker =
-        () -> {
-          while (!referredTo.isEmpty()) {
-            long top = referredTo.remove();
-            lastUses.merge(top, TrashWalk.above(top, copies, view, goesOn).due(), Math::max);
-          }
-          return true;
-        };
-    int walkers = Math.min(WALKS_AT_ONCE, referredTo.size());
-    Promise.awaitAll(Stream.generate(() -> replica.loop().fork(walker)).limit(walkers).toList());
-    return lastUses;
-  }
-
   private List<Subtree> describe(List<Share> shares) {
     Map<Long, Facts> tops =
         reader.byId(IdSet.of(shares.stream().mapToLong(Share::first).toArray()));
@@ -176,7 +136,7 @@ final class Previewer {
       tops.values().forEach(top -> Arrays.stream(top.formerParents()).forEach(parents::add));
     }
     IdSet reachable = reader.unmarkedAmong(parents);
-    Map<Long, Long> lastUses = lastUses(shares, tops);
+    Map<Share, Long> starts = new RowWindows(replica, copies, reader).starts(shares, tops);
     List<Subtree> subtrees = new ArrayList<>();
     for (Share share : shares) {
       Optional<Facts> top =
@@ -190,13 +150,12 @@ final class Previewer {
       Detachment how =
           top.map(row -> row.detachment(commit, id -> isOnlyTop && reachable.contains(id)))
               .orElse(Detachment.unknown(share.first(), commit));
-      long lastUse = Math.max(share.commit(), top.map(row -> lastUses.get(row.id())).orElse(0L));
       subtrees.add(
           new Subtree(
               how,
               share.objects(),
               share.bytes(),
-              lastUse,
+              Objects.requireNonNull(starts.get(share)),
               true,
               share.commit(),
               knownTops,

@@ -39,6 +39,11 @@ public final class TrashWalk {
     return walk;
   }
 
+  /** An object, and some of what it reaches: all that is marked, unless the walk is cut short. */
+  public static IdSet below(long id, IndexClient copies, Viewpoint view, LongPredicate goesOn) {
+    return new TrashWalk(copies.forOneSweep(), view).run(id, false, goesOn);
+  }
+
   /**
    * The object's window did not end before this TID's. A use during the walk counts as one at its
    * start, because the path from there may have been cut in between.

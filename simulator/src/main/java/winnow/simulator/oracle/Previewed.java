@@ -96,6 +96,7 @@ public final class Previewed {
               || (graph.isReachable(how.parent())
                   && Answers.dropped(graph.get(how.parent()), how.top(), how.commit()));
       require(isSound && oracle.verdicts().markOf(how.top()) == row.mark(), row, truth);
+      checkNotTooLate(row, pending);
     }
     Map<Long, Long> trueCounts = Maps.transformValues(truth, Totals::objects);
     Map<Long, Long> counts = Maps.transformValues(shown, Totals::objects);
@@ -112,6 +113,29 @@ public final class Previewed {
           pending,
           truth);
       require(pending.totals().bytes() == bytes, pending, truth);
+    }
+  }
+
+  /** No more of the commit's orphans fall due before this row than its earlier rows have. */
+  private void checkNotTooLate(Subtree row, Pending pending) {
+    if (row.lastUse() <= Math.max(row.mark(), oracle.window().time().floor())) {
+      return;
+    }
+    List<Long> dueBefore =
+        oracle.graph().orphans().stream()
+            .filter(life -> oracle.verdicts().markOf(life.id()) == row.mark())
+            .filter(life -> life.dueAt() < row.lastUse())
+            .map(Life::id)
+            .toList();
+    long shownBefore =
+        pending.subtrees().stream()
+            .filter(other -> other.mark() == row.mark() && other.lastUse() < row.lastUse())
+            .mapToLong(Subtree::objects)
+            .sum();
+    if (dueBefore.size() > shownBefore) {
+      throw new Violation(
+          WRONG_ANSWER,
+          "%s are due before %s, in the preview %s".formatted(dueBefore, row, pending));
     }
   }
 

@@ -52,6 +52,36 @@ class PreviewStoriesTest {
   }
 
   @Test
+  void aSaveOfOneTopDoesNotPutOffTheOthersInItsRow() {
+    long[] ids = story.folder(2 * DOCUMENTS, 1);
+    long emptied =
+        story.commit(draft -> Arrays.stream(ids).skip(1).forEach(id -> draft.unlink(ids[0], id)));
+    story.world.runUntil(() -> story.oracle.verdicts().judged().through() >= emptied);
+    Subtree row = wholePreview().getFirst();
+    assertThat(row.tops()).isGreaterThan(1);
+
+    story.link(row.top(), ROOT);
+
+    assertThat(wholePreview()).extracting(Subtree::lastUse).containsOnly(emptied);
+  }
+
+  @Test
+  void aSaveOfAFolderPutsOffItsRowOnlyWhileItReachesAllOfIt() {
+    long folder = story.child(ROOT);
+    long document = story.child(folder);
+    long detach = story.unlink(ROOT, folder);
+    long save = story.link(folder, ROOT);
+    assertThat(wholePreview()).extracting(Subtree::lastUse).containsExactly(save);
+
+    story.unlink(folder, document);
+    story.unlink(folder, ROOT);
+
+    assertThat(wholePreview())
+        .extracting(Subtree::objects, Subtree::lastUse)
+        .containsExactly(tuple(2L, detach));
+  }
+
+  @Test
   void aLargeTreeThatWasNeverLinkedStaysListed() {
     long[] ids = story.newIds(1 + DOCUMENTS);
     story.commit(
