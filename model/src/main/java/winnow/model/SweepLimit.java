@@ -69,16 +69,21 @@ public record SweepLimit(Kind kind, long amount) {
     };
   }
 
+  /** For a share: among how many reachable objects a commit may orphan so many. */
+  long leastReachableFor(long objects) {
+    return Math.ceilDiv(objects * MILLION, amount);
+  }
+
   /** The number for programs that know no shares. The default's is its upper bound. */
   public long asObjects(long reachable) {
     return kind == Kind.DEFAULT ? DEFAULT_OBJECTS : mostAmong(reachable);
   }
 
-  /** Whether setting it in place of the other only lowers a number. */
+  /** Whether it is at least as strict as the other, in a database of any size. */
   public boolean lowers(SweepLimit other) {
     return equals(other)
         || (kind == other.kind && amount <= other.amount)
-        || (kind == Kind.OBJECTS && other.kind == Kind.DEFAULT && amount <= DEFAULT_OBJECTS);
+        || (kind == Kind.OBJECTS && other.kind == Kind.DEFAULT && amount <= MILLION);
   }
 
   @Override

@@ -55,10 +55,12 @@ class SweepLimitTest {
     "20%, 5, false",
     "default, default, true",
     "default, 5, false",
-    "500000000, default, true",
-    "500000001, default, false"
+    "1000000, default, true",
+    "1000001, default, false",
+    "400000000, default, false"
   })
-  void aLimitLowersAnotherOnlyIfItsNumberIsNoHigher(String text, String other, boolean lowers) {
+  void aLimitLowersAnotherOnlyIfItIsAsStrictInEveryDatabase(
+      String text, String other, boolean lowers) {
     assertThat(limit(text).lowers(limit(other))).isEqualTo(lowers);
   }
 
