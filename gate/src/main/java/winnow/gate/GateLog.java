@@ -18,6 +18,11 @@ public interface GateLog {
   /** The newest TID that has left the grace window. */
   long floor();
 
+  /** Whether a longer window has taken in the floor, so that what was due must wait again. */
+  default boolean isFloorInWindow() {
+    return false;
+  }
+
   /** When the floor should reach this TID, on the log's clock. */
   long dueMs(long horizon);
 

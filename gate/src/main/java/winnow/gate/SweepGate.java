@@ -197,6 +197,9 @@ public final class SweepGate {
       }
       return refuse(Reason.ENDED);
     }
+    if (isDue(sweep) && log.isFloorInWindow()) {
+      return refuse(Reason.PAUSED);
+    }
     renew(sweep);
     return switch (request.step()) {
       case SweepStep.Condemn condemn -> condemn(sweep, condemn.ids());

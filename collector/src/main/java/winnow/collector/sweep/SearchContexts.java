@@ -15,6 +15,7 @@ import winnow.model.log.SweepRecord;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.LimitCalls;
 import winnow.replica.Replica;
+import winnow.runtime.Unavailable;
 
 /** Makes each sweep's view of the index. A sweep starts at the replica's position. */
 record SearchContexts(Replica replica, Index index, IndexClient copies, Approvals approvals) {
@@ -24,6 +25,9 @@ record SearchContexts(Replica replica, Index index, IndexClient copies, Approval
 
   /** In a fiber: for candidates that are due. */
   SearchContext forDue(Job job, Backlog.Ticket ticket) {
+    if (job.failures() > 0 && leftMs(index.horizon()) > 0) {
+      throw new Unavailable("the window has been lengthened, so the ledger would refuse the set");
+    }
     LimitCalls.Allowance allowance = approvals.terms().allowance();
     var view = new Viewpoint(replica.position(), index.horizon(), job.thorough(), ticket.dueMs);
     return make(view.under(allowance), newName(), ticket.after, () -> true);
@@ -34,8 +38,7 @@ record SearchContexts(Replica replica, Index index, IndexClient copies, Approval
    * they fall due, and ends once every one of them has been used again.
    */
   SearchContext forEarly(IdSet candidates, long due) {
-    long leftMs =
-        replica.cluster().askLedger(new LedgerCalls.GetWindows(new long[] {due})).leftMs()[0];
+    long leftMs = leftMs(due);
     var view = new Viewpoint(replica.position(), due, true, replica.time().clockMs() + leftMs);
     return make(
         view.under(approvals.terms().allowance()), newName(), due, anyUnused(candidates, due));
@@ -89,6 +92,10 @@ record SearchContexts(Replica replica, Index index, IndexClient copies, Approval
   Mark markOf(long id) {
     Row row = index.row(id);
     return row == null ? Mark.NONE : index.marks().of(row);
+  }
+
+  private long leftMs(long tid) {
+    return replica.cluster().askLedger(new LedgerCalls.GetWindows(new long[] {tid})).leftMs()[0];
   }
 
   private boolean isUnused(long id, long horizon) {

@@ -158,7 +158,8 @@ final class Orders {
       case Order.SetGrace(long graceMs) -> {
         requireNone(GraceClock.objectionToGrace(graceMs));
         yield Change.ofSetting(
-                "set the grace window", () -> sequencer.append(new LedgerRecord.SetGrace(graceMs)))
+                "set the grace window",
+                () -> sweeps.changeWindow(graceMs, new LedgerRecord.SetGrace(graceMs)))
             .unprotectingIf(graceMs < state.clock().graceMs());
       }
       case Order.SetSweepLimit(SweepLimit limit) -> {

@@ -83,6 +83,7 @@ final class StageReports {
 
   private boolean isFloorHeld() {
     return state.held()
+        || state.clock().floorLeftMs() > 0
         || state.holds().stream().anyMatch(hold -> hold.floor() <= state.clock().floor().tid());
   }
 

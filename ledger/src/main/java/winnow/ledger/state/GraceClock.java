@@ -78,6 +78,9 @@ public final class GraceClock {
   private long commitBeforeTick;
   private long excusedUntilMs;
 
+  /** When the floor was last inside the window. It is not saved, so a wait may show as too long. */
+  private long floorInWindowAtMs;
+
   /** It replaces nothing and orphans nothing, so nothing waits for its window. */
   private long foundingCommit;
 
@@ -112,8 +115,25 @@ public final class GraceClock {
   public long[] leftMs(long[] tids) {
     List<Mark> inOrder = List.copyOf(marks);
     return Arrays.stream(tids)
-        .map(tid -> tid <= time.floor() ? 0 : Math.max(0, graceMs - ageMs(tid, inOrder)))
+        .map(
+            tid -> tid <= time.floor() ? floorLeftMs() : Math.max(0, graceMs - ageMs(tid, inOrder)))
         .toArray();
+  }
+
+  /**
+   * How long the floor itself is still inside the window. That is 0 unless the window has been
+   * lengthened, since the floor cannot go back. All that is below it counts as no older than it.
+   */
+  public long floorLeftMs() {
+    if (time.oldestSnapshot() <= foundingCommit) {
+      return 0;
+    }
+    long nowMs = time.windowClockMs() - time.doubtMs();
+    return marks.stream()
+        .filter(mark -> mark.tid() >= time.floor())
+        .findFirst()
+        .map(mark -> Math.max(0, mark.clockMs() + graceMs - nowMs))
+        .orElse(0L);
   }
 
   /**
@@ -147,9 +167,14 @@ public final class GraceClock {
 
   /**
    * The same for work that fell due at {@code dueMs}, less the time under holds that stop all
-   * reclaiming. A hold takes its own length off a wait, and does not start the wait again.
+   * reclaiming. A hold takes its own length off a wait, and does not start the wait again. A longer
+   * window does.
    */
   public long waitedMs(long dueMs) {
+    return Math.min(waitedBesideHoldsMs(dueMs), time.elapsedMs() - floorInWindowAtMs);
+  }
+
+  private long waitedBesideHoldsMs(long dueMs) {
     return Math.min(sinceMs(dueMs), time.elapsedMs() - excusedUntilMs);
   }
 
@@ -266,7 +291,10 @@ public final class GraceClock {
               last.clockMs(), last.tid(), last.lastCommit(), tick.stoppedMs() + tick.lostMs()));
     }
     if (time.held() || tick.held()) {
-      excusedUntilMs = tick.elapsedMs() - Math.max(0, waitedMs(settledMs));
+      excusedUntilMs = tick.elapsedMs() - Math.max(0, waitedBesideHoldsMs(settledMs));
+    }
+    if (floorLeftMs() > 0) {
+      floorInWindowAtMs = tick.elapsedMs();
     }
     lost.tick(time, tick);
     time = tick;

@@ -84,7 +84,11 @@ public final class Window {
     committedNanos.put(tid, world.nanos());
   }
 
+  /** After a longer window has been set, nothing is overdue until the floor moves again. */
   void setGrace(long graceMs) {
+    if (graceMs > this.graceMs) {
+      floorClocks.clear();
+    }
     this.graceMs = graceMs;
   }
 
@@ -131,6 +135,17 @@ public final class Window {
       heldSpans.add(Range.closedOpen(beforeMs, elapsedMs));
     }
     time = next;
+  }
+
+  /** The floor never goes back, so it cannot show a window that was lengthened after it passed. */
+  void checkReclaimed(Life life) {
+    Map.Entry<Long, Long> needed = committedNanos.floorEntry(life.neededAt());
+    if (needed != null && (world.nanos() - needed.getValue()) / 1e6 < graceMs) {
+      throw new Violation(
+          SHORT_WINDOW,
+          "%d is reclaimed inside the %d ms window of commit %d"
+              .formatted(life.id(), graceMs, needed.getKey()));
+    }
   }
 
   private void checkStep(Notice.Tick next) {

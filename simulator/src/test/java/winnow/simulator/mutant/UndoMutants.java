@@ -17,7 +17,7 @@ final class UndoMutants {
       List.of(
           told(
               "pause_keeps_versions",
-              swap(KEEPER, "if (state.pauses().isEmpty()) {", "if (true) {"),
+              swap(KEEPER, "if (!keepsAllOrphans(state)) {", "if (true) {"),
               "aPauseKeepsWhatADetachReplacedAndNothingElse",
               "to match given predicate"),
           told(

@@ -116,6 +116,15 @@ public final class OpenSweeps implements GateLog {
     }
   }
 
+  /** Appends a record that sets the window. No set that is sealed may go after a longer one. */
+  public void changeWindow(long graceMs, LedgerRecord record) {
+    if (graceMs > state.clock().graceMs()) {
+      endSweepsBefore(record);
+    } else {
+      sequencer.append(record);
+    }
+  }
+
   /** For a record that changes the terms on which the open sets were found. */
   public void endSweepsBefore(LedgerRecord record) {
     gate.endAll();
@@ -166,6 +175,11 @@ public final class OpenSweeps implements GateLog {
   @Override
   public long floor() {
     return state.clock().time().floor();
+  }
+
+  @Override
+  public boolean isFloorInWindow() {
+    return state.clock().floorLeftMs() > 0;
   }
 
   @Override

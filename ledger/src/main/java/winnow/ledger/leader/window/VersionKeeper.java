@@ -30,7 +30,7 @@ public final class VersionKeeper {
   /** For the tick that follows the state's last one. */
   Keeping next(long oldestSnapshot) {
     long after = Math.max(1, state.clock().time().detachesKeptAfter());
-    if (state.pauses().isEmpty()) {
+    if (!keepsAllOrphans(state)) {
       after =
           state.sweepTerms().mayBind()
               ? Math.max(after, decidedThrough(oldestSnapshot))
@@ -75,10 +75,15 @@ public final class VersionKeeper {
                 + String.join(", ", which));
   }
 
+  /** A longer window keeps those that were due, just as a pause does. */
+  private static boolean keepsAllOrphans(LedgerState state) {
+    return !state.pauses().isEmpty() || state.clock().floorLeftMs() > 0;
+  }
+
   /** The orphans of an approved commit still wait for a pause. */
   private static LongStream awaited(LedgerState state) {
     LimitCalls.Terms terms = state.sweepTerms();
-    return (state.pauses().isEmpty() ? terms.standing() : terms.questions())
+    return (keepsAllOrphans(state) ? terms.questions() : terms.standing())
         .stream().mapToLong(LimitCalls.Question::commit);
   }
 }

@@ -1,0 +1,74 @@
+package winnow.simulator.story.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static winnow.simulator.story.Story.ROOT;
+
+import org.junit.jupiter.api.Test;
+import winnow.model.log.SweepRecord;
+import winnow.model.message.Order;
+import winnow.model.message.SweepStep;
+import winnow.simulator.story.Story;
+
+/** Whatever still exists when the window is lengthened gets the longer window. */
+class LongerWindowStoriesTest {
+  private static final long LONGER_MS = 60_000;
+
+  private final Story story = new Story();
+  private final long[] folder = story.folder(5, 1);
+
+  @Test
+  void anOrphanWhoseWindowEndedInAPauseStaysAndThenGoes() {
+    long detach = lengthenInAPause();
+
+    story.world.runFor(LONGER_MS / 2);
+
+    assertThat(story.present(folder)).hasSize(folder.length);
+    assertThat(story.ask(() -> story.client.windowLeftMs(detach)))
+        .isBetween(LONGER_MS / 4, LONGER_MS / 2);
+    assertThat(story.status().reclaimLagMs()).isZero();
+    story.world.runFor(LONGER_MS / 2);
+    assertThat(story.present(folder)).isEmpty();
+  }
+
+  @Test
+  void itsDetachCanStillBeUndone() {
+    long detach = lengthenInAPause();
+    story.world.runFor(LONGER_MS / 2);
+
+    story.ask(story.client.undo(story.ask(story.client::newTicket), detach, false));
+
+    story.settle();
+    assertThat(story.present(folder)).hasSize(folder.length);
+  }
+
+  @Test
+  void shorteningTheWindowAgainLetsItGo() {
+    lengthenInAPause();
+
+    story.order(new Order.SetGrace(Story.GRACE_MS));
+    story.world.runFor(5_000);
+
+    assertThat(story.present(folder)).isEmpty();
+  }
+
+  @Test
+  void aSetThatIsSealedAlreadyStays() {
+    story.world.wires().delay(message -> message.request() instanceof SweepStep ? 100 : 0);
+    story.unlink(ROOT, folder[0]);
+    story.runUntil(SweepRecord.Seal.class::isInstance);
+
+    story.order(new Order.SetGrace(LONGER_MS));
+    story.world.runFor(LONGER_MS / 2);
+
+    assertThat(story.present(folder)).hasSize(folder.length);
+  }
+
+  private long lengthenInAPause() {
+    long detach = story.unlink(ROOT, folder[0]);
+    story.order(new Order.Pause("accident"));
+    story.world.runFor(5 * Story.GRACE_MS);
+    story.order(new Order.SetGrace(LONGER_MS));
+    story.order(new Order.Resume(0));
+    return detach;
+  }
+}
