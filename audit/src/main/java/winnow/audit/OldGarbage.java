@@ -1,8 +1,10 @@
 package winnow.audit;
 
-import java.util.ArrayList;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import winnow.model.IdSet;
@@ -11,8 +13,10 @@ import winnow.model.log.CollectorRecord;
 import winnow.model.log.JudgeRecord;
 import winnow.model.log.JudgeRecord.Orphans;
 import winnow.model.log.JudgeRecord.Size;
+import winnow.model.log.LedgerRecord;
 import winnow.model.message.BuildCalls;
 import winnow.model.message.LimitCalls;
+import winnow.model.message.LimitCalls.Question;
 import winnow.replica.Cluster;
 
 /**
@@ -22,8 +26,8 @@ import winnow.replica.Cluster;
  * that is left of a much larger detach, so they are given the size which that could have had, and
  * wait under the sweep limit just as it would.
  *
- * <p>If only one commit can be waiting, what hangs from its question's tops keeps that commit. With
- * several, one's tops may reach another's orphans, and its approval would take those too.
+ * <p>What hangs from a question's tops keeps that commit, unless it may include orphans that wait
+ * for another approval. The ledger's counts show that: the other question then lacks some.
  */
 final class OldGarbage {
   /** Each group of tops costs a walk of its own. Past so many, one top stands for several. */
@@ -31,40 +35,51 @@ final class OldGarbage {
 
   private final BuildCalls.Build build;
   private final Mark mark;
+  private final LimitCalls.Terms terms;
   private final long reachable;
+  private final long all;
   private final IdSet left;
   private final IdSet tops = new IdSet();
-  private final List<Orphans> groups = new ArrayList<>();
+  private final ListMultimap<Long, Orphans> groups =
+      MultimapBuilder.treeKeys().arrayListValues().build();
   private final NavigableMap<Long, Size> sizes = new TreeMap<>();
+
+  /**
+   * What the objects of no known commit count as under the limit, if that is less than they are.
+   */
+  private final Optional<Size> clearance;
 
   /** In a fiber: finds them with a new mark, which must read the stores as of the base. */
   OldGarbage(BuildCalls.Build build, LimitCalls.Terms terms, Mark mark) {
     this.build = build;
+    this.terms = terms;
     this.mark = mark;
     reachable = mark.from(IdSet.of(Ids.ROOT));
     left = mark.unmarked();
-    long all = reachable + left.size();
-    Size mayHaveBeen = new Size(0, build.unjudged() ? all - 1 : 0, all);
-    List<LimitCalls.Question> questions =
-        terms.standing().stream().filter(question -> question.commit() <= build.base()).toList();
-    for (LimitCalls.Question question : questions) {
-      // Earlier releases did not note how many were reachable.
-      long before = question.reachable() == 0 ? all : question.reachable();
-      Size asked = new Size(question.commit(), question.mostObjects(), before);
-      if (questions.size() == 1 && !build.unjudged()) {
-        note(asked, takeBelow(question.commit(), question.tops()));
+    all = reachable + left.size();
+    List<Question> questions =
+        terms.questions().stream().filter(question -> question.commit() <= build.base()).toList();
+    List<Question> standing = questions.stream().filter(this::stands).toList();
+    takeBelowQuestions(questions);
+    long unknown = build.base();
+    while (terms.approves(unknown) || terms.question(unknown).isPresent()) {
+      unknown--;
+    }
+    takeTheRest(unknown);
+
+    List<Question> lacking = standing.stream().filter(this::mayHaveLostSome).toList();
+    if (!build.unjudged() && lacking.size() == 1 && lacks(lacking.getFirst()) == found(unknown)) {
+      reassign(unknown, lacking.getFirst().commit());
+      lacking = List.of();
+    }
+    for (Question question : questions) {
+      if (build.unjudged() || mayHaveTakenFromAnother(question, lacking)) {
+        reassign(question.commit(), unknown);
       }
-      mayHaveBeen =
-          new Size(
-              0,
-              Math.max(mayHaveBeen.objects(), asked.objects()),
-              Math.min(mayHaveBeen.reachable(), before));
+      note(sizeOf(question));
     }
-    long commit = build.base();
-    while (terms.approves(commit) || terms.question(commit).isPresent()) {
-      commit--;
-    }
-    note(new Size(commit, mayHaveBeen.objects(), mayHaveBeen.reachable()), takeTheRest(commit));
+    clearance = standing.isEmpty() ? clearance(unknown) : Optional.empty();
+    note(clearance.orElse(mayHaveBeen(unknown, standing)));
   }
 
   /** How many objects the root reached at the base, itself included. */
@@ -79,7 +94,7 @@ final class OldGarbage {
   /** In a fiber: marks and queues them. Only the first such verdict for a build counts. */
   void log(Cluster cluster, RandomGenerator random, AuditTuning tuning) {
     long attempt = random.nextLong(1, Long.MAX_VALUE);
-    for (Orphans group : groups) {
+    for (Orphans group : groups.values()) {
       for (IdSet rest = group.ids().copy(); !rest.isEmpty(); ) {
         var some =
             new Orphans(group.commit(), group.top(), Mark.takePiece(rest, Integer.MAX_VALUE));
@@ -96,9 +111,72 @@ final class OldGarbage {
             List.of(),
             new IdSet(),
             List.of()));
+    clearance.ifPresent(
+        size -> cluster.submit(new LedgerRecord.Recount(size.commit(), size.objects(), true)));
     for (IdSet rest = tops.copy(); !rest.isEmpty(); ) {
       cluster.submit(new CollectorRecord.Suspect(rest.take(tuning.suspectIds())));
     }
+  }
+
+  /** An orphan may refer to what a later commit detached, so the newest question goes first. */
+  private void takeBelowQuestions(List<Question> questions) {
+    questions.reversed().forEach(question -> takeBelow(question.commit(), question.tops()));
+  }
+
+  /** What it has taken would go with its approval, or without any if it does not stand. */
+  private boolean mayHaveTakenFromAnother(Question question, List<Question> lacking) {
+    boolean anotherLacks = lacking.stream().anyMatch(other -> other.commit() != question.commit());
+    return stands(question)
+        ? anotherLacks && lacks(question) != 0
+        : anotherLacks || lacks(question) < 0;
+  }
+
+  /** The ledger keeps a question's tops itself, whatever their marks are. */
+  private boolean mayHaveLostSome(Question question) {
+    return lacks(question) > 0 && question.objects() > question.tops().size();
+  }
+
+  /** The largest detach of which the objects of no known commit may be the rest. */
+  private Size mayHaveBeen(long commit, List<Question> standing) {
+    long objects = build.unjudged() ? all - 1 : 0;
+    long before = all;
+    for (Question question : standing) {
+      Size asked = sizeOf(question);
+      objects = Math.max(objects, asked.objects());
+      before = Math.min(before, asked.reachable());
+    }
+    return new Size(commit, objects, before);
+  }
+
+  /**
+   * If every commit has been compared with the limit, and no question stands, then only the sum of
+   * many can be past it. That sum counts as the largest of them.
+   */
+  private Optional<Size> clearance(long commit) {
+    return build.unjudged() || !terms.limit().isPassedBy(found(commit), all)
+        ? Optional.empty()
+        : terms.forgotten().largestWithin(terms.limit(), commit);
+  }
+
+  private Size sizeOf(Question question) {
+    return new Size(question.commit(), question.mostObjects(), question.reachable());
+  }
+
+  private boolean stands(Question question) {
+    return terms.standing(question.commit()).isPresent();
+  }
+
+  /** How many fewer orphans it has been given than the ledger counts. */
+  private long lacks(Question question) {
+    return question.objects() - found(question.commit());
+  }
+
+  private long found(long commit) {
+    return groups.get(commit).stream().mapToLong(group -> group.ids().size()).sum();
+  }
+
+  private void reassign(long from, long to) {
+    groups.removeAll(from).forEach(it -> groups.put(to, new Orphans(to, it.top(), it.ids())));
   }
 
   /**
@@ -106,35 +184,33 @@ final class OldGarbage {
    * the lowest id first, since ids rise with time and so parents tend to come before their
    * children.
    */
-  private long takeTheRest(long commit) {
-    long objects = takeBelow(commit, left.without(mark.referentsOf(left)));
+  private void takeTheRest(long commit) {
+    takeBelow(commit, left.without(mark.referentsOf(left)));
     for (long round = 0, count = 1; !left.isEmpty(); count *= ++round < MOST_GROUPS ? 1 : 2) {
-      objects += takeGroup(commit, left.take(Math.clamp(count, 1, Integer.MAX_VALUE)));
+      takeGroup(commit, left.take(Math.clamp(count, 1, Integer.MAX_VALUE)));
     }
-    return objects;
   }
 
-  /** Returns how many objects it has given to the commit. */
-  private long takeBelow(long commit, IdSet someTops) {
+  private void takeBelow(long commit, IdSet someTops) {
     IdSet rest = someTops.and(left);
     int count = Math.clamp(Math.ceilDiv(rest.size(), MOST_GROUPS), 1, Integer.MAX_VALUE);
-    long objects = 0;
     while (!rest.isEmpty()) {
       IdSet seeds = rest.take(count).and(left);
-      objects += seeds.isEmpty() ? 0 : takeGroup(commit, seeds);
+      if (!seeds.isEmpty()) {
+        takeGroup(commit, seeds);
+      }
     }
-    return objects;
   }
 
-  private long takeGroup(long commit, IdSet seeds) {
+  private void takeGroup(long commit, IdSet seeds) {
     IdSet ids = mark.listFrom(seeds);
     left.removeAll(ids);
     tops.addAll(seeds);
-    groups.add(new Orphans(commit, seeds.next(0), ids));
-    return ids.size();
+    groups.put(commit, new Orphans(commit, seeds.next(0), ids));
   }
 
-  private void note(Size least, long found) {
+  private void note(Size least) {
+    long found = found(least.commit());
     if (found > 0) {
       long objects = Math.max(found, least.objects());
       sizes.put(least.commit(), new Size(least.commit(), objects, least.reachable()));

@@ -1,5 +1,6 @@
 package winnow.model;
 
+import java.util.Optional;
 import winnow.model.log.JudgeRecord.Size;
 
 /**
@@ -34,6 +35,24 @@ public record ForgottenSizes(long through, Size largest, Size inDoubt, boolean r
   /** What a mark's size counts as, under the limit. */
   public Size atWorst(Size size) {
     return size.commit() <= through ? covering(size, inDoubt) : size;
+  }
+
+  /**
+   * A size that is within the present limit, and that covers every judged commit which is. It is
+   * empty if some orphans may not have been compared with that limit, as before the first verdict.
+   */
+  public Optional<Size> largestWithin(SweepLimit limit, long commit) {
+    long objects = largest.objects();
+    long reachable = largest.reachable();
+    if (limit.kind() == SweepLimit.Kind.SHARE) {
+      reachable = Math.max(reachable, limit.leastReachableFor(objects));
+    } else if (objects > limit.asObjects(reachable)) {
+      objects = limit.asObjects(reachable);
+      reachable = reachableFor(objects, largest);
+    }
+    return reviewed && objects > 0 && !limit.isPassedBy(objects, reachable)
+        ? Optional.of(new Size(commit, objects, reachable))
+        : Optional.empty();
   }
 
   private static Size covering(Size size, Size other) {

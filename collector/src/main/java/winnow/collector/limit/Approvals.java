@@ -40,7 +40,7 @@ public final class Approvals {
   }
 
   /** In a fiber: the terms as they are now. */
-  LimitCalls.Terms fetch() {
+  public LimitCalls.Terms fetch() {
     long nowMs = replica.loop().millis();
     LimitCalls.Terms known = terms;
     LimitCalls.Terms answer =

@@ -2,8 +2,11 @@ package winnow.collector.limit;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntFunction;
+import winnow.collector.index.Index;
 import winnow.collector.index.Marks;
+import winnow.collector.index.Row;
 import winnow.collector.index.trash.Detach;
 import winnow.collector.reading.IndexClient;
 import winnow.collector.reading.Viewpoint;
@@ -23,10 +26,15 @@ import winnow.runtime.Promise;
  * when it is judged. This adds the tops and what is left, and asks about the commits that were
  * judged before the limit was lowered. Orphans wait by their marks, whether or not it has done so
  * yet.
+ *
+ * <p>A question may be older than the index, which then knows less of it than the ledger does. So a
+ * top is withdrawn only if its own row shows that it has been reachable again.
  */
 public final class QuestionReview {
   private static final int DETACHES_A_READ = 256;
   private static final int READS_A_REQUEST = 16;
+  private static final int TOPS_A_READ = 1_024;
+  private static final int TOPS_A_REQUEST = 65_536;
 
   @RequestId(0x57b3e8e0695ab8e6L)
   record GetRemains(int partition, long position, long[] commits) implements Request<AllRemains> {}
@@ -47,6 +55,7 @@ public final class QuestionReview {
   record Past(List<JudgeRecord.Size> sizes, long next) {}
 
   private final Replica replica;
+  private final Index index;
   private final Marks marks;
   private final IndexClient copies;
   private final Approvals approvals;
@@ -56,9 +65,10 @@ public final class QuestionReview {
   private long searchedFor;
 
   public QuestionReview(
-      Replica replica, Marks marks, IndexClient copies, Approvals approvals, int pieceIds) {
+      Replica replica, Index index, IndexClient copies, Approvals approvals, int pieceIds) {
     this.replica = replica;
-    this.marks = marks;
+    this.index = index;
+    marks = index.marks();
     this.copies = copies;
     this.approvals = approvals;
     this.pieceIds = pieceIds;
@@ -133,8 +143,10 @@ public final class QuestionReview {
     for (IdSet gone = question.tops().without(tops); !gone.isEmpty(); ) {
       replica.cluster().submit(new LedgerRecord.WithdrawQuestion(commit, gone.take(pieceIds)));
     }
-    if (objects != question.objects() || (tops.isEmpty() && objects != question.mostObjects())) {
-      replica.cluster().submit(new LedgerRecord.Recount(commit, objects, tops.isEmpty()));
+    // The rest of a detach from before the build's base may be marked as any other old garbage.
+    boolean topsAreBack = tops.isEmpty() && commit > marks.base();
+    if (objects != question.objects() || (topsAreBack && objects != question.mostObjects())) {
+      replica.cluster().submit(new LedgerRecord.Recount(commit, objects, topsAreBack));
     }
   }
 
@@ -154,18 +166,55 @@ public final class QuestionReview {
     replica.awaitPosition(request.position());
     marks.requireBuiltBy(request.position());
     List<Remains> each = new ArrayList<>();
+    Optional<LimitCalls.Terms> terms =
+        request.commits()[0] <= marks.builtAt() ? Optional.of(approvals.fetch()) : Optional.empty();
     for (long commit : request.commits()) {
-      each.add(marks.trash().find(commit).map(this::remains).orElse(new Remains(0, new IdSet())));
+      IdSet asked = new IdSet();
+      terms
+          .flatMap(it -> it.question(commit))
+          .filter(_ -> commit <= marks.builtAt())
+          .map(it -> it.tops().byPartition(replica.partitions()).get(replica.partition()))
+          .ifPresent(asked::addAll);
+      each.add(remains(commit, unreclaimed(asked)));
     }
     return new AllRemains(each);
   }
 
-  private Remains remains(Detach detach) {
+  /** In a fiber. {@code asked} are the tops that the ledger may have from an earlier index. */
+  private Remains remains(long commit, IdSet asked) {
+    Optional<Detach> detach = marks.trash().find(commit);
+    IdSet tops = unreclaimed(detach.map(Detach::tops).orElseGet(IdSet::new));
     long objects = 0;
-    for (Detach.Group group : detach.groups()) {
+    for (Detach.Group group : detach.map(Detach::groups).orElse(List.of())) {
       objects += group.ids().size() - replica.reclaimed().among(group.ids()).size();
+      tops.addAll(asked.and(group.ids()));
     }
-    return new Remains(objects, detach.tops().without(replica.reclaimed().among(detach.tops())));
+    IdSet elsewhere = markedBy(Math.max(commit, marks.base()), asked.without(tops));
+    tops.addAll(elsewhere);
+    return new Remains(objects + elsewhere.size(), tops);
+  }
+
+  /**
+   * In a fiber: those of the ids that have been detached since this TID or longer, and those that
+   * it leaves for the next review.
+   */
+  private IdSet markedBy(long tid, IdSet ids) {
+    IdSet marked = ids.copy();
+    for (IdSet unread = marked.take(TOPS_A_REQUEST); !unread.isEmpty(); replica.loop().giveWay()) {
+      long[] some = unread.take(TOPS_A_READ).toArray();
+      index.ahead().rows(some);
+      for (long id : some) {
+        Row row = index.row(id);
+        if (row != null && marks.of(row).isSetBy(tid)) {
+          marked.add(id);
+        }
+      }
+    }
+    return marked;
+  }
+
+  private IdSet unreclaimed(IdSet ids) {
+    return ids.without(replica.reclaimed().among(ids));
   }
 
   private Past past(FindPast request) {

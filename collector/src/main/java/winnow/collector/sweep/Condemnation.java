@@ -29,8 +29,8 @@ final class Condemnation {
   }
 
   /**
-   * In a fiber. Returns the TID of the Close, or nothing if another sweep holds some of the members
-   * or the ledger has no room for them. Unless the set is closed, it is ended.
+   * In a fiber. Returns the TID of the Close, or nothing if another sweep or a question holds some
+   * of the members or the ledger has no room for them. Unless the set is closed, it is ended.
    */
   static OptionalLong run(SearchContext context, IdSet members, SweepRecord.Handover handover) {
     Condemnation condemnation = new Condemnation(context);
@@ -100,7 +100,7 @@ final class Condemnation {
       }
       switch (refusal.get()) {
         case YOUNGER_HOLDS -> context.replica().loop().sleep(HELD_PAUSE_MS);
-        case OLDER_HOLDS, NO_ROOM -> {
+        case OLDER_HOLDS, NO_ROOM, AWAITS_APPROVAL -> {
           return false;
         }
         default -> throw steps.refused(refusal.get());

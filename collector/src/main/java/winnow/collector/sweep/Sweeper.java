@@ -83,7 +83,7 @@ public final class Sweeper {
     approvals = new Approvals(replica);
     contexts = new SearchContexts(replica, index, copies, approvals);
     QuestionReview review =
-        new QuestionReview(replica, marks, copies, approvals, limits.condemnIds());
+        new QuestionReview(replica, index, copies, approvals, limits.condemnIds());
     if (replica.partition() == Judge.partition(replica.partitions())) {
       review.start();
     }
@@ -105,6 +105,10 @@ public final class Sweeper {
     replica.loop().repeat(gatherMs, this::prepareEarly);
 
     replica.loop().repeat(GATHERINGS_A_CURSOR * gatherMs, this::saveCursor);
+  }
+
+  public Approvals approvals() {
+    return approvals;
   }
 
   /** Takes the sets of commits that overtake the judge. */

@@ -79,7 +79,14 @@ final class Submissions {
     if (state.rebuild().attempt() != request.marker()) {
       throw new Unavailable("the build at TID " + request.marker() + " is not under way");
     }
-    return state.rebuild().build();
+    BuildCalls.Build build = state.rebuild().build();
+    // If an upgrade's build has failed after its first verdict, nobody has counted what fell due
+    // since.
+    boolean uncounted =
+        !state.index().isJudged() && state.sweepTerms().forgotten().largest().objects() > 0;
+    return uncounted
+        ? new BuildCalls.Build(build.marker(), build.base(), build.lastCommit(), true)
+        : build;
   }
 
   /** A rebuild may end just after the marker, or begin just before it, in the same batch. */

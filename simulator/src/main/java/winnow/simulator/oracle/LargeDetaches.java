@@ -88,11 +88,12 @@ final class LargeDetaches {
   /** Comes before the members leave the graph. */
   void checkExecute(Set<Long> members) {
     // Whether an object waits depends on nothing else, and finding it out reads every orphan.
-    record Origin(boolean isJudged, long commit) {}
+    record Origin(boolean isJudged, long commit, long orphanedAt) {}
     Map<Origin, Boolean> waiting = new HashMap<>();
     for (long id : members) {
       if (graph.find(id) != null
-          && (waiting.computeIfAbsent(new Origin(isJudged(id), commitOf(id)), _ -> waits(id))
+          && (waiting.computeIfAbsent(
+                  new Origin(isJudged(id), commitOf(id), graph.get(id).orphanedAt), _ -> waits(id))
               || waitedBeforeRebuild.containsKey(id))) {
         throw new Violation(
             PAST_THE_LIMIT,
@@ -100,6 +101,13 @@ final class LargeDetaches {
                 .formatted(id, graph.get(id).orphanedAt, limit));
       }
     }
+  }
+
+  /** Each commit counts by itself, also if a rebuild has given many of them one mark. */
+  private boolean isRestWithinLimit(long commit) {
+    Size size = sizes.get(commit);
+    long left = graph.orphans().stream().filter(life -> life.orphanedAt == commit).count();
+    return size != null && (approved.contains(commit) || !limit.isPassedBy(left, size.reachable()));
   }
 
   private boolean isJudged(long id) {
@@ -119,6 +127,9 @@ final class LargeDetaches {
       return false;
     }
     boolean isOld = commit <= base;
+    if (isOld && isRestWithinLimit(graph.get(id).orphanedAt)) {
+      return false;
+    }
     boolean topsAreBack =
         isOld
             || topsAway.getOrDefault(commit, Set.of()).stream()

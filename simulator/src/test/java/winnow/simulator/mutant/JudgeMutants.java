@@ -236,7 +236,7 @@ final class JudgeMutants {
           new Told(
               new Mutant(
                   "all_tops_back",
-                  swap(REVIEW, "commit, objects, tops.isEmpty())", "commit, objects, true)")),
+                  swap(REVIEW, "commit, objects, topsAreBack)", "commit, objects, true)")),
               QUESTIONS,
               "aRefusalMayRelinkOneTopAfterAnother",
               "PAST_THE_LIMIT"),

@@ -208,8 +208,8 @@ final class Mutants {
               swap(CONDEMNATION, "waits <= QUICK_WAITS", "waits >= 0"),
               swap(
                   CONDEMNATION,
-                  "case OLDER_HOLDS, NO_ROOM -> { return false; }",
-                  "case OLDER_HOLDS, NO_ROOM -> context.replica().loop().sleep(HELD_PAUSE_MS);")),
+                  "case OLDER_HOLDS, NO_ROOM, AWAITS_APPROVAL -> { return false; }",
+                  "case OLDER_HOLDS, NO_ROOM, AWAITS_APPROVAL -> context.replica().loop().sleep(HELD_PAUSE_MS);")),
           new Mutant(
               "queue_lag",
               swap(

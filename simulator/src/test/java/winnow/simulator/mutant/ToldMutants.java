@@ -213,7 +213,10 @@ final class ToldMutants {
               "theRestOfADetachThatWasNeverJudgedWaitsThoughItIsWithinTheLimit",
               "PAST_THE_LIMIT"),
           new Told(
-              new Mutant("one_question", swap("audit/OldGarbage", "questions.size() == 1", "true")),
+              new Mutant(
+                  "one_question",
+                  swap("audit/OldGarbage", "questions.reversed()", "questions"),
+                  swap("audit/OldGarbage", "|| mayHaveTakenFromAnother(question, lacking)", "")),
               REPLAY,
               "itDoesNotTakeInTheOrphansOfAnother",
               "PAST_THE_LIMIT"),
