@@ -14,7 +14,7 @@ Reading the code showed more of the kind:
 - The real pass gave way only every 64 commits, however long their climbs were.
 
 **Fix.** Searches that run side by side pay `SearchMemory` before each look, row and page. A rehearsal that cannot pay ends, since the real pass needs none. The overtaker searches such commits again, eight
-at a time, and ends its round early once it holds too many rows. Agendas hold sets, and the real pass also gives way by its looks. No format changed, so a cluster in that crash loop needs only the new program.
+at a time, and ends its round early once those have cost enough. Agendas hold sets, and the real pass also gives way by its looks. No format changed, so a cluster in that crash loop needs only the new program.
 
 | option | verdict |
 | --- | --- |
@@ -22,6 +22,9 @@ at a time, and ends its round early once it holds too many rows. Agendas hold se
 | Give memory back when a search ends, and let the others wait | Not built. It bounds memory and not time: once the ring's rows are there, 3,000 climbs run without waiting, and hold the loop |
 | One pool, first come first served | Not built. The ring's climbs would starve the small commits beside them, so half of the pool is divided evenly |
 | Leave to the judge what the overtaker could not pay for | Not built. A small orphan would then wait for every jump |
+
+**A wrong first try.** The overtaker at first searched all of its dear commits in one round. The collectors lived, but the orphan was still there after 117 s. We read in the code that a round's reads fail once the judge
+passes the commit where it began, and the judge passed about one a second. With short rounds that keep what they have found, the tester's orphan went 4 s after its window, in one run.
 
 **Test.** `RingPointerTest`, on real processes with the least memory. Its collector dies without the fix. The simulator cannot see this, since its nodes share one heap.
 

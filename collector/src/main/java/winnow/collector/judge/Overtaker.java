@@ -10,8 +10,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import winnow.collector.search.SearchContext;
@@ -20,6 +18,7 @@ import winnow.model.Ids;
 import winnow.model.Rank;
 import winnow.model.log.JudgeRecord;
 import winnow.runtime.Promise;
+import winnow.runtime.Unavailable;
 
 /**
  * Finds the orphans of small due commits that the judge has not reached, so that they need not wait
@@ -62,42 +61,54 @@ final class Overtaker {
   Found find() {
     Agenda agenda = rows.listEvents(true);
     List<Long> commits = List.copyOf(agenda.commitsThrough(agenda.through()).keySet());
-    int mostRows = context.limits().quickRows();
-    List<Long> dear = search(commits, agenda, new SearchMemory(mostRows, commits.size())::share);
-    for (List<Long> few : Lists.partition(dear, DEAR_AT_ONCE)) {
-      search(few, agenda, SearchMemory::unshared);
-      if (rows.weight() > 3L * mostRows) {
-        agenda.endAt(few.getLast());
-        break;
-      }
-    }
+    SearchMemory memory = new SearchMemory(context.limits().quickRows(), commits.size());
+    searchAgain(search(commits, agenda, memory::share), agenda);
     leaveOutWhatOthersReferTo(found);
     return new Found(
         found, tids.getMin(), tids.getMax(), Math.max(agenda.through(), agenda.large()));
   }
 
+  /**
+   * Ends the agenda before the first commit that it leaves out. A round must be short, and keep
+   * what it has found, since its reads fail once the judge passes the commit where it began.
+   */
+  private void searchAgain(List<Long> dear, Agenda agenda) {
+    SearchMemory.Share memory = SearchMemory.unshared();
+    for (List<Long> few : Lists.partition(dear, DEAR_AT_ONCE)) {
+      try {
+        search(few, agenda, () -> memory);
+      } catch (Unavailable e) {
+        agenda.endAt(few.getFirst() - 1);
+        return;
+      }
+      if (memory.used() > 2L * context.limits().quickRows()) {
+        agenda.endAt(few.getLast());
+        return;
+      }
+    }
+  }
+
   /** Searches the commits side by side, and returns those that ran out of memory. */
   private List<Long> search(
       List<Long> commits, Agenda agenda, Supplier<SearchMemory.Share> shares) {
-    Set<Long> unfinished = new TreeSet<>();
-    List<Promise<Boolean>> searches = new ArrayList<>();
+    List<SearchMemory.Share> paying = new ArrayList<>();
+    List<Promise<LongSet>> searches = new ArrayList<>();
     for (long tid : commits) {
       SearchMemory.Share memory = shares.get();
-      Supplier<Boolean> search =
-          () -> {
-            LongSet orphans = orphansOf(tid, agenda, memory);
-            if (memory.isSpent()) {
-              unfinished.add(tid);
-            } else if (!orphans.isEmpty()) {
-              orphans.forEach((long id) -> found.add(id));
-              tids.accept(tid);
-            }
-            return true;
-          };
-      searches.add(context.replica().loop().fork(search));
+      paying.add(memory);
+      searches.add(context.replica().loop().fork(() -> orphansOf(tid, agenda, memory)));
     }
-    Promise.awaitAll(searches);
-    return List.copyOf(unfinished);
+    List<LongSet> orphans = Promise.awaitAll(searches);
+    List<Long> unfinished = new ArrayList<>();
+    for (int i = 0; i < commits.size(); i++) {
+      if (paying.get(i).isSpent()) {
+        unfinished.add(commits.get(i));
+      } else if (!orphans.get(i).isEmpty()) {
+        orphans.get(i).forEach((long id) -> found.add(id));
+        tids.accept(commits.get(i));
+      }
+    }
+    return unfinished;
   }
 
   /** Those of the commit's orphans that nothing has used since, and whose referrers are known. */
