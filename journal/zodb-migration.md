@@ -14,6 +14,8 @@ The options below were weighed by reading; only the chosen ones were built.
 | Old revisions | One pass notes each object's newest, and a second copies those | Copying all would keep them for a window: 1,043,971 revisions against 96,987 objects in the site below |
 | Dangling references | The empty object stays, and reads as `POSKeyError` | A lost body reads as `UNAVAILABLE`, and marks the cluster at risk |
 
+Testers then showed that the end needs [an independent check](bugs/migration-checked-itself.md), and that the anchors must [outlast it](bugs/migration-lost-what-a-mount-used.md). The run below is from before those changes.
+
 ## Wrong guesses and traps
 
 - Raising the counter of ids was expected to be enough. The first run was refused at oid 1.

@@ -77,3 +77,18 @@ Small transactions are bound by the servers' CPU. A contended object is bound by
 
 The third step tells nothing if a version had already been replaced at the first. Without it, a conflict's reply took 1.3 to 1.5 times as long as a plain commit, against 2.4 to 2.6.
 That trial passed 200 seeds and the stories of prepare. It is not in, because the whole hunt for mutants was not run on it. It saves one round of three, so it would not reach ZEO, which merges in its server and waits for one fsync.
+
+## ZODB's tests that are skipped
+
+All 13 were read, and run once with their skips removed. Eleven failed, and each of those asks for something that the storage does differently on purpose.
+
+| tests | why | what tests the same ground |
+| --- | --- | --- |
+| `testPackAllRevisions`, `testPackUndoLog`, `testTransactionalUndoAfterPack` | They expect `pack` to remove revisions at once. Only the window's end does | `test_the_past_ends_with_the_window_but_an_old_version_in_use_does_not` |
+| `testPackJustOldRevisions`, `testPackOnlyOneObject` | The same, and they first commit a reference to an object that is not yet stored | The same |
+| `testSimpleTransactionalUndo`, `testCreationUndoneGetTid`, `testUndoCreationBranch1` | They expect an undone creation to vanish at once | `test_an_undone_creation_is_reclaimed_unless_it_was_linked_since` |
+| `testPackWithMultiDatabaseReferences` | It stores a reference into another database | |
+| `testLoadBeforeConsecutiveTids` | It chooses its own TIDs | ZODB's other tests of `loadBefore` |
+| `testLen` | It wants 0 for a new database, where Winnow has a root, and counts unreachable objects | |
+| `testTransactionalUndoIterator` | It passed, but does nothing without an `iterator` | |
+| `test_race_external_invalidate_vs_disconnect` | It passed. ZODB too leaves it out as long, and `$ZODB_LONG` runs it | ZODB's other race tests |

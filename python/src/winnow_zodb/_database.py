@@ -41,7 +41,9 @@ class Database:
         self.founded = status.founded
         self.empty_at = 0 if start.objects[0].data else start.tid
         """A TID at which ZODB had not yet made its root, if one is known."""
-        keeper = keeper_of(client, start.objects[0])
+        root = start.objects[0]
+        has_more_refs = root.refs and len(root.refs) > len(references(root.data))
+        keeper = keeper_of(client, root) if has_more_refs else None
         self._keeper = [keeper.id] if keeper else []
         self.cache = Cache(client, start, cache_size)
         self.votes = PerProcess(lambda: Votes(lease))

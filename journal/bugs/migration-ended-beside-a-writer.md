@@ -1,0 +1,15 @@
+# `--finish` ended the migration while a worker went on committing
+
+**How we knew.** An independent tester (a model) left one ZEO client storing an order every four seconds. The command copied some of those orders, and then ended the migration. The later ones were lost.
+
+**Cause.** It compared the last transaction only with the last round's, which was milliseconds old.
+
+**Fix.** The last transaction must be the same at the command's start, before the final check and after it. The ZEO server must also count no other client of the storage, which catches an idle worker.
+
+**Not chosen.** Waiting for a quiet period only moves the limit to slower workers. Locking the old database for good would be a write, and would end the way back.
+
+**Cost.** Read-only clients of ZEO must stop too, since the server's count does not tell them apart.
+
+**Still open.** RelStorage has no list of its clients, so an idle one can write after the end. So can a job that starts later, with any storage. Another `--finish` then reports the commits, but cannot copy them.
+
+**Tests.** `test_only_a_primary_that_is_left_alone_ends_it`. `test_an_idle_client_of_relstorage_stops_it` is expected to fail.
