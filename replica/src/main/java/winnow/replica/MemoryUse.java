@@ -10,5 +10,8 @@ public enum MemoryUse {
   /** Answers to gateways, exports, backups and new copies. */
   ANSWERS,
   /** Bodies that another copy's repair has asked for. */
-  REPAIRS
+  REPAIRS,
+
+  /** Shares of the log with a large {@link Expansion}, until their changes are saved. */
+  APPLYING
 }

@@ -16,6 +16,11 @@ import winnow.model.message.Waits;
 public interface PartitionState<S> {
   void apply(long tid, S share);
 
+  /** What the share will take if it is applied next. The replica waits until there is room. */
+  default Expansion expansionOf(S share) {
+    return Expansion.NONE;
+  }
+
   /**
    * Called if the table is cold, with the shares that are about to be applied, and ids that {@link
    * #reclaim} may soon be given.

@@ -43,6 +43,11 @@ public interface Disk {
     return 0;
   }
 
+  /** With less free space than this, the node has to spend its ballast to start. */
+  default long startBytes() {
+    return 0;
+  }
+
   /** The space that is kept for the records and work that free space. */
   default long reserveBytes() {
     return Math.min(totalBytes() / 20, 4L << 30);

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Supplier;
 import winnow.model.message.Api;
 import winnow.model.message.StoreCalls;
 import winnow.model.message.StoreCalls.Effect;
@@ -25,28 +26,32 @@ record EditTrials(Replica replica, Contents contents, Bodies bodies) {
 
   private Job<StoreCalls.Tried> lookUp(StoreCalls.TryEdits request) {
     long position = replica.position();
-    List<Effect> effects = new ArrayList<>();
+    List<Supplier<Effect>> trials = new ArrayList<>();
     List<Header> present = new ArrayList<>();
     long bytes = 0;
     long refs = 0;
+    long widestLoaded = 0;
     for (Api.Edit edit : request.edits()) {
       boolean reclaimed = replica.reclaimed().contains(edit.id());
       Header header = reclaimed ? null : contents.headers().get(edit.id());
       if (header == null) {
-        effects.add(Effect.missing(reclaimed ? State.RECLAIMED : State.ABSENT));
+        trials.add(() -> Effect.missing(reclaimed ? State.RECLAIMED : State.ABSENT));
         continue;
       }
       present.add(header);
-      effects.add(contents.edits().effectOf(edit, header));
+      trials.add(() -> contents.edits().effectOf(edit, header));
       bytes += header.body().size();
-      refs += effects.getLast().widthBefore();
+      int width = contents.edits().widthOf(header);
+      refs += width;
+      widestLoaded = Math.max(widestLoaded, contents.edits().hasInMemory(header) ? 0 : width);
       if (bytes > request.maxBytes() || refs > Api.MAX_REPLACED_REFS) {
         return Job.of(new StoreCalls.Tried(position, List.of()));
       }
     }
     return new Job<>(
-        bytes,
+        bytes + Long.BYTES * widestLoaded,
         () -> {
+          List<Effect> effects = new ArrayList<>(trials.stream().map(Supplier::get).toList());
           Iterator<byte[]> read = Arrays.asList(bodies.read(present)).iterator();
           effects.replaceAll(it -> it.state() == State.PRESENT ? it.withBody(read.next()) : it);
           return new StoreCalls.Tried(position, effects);

@@ -1,6 +1,7 @@
 package winnow.store;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import winnow.gate.OpenSet;
 import winnow.model.IdSet;
@@ -9,6 +10,7 @@ import winnow.model.log.Write;
 import winnow.model.message.StoreCalls;
 import winnow.model.message.UndoCalls;
 import winnow.model.message.Upkeep;
+import winnow.replica.Expansion;
 import winnow.replica.PartitionState;
 import winnow.replica.Replica;
 import winnow.replica.RescueCalls;
@@ -26,6 +28,8 @@ import winnow.store.freeing.Evacuation;
 import winnow.store.freeing.FreeingPlanner;
 import winnow.store.freeing.Purge;
 import winnow.store.objects.EditableLists;
+import winnow.store.objects.Header;
+import winnow.store.objects.HeaderPage;
 import winnow.store.objects.OldVersions;
 import winnow.store.repair.Bodies;
 import winnow.store.repair.Damage;
@@ -155,6 +159,19 @@ final class Store implements PartitionState<StoreKind.Writes> {
       contents.write(tid, write);
       purge.dropHeadersBeside(write.id());
     }
+  }
+
+  @Override
+  public Expansion expansionOf(StoreKind.Writes share) {
+    long pages = HeaderPage.mostBytesRewrittenBy(share.writes());
+    Expansion sum = new Expansion(pages, pages);
+    for (Write write : share.writes()) {
+      if (write.isEdit() && !contents.lacksListOf(write.id())) {
+        Header newest = Objects.requireNonNull(contents.headers().get(write.id()));
+        sum = sum.plus(contents.edits().expansionOf(newest));
+      }
+    }
+    return sum;
   }
 
   @Override

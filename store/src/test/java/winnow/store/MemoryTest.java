@@ -117,7 +117,7 @@ class MemoryTest {
     assertThat(getObjects(0, false).next()).isEqualTo(2);
     assertThat(getObjects(2, true).versions()).isEmpty();
     assertThat(getObjects(2, false).versions()).hasSize(1);
-    assertThat(MemoryUse.values())
+    assertThat(List.of(MemoryUse.BACKGROUND, MemoryUse.ANSWERS, MemoryUse.REPAIRS))
         .allSatisfy(
             use ->
                 assertThat(stores.replica().mostMemory.get(use))

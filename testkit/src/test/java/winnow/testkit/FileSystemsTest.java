@@ -74,6 +74,26 @@ class FileSystemsTest {
   }
 
   @Test
+  void aClusterWhoseWholeFolderHasNoByteLeftStarts() throws IOException {
+    try (Volume volume = new Volume(scratch)) {
+      var options =
+          new LocalCluster.Options().port(0).ledgers(1).stores(1).collectors(1).gateways(1);
+      LocalCluster cluster = LocalCluster.up(volume.folder().resolve("db"), options.partitions(2));
+      try (var client = WinnowClient.connect(cluster.file().gateways(), cluster.file().token())) {
+        client.update(tx -> tx.link(0, tx.create(List.of(), ByteString.EMPTY)));
+        cluster.down();
+        volume.exhaust();
+
+        cluster.up();
+
+        assertThat(client.read(0).getRefsList()).hasSize(1);
+      } finally {
+        cluster.down();
+      }
+    }
+  }
+
+  @Test
   void aTableWithALargeWriteAheadLogOpensOnADiskWithNoByteLeft() throws IOException {
     try (Volume volume = new Volume(scratch)) {
       byte[] row = leaveALargeLogAndItsBallast(volume);

@@ -105,7 +105,7 @@ public final class Machine {
     this.lanes = lanes;
   }
 
-  /** What programs are told, and size their buffers by. Nothing enforces it. */
+  /** What programs are told, and size their buffers by. */
   public void setHeapBytes(long heapBytes) {
     this.heapBytes = heapBytes;
   }
@@ -133,7 +133,7 @@ public final class Machine {
     return preempts;
   }
 
-  long heapBytes() {
+  public long heapBytes() {
     return heapBytes;
   }
 

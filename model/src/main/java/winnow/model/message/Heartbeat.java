@@ -61,8 +61,11 @@ public record Heartbeat(
   /** The counter that tells which secret the node started with. */
   public static final String SECRET_FINGERPRINT = "secret_fingerprint";
 
-  /** The counter of the copies that a store has not begun, because they would fill its disk. */
+  /** The counter of the copies that a store holds back, because they would fill its disk. */
   public static final String COPIES_WITHOUT_ROOM = "replicas_without_room";
+
+  /** The counter of the memory that the unsaved changes of the node's copies take. */
+  public static final String UNSAVED_BYTES = "replica_unsaved_bytes";
 
   /** From a node that has seen nothing of the log. */
   public Heartbeat(

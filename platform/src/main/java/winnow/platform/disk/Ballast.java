@@ -16,7 +16,7 @@ import winnow.runtime.Disk;
  */
 public final class Ballast {
   /** A ledger member may copy its open log file twice, which has up to 4 MiB. */
-  private static final long START_BYTES = 10 << 20;
+  static final long START_BYTES = 10 << 20;
 
   private static final int STARTS = 3;
 
@@ -27,10 +27,12 @@ public final class Ballast {
 
   /** Gives up what the disk lacks for a start that opens write-ahead logs of this size. */
   public static synchronized void makeRoom(Path node, long logBytes) throws IOException {
-    long free = Files.getFileStore(FolderDisk.dataFolder(node)).getUsableSpace();
-    long lacking = START_BYTES + logBytes - free;
     long size = Folders.allocatedBytes(file(node));
-    if (lacking > 0 && size > 0) {
+    if (size == 0) {
+      return;
+    }
+    long lacking = START_BYTES + logBytes - Files.getFileStore(file(node)).getUsableSpace();
+    if (lacking > 0) {
       Files.delete(file(node));
       // Some file systems count the space as free only once the removal is durable.
       Folders.sync(FolderDisk.dataFolder(node));

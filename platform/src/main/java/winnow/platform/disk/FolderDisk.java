@@ -206,6 +206,11 @@ public final class FolderDisk implements Disk, AutoCloseable {
   }
 
   @Override
+  public long startBytes() {
+    return Ballast.START_BYTES;
+  }
+
+  @Override
   public long unflushedBytes() {
     return openingBytes.get() + tables.stream().mapToLong(RocksTable::logBytes).sum();
   }

@@ -41,6 +41,11 @@ public final class RowRoom {
     return (disk.freeBytes() - disk.unflushedBytes() - keptBytes) / 2;
   }
 
+  /** For the whole node: for commits that must be applied before anything can be read. */
+  public static long forNeededReplay(Disk disk) {
+    return disk.freeBytes() - lastBytes(disk) / 2;
+  }
+
   /** What neither background work nor an index takes, so that the node can go on and can start. */
   static long lastBytes(Disk disk) {
     return Math.min(disk.reserveBytes() / 16, ENOUGH_TO_GO_ON_BYTES);

@@ -1,7 +1,6 @@
 package winnow.replica.partition;
 
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -14,6 +13,7 @@ import winnow.model.log.Notice;
 import winnow.model.log.SweepRecord;
 import winnow.model.message.Upkeep;
 import winnow.model.message.Waits;
+import winnow.replica.Expansion;
 import winnow.replica.PartitionState;
 import winnow.replica.Reclaimed;
 import winnow.replica.ReplicaTuning;
@@ -36,6 +36,18 @@ final class Applier<S> implements BatchSplitter.Receiver<S> {
     void saveIfFull();
   }
 
+  /** The bounds of one uninterrupted run of records. */
+  interface Step {
+    /** Whether the step has room for one more share, of this encoded size. */
+    boolean admits(int bytes, Expansion expansion);
+
+    /** Counts a record that is about to be applied. */
+    void charge(int bytes);
+
+    /** Whether the copy's unsaved changes pass their limit. */
+    boolean isOverfull();
+  }
+
   private final Rows rows;
   private final Parts parts;
   private final OpenSets sweeps;
@@ -50,7 +62,8 @@ final class Applier<S> implements BatchSplitter.Receiver<S> {
   private Notice.Tick time;
   private boolean paused;
   private boolean outdated;
-  private BooleanSupplier isOverfull = () -> false;
+  private @Nullable Step step;
+  private int recordBytes;
   private boolean resting;
   private boolean beforeLargeShare;
 
@@ -112,9 +125,12 @@ final class Applier<S> implements BatchSplitter.Receiver<S> {
     return outdated;
   }
 
-  /** Begins to take records. It stops after a tick that folds more than memory has room for. */
-  void resume(BooleanSupplier overfull) {
-    isOverfull = overfull;
+  /**
+   * Begins to take records. It stops before a share that the step does not admit, and after a tick
+   * that folds more than memory has room for.
+   */
+  void resume(Step next) {
+    step = next;
     resting = false;
     beforeLargeShare = false;
   }
@@ -155,19 +171,31 @@ final class Applier<S> implements BatchSplitter.Receiver<S> {
   }
 
   @Override
+  public void expect(int bytes) {
+    recordBytes = bytes;
+  }
+
+  @Override
   public void share(long tid, S share) {
     if (outdated || resting) {
       return;
     }
-    if (!parts.isLarge(state().divisibleBytes(share))) {
-      position = tid;
-      state().apply(tid, share);
-    } else if (parts.tryBegin()) {
-      position = tid;
-      state().applyInParts(tid, share, parts::saveIfFull);
-    } else {
+    if (!step().admits(recordBytes, state().expansionOf(share))) {
+      resting = true;
+      return;
+    }
+    boolean large = parts.isLarge(state().divisibleBytes(share));
+    if (large && !parts.tryBegin()) {
       resting = true;
       beforeLargeShare = true;
+      return;
+    }
+    position = tid;
+    step().charge(recordBytes);
+    if (large) {
+      state().applyInParts(tid, share, parts::saveIfFull);
+    } else {
+      state().apply(tid, share);
     }
   }
 
@@ -177,6 +205,7 @@ final class Applier<S> implements BatchSplitter.Receiver<S> {
       return;
     }
     position = tid;
+    step().charge(recordBytes);
     OpenSet set = sweeps.apply(tid, record).orElse(null);
     if (set == null) {
       return;
@@ -218,7 +247,7 @@ final class Applier<S> implements BatchSplitter.Receiver<S> {
     sweeps.apply(notice).forEach(state()::ended);
     if (notice instanceof Notice.Tick tick) {
       folder.tick(tick);
-      resting = !reclaimed.unfolded().isEmpty() && isOverfull.getAsBoolean();
+      resting = !reclaimed.unfolded().isEmpty() && step().isOverfull();
     }
     state().notice(tid, notice);
     if (notice instanceof Notice.Marker || notice instanceof Notice.Rebuild) {
@@ -247,6 +276,10 @@ final class Applier<S> implements BatchSplitter.Receiver<S> {
     if (state != null) {
       state.close();
     }
+  }
+
+  private Step step() {
+    return Objects.requireNonNull(step);
   }
 
   private PartitionState<S> state() {

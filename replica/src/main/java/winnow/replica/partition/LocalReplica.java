@@ -9,7 +9,9 @@ import java.util.function.Supplier;
 import winnow.model.Position;
 import winnow.model.Role;
 import winnow.model.log.Notice;
+import winnow.model.message.Heartbeat;
 import winnow.replica.Cluster;
+import winnow.replica.Expansion;
 import winnow.replica.MemoryUse;
 import winnow.replica.PartitionState;
 import winnow.replica.Reclaimed;
@@ -30,6 +32,7 @@ import winnow.replica.stream.StreamCalls;
 import winnow.runtime.Counters;
 import winnow.runtime.Damaged;
 import winnow.runtime.Disk;
+import winnow.runtime.Gauge;
 import winnow.runtime.KeyValueReader;
 import winnow.runtime.KeyValues;
 import winnow.runtime.Loop;
@@ -48,6 +51,9 @@ public final class LocalReplica<S> implements Replica, Saver.Source, Applier.Par
 
   /** A share's changes take five to ten times its size, and more if they are far apart. */
   private static final int LARGE_SHARES_A_LIMIT = 32;
+
+  /** A share that expands by no more than this needs no turn in the node's memory. */
+  private static final long SMALL_EXPANSION_BYTES = 1 << 20;
 
   /** Why a copy was stopped. */
   public enum Stop {
@@ -71,6 +77,8 @@ public final class LocalReplica<S> implements Replica, Saver.Source, Applier.Par
   private final PositionWaiters waiters;
   private final CopySource copies;
   private final UnsavedRoom room;
+  private final ReplayRoom replayRoom;
+  private final Gauge unsaved;
   private final CopyProgress progress;
   private final Optional<BackfillingGeneration> unfinished;
   private final Promise<Stop> stopped = new Promise<>();
@@ -105,6 +113,8 @@ public final class LocalReplica<S> implements Replica, Saver.Source, Applier.Par
             scope, lane.host().tuning(ReplicaTuning.STANDARD).following().positionWaitMs());
     this.copies = new CopySource(this, saver, lane.kind());
     this.room = new UnsavedRoom(lane, scope, saver, stopped);
+    this.replayRoom = new ReplayRoom(lane, this, held.siblings());
+    this.unsaved = new Gauge(lane.host().counters(), Heartbeat.UNSAVED_BYTES);
     this.progress = new CopyProgress(lane, this, applier, saver);
   }
 
@@ -133,6 +143,7 @@ public final class LocalReplica<S> implements Replica, Saver.Source, Applier.Par
         });
     Stop reason = stopped.await();
     scope.awaitQuiet();
+    unsaved.show(0);
     guard.close();
     applier.close();
     lane.loop().awaitOffloaded(table::close);
@@ -192,21 +203,52 @@ public final class LocalReplica<S> implements Replica, Saver.Source, Applier.Par
 
   /** In a fiber of the lane: applies an answer to a pull that named this copy's position. */
   void apply(StreamCalls.Records records, boolean stillBehind) {
+    Expansion wanted = Expansion.NONE;
     do {
-      applySome(records, stillBehind);
+      wanted = takeStep(records, stillBehind, wanted);
+      if (applier.isResting()) {
+        lane.loop().giveWay();
+      }
     } while (applier.isResting() && !isStopped());
   }
 
-  private void applySome(StreamCalls.Records records, boolean stillBehind) {
+  /** Waits for what the next share takes, applies what fits, and returns what the rest wants. */
+  private Expansion takeStep(StreamCalls.Records records, boolean stillBehind, Expansion wanted) {
     room.awaitForLog();
     if (applier.isBeforeLargeShare()) {
       room.awaitIdleSaver();
     }
+    // An index claims its space at each save.
+    long pulledBytes = lane.role() == Role.STORE ? records.bytesFor(partition()) : 0;
+    long diskBytes =
+        pulledBytes > 0
+            ? replayRoom.await(wanted.diskBytes(), pulledBytes, stillBehind)
+            : Long.MAX_VALUE;
+    if (wanted.memoryBytes() <= SMALL_EXPANSION_BYTES) {
+      return applyWithin(new Expansion(SMALL_EXPANSION_BYTES, diskBytes), records, stillBehind);
+    }
+    // With a little more, the edits of a growing list fit in one step.
+    long memoryBytes = wanted.memoryBytes() + SMALL_EXPANSION_BYTES;
+    return lane.memory()
+        .inTurn(
+            lane.loop(),
+            MemoryUse.APPLYING,
+            memoryBytes,
+            () -> {
+              Expansion next =
+                  applyWithin(new Expansion(memoryBytes, diskBytes), records, stillBehind);
+              room.awaitForLog();
+              return next;
+            });
+  }
+
+  private Expansion applyWithin(Expansion given, StreamCalls.Records records, boolean stillBehind) {
+    LogStep step = new LogStep(this, rows, given);
     scope.run(
         () -> {
-          rows.charge(records.bytesFor(partition()));
-          applier.resume(() -> excessBytes() > 0);
+          applier.resume(step);
           lane.pieces().deliver(records.pieces(), partition(), position(), applier);
+          unsaved.show(rows.unsavedBytes());
           if (excessBytes() > 0) {
             lane.noteOverfull(this);
             saver.saveIfDue();
@@ -223,6 +265,8 @@ public final class LocalReplica<S> implements Replica, Saver.Source, Applier.Par
             }
           }
         });
+    replayRoom.release();
+    return step.wanted();
   }
 
   /** Completes once all is durable, with the log through {@code tid} if that arrives soon. */
@@ -265,6 +309,7 @@ public final class LocalReplica<S> implements Replica, Saver.Source, Applier.Par
 
   private void doChores() {
     saver.saveIfDue();
+    unsaved.show(rows.unsavedBytes());
     waiters.expire();
     checkpoints.expire();
     copies.expire();

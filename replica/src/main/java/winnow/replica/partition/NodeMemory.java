@@ -19,9 +19,12 @@ public final class NodeMemory {
 
   public NodeMemory(Host host) {
     for (MemoryUse use : MemoryUse.values()) {
-      // Each copy has only a few background jobs, and none of them is turned away.
+      // Each copy has only a few jobs of its own, and none of them is turned away.
       int waiting =
-          use == MemoryUse.BACKGROUND ? Integer.MAX_VALUE : REQUESTS_WAITING_A_LANE * host.lanes();
+          switch (use) {
+            case BACKGROUND, APPLYING -> Integer.MAX_VALUE;
+            case ANSWERS, REPAIRS -> REQUESTS_WAITING_A_LANE * host.lanes();
+          };
       turns.put(use, new MemoryTurns(host.heap().part(PARTS_OF_THE_HEAP), waiting));
     }
   }

@@ -33,6 +33,9 @@ public final class BatchSplitter<S> {
 
   /** Takes one partition's records, in TID order. */
   public interface Receiver<S> {
+    /** Tells the encoded size of the share or sweep's record that comes next. */
+    default void expect(int bytes) {}
+
     void share(long tid, S share);
 
     /** The record names only the partition's own ids. */
@@ -66,17 +69,20 @@ public final class BatchSplitter<S> {
       Cursor next = own.tid < notices.tid ? own : notices;
       long tid = next.tid;
       boolean fresh = tid > position;
+      int before = next.in.remaining();
       int type = (int) next.in.number();
       switch (type) {
         case SHARE -> {
           S share = shares.read(next.in);
           if (fresh) {
+            receiver.expect(before - next.in.remaining());
             receiver.share(tid, share);
           }
         }
         case SWEEP -> {
           SweepRecord record = SWEEPS.read(next.in);
           if (fresh) {
+            receiver.expect(before - next.in.remaining());
             receiver.sweep(tid, record);
           }
         }

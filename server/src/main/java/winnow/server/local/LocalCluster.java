@@ -22,6 +22,7 @@ import winnow.platform.Folders;
 import winnow.platform.JsonFiles;
 import winnow.platform.SetupFailure;
 import winnow.platform.TrustedPaths;
+import winnow.platform.disk.Ballast;
 import winnow.platform.net.FreePorts;
 import winnow.platform.security.CredentialsFolder;
 import winnow.platform.security.Secret;
@@ -265,6 +266,7 @@ public final class LocalCluster {
     boolean hasSecret = Folders.exists(secretFile) || Folders.exists(dir.resolve(Layout.FILE));
     Secret secret = hasSecret ? Secret.read(secretFile) : Secret.create(dir);
     nodes.forEach(node -> NodeFolder.check(node, secret.clusterId()));
+    nodes.forEach(LocalCluster::makeRoomToStart);
     certifyGateways(layout);
     JsonFiles.write(dir.resolve(Layout.FILE), layout);
     Map<Layout.Slot, ProcessHandle> launched = new LinkedHashMap<>();
@@ -272,6 +274,15 @@ public final class LocalCluster {
     launched.forEach((slot, process) -> running.put(slot.name(), process));
     ClusterFile.publish(dir, layout, secret, running);
     return launched;
+  }
+
+  /** The cluster's own files are written before any node can give up its ballast. */
+  private static void makeRoomToStart(NodeSettings node) {
+    try {
+      Ballast.makeRoom(node.dir(), 0);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot make room to start " + node.name() + ": " + e, e);
+    }
   }
 
   private void certifyGateways(Layout layout) {

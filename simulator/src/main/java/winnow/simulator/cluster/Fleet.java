@@ -38,6 +38,7 @@ public final class Fleet {
     dice = new Dice(world.random());
     oracle = new Oracle(world, layout.limits().paging().tickEntries());
     oracle.watch(entry -> trace.note(() -> entry.tid() + " " + Trace.describe(entry.record())));
+    oracle.watch(_ -> nodes.forEach(Node::checkMemory));
     quorum =
         new Quorum(
             world,

@@ -12,6 +12,7 @@ import winnow.replica.Peers;
 import winnow.replica.Replicas;
 import winnow.runtime.Host;
 import winnow.runtime.Promise;
+import winnow.simulator.oracle.Violation;
 import winnow.simulator.quorum.Quorum;
 import winnow.simulator.quorum.Seat;
 import winnow.world.Machine;
@@ -20,6 +21,9 @@ import winnow.world.World;
 
 /** One machine and the role that it runs. */
 public final class Node {
+  /** Seeds pretend to have less, to keep buffers full, but one commit must always fit. */
+  private static final long LEAST_HEAP_BYTES = 4 << 20;
+
   private final World world;
   private final Peers peers;
   private final Layout layout;
@@ -128,6 +132,16 @@ public final class Node {
   /** A counter of the node's present life; 0 while it is down. */
   public long counter(String name) {
     return machine.isUp() ? world.host(machine.address()).counters().get(name).sum() : 0;
+  }
+
+  /** Fails if the changes that the node has yet to save take over half of its heap. */
+  void checkMemory() {
+    long unsaved = counter(Heartbeat.UNSAVED_BYTES);
+    if (unsaved > Math.max(machine.heapBytes(), LEAST_HEAP_BYTES) / 2) {
+      throw new Violation(
+          Violation.Kind.OUT_OF_MEMORY,
+          "%s has %d bytes unsaved in a heap of %d".formatted(this, unsaved, machine.heapBytes()));
+    }
   }
 
   public List<String> countersAboveZero() {

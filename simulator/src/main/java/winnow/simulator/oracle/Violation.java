@@ -20,6 +20,7 @@ public final class Violation extends AssertionError {
     ALARM,
     UNCLEAN_AUDIT,
     LEAK,
+    OUT_OF_MEMORY,
     STUCK
   }
 

@@ -1,5 +1,7 @@
 package winnow.store.objects;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -8,6 +10,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import winnow.model.codec.Decoder;
 import winnow.model.codec.Encoder;
+import winnow.model.log.Write;
 import winnow.replica.Rows;
 import winnow.runtime.KeyValueReader;
 import winnow.runtime.Keys;
@@ -85,6 +88,17 @@ public final class HeaderPage {
 
   public static long numberOf(long id) {
     return id >>> BITS;
+  }
+
+  /** The most that the pages take which are written again because these objects change. */
+  public static long mostBytesRewrittenBy(List<Write> writes) {
+    LongSet pages = new LongOpenHashSet();
+    for (Write write : writes) {
+      if (!write.creates()) {
+        pages.add(numberOf(write.id()));
+      }
+    }
+    return (long) pages.size() * MAX_ROW_BYTES;
   }
 
   static long lastIdBeside(long id) {

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import winnow.model.message.Api;
 import winnow.model.message.StoreCalls;
+import winnow.replica.Expansion;
 import winnow.replica.Replica;
 import winnow.replica.Rows;
 import winnow.store.ListTuning;
@@ -14,6 +15,14 @@ import winnow.store.objects.OldList.Change;
  * its {@link EditRows}, and is written whole only once those are many.
  */
 public final class ListEdits {
+  /**
+   * For each reference of an edited list. The worst edit drops every other one, and the old version
+   * then has an object for each gap and for each run between two gaps.
+   */
+  private static final long MEMORY_BYTES_A_REF = 96;
+
+  private static final long DISK_BYTES_A_REF = 16;
+
   private final Rows rows;
   private final Headers headers;
   private final OldVersions oldVersions;
@@ -34,6 +43,18 @@ public final class ListEdits {
   /** What the edit would do to the newest version. The answer has no body. */
   public StoreCalls.Effect effectOf(Api.Edit edit, Header newest) {
     return listOf(newest).effectOf(edit, newest.version());
+  }
+
+  /** The most that applying an edit to this version takes. */
+  public Expansion expansionOf(Header newest) {
+    int width = widthOf(newest);
+    return new Expansion(MEMORY_BYTES_A_REF * width, DISK_BYTES_A_REF * width);
+  }
+
+  /** How many references the newest version has. It decodes none. */
+  public int widthOf(Header newest) {
+    EditableList list = inMemory.find(this, newest);
+    return list == null ? newest.refCount(rows) : list.width();
   }
 
   /** Makes the version {@code tid} out of the newest, and keeps that as an old one. */

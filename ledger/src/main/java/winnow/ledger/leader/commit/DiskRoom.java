@@ -1,7 +1,5 @@
 package winnow.ledger.leader.commit;
 
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +10,6 @@ import winnow.ledger.CommitCalls.Propose;
 import winnow.model.Role;
 import winnow.model.log.Commit;
 import winnow.model.log.RequestKey;
-import winnow.model.log.Write;
 import winnow.model.message.Heartbeat;
 import winnow.store.objects.HeaderPage;
 
@@ -149,13 +146,7 @@ final class DiskRoom {
 
   /** Changing an object writes its whole page of headers again, and only stores know its size. */
   private static long bytesOnDisk(Commit commit) {
-    LongSet pages = new LongOpenHashSet();
-    for (Write write : commit.writes()) {
-      if (!write.creates()) {
-        pages.add(HeaderPage.numberOf(write.id()));
-      }
-    }
-    return commit.bytes() + (long) pages.size() * HeaderPage.MAX_ROW_BYTES;
+    return commit.bytes() + HeaderPage.mostBytesRewrittenBy(commit.writes());
   }
 
   private void note(Heartbeat node) {

@@ -2,6 +2,7 @@ package winnow.simulator.story.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Longs;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
@@ -10,10 +11,13 @@ import java.util.LongSummaryStatistics;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import winnow.collector.index.BuildPart;
 import winnow.collector.index.CollectorTuning;
 import winnow.ledger.CommitCalls;
 import winnow.model.Role;
+import winnow.model.message.Api;
 import winnow.model.message.Order;
 import winnow.model.message.StoreCalls;
 import winnow.model.view.View;
@@ -121,6 +125,41 @@ class MemoryStoriesTest {
 
     assertThat(fetched.getSum()).as("references that wait for the ledger").isEqualTo(200_000);
     story.world.runUntil(() -> commits.stream().allMatch(Promise::succeeded));
+  }
+
+  /** Each edit of a hundred bytes leaves an old version of about 130 kB. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 32})
+  void smallEditsOfWideListsInOnePullFitInTheHeap(int lanes) {
+    Story story = new Story(1, new Layout(1, 0, 3, 1, 1, lanes, 600_000, CollectorTuning.STANDARD));
+    long dropped = story.child(Story.ROOT);
+    long kept = story.child(Story.ROOT);
+    long[] lists = story.newIds(40);
+    for (long id : lists) {
+      story.commit(
+          draft ->
+              Collections.nCopies(10_000, List.of(dropped, kept)).forEach(draft.write(id)::addAll));
+    }
+    Node store = story.fleet.nodes(Role.STORE).getLast();
+    store.saveBeforeStopping();
+    store.machine().crash();
+    for (long id : lists) {
+      var edit = new Api.Edit(id, new long[0], new long[] {dropped});
+      var commit =
+          new Api.Transaction(
+              "edit-" + id, List.of(), List.of(edit), List.of(), Longs.toByteArray(id));
+      story.ask(() -> story.client.commit(commit));
+    }
+
+    store.machine().setHeapBytes(4 << 20);
+    store.machine().setLanes(lanes);
+    store.machine().setSlowestOffload(300);
+    store.start();
+    story.world.runUntil(() -> store.counter("store_lists_loaded") == lists.length);
+    store.machine().setSlowestOffload(2);
+
+    story.rest.await("health", () -> story.client.status().healthy());
+    assertThat(story.present(lists)).hasSize(lists.length);
   }
 
   private static Story story(int partitions) {
