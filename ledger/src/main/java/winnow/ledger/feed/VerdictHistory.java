@@ -1,5 +1,8 @@
 package winnow.ledger.feed;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -52,17 +55,28 @@ public final class VerdictHistory {
     expiring = new ExpiringRows(table, STRETCHES);
   }
 
-  /** For a verdict that counts, and that judges the commits after this TID. */
+  /**
+   * For a verdict that counts, and that judges the commits after this TID. It clears no commit
+   * between a cut and its paste, since a pin hides what those have detached.
+   */
   public void add(long after, JudgeRecord.Verdict verdict) {
-    long through = verdict.result().through();
-    if (through > after) {
-      boolean joins = recent.size() > saving && recent.getLast().through() == after;
-      Stretch earlier = joins ? recent.removeLast() : new Stretch(after, after, new IdSet());
-      verdict.sizes().forEach(size -> earlier.detaching().add(size.commit()));
-      // What is cut and then pasted has no orphans, but the cut did detach it.
-      verdict.result().pins().forEach(pin -> earlier.detaching().add(pin.cut()));
-      recent.add(new Stretch(earlier.after(), through, earlier.detaching()));
+    RangeSet<Long> exact = TreeRangeSet.create();
+    exact.add(Range.openClosed(after, Math.max(after, verdict.result().through())));
+    for (JudgeRecord.Pin pin : verdict.result().pins()) {
+      exact.remove(Range.openClosed(pin.cut() - 1, pin.paste() - 1));
     }
+    IdSet detaching = new IdSet();
+    verdict.sizes().forEach(size -> detaching.add(size.commit()));
+    for (Range<Long> span : exact.asRanges()) {
+      add(span.lowerEndpoint(), span.upperEndpoint(), detaching.takeThrough(span.upperEndpoint()));
+    }
+  }
+
+  private void add(long after, long through, IdSet detaching) {
+    boolean joins = recent.size() > saving && recent.getLast().through() == after;
+    Stretch earlier = joins ? recent.removeLast() : new Stretch(after, after, new IdSet());
+    earlier.detaching().addAll(detaching);
+    recent.add(new Stretch(earlier.after(), through, earlier.detaching()));
   }
 
   /** In a fiber: those of these ascending TIDs that are known to have orphaned nothing. */
