@@ -124,7 +124,7 @@ public final class JudgeOracle {
       pins.addAll(verdict.result().pins());
 
       follow(verdict);
-      List<Size> expected = awaitsOldGarbage ? markOldGarbage(verdict) : replayThrough(through);
+      List<Size> expected = awaitsOldGarbage ? markOldGarbage(verdict) : replay(verdict);
       expected.forEach(size -> sizes.put(size.commit(), size));
       require(
           verdict.sizes().equals(expected),
@@ -180,7 +180,9 @@ public final class JudgeOracle {
     return expected;
   }
 
-  private List<Size> replayThrough(long through) {
+  /** Inside a move, a verdict may say that it does not know how many objects were reachable. */
+  private List<Size> replay(JudgeRecord.Verdict verdict) {
+    long through = verdict.result().through();
     List<Size> found = new ArrayList<>();
     commits
         .subMap(judged.through(), false, through, true)
@@ -195,7 +197,12 @@ public final class JudgeOracle {
               trueMarks.keySet().removeIf((long id) -> reachable.contains(id));
               orphans.forEach((long id) -> trueMarks.put(id, tid.longValue()));
               if (!orphans.isEmpty()) {
-                found.add(new Size(tid, orphans.size(), before));
+                Size unknown = new Size(tid, orphans.size(), 0);
+                boolean inAMove = pins.stream().anyMatch(pin -> pin.holdsAt(tid - 1));
+                found.add(
+                    inAMove && verdict.sizes().contains(unknown)
+                        ? unknown
+                        : new Size(tid, orphans.size(), before));
               }
               checkPins(tid, orphans.isEmpty());
             });

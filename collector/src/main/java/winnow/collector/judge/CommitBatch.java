@@ -32,12 +32,14 @@ final class CommitBatch {
   private final Agenda agenda;
   private final List<JudgeRecord.Pin> pins;
   private final SearchMemory.Share realLooks = SearchMemory.unshared();
+  private final boolean mayPin;
   private final Pass real;
   private final List<JudgeRecord.Size> sizes = new ArrayList<>();
   private long reachable;
 
   /** In a fiber. The context's lens is at the last commit that the batch may take. */
-  CommitBatch(SearchContext context, Judged before) {
+  CommitBatch(SearchContext context, Judged before, boolean mayPin) {
+    this.mayPin = mayPin;
     this.context = context;
     this.before = before;
     loop = context.replica().loop();
@@ -45,7 +47,7 @@ final class CommitBatch {
     agenda = rows.listEvents(false);
     pins = before.standingPins();
     pins.forEach(pin -> agenda.lookAt(pin.paste(), pin.id()));
-    real = new Pass(context, rows, agenda, pins, realLooks);
+    real = new Pass(context, rows, agenda, pins, realLooks, mayPin);
     reachable = before.reachable();
   }
 
@@ -97,7 +99,7 @@ final class CommitBatch {
   private boolean rehearse(long tid, LongSet ids, SearchMemory.Share memory) {
     Agenda own = new Agenda(agenda.through());
     ids.forEach(id -> own.lookAt(tid, id));
-    Pass pass = new Pass(context, rows, own, pins, memory);
+    Pass pass = new Pass(context, rows, own, pins, memory, mayPin);
     for (long next; (next = pass.next(agenda.through())) != 0 && !holdsMoreThan(1); ) {
       try {
         long listed = own.everListed();

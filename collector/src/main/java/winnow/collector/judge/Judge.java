@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.collector.index.Index;
+import winnow.collector.limit.Approvals;
 import winnow.collector.reading.IndexClient;
 import winnow.collector.reading.Lens;
 import winnow.collector.reading.Records;
@@ -59,6 +60,7 @@ public final class Judge {
   private final Index index;
   private final IndexClient copies;
   private final Reclaimer reclaimer;
+  private final Approvals approvals;
   private final OrdinaryCommits ordinary;
   private final BatchSpan batchSpan;
   private @Nullable LargeCommit large;
@@ -70,7 +72,9 @@ public final class Judge {
   /** The due commits through this TID have been offered to the reclaimer. */
   private long overtaken;
 
-  private Judge(Replica replica, Index index, IndexClient copies, Reclaimer reclaimer) {
+  private Judge(
+      Replica replica, Index index, IndexClient copies, Reclaimer reclaimer, Approvals approvals) {
+    this.approvals = approvals;
     this.replica = replica;
     this.index = index;
     this.copies = copies;
@@ -81,8 +85,9 @@ public final class Judge {
   }
 
   /** Runs for as long as the copy lives. */
-  public static Judge start(Replica replica, Index index, IndexClient copies, Reclaimer reclaimer) {
-    Judge judge = new Judge(replica, index, copies, reclaimer);
+  public static Judge start(
+      Replica replica, Index index, IndexClient copies, Reclaimer reclaimer, Approvals approvals) {
+    Judge judge = new Judge(replica, index, copies, reclaimer, approvals);
     if (replica.partition() == partition(replica.partitions())) {
       replica.loop().repeat(Records.gatherMs(replica) / 2, judge::catchUp);
       replica.loop().repeat(Records.gatherMs(replica), judge::lookForPaste);
@@ -143,19 +148,25 @@ public final class Judge {
   private void judgeNext(Verdicts verdicts, long lastCommit) {
     long after = verdicts.last().through();
     long end = batchSpan.end(after, lastCommit);
-    CommitBatch batch = new CommitBatch(context(verdicts, end, false, 0), verdicts.last());
+    // Under a share most pins would mislead. Those of large folders are left to lookForPaste.
+    boolean mayPin = !Moves.isShare(approvals.terms());
+    CommitBatch batch = new CommitBatch(context(verdicts, end, false, 0), verdicts.last(), mayPin);
     boolean wasTooLong = batch.end() < end;
     if (wasTooLong) {
       end = batch.end();
-      batch = new CommitBatch(context(verdicts, end, false, 0), verdicts.last());
+      batch = new CommitBatch(context(verdicts, end, false, 0), verdicts.last(), mayPin);
     }
     if (batch.isTooFullToRehearse()) {
       batchSpan.took(end - after, true, batch.fullness());
       return;
     }
     JudgeRecord.Verdict verdict = batch.judge(verdicts.newName());
+    if (misleads(verdicts, verdict)) {
+      batch = new CommitBatch(context(verdicts, end, false, 0), verdicts.last(), false);
+      verdict = batch.judge(verdicts.newName());
+    }
     if (verdict.result().through() > after) {
-      verdicts.add(verdict);
+      add(verdicts, verdict);
       ordinary.note(after, verdict, batch.orphansInUse());
     }
     if (batch.large() != 0) {
@@ -183,16 +194,28 @@ public final class Judge {
       JudgeRecord.Verdict verdict;
       try {
         verdict =
-            new CommitBatch(context(verdicts, used, false, 0), verdicts.last())
+            new CommitBatch(context(verdicts, used, false, 0), verdicts.last(), true)
                 .judge(verdicts.newName());
       } catch (Inconsistent e) {
         throw new Unavailable("the walk has changed what the batch was reading");
       }
-      if (verdict.result().through() >= commit.tid()) {
-        verdicts.add(verdict);
+      if (verdict.result().through() >= commit.tid() && !misleads(verdicts, verdict)) {
+        add(verdicts, verdict);
       }
       triedAsPaste = used;
     }
+  }
+
+  private boolean misleads(Verdicts verdicts, JudgeRecord.Verdict verdict) {
+    return !verdict.result().pins().isEmpty()
+        && new Moves(verdicts.last(), approvals.fetch()).mislead(verdict);
+  }
+
+  private void add(Verdicts verdicts, JudgeRecord.Verdict verdict) {
+    verdicts.add(
+        verdicts.last().standingPins().isEmpty()
+            ? verdict
+            : new Moves(verdicts.last(), approvals.fetch()).withoutFalseShares(verdict));
   }
 
   private void overtake() {
@@ -232,7 +255,7 @@ public final class Judge {
     large = commit;
     largeSinceMs = beganMs;
     JudgeRecord.Verdict verdict = commit.judge();
-    verdicts.add(verdict);
+    add(verdicts, verdict);
     large = null;
     replica.counters().get("commits_judged_alone").increment();
     if (commit.progress() > index.limits().quickRows()) {

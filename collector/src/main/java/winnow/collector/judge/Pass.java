@@ -24,6 +24,7 @@ final class Pass {
   private final BatchRows rows;
   private final Agenda agenda;
   private final SearchMemory.Share memory;
+  private final boolean mayPin;
   private final Long2ObjectMap<Standing> changed = new Long2ObjectLinkedOpenHashMap<>(4);
   private List<Pin> pins;
 
@@ -32,7 +33,9 @@ final class Pass {
       BatchRows rows,
       Agenda agenda,
       List<Pin> pins,
-      SearchMemory.Share memory) {
+      SearchMemory.Share memory,
+      boolean mayPin) {
+    this.mayPin = mayPin;
     this.context = context;
     this.rows = rows;
     this.agenda = agenda;
@@ -59,7 +62,8 @@ final class Pass {
     Map.Entry<Long, LongSet> next = agenda.commitsThrough(Long.MAX_VALUE).pollFirstEntry();
     long tid = next.getKey();
     LongList touched = new LongArrayList(next.getValue());
-    SmallCommit commit = asAMove(tid, touched).orElseGet(() -> judge(tid, touched, pins));
+    Optional<SmallCommit> move = mayPin ? asAMove(tid, touched) : Optional.empty();
+    SmallCommit commit = move.orElseGet(() -> judge(tid, touched, pins));
     GraphAt graph = commit.graph();
     changed.putAll(graph.changed());
     graph.changed().forEach((id, standing) -> followUp(graph, id, standing));
