@@ -205,7 +205,11 @@ public final class Graph {
   }
 
   Set<Long> reachableAt(long tid) {
-    return walk(List.of(Ids.ROOT), id -> refsAt(tid, id));
+    return reachedAt(tid, Ids.ROOT);
+  }
+
+  Set<Long> reachedAt(long tid, long from) {
+    return walk(List.of(from), id -> refsAt(tid, id));
   }
 
   static List<Long> list(long[] ids) {

@@ -45,6 +45,7 @@ public final class Oracle {
           });
   private final Ranks ranks = new Ranks(graph, verdicts);
   private final LargeDetaches detaches = new LargeDetaches(graph, verdicts);
+  private final Protections protections = new Protections(graph, verdicts);
   private final Coverage coverage;
   private final TwoSteps twoSteps = new TwoSteps(graph);
   private final Requests requests;
@@ -200,6 +201,7 @@ public final class Oracle {
   private void judge(LogRecord record) {
     if (record instanceof LedgerRecord order) {
       detaches.apply(order);
+      protections.apply(order);
     }
     switch (record) {
       case Commit commit -> judgeCommit(graph.withWholeLists(commit));
@@ -236,6 +238,7 @@ public final class Oracle {
     undos.committed(position, commit);
     candidates.forEach(id -> coverage.queue(id, position, position));
     detaches.committed(position, candidates, reachableBefore);
+    protections.committed(position, candidates, reachableBefore);
     ranks.commit(position, commit.writes().stream().map(Write::id).toList());
     coverage.check(position);
   }
@@ -309,7 +312,9 @@ public final class Oracle {
     openSweeps.remove(execute.sweep());
     twoSteps.checkExecute(members);
     detaches.checkExecute(members);
+    protections.checkExecute(members);
     graph.reclaim(position, members, window.time().floor());
+    members.forEach(id -> window.checkReclaimed(graph.get(id)));
     coverage.reclaimed(members);
     members.forEach(verdicts::reclaimed);
     long bytes = members.stream().mapToLong(id -> graph.get(id).newest().body().length).sum();
@@ -343,6 +348,7 @@ public final class Oracle {
       case JudgeRecord record -> {
         if (verdicts.apply(record) && record instanceof JudgeRecord.Verdict verdict) {
           ranks.follow(verdict);
+          protections.judged(verdict);
           undos.judged(verdict);
         }
       }

@@ -48,6 +48,7 @@ class MutantTest {
             PurgeMutants.TOLD,
             PrepareMutants.TOLD,
             UndoMutants.TOLD,
+            ProtectionMutants.TOLD,
             CatchUpMutants.TOLD,
             OneTripMutants.TOLD,
             ListEditMutants.TOLD,

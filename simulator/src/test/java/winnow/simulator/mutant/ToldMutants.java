@@ -214,19 +214,6 @@ final class ToldMutants {
               "PAST_THE_LIMIT"),
           new Told(
               new Mutant(
-                  "one_question",
-                  swap("audit/OldGarbage", "questions.reversed()", "questions"),
-                  swap("audit/OldGarbage", "|| mayHaveTakenFromAnother(question, lacking)", "")),
-              REPLAY,
-              "itDoesNotTakeInTheOrphansOfAnother",
-              "PAST_THE_LIMIT"),
-          new Told(
-              new Mutant("old_questions", swap("audit/OldGarbage", "asked.objects()", "0")),
-              REPLAY,
-              "whatHasLeftTheTopsOfAStandingQuestionGoesOnWaiting",
-              "PAST_THE_LIMIT"),
-          new Told(
-              new Mutant(
                   "audit_excuses", swap("audit/Verdicts", "wrong.and(unjudged)", "wrong.copy()")),
               "index.AuditStoriesTest",
               "soIsAMarkOnAReachableObject",

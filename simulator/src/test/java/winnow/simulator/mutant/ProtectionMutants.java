@@ -1,0 +1,48 @@
+package winnow.simulator.mutant;
+
+import static winnow.simulator.mutant.Edits.never;
+import static winnow.simulator.mutant.Edits.swap;
+
+import java.util.List;
+import winnow.simulator.mutant.ToldMutants.Told;
+
+/** The rules by which a question outlasts rebuilds and moves. */
+final class ProtectionMutants {
+  private static final String OLD = "audit/OldGarbage";
+  private static final String QUESTIONS = "judge.LastingQuestionStoriesTest";
+
+  static final List<Told> TOLD =
+      List.of(
+          new Told(
+              new Mutant("newest_question_first", swap(OLD, "questions.reversed()", "questions")),
+              QUESTIONS,
+              "severalQuestionsKeepTheirOrphansAndTheirUndo",
+              "to contain exactly"),
+          new Told(
+              new Mutant(
+                  "one_question", swap(OLD, "|| mayHaveTakenFromAnother(question, lacking)", "")),
+              QUESTIONS,
+              "anApprovalDoesNotTakeWhatHasLeftTheTopsOfAnotherQuestion",
+              "kept"),
+          new Told(
+              new Mutant("old_questions", swap(OLD, "asked.objects()", "0")),
+              QUESTIONS,
+              "whatHasLeftTheTopsWaitsAmongOtherOldGarbage",
+              "PAST_THE_LIMIT"),
+          new Told(
+              new Mutant(
+                  "no_pin_over_a_question",
+                  never("collector/judge/Moves", "spans(pin, question.commit())")),
+              QUESTIONS,
+              "aRebuildDoesNotTakeAnAskedCommitForAMove",
+              "PAST_THE_LIMIT"),
+          new Told(
+              new Mutant(
+                  "tops_by_their_rows",
+                  swap("collector/limit/QuestionReview", "marks.of(row).isSetBy(tid)", "false")),
+              QUESTIONS,
+              "aQuestionThatWasAskedInsideAMoveOutlastsARebuild",
+              "has not been reachable again"));
+
+  private ProtectionMutants() {}
+}

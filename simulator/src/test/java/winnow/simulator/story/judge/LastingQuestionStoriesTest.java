@@ -1,0 +1,220 @@
+package winnow.simulator.story.judge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+import static winnow.simulator.story.Story.ROOT;
+
+import java.util.Arrays;
+import java.util.function.LongSupplier;
+import org.junit.jupiter.api.Test;
+import winnow.model.SweepLimit;
+import winnow.model.log.LedgerRecord;
+import winnow.model.message.Order;
+import winnow.model.message.Status;
+import winnow.world.Machine;
+
+/** Neither a rebuild nor a move ends a question, shrinks it, or keeps it from being asked. */
+class LastingQuestionStoriesTest extends SweepLimitStories {
+  private static final SweepLimit A_QUARTER = SweepLimit.parse("25%").orElseThrow();
+
+  @Test
+  void aRebuildDoesNotTakeAnAskedCommitForAMove() {
+    story.order(new Order.SetGrace(10_000));
+    story.order(new Order.SetSweepLimit(10));
+    long cut = cutAndPasteWithoutItsFolders(project(4, 4));
+
+    rebuild();
+
+    assertWaiting(cut, 20);
+  }
+
+  @Test
+  void aQuestionWhoseTopsAreBackKeepsTheRestAfterItsWindow() {
+    story.order(new Order.SetSweepLimit(10));
+    long cut = cutAndPasteWithoutItsFolders(project(4, 4));
+    assertWaiting(cut, 20);
+
+    rebuild();
+
+    assertWaiting(cut, 20);
+  }
+
+  @Test
+  void aQuestionKeepsAllItsTopsThroughRebuilds() {
+    story.order(new Order.SetSweepLimit(250));
+    long[] folder = story.folder(300, 1);
+    long emptied = empty(folder);
+    assertWaiting(emptied, 300);
+    rebuild();
+    assertWaiting(emptied, 300);
+
+    var rows = story.ask(() -> story.client.preview(0, 1_000)).subtrees();
+    story.commit(draft -> rows.forEach(row -> draft.link(folder[0], row.top())));
+    assertWaiting(emptied, 300L - rows.size());
+
+    rebuild();
+    assertWaiting(emptied, 300L - rows.size());
+  }
+
+  @Test
+  void severalQuestionsKeepTheirOrphansAndTheirUndo() {
+    story.order(new Order.SetSweepLimit(10));
+    long[] first = story.folder(20, 1);
+    long[] second = story.folder(30, 1);
+    story.link(first[1], second[1]);
+    long approved = empty(first);
+    long refused = empty(second);
+    story.world.runFor(LONG_ENOUGH_MS);
+
+    rebuild();
+    story.world.runFor(LONG_ENOUGH_MS);
+
+    assertThat(waiting())
+        .extracting(Status.Sweep::id, Status.Sweep::objects)
+        .containsExactly(tuple(approved, 20L), tuple(refused, 30L));
+    story.order(new Order.Approve(approved));
+    story.world.runFor(LONG_ENOUGH_MS);
+    story.ask(story.client.undo(story.ask(story.client::newTicket), refused, false));
+    story.settle();
+    assertThat(story.present(first)).containsExactly(first[0]);
+    assertThat(story.present(second)).hasSize(second.length);
+  }
+
+  @Test
+  void anApprovalDoesNotTakeWhatHasLeftTheTopsOfAnotherQuestion() {
+    story.order(new Order.SetSweepLimit(10));
+    long[] first = story.folder(20, 1);
+    long[] second = story.folder(20, 1);
+    story.link(first[1], second[1]);
+    long approved = story.unlink(ROOT, first[0]);
+    story.unlink(ROOT, second[0]);
+    story.unlink(second[0], second[1]);
+    story.world.runFor(LONG_ENOUGH_MS);
+    rebuild();
+
+    story.order(new Order.Approve(approved));
+    story.world.runFor(LONG_ENOUGH_MS);
+
+    assertThat(story.present(second)).as("kept").hasSize(second.length);
+  }
+
+  @Test
+  void whatHasLeftTheTopsWaitsAmongOtherOldGarbage() {
+    story.order(new Order.SetSweepLimit(10));
+    story.order(new Order.Pause("checking"));
+    long[] folder = story.folder(20, 1);
+    story.unlink(ROOT, story.child(ROOT));
+    story.unlink(ROOT, folder[0]);
+    story.unlink(folder[0], folder[1]);
+    story.world.runFor(LONG_ENOUGH_MS);
+    rebuild();
+
+    story.order(new Order.Resume(0));
+    story.world.runFor(LONG_ENOUGH_MS);
+
+    assertThat(story.present(folder)).hasSize(folder.length);
+  }
+
+  @Test
+  void aQuestionThatWasAskedInsideAMoveOutlastsARebuild() {
+    story.order(new Order.SetGrace(10_000));
+    long[] project = project(2, 4);
+    story.child(project[0]);
+    long dropped =
+        duringAMoveOf(project[0], () -> drop(project[0], new long[] {project[1], project[2]}));
+    story.order(new Order.SetSweepLimit(8));
+    story.world.runFor(3_000);
+    story.link(ROOT, project[1]);
+
+    rebuild();
+    long[] other = story.folder(2, 1);
+    story.unlink(ROOT, other[0]);
+    story.world.runFor(2 * LONG_ENOUGH_MS);
+
+    assertThat(waiting()).extracting(Status.Sweep::id).containsExactly(dropped);
+    assertThat(story.status().objectsReclaimed()).isEqualTo(other.length);
+  }
+
+  @Test
+  void aShareDoesNotCountAFolderThatIsCut() {
+    long archive = story.folder(100, 1)[0];
+    long site = story.folder(19, 1)[0];
+    story.order(new Order.SetSweepLimit(A_QUARTER));
+
+    assertWaiting(duringAMoveOf(archive, () -> story.unlink(ROOT, site)), 20);
+  }
+
+  @Test
+  void norDoesAShareThatIsSetAfterALargeDetach() {
+    assertAskedUnderALaterShare(1_000);
+  }
+
+  @Test
+  void smallDetachesThatFellDueInAPauseNeedNoApprovalAfterARebuild() {
+    story.order(new Order.SetSweepLimit(10));
+    detachInAPauseAndRebuild();
+
+    story.order(new Order.Resume(0));
+    story.world.runFor(LONG_ENOUGH_MS);
+
+    assertThat(story.status().objectsReclaimed()).isEqualTo(30);
+  }
+
+  @Test
+  void butTheyWaitForALimitThatIsLowerThanEach() {
+    story.order(new Order.SetSweepLimit(10));
+    detachInAPauseAndRebuild();
+
+    story.order(new Order.SetSweepLimit(4));
+    story.order(new Order.Resume(0));
+    story.world.runFor(LONG_ENOUGH_MS);
+
+    assertThat(story.status().objectsReclaimed()).isZero();
+  }
+
+  private void detachInAPauseAndRebuild() {
+    story.order(new Order.Pause("checking"));
+    Arrays.stream(folders(6, 4)).forEach(top -> story.unlink(ROOT, top));
+    story.world.runFor(LONG_ENOUGH_MS);
+    rebuild();
+  }
+
+  private void assertAskedUnderALaterShare(int objects) {
+    story.order(new Order.SetGrace(10_000));
+    long archive = story.folder(4 * objects, 1)[0];
+    long site = story.folder(objects - 1, 1)[0];
+    long dropped = duringAMoveOf(archive, () -> story.unlink(ROOT, site));
+
+    story.order(new Order.SetSweepLimit(A_QUARTER));
+
+    assertWaiting(dropped, objects);
+  }
+
+  /** The judge sees the cut, the commit and the paste together. Returns the commit's TID. */
+  private long duringAMoveOf(long folder, LongSupplier commit) {
+    story.world.runFor(1_000);
+    Machine judge = story.judge().machine();
+    judge.pause();
+    story.unlink(ROOT, folder);
+    long tid = commit.getAsLong();
+    long paste = story.link(ROOT, folder);
+    judge.resume();
+    story.world.runUntil(() -> story.oracle.verdicts().judged().through() >= paste);
+    return tid;
+  }
+
+  private long cutAndPasteWithoutItsFolders(long[] project) {
+    story.child(project[0]); // An empty folder is never pinned.
+    long cut = story.unlink(ROOT, project[0]);
+    story.world.runUntil(() -> story.oracle.verdicts().judged().through() >= cut);
+    Arrays.stream(project).skip(1).forEach(folder -> story.unlink(project[0], folder));
+    story.link(ROOT, project[0]);
+    story.runUntil(LedgerRecord.Recount.class::isInstance);
+    return cut;
+  }
+
+  private void rebuild() {
+    story.order(new Order.Rebuild());
+    story.runUntil(LedgerRecord.Rebuilt.class::isInstance);
+  }
+}
