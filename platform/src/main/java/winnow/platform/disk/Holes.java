@@ -1,10 +1,9 @@
 package winnow.platform.disk;
 
 import java.io.IOException;
-import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.stream.Stream;
+import winnow.platform.Folders;
 import winnow.platform.Libc;
 import winnow.platform.SetupFailure;
 import winnow.runtime.DataFile;
@@ -35,14 +34,17 @@ public final class Holes {
 
   /** Refuses segments that another folder shares, since a hole in one name is a hole in all. */
   public static void requireOwnSegments(Path folder) throws IOException {
-    try (Stream<Path> files = Files.walk(folder, FileVisitOption.FOLLOW_LINKS)) {
-      for (Path file : files.filter(it -> it.toString().endsWith(".seg")).toList()) {
-        if ((int) Files.getAttribute(file, "unix:nlink") > 1) {
-          throw new SetupFailure(
-              file
-                  + " has other hard links, and freeing space here would destroy their bodies."
-                  + " Replace the other folder with a real copy, as 'cp -a' makes, or delete it.");
-        }
+    for (String name : Folders.list(folder)) {
+      Path path = folder.resolve(name);
+      if (name.endsWith(".seg") && (int) Files.getAttribute(path, "unix:nlink") > 1) {
+        throw new SetupFailure(
+            path
+                + " has other hard links, and freeing space here would destroy their bodies."
+                + " Replace the other folder with a real copy, as 'cp -a' makes, or delete it.");
+      }
+      // A volume that is mounted here has that folder, which only root may read.
+      if (!name.equals("lost+found") && Folders.isFolder(path)) {
+        requireOwnSegments(path);
       }
     }
   }

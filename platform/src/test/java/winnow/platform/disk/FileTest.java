@@ -1,6 +1,7 @@
 package winnow.platform.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
@@ -107,6 +108,16 @@ class FileTest extends Stored {
   void aPathMayNotLeaveTheFolder() {
     assertThatThrownBy(() -> disk.openFile("../outside"))
         .isInstanceOf(IllegalArgumentException.class);
+  }
+
+  /** Only root may read a real one. A loop of links makes this one unreadable for root too. */
+  @Test
+  void aVolumesLostAndFoundIsNotSearchedForSegments() throws IOException {
+    Path lost = Files.createDirectories(folder.resolve("data/lost+found"));
+    Files.createSymbolicLink(lost.resolve("loop"), lost);
+
+    assertThatCode(() -> Holes.requireOwnSegments(folder.resolve("data")))
+        .doesNotThrowAnyException();
   }
 
   @Test
