@@ -7,6 +7,9 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.channels.ServerSocketChannel;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
@@ -14,12 +17,14 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import winnow.backup.folder.BackupFolder;
 import winnow.platform.Folders;
 import winnow.platform.TrustedPaths;
 import winnow.platform.security.Secret;
 import winnow.server.node.SettingsFile;
+import winnow.testkit.TestCluster;
 
 /** No command relies on what another user could have written. */
 class ForeignFilesTest {
@@ -61,6 +66,52 @@ class ForeignFilesTest {
     setMode(scratch.resolve(Secret.FILE), 0600);
     setMode(Files.createDirectory(scratch.resolve("store-2")), 0777);
     assertThat(failure(up)).contains("store-2 " + REFUSAL);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0604, 0640})
+  void aSecretThatOthersCanReachAndReadIsRefused(int mode) throws IOException {
+    assumeRoot();
+    Secret.create(scratch);
+    Path file = setMode(scratch.resolve(Secret.FILE), mode);
+    Files.setAttribute(file, "unix:gid", STRANGER);
+    setMode(scratch, 0700);
+    Secret.read(file);
+
+    setMode(scratch, 0711);
+
+    assertThatThrownBy(() -> Secret.read(file)).hasMessageContainingAll(REFUSAL, "can be read");
+  }
+
+  /** The file's group is its owner's own, so its mode alone looks harmless. */
+  @ParameterizedTest
+  @CsvSource({"r, can be read", "w, can be written"})
+  void anAccessListCounts(String right, String fault) throws IOException, InterruptedException {
+    Secret.create(setMode(scratch, 0755));
+    Path file = scratch.resolve(Secret.FILE);
+    Programs.run(scratch, "setfacl", "-m", "u:0:" + right, Secret.FILE);
+    Secret.read(file);
+
+    Programs.run(scratch, "setfacl", "-m", "u:" + STRANGER + ":" + right, Secret.FILE);
+
+    assertThatThrownBy(() -> Secret.read(file)).hasMessageContainingAll(REFUSAL, fault);
+  }
+
+  @Test
+  void nothingIsSentToWhatHasTakenAStoppedClustersPort() throws IOException {
+    try (TestCluster cluster = TestCluster.throwaway(scratch, TestCluster.smallest());
+        ServerSocketChannel stranger = ServerSocketChannel.open()) {
+      URI gateway = URI.create(cluster.access().gateways().getFirst());
+      cluster.local().kill("gateway-1");
+      stranger.bind(new InetSocketAddress(gateway.getHost(), gateway.getPort()));
+      stranger.configureBlocking(false);
+
+      String dir = Folders.parent(cluster.local().folder("gateway-1")).toString();
+      String errors = failure("status", "--dir", dir, "--timeout", "1s");
+
+      assertThat(stranger.accept()).as("a connection").isNull();
+      assertThat(errors).contains("UNAVAILABLE", "winnow up");
+    }
   }
 
   @Test
@@ -105,8 +156,12 @@ class ForeignFilesTest {
     return Files.setAttribute(path, "unix:mode", mode);
   }
 
-  private static void giveAway(Path path) throws IOException {
+  private static void assumeRoot() {
     assumeTrue(System.getProperty("user.name").equals("root"), "only root can change an owner");
+  }
+
+  private static void giveAway(Path path) throws IOException {
+    assumeRoot();
     Files.setAttribute(path, "unix:uid", STRANGER, LinkOption.NOFOLLOW_LINKS);
   }
 }

@@ -1,6 +1,7 @@
 package winnow.platform;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -25,6 +26,9 @@ public final class Libc {
   private static final int KEEP_SIZE_AND_PUNCH_HOLE = KEEP_SIZE | 0x02;
   private static final int EINTR = 4;
   private static final int EAGAIN = 11;
+  private static final int ENODATA = 61;
+  private static final int EOPNOTSUPP = 95;
+  private static final long XATTR_SIZE_MAX = 65_536;
   private static final int RWF_NOWAIT = 8;
   private static final int RUSAGE_THREAD = 1;
   private static final int RUSAGE_BYTES = 144;
@@ -44,6 +48,7 @@ public final class Libc {
   private static final Call STATX =
       new Call("statx", JAVA_INT, ADDRESS, JAVA_INT, JAVA_INT, ADDRESS);
   private static final Call GETRUSAGE = new Call("getrusage", JAVA_INT, ADDRESS);
+  private static final Call GETXATTR = new Call("getxattr", ADDRESS, ADDRESS, ADDRESS, JAVA_LONG);
   private static final Call PREADV2 =
       new Call("preadv2", JAVA_INT, ADDRESS, JAVA_INT, JAVA_LONG, JAVA_INT);
 
@@ -84,7 +89,8 @@ public final class Libc {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment vector = arena.allocateFrom(JAVA_LONG, buffer.address(), buffer.byteSize());
       return Math.max(
-          0, PREADV2.makeAllowing(EAGAIN, arena, descriptor, vector, 1, offset, RWF_NOWAIT));
+          0,
+          PREADV2.makeAllowing(List.of(EAGAIN), arena, descriptor, vector, 1, offset, RWF_NOWAIT));
     }
   }
 
@@ -94,6 +100,18 @@ public final class Libc {
       MemorySegment result = arena.allocate(STATX_BYTES, Long.BYTES);
       STATX.make(arena, AT_FDCWD, arena.allocateFrom(file.toString()), 0, STATX_BLOCKS, result);
       return result.get(JAVA_LONG, STX_BLOCKS_OFFSET) * 512;
+    }
+  }
+
+  /** An extended attribute, which is empty if the file has none of that name. */
+  public static byte[] attribute(Path file, String name) throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment value = arena.allocate(XATTR_SIZE_MAX);
+      Object[] arguments = {
+        arena.allocateFrom(file.toString()), arena.allocateFrom(name), value, XATTR_SIZE_MAX
+      };
+      int length = GETXATTR.makeAllowing(List.of(ENODATA, EOPNOTSUPP), arena, arguments);
+      return value.asSlice(0, Math.max(0, length)).toArray(JAVA_BYTE);
     }
   }
 
@@ -187,14 +205,14 @@ public final class Libc {
      * second close could hit a file that another thread has just opened.
      */
     int makeOnce(Arena arena, Object... arguments) throws IOException {
-      return makeAllowing(EINTR, arena, arguments);
+      return makeAllowing(List.of(EINTR), arena, arguments);
     }
 
-    /** Negative if the call failed with this errno. */
-    int makeAllowing(int allowed, Arena arena, Object... arguments) throws IOException {
+    /** Negative if the call failed with one of these errnos. */
+    int makeAllowing(List<Integer> allowed, Arena arena, Object... arguments) throws IOException {
       MemorySegment errno = arena.allocate(Linker.Option.captureStateLayout());
       int result = invoke(errno, arguments);
-      if (result < 0 && errno.get(JAVA_INT, 0) != allowed) {
+      if (result < 0 && !allowed.contains(errno.get(JAVA_INT, 0))) {
         throw new IOException(name + " failed with errno " + errno.get(JAVA_INT, 0));
       }
       return result;

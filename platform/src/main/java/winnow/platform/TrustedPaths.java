@@ -6,7 +6,6 @@ import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFileAttributes;
-import java.util.Map;
 
 /**
  * Refuses files and folders that another user could have put there, or could replace. Such a user
@@ -16,8 +15,6 @@ import java.util.Map;
  * it. Only this user and the administrator are trusted.
  */
 public final class TrustedPaths {
-  private static final int GROUP_WRITES = 0020;
-  private static final int ALL_WRITE = 0002;
   private static final int STICKY = 01000;
   private static final int KIND = 0170000;
   private static final int DEVICE = 0020000;
@@ -43,6 +40,25 @@ public final class TrustedPaths {
     return path;
   }
 
+  /** Like {@link #require}, for a file with keys or tokens, which others must not read either. */
+  public static Path requireSecret(Path file) {
+    try {
+      if (Folders.isFile(require(file)) && isOpenToStrangers(file.toRealPath(), Strangers.READ)) {
+        throw new TrustedPaths(file)
+            .refusal(file.toAbsolutePath(), "can be read by other users", "chmod go=");
+      }
+    } catch (IOException e) {
+      throw new SetupFailure("cannot look at " + file + ": " + e, e);
+    }
+    return file;
+  }
+
+  private static boolean isOpenToStrangers(Path real, int right) throws IOException {
+    Path folder = real.getParent();
+    return (Strangers.rightsTo(real) & right) != 0
+        && (folder == null || isOpenToStrangers(folder, Strangers.ENTER));
+  }
+
   /** Creates the folder if need be. Another user may be quicker, so it looks again afterwards. */
   public static void createFolder(Path folder) throws IOException {
     Folders.create(require(folder));
@@ -51,17 +67,7 @@ public final class TrustedPaths {
 
   /** Whether it is this user's or the administrator's. */
   public static boolean hasTrustedOwner(Path path) throws IOException {
-    Object owner = Files.getAttribute(path, "unix:uid", LinkOption.NOFOLLOW_LINKS);
-    return isAdministrator(owner) || owner.equals(ownerOf("/proc/self"));
-  }
-
-  /** In a user namespace, root's files show under another number. */
-  private static boolean isAdministrator(Object uid) throws IOException {
-    return uid.equals(0) || uid.equals(ownerOf("/"));
-  }
-
-  private static Object ownerOf(String path) throws IOException {
-    return Files.getAttribute(Path.of(path), "unix:uid");
+    return !Strangers.include(Files.getAttribute(path, "unix:uid", LinkOption.NOFOLLOW_LINKS));
   }
 
   /** Follows links as the kernel does, and checks each folder and link that it passes. */
@@ -83,8 +89,7 @@ public final class TrustedPaths {
   }
 
   private void check(Path path, boolean onTheWay) throws IOException {
-    Map<String, Object> unix = Files.readAttributes(path, "unix:mode,uid");
-    int mode = (Integer) unix.getOrDefault("mode", ALL_WRITE);
+    int mode = (Integer) Files.getAttribute(path, "unix:mode");
     if ((mode & KIND) == DEVICE) {
       // Only root can make one, such as /dev/null or a terminal.
       return;
@@ -94,17 +99,9 @@ public final class TrustedPaths {
       // As in /tmp: others can add names, but cannot replace ours.
       return;
     }
-    if ((mode & ALL_WRITE) != 0
-        || ((mode & GROUP_WRITES) != 0 && !trustsGroup(path, unix.getOrDefault("uid", -1)))) {
+    if ((Strangers.rightsTo(path) & Strangers.WRITE) != 0) {
       throw refusal(path, "can be written by other users", "chmod go-w");
     }
-  }
-
-  /** Many systems give each user a group, and administrators hand out volumes through groups. */
-  private static boolean trustsGroup(Path path, Object owner) throws IOException {
-    PosixFileAttributes file = attributes(path);
-    return file.group().getName().equals(file.owner().getName())
-        || (file.isDirectory() && isAdministrator(owner));
   }
 
   private void requireOwner(Path path) throws IOException {

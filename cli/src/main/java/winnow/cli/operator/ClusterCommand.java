@@ -1,5 +1,7 @@
 package winnow.cli.operator;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,6 +17,7 @@ import winnow.client.WinnowClient;
 import winnow.client.WinnowException;
 import winnow.platform.TrustedPaths;
 import winnow.server.local.ClusterFile;
+import winnow.v1.Failure;
 
 /** A command that talks to a running cluster through its gateways. */
 abstract class ClusterCommand implements Callable<Integer> {
@@ -64,6 +67,13 @@ abstract class ClusterCommand implements Callable<Integer> {
     } catch (WinnowException e) {
       screen.failure(e.failure());
       return 1;
+    } catch (NoGateway e) {
+      screen.failure(
+          Failure.newBuilder()
+              .setError(Failure.Error.UNAVAILABLE)
+              .setMessage(e.getMessage())
+              .build());
+      return 1;
     }
   }
 
@@ -77,7 +87,7 @@ abstract class ClusterCommand implements Callable<Integer> {
     if (dir != null) {
       ClusterFile cluster = ClusterFile.read(dir);
       Path own = cluster.authority() == null ? null : Path.of(cluster.authority());
-      return connect(cluster.gateways(), Objects.requireNonNullElse(token, cluster.token()), own);
+      return connect(runningGateways(dir), Objects.requireNonNullElse(token, cluster.token()), own);
     }
     if (!urls.stream().allMatch(url -> url.matches("https?://.*"))) {
       throw mistake("--url takes http://HOST:PORT or https://HOST:PORT, not " + urls);
@@ -87,6 +97,24 @@ abstract class ClusterCommand implements Callable<Integer> {
       throw mistake("--url needs --token, or a token in $" + TOKEN_VARIABLE);
     }
     return connect(urls, given, authority);
+  }
+
+  private List<String> runningGateways(Path cluster) {
+    try {
+      List<String> running = ClusterFile.awaitGateways(cluster, timeout);
+      if (running.isEmpty()) {
+        throw new NoGateway(cluster);
+      }
+      return running;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static final class NoGateway extends RuntimeException {
+    NoGateway(Path cluster) {
+      super("no gateway of " + cluster + " is running. Start the cluster with 'winnow up'");
+    }
   }
 
   private WinnowClient connect(List<String> gateways, String token, @Nullable Path authority) {

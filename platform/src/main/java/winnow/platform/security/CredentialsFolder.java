@@ -169,7 +169,7 @@ public final class CredentialsFolder {
     if (!Folders.exists(file)) {
       return new KeyFile(FORMAT, List.of(), false);
     }
-    KeyFile content = JsonFiles.read(TrustedPaths.require(file), KeyFile.class);
+    KeyFile content = JsonFiles.read(TrustedPaths.requireSecret(file), KeyFile.class);
     if (!content.isReadable()) {
       throw new SetupFailure(file + " is damaged, or a later version wrote it.");
     }

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.security.cert.CertificateParsingException;
 import java.util.List;
 import java.util.stream.Stream;
+import javax.net.ssl.SNIHostName;
 import winnow.platform.Folders;
 import winnow.platform.SetupFailure;
 
@@ -53,7 +54,13 @@ public final class GatewayCertificate {
   }
 
   public boolean covers(List<String> hosts) {
-    return hosts.isEmpty() || names().containsAll(canonical(hosts));
+    return canonical(hosts).stream().allMatch(this::covers);
+  }
+
+  private boolean covers(String host) {
+    List<String> names = names();
+    return names.contains(host)
+        || (!InetAddresses.isInetAddress(host) && names.contains(host.replaceFirst("[^.]+", "*")));
   }
 
   /** Empty if there is no file. */
@@ -72,9 +79,26 @@ public final class GatewayCertificate {
   }
 
   void write(Authority authority, List<String> hosts) {
+    // A name that it already has may be in use by other clients, and must survive a rotation.
+    canonical(hosts).stream()
+        .filter(host -> !covers(host))
+        .forEach(GatewayCertificate::requireJavaTakes);
     KeyedCertificate issued = authority.issueToGateways(canonical(hosts));
     Folders.replace(
         file, Certificates.pem(issued.chain()) + Certificates.pem(issued.key()), "rw-------");
+  }
+
+  private static void requireJavaTakes(String host) {
+    try {
+      if (!InetAddresses.isInetAddress(host)) {
+        var _ = new SNIHostName(host.replace('*', 'a'));
+      }
+    } catch (IllegalArgumentException e) {
+      throw new SetupFailure(
+          "'%s' is not a host name that Java clients can verify: %s."
+              .formatted(host, e.getMessage()),
+          e);
+    }
   }
 
   /** One spelling of each host. Refuses what a certificate cannot name. */

@@ -13,9 +13,13 @@ import java.security.PublicKey;
 import java.security.Signature;
 import java.security.cert.Certificate;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.RSAKey;
+import java.security.spec.MGF1ParameterSpec;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.security.spec.PSSParameterSpec;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import javax.net.ssl.KeyManagerFactory;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.cert.X509CertificateHolder;
@@ -47,6 +51,7 @@ public record KeyedCertificate(PrivateKey key, List<X509Certificate> chain) {
           KeyFactory.getInstance(shown.getAlgorithm())
               .generatePrivate(new PKCS8EncodedKeySpec(encoded));
       requirePair(key, shown);
+      TrustedPaths.requireSecret(keyFile);
       return new KeyedCertificate(key, chain);
     } catch (GeneralSecurityException | IOException e) {
       throw new SetupFailure(
@@ -92,6 +97,12 @@ public record KeyedCertificate(PrivateKey key, List<X509Certificate> chain) {
               case "EC" -> "SHA256withECDSA";
               default -> key.getAlgorithm();
             });
+    if (key.getAlgorithm().equals("RSASSA-PSS") && key instanceof RSAKey rsa) {
+      signature.setParameter(
+          Objects.requireNonNullElse(
+              rsa.getParams(),
+              new PSSParameterSpec("SHA-256", "MGF1", MGF1ParameterSpec.SHA256, 32, 1)));
+    }
     signature.initSign(key);
     signature.update((byte) 1);
     byte[] signed = signature.sign();

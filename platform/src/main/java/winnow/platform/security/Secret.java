@@ -124,7 +124,7 @@ public record Secret(
               + file
               + ". Copy the cluster's there, or make a new cluster's with 'winnow credentials'.");
     }
-    Secret secret = JsonFiles.read(TrustedPaths.require(file), Secret.class);
+    Secret secret = JsonFiles.read(TrustedPaths.requireSecret(file), Secret.class);
     if (secret.format < 1 || secret.format > FORMAT) {
       throw new SetupFailure(
           "%s is not a secret of formats 1 to %d, those that this version reads."

@@ -12,6 +12,8 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import winnow.platform.JsonFiles;
 import winnow.platform.security.CredentialsFolder.Step;
 
@@ -134,6 +136,45 @@ class CredentialsFolderTest {
     assertThatThrownBy(() -> KeyedCertificate.read(other, other))
         .hasMessageContaining("no unencrypted private key");
     assertThatThrownBy(() -> KeyedCertificate.read(cut, withKey)).hasMessageContaining("as PEM");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"rsa_keygen_bits:2048", "rsa_pss_keygen_md:sha384"})
+  void anRsaPssKeyIsTakenWithOrWithoutParameters(String option)
+      throws IOException, InterruptedException {
+    String command =
+        "openssl req -x509 -newkey rsa-pss -nodes -subj /CN=db -keyout key -out chain -pkeyopt "
+            + option;
+    Process openssl =
+        new ProcessBuilder(command.split(" "))
+            .directory(folder.toFile())
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .start();
+    assertThat(openssl.waitFor()).isZero();
+
+    assertThat(
+            KeyedCertificate.read(folder.resolve("chain"), folder.resolve("key"))
+                .key()
+                .getAlgorithm())
+        .isEqualTo("RSASSA-PSS");
+  }
+
+  @Test
+  void aWildcardCoversOneLabel() {
+    credentials.issueToGateways(List.of("*.example.com"));
+    GatewayCertificate certificate = credentials.gatewayCertificate();
+
+    assertThat(List.of("DB.example.com", "*.example.com", "example.com", "a.db.example.com"))
+        .filteredOn(host -> certificate.covers(List.of(host)))
+        .containsExactly("DB.example.com", "*.example.com");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"db_1.example.com", "db..example.com", "db.example.com.", "db-.example.com"})
+  void aNameThatJavaClientsCannotCheckIsNotCertified(String host) {
+    assertThatThrownBy(() -> credentials.issueToGateways(List.of(host)))
+        .hasMessageContaining("not a host name");
   }
 
   private void rotate() {

@@ -1,6 +1,8 @@
 package winnow.server.local;
 
+import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -44,7 +46,32 @@ public record ClusterFile(
     if (!Folders.exists(dir.resolve(NAME))) {
       throw noCluster(dir);
     }
-    return JsonFiles.read(TrustedPaths.require(dir.resolve(NAME)), ClusterFile.class);
+    return JsonFiles.read(TrustedPaths.requireSecret(dir.resolve(NAME)), ClusterFile.class);
+  }
+
+  /**
+   * The URLs of the gateways that run, once one does or the time is up. Anything may have taken a
+   * stopped gateway's port, and would hear the token.
+   */
+  public static List<String> awaitGateways(Path dir, Duration patience) throws IOException {
+    Layout layout = Layout.read(dir);
+    Processes processes = new Processes(dir.toRealPath());
+    List<String> urls = new ArrayList<>();
+    Processes.within(
+        patience,
+        () -> {
+          Map<String, ProcessHandle> running = processes.running(layout);
+          return urls.addAll(
+              layout.of(Role.GATEWAY).stream()
+                  .filter(slot -> running.containsKey(slot.name()))
+                  .map(slot -> url(slot.http()))
+                  .toList());
+        });
+    return urls;
+  }
+
+  private static String url(Address http) {
+    return (http.isLoopback() ? "http://" : "https://") + http;
   }
 
   public List<Node> nodes(Role role) {
@@ -85,9 +112,7 @@ public record ClusterFile(
     JsonFiles.write(
         dir.resolve(NAME),
         new ClusterFile(
-            gateways.stream()
-                .map(http -> (http.isLoopback() ? "http://" : "https://") + http)
-                .toList(),
+            gateways.stream().map(ClusterFile::url).toList(),
             secret.token(),
             secret.applicationToken(),
             secret.monitoringToken(),
