@@ -2,14 +2,12 @@ package winnow.client;
 
 import io.grpc.CallOptions;
 import io.grpc.ChannelCredentials;
-import io.grpc.ClientCall;
 import io.grpc.ClientInterceptors;
 import io.grpc.ConnectivityState;
 import io.grpc.Grpc;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
-import io.grpc.Status;
 import io.grpc.stub.BlockingClientCall;
 import io.grpc.stub.ClientCalls;
 import io.grpc.stub.MetadataUtils;
@@ -71,25 +69,20 @@ final class Connection {
   /** Sends a call on a stream of its own. */
   <Q, R> void send(
       MethodDescriptor<Q, R> method, Q request, long timeoutMs, Gateway.Listener<R> listener) {
-    ClientCall<Q, R> call =
-        channel.newCall(
-            method, CallOptions.DEFAULT.withDeadlineAfter(timeoutMs, TimeUnit.MILLISECONDS));
-    call.start(new Alone<>(listener), headers());
-    call.request(1);
-    call.sendMessage(request);
-    call.halfClose();
+    var call = new UnaryAttempt<>(channel, method, timeoutMs, listener);
+    call.start(request, headers());
     if (timeoutMs > attemptMs && !isOpen()) {
       cancelUnlessOpenInTime(call);
     }
   }
 
   /** Keepalives begin only once a connection is open, and a frozen gateway never completes one. */
-  private void cancelUnlessOpenInTime(ClientCall<?, ?> call) {
+  private void cancelUnlessOpenInTime(UnaryAttempt<?, ?> call) {
     CompletableFuture.delayedExecutor(attemptMs, TimeUnit.MILLISECONDS, Runnable::run)
         .execute(
             () -> {
               if (!isOpen()) {
-                call.cancel("the connection did not open", null);
+                call.cancel("the connection did not open");
               }
             });
   }
@@ -170,30 +163,5 @@ final class Connection {
     Metadata headers = new Metadata();
     headers.put(AUTHORIZATION, "Bearer " + token.current());
     return headers;
-  }
-
-  private static final class Alone<R> extends ClientCall.Listener<R> {
-    private final Gateway.Listener<R> listener;
-    private @Nullable R reply;
-
-    Alone(Gateway.Listener<R> listener) {
-      this.listener = listener;
-    }
-
-    @Override
-    public void onMessage(R message) {
-      reply = message;
-    }
-
-    @Override
-    public void onClose(Status status, Metadata trailers) {
-      if (status.isOk() && reply != null) {
-        listener.answered(reply);
-      } else {
-        listener.failed(
-            WinnowException.failureOf(status, trailers),
-            status.getCode() == Status.Code.DEADLINE_EXCEEDED);
-      }
-    }
   }
 }

@@ -41,6 +41,11 @@ final class Gateway {
     void answered(R reply);
 
     void failed(Failure failure, boolean timedOut);
+
+    /** For how much longer a reply that is still arriving may take. */
+    default long remainingMs() {
+      return 0;
+    }
   }
 
   /** How far it is in doubt. A call goes to a gateway with the least. */
@@ -127,6 +132,11 @@ final class Gateway {
                 line.leave();
                 watched.failed(failure, timedOut);
               }
+
+              @Override
+              public long remainingMs() {
+                return watched.remainingMs();
+              }
             });
   }
 
@@ -197,6 +207,11 @@ final class Gateway {
           }
         }
         onFailure.failed(failure, timedOut);
+      }
+
+      @Override
+      public long remainingMs() {
+        return onFailure.remainingMs();
       }
     };
   }

@@ -17,8 +17,6 @@ import java.util.concurrent.atomic.AtomicIntegerArray;
 import winnow.v1.CommitReply;
 import winnow.v1.CommitRequest;
 import winnow.v1.Failure;
-import winnow.v1.FinishRequest;
-import winnow.v1.PrepareRequest;
 import winnow.v1.ReadReply;
 import winnow.v1.ReadRequest;
 import winnow.v1.WinnowGrpc;
@@ -135,18 +133,27 @@ final class Gateways {
 
   /** Waits for a call, and throws its failure with the caller's own stack. */
   static <R> R await(CompletableFuture<R> call) {
+    return await(call, "");
+  }
+
+  /** The same for a request that has an id. */
+  static <R> R await(CompletableFuture<R> call, String requestId) {
     try {
       return call.get();
     } catch (ExecutionException e) {
       if (e.getCause() instanceof WinnowException failed) {
-        throw new WinnowException(failed.failure());
+        throw new WinnowException(failed.failure(), requestId);
       }
       throw new CompletionException(e.getCause());
     } catch (InterruptedException e) {
       call.cancel(false);
       Thread.currentThread().interrupt();
-      throw new WinnowException(Failure.Error.UNAVAILABLE, "interrupted; the outcome is unknown");
+      throw new WinnowException(unknown("interrupted; the outcome is unknown"), requestId);
     }
+  }
+
+  private static Failure unknown(String reason) {
+    return Failure.newBuilder().setError(Failure.Error.UNAVAILABLE).setMessage(reason).build();
   }
 
   /** Waits, and fails as a call does if the thread is interrupted. */
@@ -192,7 +199,7 @@ final class Gateways {
   }
 
   /** One request's attempts, which run one at a time. */
-  private final class Call<Q, R> implements Gateway.Listener<R> {
+  private final class Call<Q extends Message, R> implements Gateway.Listener<R> {
     private final Method<Q, R> atFirst;
     private final Method<Q, R> later;
     private final Q request;
@@ -242,7 +249,7 @@ final class Gateways {
 
     @Override
     public void failed(Failure failure, boolean timedOut) {
-      if (failure.getError() != Failure.Error.UNAVAILABLE) {
+      if (failure.getError() != Failure.Error.UNAVAILABLE || failure.getForgotten()) {
         fail(verdict(failure));
         return;
       }
@@ -276,31 +283,36 @@ final class Gateways {
     }
 
     /** A refusal that is not about a commit's content says nothing of its earlier attempts. */
-    private WinnowException verdict(Failure failure) {
+    private Failure verdict(Failure failure) {
       boolean aboutThisAttempt =
-          failure.getError() == Failure.Error.UNAUTHENTICATED || ProxyReplies.isRefusal(failure);
-      boolean mayHaveActed =
-          request instanceof CommitRequest
-              || request instanceof PrepareRequest
-              || request instanceof FinishRequest;
-      if (failures > 0 && aboutThisAttempt && mayHaveActed) {
-        return new WinnowException(
-            Failure.Error.UNAVAILABLE,
+          failure.getError() == Failure.Error.UNAUTHENTICATED
+              || failure.getError() == Failure.Error.FORBIDDEN
+              || ProxyReplies.isRefusal(failure);
+      if (failures > 0 && aboutThisAttempt && changesState()) {
+        return unknown(
             "an attempt went unanswered, and its repeat got %s: %s"
                 .formatted(failure.getError(), failure.getMessage()));
       }
-      return new WinnowException(failure);
+      return failure;
+    }
+
+    /** Such a request has something by which the cluster recognises its repeats. */
+    private boolean changesState() {
+      var type = request.getDescriptorForType();
+      return type.findFieldByName("request_id") != null || type.findFieldByName("ticket") != null;
     }
 
     private void giveUp(String reason) {
-      fail(new WinnowException(Failure.Error.UNAVAILABLE, reason));
+      fail(unknown(reason));
     }
 
-    private void fail(WinnowException failure) {
-      callbacks.execute(() -> result.completeExceptionally(failure));
+    private void fail(Failure failure) {
+      String id = request instanceof CommitRequest commit ? commit.getRequestId() : "";
+      callbacks.execute(() -> result.completeExceptionally(new WinnowException(failure, id)));
     }
 
-    private long remainingMs() {
+    @Override
+    public long remainingMs() {
       return timeout.toMillis() - (System.nanoTime() - startNanos) / 1_000_000;
     }
   }

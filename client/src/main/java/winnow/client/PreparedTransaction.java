@@ -3,6 +3,7 @@ package winnow.client;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.function.Function;
+import winnow.v1.Failure;
 import winnow.v1.PrepareRequest;
 
 /**
@@ -28,11 +29,26 @@ public final class PreparedTransaction<T> implements AutoCloseable {
     }
     Transaction transaction = new Transaction(client);
     T value = work.apply(transaction);
+    try {
+      return prepare(client, lease, transaction, value);
+    } catch (WinnowException e) {
+      // Edits cannot go in parts, and only the cluster knows how large their objects are.
+      if (e.error() == Failure.Error.TOO_LARGE && transaction.turnEditsIntoWrites()) {
+        return prepare(client, lease, transaction, value);
+      }
+      throw e;
+    }
+  }
+
+  private static <T> PreparedTransaction<T> prepare(
+      WinnowClient client, Duration lease, Transaction transaction, T value) {
     return transaction.submit(
         content -> {
+          long after = client.awaitDate(content.getEditsCount());
           PrepareRequest whole =
               PrepareRequest.newBuilder()
-                  .setRequestId(client.newRequestId())
+                  .setRequestId(client.newRequestId(after))
+                  .setAfter(after)
                   .addAllWrites(content.getWritesList())
                   .addAllEdits(content.getEditsList())
                   .addAllChecks(content.getChecksList())

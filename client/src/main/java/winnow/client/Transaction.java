@@ -22,10 +22,7 @@ import winnow.v1.Write;
  * writes, and commits only if nothing that it read has changed. For one thread.
  */
 public final class Transaction {
-  /** Edits cannot go in parts, so only a transaction that is far from needing those has any. */
-  private static final int MOST_EDITS = 2;
-
-  private static final int MOST_BYTES_BESIDE_EDITS = 256 << 10;
+  private static final int IDS_A_READ = 10_000;
 
   private final WinnowClient client;
   private final Map<Long, StoredObject> seen = new LinkedHashMap<>();
@@ -132,13 +129,8 @@ public final class Transaction {
 
   /** Gives {@code call} what was written and read, as a request that has no id yet. */
   <R> R submit(Function<CommitRequest, R> call) {
-    CommitRequest request = request();
-    if (!edits.isEmpty() && request.getSerializedSize() > MOST_BYTES_BESIDE_EDITS) {
-      read(List.copyOf(edits.keySet()));
-      request = request();
-    }
     try {
-      return call.apply(request);
+      return call.apply(request());
     } catch (WinnowException e) {
       if (e.error() == Failure.Error.RECLAIMED
           && e.failure().getIdsList().stream().anyMatch(this::isChecked)) {
@@ -147,6 +139,15 @@ public final class Transaction {
       }
       throw e;
     }
+  }
+
+  /** Reads each edited object, so that it is written whole. Returns whether there was any. */
+  boolean turnEditsIntoWrites() {
+    boolean any = !edits.isEmpty();
+    while (!edits.isEmpty()) {
+      read(edits.keySet().stream().limit(IDS_A_READ).toList());
+    }
+    return any;
   }
 
   private CommitRequest request() {
@@ -163,10 +164,7 @@ public final class Transaction {
 
   private boolean mayEdit(long id) {
     return edits.containsKey(id)
-        || (client.gatewaysTakeEdits()
-            && edits.size() < MOST_EDITS
-            && !seen.containsKey(id)
-            && !writes.containsKey(id));
+        || (client.gatewaysTakeEdits() && !seen.containsKey(id) && !writes.containsKey(id));
   }
 
   private Edit.Builder editOf(long id) {

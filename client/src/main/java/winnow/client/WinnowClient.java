@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import winnow.v1.AbortRequest;
@@ -20,6 +21,7 @@ import winnow.v1.CommitRequest;
 import winnow.v1.DeclareRequest;
 import winnow.v1.ExplainReply;
 import winnow.v1.ExplainRequest;
+import winnow.v1.Failure;
 import winnow.v1.FetchRequest;
 import winnow.v1.FinishRequest;
 import winnow.v1.IdsReply;
@@ -59,8 +61,8 @@ public final class WinnowClient implements AutoCloseable {
 
   private final Gateways gateways;
   private final IdSupply ids;
-  private final EditDates editDates =
-      new EditDates(() -> readAsync(ReadRequest.getDefaultInstance()));
+  private final RequestDates dates =
+      new RequestDates(() -> readAsync(ReadRequest.getDefaultInstance()));
   private final String requestPrefix = UUID.randomUUID() + "/";
   private final AtomicLong requests = new AtomicLong();
   private volatile boolean gatewaysTakeEdits;
@@ -188,34 +190,76 @@ public final class WinnowClient implements AutoCloseable {
     return ObjectCache.start(this, maxBytes);
   }
 
-  /** Commits at most once, and gives the TID. A request without a request id gets a new one. */
+  /**
+   * Commits at most once, and gives the TID. A request without a request id gets a new one, as from
+   * {@link #newDatedRequestId}. If you choose the id, set {@code after} too.
+   */
   public CompletableFuture<CommitReply> commitAsync(CommitRequest request) {
-    CommitRequest named =
-        request.getRequestId().isEmpty()
-            ? request.toBuilder().setRequestId(newRequestId()).build()
-            : request;
-    return named.getEditsCount() == 0 || named.getAfter() != 0
-        ? gateways.commit(named)
-        : editDates.send(
-            named.getRequestId(), tid -> gateways.commit(named.toBuilder().setAfter(tid).build()));
+    return isReady(request)
+        ? gateways.commit(request)
+        : withDate(request.getEditsCount(), tid -> gateways.commit(named(request, tid)));
   }
 
   public long commit(CommitRequest request) {
-    return Gateways.await(commitAsync(request)).getTid();
+    CommitRequest named =
+        isReady(request) ? request : named(request, awaitDate(request.getEditsCount()));
+    return Gateways.await(gateways.commit(named), named.getRequestId()).getTid();
   }
 
-  /** A request id that no other call has. */
+  private static boolean isReady(CommitRequest request) {
+    return !request.getRequestId().isEmpty() && request.getEditsCount() == 0;
+  }
+
+  private CommitRequest named(CommitRequest request, long newestTid) {
+    long after = request.getAfter() == 0 ? newestTid : request.getAfter();
+    return request.getRequestId().isEmpty()
+        ? request.toBuilder().setRequestId(newRequestId(after)).setAfter(after).build()
+        : request;
+  }
+
+  /** The date for a request with so many edits. */
+  long awaitDate(int edits) {
+    return Gateways.await(withDate(edits, CompletableFuture::completedFuture));
+  }
+
+  private <R> CompletableFuture<R> withDate(int edits, LongFunction<CompletableFuture<R>> send) {
+    return dates.withDate(
+        date ->
+            edits > 0 && date.getHistory().isEmpty()
+                ? CompletableFuture.failedFuture(
+                    new WinnowException(
+                        Failure.Error.INVALID,
+                        "the cluster is older than 0.3.0, and would ignore the edits; upgrade it"))
+                : send.apply(date.getTid()));
+  }
+
+  /** A request id that no other call has. It has no date, so give its request {@code after}. */
   public String newRequestId() {
     return requestPrefix + requests.incrementAndGet();
   }
 
-  /** Checks a transaction and locks its objects, or renews its lease. It needs a request id. */
+  String newRequestId(long after) {
+    return "after/" + after + "/" + newRequestId();
+  }
+
+  /**
+   * A new request id for a call that is about to be made. It holds the newest TID, so however late
+   * a copy comes, and from whichever process, it gets a true answer. This may wait for a read.
+   */
+  public String newDatedRequestId() {
+    return newRequestId(awaitDate(0));
+  }
+
+  /**
+   * Checks a transaction and locks its objects, or renews its lease. It needs a request id, which
+   * is best taken from {@link #newDatedRequestId}.
+   */
   public PrepareReply prepare(PrepareRequest request) {
     return Gateways.await(
-        request.getEditsCount() == 0 || request.getAfter() != 0
+        request.getEditsCount() == 0
             ? send(request)
-            : editDates.send(
-                request.getRequestId(), tid -> send(request.toBuilder().setAfter(tid).build())));
+            : withDate(request.getEditsCount(), tid -> send(request)),
+        request.getRequestId());
   }
 
   private CompletableFuture<PrepareReply> send(PrepareRequest request) {
@@ -238,7 +282,8 @@ public final class WinnowClient implements AutoCloseable {
 
   /** Keeps one part of a transaction that is too large for one request, until it is prepared. */
   public StageReply stage(StageRequest request) {
-    return Gateways.await(gateways.call(WinnowGrpc.getStageMethod(), request));
+    return Gateways.await(
+        gateways.call(WinnowGrpc.getStageMethod(), request), request.getRequestId());
   }
 
   /**
@@ -247,7 +292,7 @@ public final class WinnowClient implements AutoCloseable {
    */
   public long finish(String requestId) {
     FinishRequest request = FinishRequest.newBuilder().setRequestId(requestId).build();
-    return Gateways.await(gateways.call(WinnowGrpc.getFinishMethod(), request)).getTid();
+    return Gateways.await(gateways.call(WinnowGrpc.getFinishMethod(), request), requestId).getTid();
   }
 
   /**
@@ -255,7 +300,8 @@ public final class WinnowClient implements AutoCloseable {
    */
   public OptionalLong abort(String requestId) {
     AbortRequest request = AbortRequest.newBuilder().setRequestId(requestId).build();
-    long tid = Gateways.await(gateways.call(WinnowGrpc.getAbortMethod(), request)).getTid();
+    long tid =
+        Gateways.await(gateways.call(WinnowGrpc.getAbortMethod(), request), requestId).getTid();
     return tid == 0 ? OptionalLong.empty() : OptionalLong.of(tid);
   }
 

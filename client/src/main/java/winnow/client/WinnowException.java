@@ -8,7 +8,8 @@ import winnow.v1.Failure;
 
 /**
  * A call that failed. Only {@code UNAVAILABLE} leaves a commit's outcome open; after any other
- * error, nothing was stored, and for 10 minutes no attempt with the same request id and content is.
+ * error, this call has stored nothing and never will. If you repeat a call yourself, {@code
+ * UNAUTHENTICATED}, {@code FORBIDDEN} and a proxy's refusal say nothing about the earlier one.
  */
 public final class WinnowException extends RuntimeException {
   private static final long serialVersionUID = 1;
@@ -18,10 +19,22 @@ public final class WinnowException extends RuntimeException {
           "winnow-failure-bin", ProtoUtils.metadataMarshaller(Failure.getDefaultInstance()));
 
   private final Failure failure;
+  private final String requestId;
+
+  WinnowException(Failure failure, String requestId) {
+    super(
+        failure.getError()
+            + ": "
+            + failure.getMessage()
+            + (failure.getError() != Failure.Error.UNAVAILABLE || requestId.isEmpty()
+                ? ""
+                : " (request id " + requestId + ")"));
+    this.failure = failure;
+    this.requestId = requestId;
+  }
 
   WinnowException(Failure failure) {
-    super(failure.getError() + ": " + failure.getMessage());
-    this.failure = failure;
+    this(failure, "");
   }
 
   WinnowException(Failure.Error error, String message) {
@@ -52,6 +65,20 @@ public final class WinnowException extends RuntimeException {
   /** The objects at fault; at most 256 of them. */
   public List<Long> ids() {
     return failure.getIdsList();
+  }
+
+  /**
+   * The id of the request that failed, or empty if none with an id was sent. After {@code
+   * UNAVAILABLE}, {@link WinnowClient#abort} of it gives the commit's TID or makes sure that there
+   * is none.
+   */
+  public String requestId() {
+    return requestId;
+  }
+
+  /** Whether the cluster itself cannot know the outcome. Only reading the objects then tells. */
+  public boolean isForgotten() {
+    return failure.getForgotten();
   }
 
   public Failure failure() {

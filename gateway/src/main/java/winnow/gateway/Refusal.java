@@ -9,7 +9,7 @@ import winnow.model.message.Api;
 
 /** A request that failed for a reason that the client is told. */
 public final class Refusal extends RuntimeException {
-  /** Only UNAVAILABLE leaves the outcome open. */
+  /** Only UNAVAILABLE and FORGOTTEN leave the outcome open. A repeat cannot settle the latter. */
   public enum Code {
     INVALID,
     CONFLICT,
@@ -18,7 +18,8 @@ public final class Refusal extends RuntimeException {
     SNAPSHOT_TOO_OLD,
     TOO_LARGE,
     UNAVAILABLE,
-    EXPIRED
+    EXPIRED,
+    FORGOTTEN
   }
 
   private final Code code;
@@ -51,7 +52,7 @@ public final class Refusal extends RuntimeException {
   public static Refusal expired() {
     return new Refusal(
         Code.EXPIRED,
-        "this requestId was aborted, or its lease ended, or it was finished without being prepared. Nothing was stored, unless it committed over 10 minutes ago and is forgotten. Begin again with a new requestId");
+        "this requestId was aborted, or its lease ended, or it was finished without being prepared. Nothing was stored. Begin again with a new requestId");
   }
 
   public static Refusal locked(long[] ids) {
@@ -64,25 +65,26 @@ public final class Refusal extends RuntimeException {
   }
 
   /** For a commit that would pass now, had an attempt at it not been refused. */
-  public static Refusal repeated(CommitCalls.Ground ground) {
+  public static Refusal repeated(CommitCalls.Ground ground, long... ids) {
     return new Refusal(
         switch (ground) {
           case ID_NOT_GIVEN, ID_REUSED, PART_MISSING -> Code.INVALID;
           case DANGLING_REFERENCE -> Code.DANGLING_REFERENCE;
           case FUTURE_VERSION, LOCKED -> Code.CONFLICT;
           case TOO_LARGE -> Code.TOO_LARGE;
-          case TOO_OLD -> Code.EXPIRED;
+          case TOO_OLD -> Code.FORGOTTEN;
         },
         switch (ground) {
           case PART_MISSING ->
               "a part was not staged under this requestId, or a recovery has lost it; stage all parts again under a new requestId";
           case TOO_OLD ->
-              "this request's \"after\" was not the newest TID within the last 10 minutes. Nothing was stored, unless it committed before that and is forgotten. Read the objects, and begin again with a new requestId";
+              "it is not known whether this request has committed, since it may be over 10 minutes old or from before a restore or recovery. Sending it again will not tell, so read its objects";
           case LOCKED ->
               "this request was refused before, since an object stayed locked by another transaction; the status lists those. Send it with a new requestId or ticket";
           default ->
               "this request was refused before, and a refusal is final; if its fault has been mended, send it with a new requestId";
-        });
+        },
+        ids);
   }
 
   public Code code() {

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
 import winnow.model.log.Write;
 import winnow.model.message.Api;
+import winnow.model.message.RequestIds;
 
 /** The checks on a request that need no state. */
 public final class RequestChecks {
@@ -64,13 +65,18 @@ public final class RequestChecks {
   }
 
   public static void checkCommit(Api.Transaction transaction) {
+    checkCommit(transaction, 1);
+  }
+
+  /** The same for a transaction that may be as large as so many commits. */
+  public static void checkCommit(Api.Transaction transaction, long commits) {
     checkRequestId(transaction.requestId());
     atMost(transaction.metadata().length, Api.MAX_METADATA_BYTES, "bytes of metadata");
     atMost(
         (long) transaction.writes().size() + transaction.edits().size(),
-        Api.MAX_WRITES,
+        commits * Api.MAX_WRITES,
         "writes in one commit");
-    atMost(transaction.checks().size(), Api.MAX_WRITES, "checks in one commit");
+    atMost(transaction.checks().size(), commits * Api.MAX_WRITES, "checks in one commit");
     long bytes = 0;
     for (Api.Put put : transaction.writes()) {
       inRange(put.id(), "id");
@@ -85,10 +91,19 @@ public final class RequestChecks {
       bytes += Write.bytes(edit.add(), 0) + Write.bytes(edit.drop(), 0);
     }
     checkWrittenOnce(transaction);
-    atMost(bytes, Api.MAX_COMMIT_BYTES, "bytes in one commit, counting 8 for a reference");
+    atMost(
+        bytes, commits * Api.MAX_COMMIT_BYTES, "bytes in one commit, counting 8 for a reference");
     for (Api.Check check : transaction.checks()) {
       inRange(check.id(), "id");
       inRange(check.version(), "version");
+    }
+  }
+
+  /** Nothing else stops a copy of such a request that arrives once its id is forgotten. */
+  public static void checkDated(Api.Transaction whole) {
+    if (RequestIds.dateOf(whole) == 0 && whole.writes().isEmpty() && !whole.edits().isEmpty()) {
+      throw invalid(
+          "a request with edits and no writes needs \"after\", so that a late copy of it cannot be made again. Read no ids, and send that reply's tid as \"after\" with every attempt");
     }
   }
 

@@ -3,6 +3,7 @@ package winnow.ledger;
 import java.util.List;
 import winnow.ledger.state.LedgerState;
 import winnow.model.IdSet;
+import winnow.model.codec.Since;
 import winnow.model.codec.Tag;
 import winnow.model.log.Commit;
 import winnow.model.log.RequestKey;
@@ -90,17 +91,31 @@ public final class CommitCalls {
   @RequestId(0xeffd743102bced0aL)
   public record Watch(RequestKey request, long[] expected) implements Request<Request.Done> {}
 
-  /** Asks whether a request has committed, or is about to. */
+  /**
+   * Asks whether a request has committed, or is about to.
+   *
+   * @param after as in {@link Propose}
+   */
   @RequestId(0x034b372b5b927ab2L)
-  public record Recall(RequestKey request) implements Request<Verdict> {}
+  public record Recall(RequestKey request, @Since(5) long after) implements Request<Verdict> {
+    public Recall(RequestKey request) {
+      this(request, 0);
+    }
+  }
 
   /**
    * The same, but from then on no attempt at the request is taken. It is for a fault that may pass.
    *
    * @param term that of the position at which the fault was found. Another's leader only recalls
+   * @param atFault the objects that the refusal names
    */
   @RequestId(0x5112ab6290373234L)
-  public record Refuse(RequestKey request, Ground ground, long term) implements Request<Verdict> {}
+  public record Refuse(RequestKey request, Ground ground, long term, @Since(5) long[] atFault)
+      implements Request<Verdict> {
+    public Refuse(RequestKey request, Ground ground, long term) {
+      this(request, ground, term, new long[0]);
+    }
+  }
 
   /** The faults that may pass. The log holds their ordinals. */
   public enum Ground {
@@ -140,9 +155,16 @@ public final class CommitCalls {
   @Tag(4)
   public record TooLarge(String reason) implements Verdict {}
 
-  /** An attempt at this very request was refused for good. */
+  /**
+   * No attempt at this very request is taken any more. On the ground {@code TOO_OLD} an earlier one
+   * may have committed, and on any other none has.
+   */
   @Tag(5)
-  public record RefusedBefore(Ground ground) implements Verdict {}
+  public record RefusedBefore(Ground ground, @Since(5) long[] atFault) implements Verdict {
+    public RefusedBefore(Ground ground) {
+      this(ground, new long[0]);
+    }
+  }
 
   /** It is prepared, and its lease has just been given or renewed. */
   @Tag(10)

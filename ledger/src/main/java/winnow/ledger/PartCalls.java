@@ -1,6 +1,7 @@
 package winnow.ledger;
 
 import winnow.ledger.CommitCalls.Verdict;
+import winnow.model.codec.Since;
 import winnow.model.codec.Tag;
 import winnow.model.log.Amount;
 import winnow.model.log.RequestKey;
@@ -13,7 +14,8 @@ public final class PartCalls {
 
   /** Keeps a part, which the content of {@code request} names, and renews the lease of all. */
   @RequestId(0x96f5eb37e6251117L)
-  public record Stage(RequestKey request, Amount amount, byte[] content, long leaseMs)
+  public record Stage(
+      RequestKey request, Amount amount, byte[] content, long leaseMs, @Since(5) long after)
       implements Request<Verdict> {}
 
   /**

@@ -3,6 +3,7 @@ package winnow.ledger;
 import java.util.List;
 import winnow.ledger.CommitCalls.Propose;
 import winnow.ledger.CommitCalls.Verdict;
+import winnow.model.codec.Since;
 import winnow.model.log.Commit;
 import winnow.model.log.RequestKey;
 import winnow.model.message.Api;
@@ -45,14 +46,26 @@ public final class PrepareCalls {
     }
   }
 
+  /**
+   * The first step of every attempt to prepare. It renews the lease of a request that is prepared,
+   * and gives the outcome of one that has ended. That a request is new is only a hint.
+   *
+   * @param after as in {@link Propose}, here and below
+   */
   @RequestId(0x04efc33744073e9eL)
-  public record Renew(RequestKey request, long leaseMs) implements Request<Verdict> {}
+  public record Renew(RequestKey request, long leaseMs, @Since(5) long after)
+      implements Request<Verdict> {}
 
   /** Commits what is prepared under the request's id. If nothing is, it acts as an abort. */
   @RequestId(0xc384fdb3514bdd4dL)
-  public record Finish(RequestKey request) implements Request<Verdict> {}
+  public record Finish(RequestKey request, @Since(5) long after) implements Request<Verdict> {}
+
+  /** Gives up the locks that the request's id has kept after a conflict. */
+  @Since(5)
+  @RequestId(0x6b1f0c9a47d3e825L)
+  public record Unlock(RequestKey request) implements Request<Request.Done> {}
 
   /** Bars the request's id, unless something has committed under it. */
   @RequestId(0x5287af8d22b09020L)
-  public record Abort(RequestKey request) implements Request<Verdict> {}
+  public record Abort(RequestKey request, @Since(5) long after) implements Request<Verdict> {}
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import winnow.gateway.GatewayTuning;
 import winnow.gateway.NewestPosition;
@@ -20,6 +21,7 @@ import winnow.model.log.RequestKey;
 import winnow.model.message.Api;
 import winnow.model.message.LedgerCalls.Newest;
 import winnow.model.message.Request;
+import winnow.model.message.RequestIds;
 import winnow.model.message.StoreCalls;
 import winnow.replica.Cluster;
 import winnow.runtime.Loop;
@@ -65,21 +67,61 @@ public final class Commits {
   }
 
   public long commit(Api.Transaction transaction, Purpose purpose) {
-    return ((Api.Finished) submit(transaction, purpose, stalls.earliestSentInOneStallMs())).tid();
+    long sentMs = stalls.earliestSentInOneStallMs();
+    RequestChecks.checkCommit(transaction);
+    return ((Api.Finished) submit(transaction, purpose, ContentHash.keyOf(transaction), sentMs))
+        .tid();
   }
 
   public Api.Vote prepare(Api.Transaction transaction, Api.Lease lease) {
     RequestChecks.checkLease(lease.ms());
-    return submit(
-        transaction, new Purpose.Prepare(transaction, lease), stalls.earliestSentInOneStallMs());
+    long sentMs = stalls.earliestSentInOneStallMs();
+    RequestChecks.checkCommit(transaction);
+    RequestKey key = ContentHash.keyOf(transaction);
+    return prepare(
+        key,
+        RequestIds.dateOf(transaction),
+        lease,
+        () -> submit(transaction, new Purpose.Prepare(transaction, lease, false), key, sentMs));
+  }
+
+  /** Asks the ledger first, so that a renewal needs no store. Only a new request is validated. */
+  Api.Vote prepare(RequestKey key, long after, Api.Lease lease, Supplier<Api.Vote> ifNew) {
+    try {
+      var earlier = verdict(new PrepareCalls.Renew(key, lease.ms(), sendable(after)), key);
+      return earlier instanceof CommitCalls.NotCommitted ? ifNew.get() : voteFor(earlier);
+    } catch (Refusal refusal) {
+      if (lease.keepLocks() && isUpgraded()) {
+        cluster.askLedger(new PrepareCalls.Unlock(key));
+      }
+      throw refusal;
+    }
+  }
+
+  static Api.Vote voteFor(CommitCalls.Verdict verdict) {
+    return switch (verdict) {
+      case CommitCalls.Committed(long tid) -> new Api.Finished(tid);
+      case CommitCalls.Leased(long remainingMs) -> new Api.Prepared(remainingMs);
+      default -> throw failureFor(verdict);
+    };
   }
 
   public long finish(String requestId) {
-    return end(new PrepareCalls.Finish(keyOf(requestId))).orElseThrow(Refusal::expired);
+    return end(new PrepareCalls.Finish(keyOf(requestId), sendable(RequestIds.dateOf(requestId))))
+        .orElseThrow(Refusal::expired);
   }
 
   public OptionalLong abort(String requestId) {
-    return end(new PrepareCalls.Abort(keyOf(requestId)));
+    return end(new PrepareCalls.Abort(keyOf(requestId), sendable(RequestIds.dateOf(requestId))));
+  }
+
+  /** A ledger of release 0.3.0 takes a request's date only with a proposal. */
+  long sendable(long after) {
+    return isUpgraded() ? after : 0;
+  }
+
+  private boolean isUpgraded() {
+    return cluster.topology().clusterVersion() >= 5;
   }
 
   /** The TID at which the request id has committed, or nothing if it is aborted. */
@@ -87,18 +129,10 @@ public final class Commits {
     CommitCalls.Verdict verdict = cluster.askLedger(request);
     OptionalLong tid = tidIn(verdict);
     if (tid.isEmpty() && !(verdict instanceof CommitCalls.Aborted)) {
-      throw new Unavailable(
-          verdict instanceof CommitCalls.Overloaded overloaded
-              ? overloaded.reason()
-              : "the ledger has not decided the transaction");
+      throw failureFor(verdict);
     }
     tid.ifPresent(newestPosition::heardOf);
     return tid;
-  }
-
-  private Api.Vote submit(Api.Transaction transaction, Purpose purpose, long sentMs) {
-    RequestChecks.checkCommit(transaction);
-    return submit(transaction, purpose, ContentHash.keyOf(transaction), sentMs);
   }
 
   /** The transaction must have passed the checks that need no state. */
@@ -106,8 +140,8 @@ public final class Commits {
     return submit(transaction, purpose, key, stalls.earliestSentInOneStallMs());
   }
 
-  private Api.Vote submit(
-      Api.Transaction transaction, Purpose purpose, RequestKey key, long sentMs) {
+  private Api.Vote submit(Api.Transaction sent, Purpose purpose, RequestKey key, long sentMs) {
+    Api.Transaction transaction = sent.sentAfter(RequestIds.dateOf(sent));
     long deadline = loop.millis() + tuning.commitMs();
     Newest fresh = null;
     boolean askedForLocks = false;
@@ -161,7 +195,7 @@ public final class Commits {
               "this requestId was committed or prepared at "
                   + reused.tid()
                   + " with other content; give each commit its own");
-      case CommitCalls.RefusedBefore before -> Refusal.repeated(before.ground());
+      case CommitCalls.RefusedBefore before -> Refusal.repeated(before.ground(), before.atFault());
       case CommitCalls.Overloaded overloaded -> new Unavailable(overloaded.reason());
       case CommitCalls.TooLarge large -> new Refusal(Refusal.Code.TOO_LARGE, large.reason());
 
@@ -200,7 +234,7 @@ public final class Commits {
                     transaction.edits(),
                     fresh == null ? 0 : fresh.position(),
                     ReplacedRefs.editedBytes(maxRefs));
-            Api.Transaction resolved = edited.asWrites(transaction);
+            Api.Transaction resolved = edited.asWrites(transaction, purpose);
             Validation validation =
                 fresh == null
                     ? firstValidation(resolved, edited, maxRefs, watch)
@@ -222,7 +256,7 @@ public final class Commits {
             refusal = finalAt == null ? null : e;
             request =
                 finalAt == null
-                    ? purpose.ifDoubted(key, e)
+                    ? purpose.ifDoubted(key, sendable(transaction.after()), e)
                     : lastWord(transaction, key, e, finalAt);
           }
           // After this check, a freeze makes the validation too old for the leader.
@@ -250,7 +284,7 @@ public final class Commits {
    * What to ask the ledger before a refusal is given. An earlier attempt may still be on its way,
    * so the ledger must remember a refusal whose ground may pass.
    */
-  private static Request<CommitCalls.Verdict> lastWord(
+  private Request<CommitCalls.Verdict> lastWord(
       Api.Transaction transaction, RequestKey key, Refusal refusal, Newest fresh) {
     Ground ground =
         switch (refusal.code()) {
@@ -260,11 +294,12 @@ public final class Commits {
               expectsVersionAfter(transaction, fresh.position()) ? Ground.FUTURE_VERSION : null;
           // An edited object may shrink.
           case TOO_LARGE -> transaction.edits().isEmpty() ? null : Ground.TOO_LARGE;
-          case RECLAIMED, SNAPSHOT_TOO_OLD, UNAVAILABLE, EXPIRED -> null;
+          case RECLAIMED, SNAPSHOT_TOO_OLD, UNAVAILABLE, EXPIRED, FORGOTTEN -> null;
         };
     return ground == null
         ? new CommitCalls.Recall(key)
-        : new CommitCalls.Refuse(key, ground, fresh.term());
+        : new CommitCalls.Refuse(
+            key, ground, fresh.term(), isUpgraded() ? refusal.ids() : new long[0]);
   }
 
   private static boolean expectsVersionAfter(Api.Transaction transaction, long tid) {

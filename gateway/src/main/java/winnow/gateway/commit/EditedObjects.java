@@ -100,7 +100,7 @@ final class EditedObjects {
   }
 
   /** The same transaction with a write for each edit, or a {@link Refusal}. */
-  Api.Transaction asWrites(Api.Transaction transaction) {
+  Api.Transaction asWrites(Api.Transaction transaction, Purpose purpose) {
     if (edits.isEmpty()) {
       return transaction;
     }
@@ -120,7 +120,7 @@ final class EditedObjects {
         new Api.Transaction(
                 transaction.requestId(), writes, transaction.checks(), transaction.metadata())
             .sentAfter(transaction.after());
-    RequestChecks.checkCommit(resolved);
+    RequestChecks.checkCommit(resolved, purpose.inParts() ? Api.COMMITS_IN_PARTS : 1);
     return resolved;
   }
 

@@ -12,11 +12,11 @@ import winnow.gateway.Database;
 import winnow.gateway.RequestChecks;
 import winnow.ledger.CommitCalls;
 import winnow.ledger.PartCalls;
-import winnow.ledger.PrepareCalls;
 import winnow.model.codec.Codec;
 import winnow.model.log.Amount;
 import winnow.model.log.RequestKey;
 import winnow.model.message.Api;
+import winnow.model.message.RequestIds;
 import winnow.replica.Cluster;
 
 /**
@@ -40,7 +40,8 @@ public record Parts(Cluster cluster, Commits commits) {
             hashes.withContent(name),
             Amount.of(part),
             CONTENT.encodeVersioned(new Content(part.writes(), part.checks())),
-            leaseMs);
+            leaseMs,
+            commits.sendable(RequestIds.dateOf(part)));
     return switch (cluster.askLedger(call)) {
       case CommitCalls.Leased(long remainingMs) -> new Api.Staged(name, remainingMs);
       case CommitCalls.Verdict other -> throw Commits.failureFor(other);
@@ -55,34 +56,30 @@ public record Parts(Cluster cluster, Commits commits) {
     RequestChecks.checkParts(parts);
     RequestKey key = ContentHash.withParts(ContentHash.keyOf(own), LongArrayList.wrap(parts));
     var gather = new PartCalls.Gather(key, parts, Amount.of(own), lease.ms());
-    return switch (cluster.askLedger(gather)) {
-      case PartCalls.Decided(CommitCalls.Verdict verdict) -> repeat(verdict, key, lease);
-      case PartCalls.Ready(Amount total) ->
-          room.within(total, () -> prepareWhole(own, gather, lease));
-    };
+    return commits.prepare(
+        key,
+        RequestIds.dateOf(own),
+        lease,
+        () ->
+            switch (cluster.askLedger(gather)) {
+              case PartCalls.Decided(CommitCalls.Verdict verdict) ->
+                  Commits.voteFor(commits.madeFinal(verdict, key));
+              case PartCalls.Ready(Amount total) ->
+                  room.within(total, () -> prepareWhole(own, gather, lease));
+            });
   }
 
   private Api.Vote prepareWhole(Api.Transaction own, PartCalls.Gather gather, Api.Lease lease) {
     Api.Transaction whole = join(own, gather);
     RequestChecks.checkWrittenOnce(whole);
-    Api.Vote vote = commits.submit(whole, new Purpose.Prepare(whole, lease), gather.request());
+    RequestChecks.checkDated(whole);
+    Api.Vote vote =
+        commits.submit(whole, new Purpose.Prepare(whole, lease, true), gather.request());
     if (vote instanceof Api.Conflicts) {
       // The parts must last as long as the locks that were kept.
       cluster.askLedger(gather);
     }
     return vote;
-  }
-
-  private Api.Vote repeat(CommitCalls.Verdict earlier, RequestKey key, Api.Lease lease) {
-    CommitCalls.Verdict verdict =
-        earlier instanceof CommitCalls.PreparedBefore
-            ? cluster.askLedger(new PrepareCalls.Renew(key, lease.ms()))
-            : earlier;
-    return switch (commits.madeFinal(verdict, key)) {
-      case CommitCalls.Committed(long tid) -> new Api.Finished(tid);
-      case CommitCalls.Leased(long remainingMs) -> new Api.Prepared(remainingMs);
-      case CommitCalls.Verdict other -> throw Commits.failureFor(other);
-    };
   }
 
   private Api.Transaction join(Api.Transaction own, PartCalls.Gather gather) {

@@ -19,13 +19,13 @@ public sealed interface Purpose {
   Request<Verdict> ifValid(Propose proposal);
 
   /** The same for one that has failed on answers that may be stale. */
-  default Request<Verdict> ifDoubted(RequestKey key, Refusal refusal) {
-    return new CommitCalls.Recall(key);
+  default Request<Verdict> ifDoubted(RequestKey key, long after, Refusal refusal) {
+    return new CommitCalls.Recall(key, after);
   }
 
   /** The same if an earlier attempt turns out to be prepared. */
   default Request<Verdict> ifPrepared(RequestKey key) {
-    return new PrepareCalls.Finish(key);
+    return new PrepareCalls.Finish(key, 0);
   }
 
   /** The answer to a transaction that has failed validation for good, unless it is that refusal. */
@@ -35,6 +35,11 @@ public sealed interface Purpose {
 
   /** Whether this fault is to be reported only once the transaction has its locks. */
   default boolean keepsLocksAfter(Refusal refusal) {
+    return false;
+  }
+
+  /** Whether it has the higher limits of a transaction in parts. */
+  default boolean inParts() {
     return false;
   }
 
@@ -53,7 +58,7 @@ public sealed interface Purpose {
     }
   }
 
-  record Prepare(Api.Transaction transaction, Api.Lease lease) implements Purpose {
+  record Prepare(Api.Transaction transaction, Api.Lease lease, boolean inParts) implements Purpose {
     @Override
     public Request<Verdict> ifValid(Propose proposal) {
       LongArrayList kept = new LongArrayList(proposal.expected());
@@ -72,7 +77,7 @@ public sealed interface Purpose {
 
     /** The locks come first, so that the versions that the next validation finds will stay. */
     @Override
-    public Request<Verdict> ifDoubted(RequestKey key, Refusal refusal) {
+    public Request<Verdict> ifDoubted(RequestKey key, long after, Refusal refusal) {
       return keepsLocksAfter(refusal)
           ? PrepareCalls.Prepare.locksOnly(
               transaction.requestId(),
@@ -83,12 +88,12 @@ public sealed interface Purpose {
               transaction.writes().stream()
                   .mapToLong(put -> Write.bytes(put.refs(), put.body().length))
                   .sum())
-          : Purpose.super.ifDoubted(key, refusal);
+          : Purpose.super.ifDoubted(key, after, refusal);
     }
 
     @Override
     public Request<Verdict> ifPrepared(RequestKey key) {
-      return new PrepareCalls.Renew(key, lease.ms());
+      return new PrepareCalls.Renew(key, lease.ms(), 0);
     }
 
     @Override

@@ -12,6 +12,7 @@ import winnow.ledger.PartCalls;
 import winnow.ledger.PrepareCalls;
 import winnow.ledger.leader.commit.Admission;
 import winnow.ledger.leader.commit.Backpressure;
+import winnow.ledger.leader.commit.LeasePauses;
 import winnow.ledger.leader.commit.LockHolders;
 import winnow.ledger.leader.commit.Locks;
 import winnow.ledger.leader.commit.PreparedOutcomes;
@@ -93,14 +94,19 @@ public final class Leader {
   public static void serve(Network network, Addressing addressing, Supplier<Leader> current) {
     Router router = new Router(network, addressing, current);
     router.serve(CommitCalls.Propose.class, (it, proposal) -> it.admission.propose(proposal));
-    router.serve(CommitCalls.Recall.class, (it, recall) -> it.admission.recall(recall.request()));
+    router.serve(
+        CommitCalls.Recall.class,
+        (it, recall) -> it.admission.recall(recall.request(), recall.after()));
     router.serve(CommitCalls.Refuse.class, (it, request) -> it.admission.refuse(request));
     router.serve(CommitCalls.Watch.class, (it, request) -> it.admission.watch(request));
     router.serve(CommitCalls.Allocate.class, (it, request) -> it.admission.allocate(request));
     router.serve(PrepareCalls.Prepare.class, (it, request) -> it.admission.prepare(request));
     router.serve(PrepareCalls.Renew.class, (it, request) -> it.prepared.renew(request));
-    router.serve(PrepareCalls.Finish.class, (it, call) -> it.prepared.finish(call.request()));
-    router.serve(PrepareCalls.Abort.class, (it, call) -> it.prepared.abort(call.request()));
+    router.serve(
+        PrepareCalls.Finish.class, (it, call) -> it.prepared.finish(call.request(), call.after()));
+    router.serve(
+        PrepareCalls.Abort.class, (it, call) -> it.prepared.abort(call.request(), call.after()));
+    router.serve(PrepareCalls.Unlock.class, (it, call) -> it.prepared.unlock(call.request()));
     router.serve(PartCalls.Stage.class, (it, call) -> it.staging.stage(call));
     router.serve(PartCalls.Gather.class, (it, call) -> it.staging.gather(call));
     router.serve(CommitCalls.GetChanges.class, (it, request) -> it.reads.changes(request.ids()));
@@ -248,11 +254,14 @@ public final class Leader {
 
     every(Heartbeat.INTERVAL_MS, settings::check);
     every(Timekeeper.TICK_MS, timekeeper::tick);
+    LeasePauses leases = new LeasePauses(sequencer, state, roster, holders);
     every(
         Timekeeper.TICK_MS,
         () -> {
           sweeps.gate().expire();
-          prepared.expire();
+          if (!leases.extendIfUnreachable()) {
+            prepared.expire();
+          }
           staging.expire(state.clockMs());
         });
     every(RecentChanges.GENERATION_MS, () -> recent.age(sequencer.newest()));
@@ -265,6 +274,7 @@ public final class Leader {
         });
     every(Heartbeat.INTERVAL_MS, controller::place);
     every(CUT_EVERY_MS, controller::cut);
+    every(CUT_EVERY_MS, admission.horizon()::advanceIfStuck);
     every(Throttle.STEP_MS, throttle::step);
 
     every(CUT_EVERY_MS, new LostIndexWatch(sequencer, state, roster)::check);

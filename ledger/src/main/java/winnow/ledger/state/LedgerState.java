@@ -234,8 +234,8 @@ public final class LedgerState {
   private void apply(LedgerRecord record) {
     switch (record) {
       case LedgerRecord.Allocate allocate -> ids.apply(allocate);
-      case LedgerRecord.Refused(RequestKey request, int ground) ->
-          requests.addRefusal(request, ground, position);
+      case LedgerRecord.Refused(RequestKey request, int ground, long[] atFault) ->
+          requests.addRefusal(request, ground, atFault, position);
       case LedgerRecord.Staged part -> staged.add(position, part);
       case LedgerRecord.Prepared transaction -> {
         prepared.add(position, transaction);
@@ -438,6 +438,12 @@ public final class LedgerState {
 
   public Totals totals() {
     return totals;
+  }
+
+  /** Whether a TID may be of the database that this one was imported from, or has replaced. */
+  public boolean isOfPredecessor(long tid) {
+    boolean givenHere = tid == clock.foundingCommit() || tid == lastCommit;
+    return tid < Math.max(topology().founded(), lastImport.tid()) && !givenHere;
   }
 
   public Import lastImport() {

@@ -22,6 +22,9 @@ import winnow.runtime.Loop;
  *
  * <p>They are in rows of the member's table. The heap holds only the rows that are not yet durable,
  * and a {@link RequestIndex}. So a new id is told at once, and a repeated one costs a read.
+ *
+ * <p>Clients date a request by the newest commit. So a refusal or an abort is forgotten only with a
+ * later commit: until then, a late copy of its request would have the same date as a new request.
  */
 public final class RecentRequests {
   /** The most heap that an id takes. */
@@ -42,11 +45,19 @@ public final class RecentRequests {
   private static final int TID = 3;
   private static final int WIDTH = 4;
 
-  /** How a request id committed. Under {@link RequestKey#ofRefusal} the content is the ground. */
+  /**
+   * How a request id committed. Under {@link RequestKey#ofRefusal} the content is the ground, and a
+   * negative TID is the complement of an id at fault.
+   */
   public record Known(long content, long tid) {
     /** Whether the id was aborted, and so has no commit. */
     public boolean aborted() {
       return tid == 0;
+    }
+
+    /** The object that a refusal named, if that is known. */
+    public long[] atFault() {
+      return tid < 0 ? new long[] {~tid} : new long[0];
     }
   }
 
@@ -79,6 +90,7 @@ public final class RecentRequests {
   private int newestRow;
   private long count;
   private long newestForgotten;
+  private long overdue;
 
   RecentRequests(KeyValueReader table, ReadDamage damage) {
     this.table = table;
@@ -103,7 +115,12 @@ public final class RecentRequests {
     return count;
   }
 
-  /** The TID of the newest commit whose id is forgotten, or 0. */
+  /** How many ids are past their ten minutes, and are kept because no later commit is. */
+  public long overdue() {
+    return overdue;
+  }
+
+  /** Every outcome that the log gave after this TID is remembered. */
   public long newestForgotten() {
     return newestForgotten;
   }
@@ -166,9 +183,8 @@ public final class RecentRequests {
     }
   }
 
-  void addRefusal(RequestKey request, int ground, long tid) {
-    RequestKey key = request.ofRefusal();
-    add(new RequestKey(key.high(), key.low(), ground), 0, tid);
+  void addRefusal(RequestKey request, int ground, long[] atFault, long tid) {
+    add(request.ofRefusal().withContent(ground), atFault.length == 0 ? 0 : ~atFault[0], tid);
   }
 
   void addAbort(RequestKey request, long tid) {
@@ -196,11 +212,21 @@ public final class RecentRequests {
   void save(long clockMs, Consumer<KeyValues.Change> changes) {
     inLastSave.forEach(row -> row.entries = null);
     long forgottenBefore = newestForgotten;
-    while (!rows.isEmpty() && rows.get(rows.firstIntKey()).clockMs < clockMs - LIFE_MS) {
+    long newestOldCommit = 0;
+    overdue = 0;
+    for (Row row : rows.values()) {
+      if (row.clockMs >= clockMs - LIFE_MS) {
+        break;
+      }
+      newestOldCommit = Math.max(newestOldCommit, row.newestCommit);
+      overdue += row.ids;
+    }
+    while (!rows.isEmpty() && rows.get(rows.firstIntKey()).tid <= newestOldCommit) {
       Row old = rows.removeFirst();
       count -= old.ids;
+      overdue -= old.ids;
       changes.accept(new KeyValues.Change(Keys.of(REQUESTS, old.tid), null));
-      newestForgotten = Math.max(newestForgotten, old.newestCommit);
+      newestForgotten = old.tid;
     }
     if (newestForgotten != forgottenBefore) {
       changes.accept(new KeyValues.Change(FORGOTTEN_KEY, Longs.toByteArray(newestForgotten)));

@@ -20,9 +20,15 @@ public sealed interface LedgerRecord extends LogRecord {
   @Tag(63)
   record SkipIds(long nextId, long wallMicros) implements LedgerRecord {}
 
-  /** No attempt at this request is taken any more. {@code ground} numbers the client's error. */
+  /**
+   * No attempt at this request is taken any more.
+   *
+   * @param ground numbers the client's error
+   * @param atFault at most one of the objects that the refusal named
+   */
   @Tag(61)
-  record Refused(RequestKey request, int ground) implements LedgerRecord {}
+  record Refused(RequestKey request, int ground, @Since(5) long[] atFault)
+      implements LedgerRecord {}
 
   /**
    * A transaction that is checked and holds its locks. It ends with an {@link Aborted}, or with its

@@ -11,6 +11,11 @@ public record RequestKey(long high, long low, long content) {
     return new RequestKey(high, low, other);
   }
 
+  /** The key of an abort that bars this request id without knowing whether it has committed. */
+  public RequestKey inDoubt() {
+    return withContent(-1);
+  }
+
   /** The key under which a refusal is remembered. The same id with other content has another. */
   public RequestKey ofRefusal() {
     return new RequestKey(~high, low ^ content, content);

@@ -56,9 +56,14 @@ public final class Rejection extends RuntimeException {
       case Rejection rejection -> rejection;
       case CompletionException wrapper when wrapper.getCause() != null -> of(wrapper.getCause());
       case Refusal refusal -> {
-        Failure.Error error = Failure.Error.valueOf(refusal.code().name());
+        boolean forgotten = refusal.code() == Refusal.Code.FORGOTTEN;
+        Failure.Error error =
+            forgotten ? Failure.Error.UNAVAILABLE : Failure.Error.valueOf(refusal.code().name());
         Failure.Builder failure =
             Failure.newBuilder().setError(error).setMessage(refusal.getMessage());
+        if (forgotten) {
+          failure.setForgotten(true);
+        }
         Arrays.stream(refusal.ids()).forEach(failure::addIds);
         yield new Rejection(failure.build(), statusOf(error));
       }
@@ -75,7 +80,8 @@ public final class Rejection extends RuntimeException {
    */
   public static Rejection ofCall(Throwable thrown, ServiceRequestContext context) {
     Rejection rejection = of(thrown);
-    if (rejection.failure.getError() == Failure.Error.UNAVAILABLE) {
+    if (rejection.failure.getError() == Failure.Error.UNAVAILABLE
+        && !rejection.failure.getForgotten()) {
       ClientConnection.sendAway(context);
     }
     return rejection;

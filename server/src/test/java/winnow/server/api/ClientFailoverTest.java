@@ -34,8 +34,11 @@ import winnow.v1.WinnowGrpc;
 import winnow.v1.Write;
 
 class ClientFailoverTest {
-  private static final CommitRequest COMMIT =
+  private static final CommitRequest UNNAMED =
       CommitRequest.newBuilder().addWrites(Write.newBuilder().setId(7)).build();
+
+  /** It has its id, so the client sends it without first reading a date. */
+  private static final CommitRequest COMMIT = UNNAMED.toBuilder().setRequestId("named").build();
 
   private final TestGateway first = new TestGateway();
   private final TestGateway second = new TestGateway();
@@ -51,7 +54,7 @@ class ClientFailoverTest {
     first.database.stall();
     try (WinnowClient client = connect(first.url(), second.url())) {
       while (first.database.commits.isEmpty()) {
-        client.commit(COMMIT);
+        client.commit(UNNAMED);
       }
       assertThat(second.database.commits)
           .extracting(Api.Transaction::requestId)

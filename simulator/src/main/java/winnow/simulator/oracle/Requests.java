@@ -31,7 +31,7 @@ import winnow.model.message.Api;
 final class Requests {
   private record Written(long id, List<Long> refs, ByteBuffer body) {}
 
-  /** The ledger repeats these from its log, without their ids. */
+  /** The ledger repeats these from its log, with at most one of their ids. */
   private static final Set<Refusal.Code> REMEMBERED =
       EnumSet.of(Refusal.Code.INVALID, Refusal.Code.DANGLING_REFERENCE, Refusal.Code.TOO_LARGE);
 
@@ -42,6 +42,7 @@ final class Requests {
     final Api.Transaction transaction;
     long tid;
     final Set<Refusal.Code> refusals = EnumSet.noneOf(Refusal.Code.class);
+    final Set<Long> blamed = new HashSet<>();
 
     Fate(Api.Transaction transaction) {
       this.transaction = transaction;
@@ -165,8 +166,9 @@ final class Requests {
     }
     boolean repeated =
         !fate.refusals.add(refusal.code())
-            && refusal.ids().length == 0
+            && fate.blamed.containsAll(Graph.list(refusal.ids()))
             && REMEMBERED.contains(refusal.code());
+    fate.blamed.addAll(Graph.list(refusal.ids()));
     boolean justified =
         switch (refusal.code()) {
           case INVALID ->
@@ -203,7 +205,7 @@ final class Requests {
         .filter(rival -> !rival.transaction.requestId().equals(transaction.requestId()))
         .forEach(rival -> contended.addAll(TwoSteps.locked(rival.transaction)));
     contended.retainAll(TwoSteps.locked(transaction));
-    return !contended.isEmpty() && contended.containsAll(Graph.list(refusal.ids()));
+    return refusal.ids().length > 0 && contended.containsAll(Graph.list(refusal.ids()));
   }
 
   private List<Long> atFault(Api.Transaction transaction, Refusal.Code code) {

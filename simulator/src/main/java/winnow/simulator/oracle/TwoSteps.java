@@ -32,6 +32,7 @@ final class TwoSteps {
     final Api.Transaction transaction;
     final long sinceMs;
     long untilMs;
+    long pausedMs;
 
     Prepared(Api.Transaction transaction, LedgerRecord.Prepared record) {
       this.transaction = transaction;
@@ -123,9 +124,16 @@ final class TwoSteps {
       return;
     }
     Prepared prepared = open.get(record.request().withoutContent());
+    if (prepared != null && record.request().content() == 0) {
+      // The leader gives back time without a gateway, which cannot be more than has passed.
+      prepared.pausedMs =
+          Math.min(
+              prepared.pausedMs + record.untilMs() - prepared.untilMs,
+              clockMs - prepared.sinceMs + OVERDUE_MS);
+    }
     if (prepared == null
         || record.untilMs() < prepared.untilMs
-        || record.untilMs() > prepared.sinceMs + Api.MAX_LEASE_MS) {
+        || record.untilMs() > prepared.sinceMs + prepared.pausedMs + Api.MAX_LEASE_MS) {
       throw new Violation(WRONG_ANSWER, record + " shortens a lease, overdraws it, or has none");
     }
     prepared.untilMs = record.untilMs();

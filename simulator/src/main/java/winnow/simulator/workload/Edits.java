@@ -214,7 +214,8 @@ final class Edits {
       }
     }
     byte[] unique = Longs.toByteArray(- ++bodies);
-    return new Api.Transaction(plain.requestId(), writes, edits, plain.checks(), unique);
+    return new Api.Transaction(
+        plain.requestId(), writes, edits, plain.checks(), unique, oracle.lastCommit());
   }
 
   /** It also adds some that are there already, or that it drops. */

@@ -27,7 +27,7 @@ record Submission(Api.Transaction whole, Api.Transaction own, long[] parts) {
       Api.Transaction whole, long leaseMs, Client client, Dice dice, Coordinator.Scheduler later) {
     List<Api.Transaction> parts =
         Stream.generate(() -> empty(whole, new byte[0])).limit(dice.oneOf(1, 2, 3)).toList();
-    Api.Transaction own = empty(whole, whole.metadata());
+    Api.Transaction own = empty(whole, whole.metadata()).sentAfter(whole.after());
     own.edits().addAll(whole.edits());
     for (Api.Put put : whole.writes()) {
       boolean isOwn = dice.chance(0.3);

@@ -1,5 +1,6 @@
 package winnow.ledger.leader.commit;
 
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -53,6 +54,7 @@ public final class Admission {
   private final WaitingRoom waitingRoom;
   private final LongSupplier clockMs;
   private final DropWatches drops;
+  private final RequestHorizon horizon;
   private final UnusedIds unusedIds = new UnusedIds();
   private final Set<RequestId> inFlight = new HashSet<>();
   private final Set<RequestKey> justRefused = new HashSet<>();
@@ -83,9 +85,14 @@ public final class Admission {
     this.sweeps = sweeps;
     this.backpressure = backpressure;
     drops = new DropWatches(sequencer);
+    horizon = new RequestHorizon(sequencer, state);
     waitingRoom = new WaitingRoom(loop, backpressure::heapBytes);
     importing = state.lastImport().open();
     justRefusedSinceMs = loop.millis();
+  }
+
+  public RequestHorizon horizon() {
+    return horizon;
   }
 
   /** Stops taking commits for an import, unless it has taken any but the root's, or given ids. */
@@ -193,8 +200,11 @@ public final class Admission {
     if (!isNew(key, earlier)) {
       return recall(key, earlier);
     }
-    if (mayBeForgotten(proposal.after())) {
+    if (horizon.hasPassed(proposal.after())) {
       return refusing(key, Ground.TOO_OLD, new CommitCalls.RefusedBefore(Ground.TOO_OLD));
+    }
+    if (prepare != null) {
+      horizon.noteAttempt(key);
     }
     if (!dropped.isEmpty()) {
       return new CommitCalls.DroppedSince(dropped.copy());
@@ -225,7 +235,7 @@ public final class Admission {
     RecentRequests.Known refused = refusal.known();
     if (refused != null) {
       Ground ground = GROUNDS.get((int) refused.content());
-      return refusing(key, ground, new CommitCalls.RefusedBefore(ground));
+      return refusing(key, ground, new CommitCalls.RefusedBefore(ground, refused.atFault()));
     }
     if (inFlight.contains(idOf(key.ofRefusal()))) {
       return recall(key, earlier);
@@ -240,17 +250,6 @@ public final class Admission {
     }
     backpressure.admitLists(proposal);
     return admit(proposal.commit());
-  }
-
-  /**
-   * Whether a request that was first sent after this TID may have committed without a trace. A
-   * restore brings no request ids, and a TID of the future would never grow old.
-   */
-  private boolean mayBeForgotten(long after) {
-    return after != 0
-        && (after < state.requests().newestForgotten()
-            || after < state.lastImport().tid()
-            || after > state.position());
   }
 
   /** Whether nothing has been committed, prepared or aborted under this request's id. */
@@ -307,26 +306,33 @@ public final class Admission {
       logRefusal(key, Ground.ID_REUSED);
       sequencer.confirm();
     } else if (request.term() == state.topology().term()) {
-      logRefusal(key, request.ground());
+      logRefusal(key, request.ground(), request.atFault());
     }
     return recall(key);
   }
 
   /** In a fiber. */
   Verdict refusing(RequestKey key, Ground ground, Verdict verdict) {
-    logRefusal(key, ground);
+    switch (verdict) {
+      case CommitCalls.Locked locked -> logRefusal(key, ground, locked.ids());
+      case CommitCalls.RefusedBefore before -> logRefusal(key, ground, before.atFault());
+      default -> logRefusal(key, ground);
+    }
     sequencer.confirm();
     return verdict;
   }
 
   /** Each refusal binds for ten minutes of its own, so a repeat is logged again. */
-  private void logRefusal(RequestKey key, Ground ground) {
+  private void logRefusal(RequestKey key, Ground ground, long... atFault) {
     if (loop.millis() - justRefusedSinceMs >= RENEW_MS) {
       justRefused.clear();
       justRefusedSinceMs = loop.millis();
     }
     if (justRefused.add(key)) {
-      appendInFlight(key.ofRefusal(), new LedgerRecord.Refused(key, GROUNDS.indexOf(ground)));
+      int named = state.topology().clusterVersion() < 5 ? 0 : Math.min(1, atFault.length);
+      appendInFlight(
+          key.ofRefusal(),
+          new LedgerRecord.Refused(key, GROUNDS.indexOf(ground), Arrays.copyOf(atFault, named)));
     }
   }
 
@@ -337,6 +343,14 @@ public final class Admission {
     RecentRequests.Lookup earlier = state.requests().lookUp(key);
     earlier.readRows(loop);
     return recall(key, earlier);
+  }
+
+  /** The same for a request that was first sent after this TID. */
+  public Verdict recall(RequestKey key, long after) {
+    Verdict verdict = recall(key);
+    return verdict instanceof CommitCalls.NotCommitted && horizon.hasPassed(after)
+        ? new CommitCalls.RefusedBefore(Ground.TOO_OLD)
+        : verdict;
   }
 
   private Verdict recall(RequestKey key, RecentRequests.Lookup earlier) {
@@ -356,7 +370,9 @@ public final class Admission {
                       state.newest(), unusedIds.knownFrom(state.nextId())));
     }
     if (known.aborted()) {
-      return new CommitCalls.Aborted();
+      return known.content() == key.inDoubt().content()
+          ? new CommitCalls.RefusedBefore(Ground.TOO_OLD)
+          : new CommitCalls.Aborted();
     }
     return known.content() == key.content()
         ? new CommitCalls.Committed(known.tid())

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 import winnow.gate.OpenSet;
 import winnow.ledger.CommitMemory;
@@ -126,9 +127,25 @@ public final class LockHolders {
     Holder holder =
         holders.computeIfPresent(
             request.withoutContent(),
-            (_, old) ->
-                old.until(Math.clamp(wantedMs, old.untilMs(), old.sinceMs() + Api.MAX_LEASE_MS)));
+            (_, old) -> old.until(Math.clamp(wantedMs, old.untilMs(), lastMsOf(old))));
     return holder == null ? 0 : holder.untilMs();
+  }
+
+  /** Lengthens the lease of each prepared transaction, and reports where it then ends. */
+  void postpone(long byMs, boolean pastTheLimit, ObjLongConsumer<RequestKey> report) {
+    for (Map.Entry<RequestKey, Holder> entry : holders.entrySet()) {
+      Holder old = entry.getValue();
+      if (old.record() != null) {
+        long untilMs =
+            Math.min(old.untilMs() + byMs, pastTheLimit ? Long.MAX_VALUE : lastMsOf(old));
+        entry.setValue(old.until(untilMs));
+        report.accept(entry.getKey(), untilMs);
+      }
+    }
+  }
+
+  private static long lastMsOf(Holder old) {
+    return Math.max(old.untilMs(), old.sinceMs() + Api.MAX_LEASE_MS);
   }
 
   /** Gives up whatever is held under this request's id. */

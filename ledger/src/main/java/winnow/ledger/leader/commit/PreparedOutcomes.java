@@ -10,6 +10,7 @@ import winnow.ledger.state.LedgerState;
 import winnow.ledger.state.RecentRequests;
 import winnow.model.log.LedgerRecord;
 import winnow.model.log.RequestKey;
+import winnow.model.message.Request;
 import winnow.runtime.Counters;
 import winnow.runtime.Loop;
 
@@ -28,17 +29,18 @@ public record PreparedOutcomes(
     Counters counters) {
 
   /** In a fiber. With nothing to finish, a Prepare that is still on its way must be barred. */
-  public Verdict finish(RequestKey request) {
+  public Verdict finish(RequestKey request, long after) {
     Optional<LedgerRecord.Prepared> prepared = holders.find(request);
     if (prepared.isEmpty()) {
-      return abort(request);
+      return abort(request, after);
     }
+    admission.horizon().noteEnd(request);
     counters.get("transactions_finished").increment();
     return admission.admit(prepared.get().commit());
   }
 
   /** In a fiber. */
-  public Verdict abort(RequestKey request) {
+  public Verdict abort(RequestKey request, long after) {
     RecentRequests.Lookup earlier = state.requests().lookUp(request);
     earlier.readRows(loop);
     if (holders.find(request).isEmpty() && admission.isUnused(request, earlier)) {
@@ -52,7 +54,7 @@ public record PreparedOutcomes(
     }
     if (admission.isUnused(request, earlier)) {
       counters.get("transactions_aborted").increment();
-      admission.abort(request);
+      bar(request, after);
     }
     return admission.recall(request);
   }
@@ -61,11 +63,35 @@ public record PreparedOutcomes(
   public Verdict renew(PrepareCalls.Renew renewal) {
     RequestKey request = renewal.request();
     if (holders.find(request).filter(it -> it.commit().request().equals(request)).isEmpty()) {
-      return admission.recall(request);
+      return outcomeSoFar(request, renewal.after());
     }
     long untilMs = holders.extend(request, clockMs.getAsLong() + renewal.leaseMs());
     sequencer.append(new LedgerRecord.Renewed(request, untilMs)).await();
     return new CommitCalls.Leased(Math.max(1, untilMs - clockMs.getAsLong()));
+  }
+
+  public Request.Done unlock(RequestKey request) {
+    if (holders.find(request).isEmpty()) {
+      holders.end(request);
+    }
+    return new Request.Done();
+  }
+
+  /** In a fiber. A new request is checked again when it is proposed, so it waits for no proof. */
+  private Verdict outcomeSoFar(RequestKey request, long after) {
+    RecentRequests.Lookup earlier = state.requests().lookUp(request);
+    earlier.readRows(loop);
+    if (!admission.isNew(request, earlier) || admission.horizon().hasPassed(after)) {
+      return admission.recall(request, after);
+    }
+    admission.horizon().noteAttempt(request);
+    return new CommitCalls.NotCommitted(state.newest(), state.nextId());
+  }
+
+  private void bar(RequestKey request, long after) {
+    RequestHorizon horizon = admission.horizon();
+    admission.abort(horizon.hasNeverCommitted(request, after) ? request : request.inDoubt());
+    horizon.noteEnd(request);
   }
 
   /** Ends the transactions whose lease is over. Call it about ten times a second. */
@@ -73,7 +99,7 @@ public record PreparedOutcomes(
     for (RequestKey request : holders.expiredAt(state.clockMs())) {
       counters.get("leases_expired").increment();
       if (holders.find(request).isPresent()) {
-        admission.abort(request);
+        bar(request, 0);
       } else {
         holders.end(request);
       }

@@ -75,7 +75,9 @@ public final class Staging {
           if (!delay.isEmpty()) {
             return new CommitCalls.Overloaded(delay);
           }
-          return awaitUndecided(call.request()) ? add(call) : admission.recall(call.request());
+          return awaitUndecided(call.request()) && !admission.horizon().hasPassed(call.after())
+              ? add(call)
+              : admission.recall(call.request(), call.after());
         });
   }
 

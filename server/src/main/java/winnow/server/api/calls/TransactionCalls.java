@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import winnow.gateway.Database;
 import winnow.gateway.Refusal;
+import winnow.gateway.RequestChecks;
 import winnow.model.message.Api;
 import winnow.runtime.Heap;
 import winnow.server.api.Call;
@@ -59,6 +60,7 @@ public final class TransactionCalls {
 
   private CompletableFuture<CommitReply> commitAdmitted(CommitRequest request) {
     Api.Transaction transaction = transactionOf(request);
+    RequestChecks.checkDated(transaction);
     return lanes.run(database -> committed(database, () -> database.commit(transaction)));
   }
 
@@ -92,6 +94,7 @@ public final class TransactionCalls {
             content,
             () -> {
               Api.Transaction transaction = transactionOf(content);
+              RequestChecks.checkDated(transaction);
               return lanes.run(
                   database ->
                       database.named(

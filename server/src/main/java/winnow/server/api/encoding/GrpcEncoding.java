@@ -90,8 +90,8 @@ public record GrpcEncoding() implements Encoding {
   public static Failure briefly(Rejection rejection) {
     Failure whole = rejection.failure();
     String message = whole.getMessage();
-    return Failure.newBuilder()
-        .setError(whole.getError())
+    return whole.toBuilder()
+        .clearIds()
         .setMessage(message.substring(0, Math.min(message.length(), MAX_FAILURE_CHARS)))
         .addAllIds(whole.getIdsList().stream().limit(MAX_FAILURE_IDS).toList())
         .build();

@@ -202,8 +202,8 @@ class ListEditStoriesTest {
     story.fleet.dismissOracle();
 
     assertThatThrownBy(() -> new Rewind(story).ask(it -> it.prepare(drop, LEASE)))
-        .hasMessageContaining("was not the newest TID");
-    isRefusedUnjudged(drop, Code.EXPIRED);
+        .hasMessageContaining("it is not known whether");
+    isRefusedUnjudged(drop, Code.FORGOTTEN);
   }
 
   @Test
@@ -218,8 +218,8 @@ class ListEditStoriesTest {
 
     assertThat(refs()).containsExactly(ROOT, folder);
     Api.Transaction empty = editing("future", new Api.Edit(folder, NONE, NONE));
-    isRefusedUnjudged(empty.sentAfter(Long.MAX_VALUE), Code.EXPIRED);
-    isRefusedUnjudged(empty.sentAfter(newest), Code.EXPIRED);
+    isRefusedUnjudged(empty.sentAfter(Long.MAX_VALUE), Code.FORGOTTEN);
+    isRefusedUnjudged(empty.sentAfter(newest), Code.FORGOTTEN);
   }
 
   @Test

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import winnow.ledger.CommitMemory;
 import winnow.model.Role;
 import winnow.model.message.Api;
+import winnow.model.message.Order;
 import winnow.runtime.Promise;
 import winnow.simulator.cluster.Node;
 import winnow.simulator.story.Rewind;
@@ -180,6 +181,22 @@ class PartStoriesTest {
         .hasMessageContaining("no room");
     story.world.runFor(2_000);
     assertThat(story.present(story.child(ROOT))).hasSize(1);
+  }
+
+  @Test
+  void anEditLeavesATransactionInPartsItsHigherLimit() {
+    story.order(new Order.SetGrace(600_000));
+    Api.Transaction staged = story.transaction(11 << 20, draft -> draft.create(story.newIds(3)));
+    long[] parts = stageEachWrite(staged, Api.MAX_LEASE_MS);
+    var link = new Api.Edit(ROOT, new long[] {staged.writes().getFirst().id()}, new long[0]);
+    var own =
+        new Api.Transaction(staged.requestId(), List.of(), List.of(link), List.of(), new byte[0]);
+    story.fleet.dismissOracle();
+
+    Api.Vote vote =
+        new Rewind(story).ask(it -> it.prepare(own, parts, LEASE, (_, work) -> work.get()));
+
+    assertThat(vote).isInstanceOf(Api.Prepared.class);
   }
 
   private long[] stageEachWrite(Api.Transaction whole, long leaseMs) {

@@ -1,0 +1,55 @@
+package winnow.ledger.leader.commit;
+
+import winnow.ledger.leader.Sequencer;
+import winnow.ledger.placement.NodeReports;
+import winnow.ledger.state.LedgerState;
+import winnow.model.Role;
+import winnow.model.log.LedgerRecord;
+
+/**
+ * Gives prepared transactions back the time in which no gateway could have renewed their leases.
+ */
+public final class LeasePauses {
+  /** Four heartbeats. */
+  private static final long SILENT_MS = 1_000;
+
+  private final Sequencer sequencer;
+  private final LedgerState state;
+  private final NodeReports roster;
+  private final LockHolders holders;
+
+  /** On the log's clock. Earlier time has either counted, or been given back. */
+  private long settledMs;
+
+  public LeasePauses(
+      Sequencer sequencer, LedgerState state, NodeReports roster, LockHolders holders) {
+    this.sequencer = sequencer;
+    this.state = state;
+    this.roster = roster;
+    this.holders = holders;
+    settledMs = state.clockMs();
+  }
+
+  /** Returns whether leases stand still. Call it about ten times a second. */
+  public boolean extendIfUnreachable() {
+    long nowMs = state.clockMs();
+    long silentMs =
+        state.topology().nodes(Role.GATEWAY).stream()
+            .mapToLong(gateway -> roster.silentMs(gateway.member().name()))
+            .min()
+            .orElse(Long.MAX_VALUE);
+    if (silentMs < SILENT_MS) {
+      settledMs = Math.max(settledMs, nowMs - silentMs);
+      return false;
+    }
+    if (nowMs - settledMs >= SILENT_MS / 2) {
+      // A leader of release 0.3.0 could not renew a lease that is past its five minutes.
+      holders.postpone(
+          nowMs - settledMs,
+          state.topology().clusterVersion() >= 5,
+          (request, untilMs) -> sequencer.append(new LedgerRecord.Renewed(request, untilMs)));
+      settledMs = nowMs;
+    }
+    return true;
+  }
+}

@@ -1,0 +1,245 @@
+package winnow.simulator.story.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static winnow.simulator.story.Story.ROOT;
+
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import winnow.gateway.Database;
+import winnow.gateway.Refusal;
+import winnow.model.Role;
+import winnow.model.message.Api;
+import winnow.simulator.cluster.Node;
+import winnow.simulator.story.Rewind;
+import winnow.simulator.story.Story;
+
+/** A request takes effect at most once, and is called refused only when that is certain. */
+class OutcomeStoriesTest {
+  private static final String OPEN = "journal/bugs/late-repeat-was-taken-for-new.md";
+  private static final long[] NONE = {};
+  private static final long UNTIL_FORGOTTEN_MS = 11 * 60_000;
+  private static final Api.Lease LEASE = new Api.Lease(10_000, false);
+  private static final Api.Lease KEEPING_LOCKS = new Api.Lease(Api.MAX_LEASE_MS, true);
+
+  private final Story story = new Story();
+  private final Rewind direct = new Rewind(story);
+  private final long folder = story.child(ROOT);
+
+  @Test
+  void whatCommittedIsNotDeniedOnceItsIdIsForgotten() {
+    Api.Transaction bare = story.transaction(16, draft -> draft.write(folder));
+    story.ask(() -> story.client.prepare(bare, LEASE));
+    story.ask(() -> story.client.finish(bare.requestId()));
+    Api.Transaction dated = dated(story.transaction(16, draft -> draft.write(folder)));
+    story.tryOnce(dated);
+    story.world.runFor(UNTIL_FORGOTTEN_MS);
+    story.fleet.dismissOracle();
+
+    assertThat(
+            List.of(
+                answer(it -> it.commit(dated)),
+                answer(it -> it.prepare(dated, KEEPING_LOCKS)),
+                answer(it -> it.stage(dated, LEASE.ms())),
+                answer(it -> it.prepare(dated, new long[] {1}, LEASE, (_, work) -> work.get())),
+                answer(it -> it.abort(dated.requestId())),
+                answer(it -> it.finish(dated.requestId())),
+                answer(it -> it.finish(bare.requestId())),
+                answer(it -> it.abort(bare.requestId())),
+                answer(it -> it.commit(bare))))
+        .as("the late answers")
+        .containsOnly("FORGOTTEN");
+  }
+
+  @Test
+  void anAbortIsCertainIfItsIdIsDatedOrHasJustBeenTried() {
+    Api.Transaction stale = story.transaction(16, draft -> draft.write(folder));
+    story.commit(draft -> draft.write(folder));
+    story.world.runFor(UNTIL_FORGOTTEN_MS);
+    Api.Transaction unsent = dated(story.transaction(16, draft -> draft.write(folder)));
+
+    assertThat(answer(it -> it.prepare(stale, LEASE))).isEqualTo("CONFLICT");
+    assertThat(story.ask(() -> story.client.abort(stale.requestId()))).isZero();
+    assertThat(story.ask(() -> story.client.abort(unsent.requestId()))).isZero();
+    assertThat(answer(it -> it.commit(unsent))).isEqualTo("EXPIRED");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRefusedOrAbortedEditNeverCommits(boolean idle) {
+    long upload = story.newId();
+    Api.Transaction refused = adding(upload);
+    Api.Transaction aborted = adding(ROOT);
+    assertThat(answer(it -> it.commit(refused))).isEqualTo("DANGLING_REFERENCE");
+    story.ask(() -> story.client.abort(aborted.requestId()));
+    if (!idle) {
+      story.commit(draft -> draft.write(ROOT));
+    }
+    story.world.runFor(UNTIL_FORGOTTEN_MS);
+    story.commit(draft -> draft.create(upload).link(ROOT, upload));
+    story.world.runFor(5_000);
+    story.fleet.dismissOracle();
+
+    assertThat(answer(it -> it.commit(refused)))
+        .as("the late copy")
+        .isEqualTo(idle ? "DANGLING_REFERENCE" : "FORGOTTEN");
+    assertThat(answer(it -> it.commit(aborted))).isEqualTo(idle ? "EXPIRED" : "FORGOTTEN");
+  }
+
+  @Test
+  void abortsInADatabaseWithNoCommitsAreForgottenOnceTheyAreMany() {
+    story.fleet.dismissOracle();
+    String prefix = "after/" + direct.ask(it -> it.read(NONE, 0)).tid() + "/";
+    for (int round = 0; round < 11; round++) {
+      for (int i = 0; i < 1_000; i++) {
+        String id = prefix + round + "/" + i;
+        direct.begin(it -> it.abort(id));
+      }
+      story.world.runFor(1_000);
+    }
+    story.world.runFor(2 * UNTIL_FORGOTTEN_MS);
+
+    assertThat(answer(it -> it.finish(prefix + "0/0"))).isEqualTo("FORGOTTEN");
+    long newest = direct.ask(it -> it.read(NONE, 0)).tid();
+    assertThat(answer(it -> it.finish("after/" + newest + "/new"))).isEqualTo("EXPIRED");
+  }
+
+  @Test
+  void whatAForcedRecoveryLostIsNotCalledAborted() {
+    Api.Transaction endLost = dated(story.transaction(16, draft -> draft.write(folder)));
+    Api.Transaction allLost = dated(story.transaction(16, draft -> draft.write(ROOT)));
+    story.ask(() -> story.client.prepare(endLost, new Api.Lease(60_000, false)));
+    direct.copyLedger("store-3");
+    story.ask(() -> story.client.finish(endLost.requestId()));
+    story.ask(() -> story.client.commit(allLost));
+    direct.loseLedger();
+    direct.forceRecovery();
+    story.world.runFor(70_000);
+
+    assertThat(answer(it -> it.finish(endLost.requestId()))).isEqualTo("FORGOTTEN");
+    assertThat(answer(it -> it.abort(allLost.requestId()))).isEqualTo("FORGOTTEN");
+  }
+
+  @Test
+  @ExpectedToFail(value = OPEN, withExceptions = AssertionError.class)
+  void aLateCopyOfAnUndatedWriteIsNotCalledAConflict() {
+    Api.Transaction bare = story.transaction(16, draft -> draft.write(folder));
+    story.tryOnce(bare);
+    story.world.runFor(UNTIL_FORGOTTEN_MS);
+
+    assertThat(answer(it -> it.commit(bare))).isNotEqualTo("CONFLICT");
+  }
+
+  @Test
+  @ExpectedToFail(value = OPEN, withExceptions = AssertionError.class)
+  void aLateFinishDoesNotCommitWhatLostItsAbortInAForcedRecovery() {
+    Api.Transaction aborted = dated(story.transaction(16, draft -> draft.write(folder)));
+    story.ask(() -> story.client.prepare(aborted, new Api.Lease(60_000, false)));
+    direct.copyLedger("store-3");
+    story.ask(() -> story.client.abort(aborted.requestId()));
+    direct.loseLedger();
+    direct.forceRecovery();
+
+    assertThat(answer(it -> it.finish(aborted.requestId()))).isNotEqualTo("no error");
+  }
+
+  @Test
+  void aRenewalNeedsNoStore() {
+    Api.Transaction transaction = story.transaction(16, draft -> draft.write(folder));
+    story.ask(() -> story.client.prepare(transaction, LEASE));
+    story.fleet.nodes(Role.STORE).forEach(store -> store.machine().pause());
+    story.restart(story.fleet.nodes(Role.GATEWAY));
+    for (int i = 0; i < 10; i++) {
+      story.world.runFor(LEASE.ms() / 4);
+      story.ask(() -> story.client.prepare(transaction, LEASE));
+    }
+
+    assertThat(story.ask(() -> story.client.finish(transaction.requestId()))).isPositive();
+  }
+
+  @Test
+  void aLeaseStandsStillWhileNoGatewayRuns() {
+    Api.Transaction finished = story.transaction(16, draft -> draft.write(folder));
+    Api.Transaction left = story.transaction(16, draft -> draft.write(ROOT));
+    story.ask(() -> story.client.prepare(finished, LEASE));
+    story.ask(() -> story.client.prepare(left, LEASE));
+    List<Node> gateways = story.fleet.nodes(Role.GATEWAY);
+    gateways.forEach(gateway -> gateway.machine().crash());
+    story.world.runFor(Api.MAX_LEASE_MS + 20_000);
+    gateways.forEach(Node::start);
+    story.world.runFor(LEASE.ms() / 2);
+
+    story.ask(() -> story.client.prepare(finished, LEASE));
+    assertThat(story.ask(() -> story.client.finish(finished.requestId()))).isPositive();
+    story.world.runFor(LEASE.ms());
+    assertThat(story.ask(() -> story.client.finish(left.requestId()))).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRefusedPrepareKeepsNoLocks(boolean afterAConflict) {
+    Api.Transaction stale = story.transaction(16, draft -> draft.write(folder));
+    long version = story.commit(draft -> draft.write(folder));
+    long[] notGiven = {1L << 50};
+    var link = new Api.Put(folder, version, notGiven, new byte[0]);
+    var create = new Api.Put(notGiven[0], 0, NONE, new byte[0]);
+    if (afterAConflict) {
+      story.ask(() -> story.client.prepare(stale, KEEPING_LOCKS));
+    }
+    var wrong =
+        new Api.Transaction(
+            stale.requestId(), afterAConflict ? List.of(link) : List.of(link, create), List.of());
+
+    assertThat(answer(it -> it.prepare(wrong, KEEPING_LOCKS)))
+        .isEqualTo(afterAConflict ? "DANGLING_REFERENCE" : "INVALID");
+    assertThat(story.status().prepared().oldest()).as("those that hold locks").isEmpty();
+  }
+
+  @Test
+  void aRepeatedRefusalNamesAnObjectAlsoAfterARestart() {
+    Api.Transaction holder = story.transaction(16, draft -> draft.write(ROOT));
+    Api.Transaction waiter = story.transaction(16, draft -> draft.write(ROOT));
+    long upload = story.newId();
+    Api.Transaction early = adding(upload);
+    story.ask(() -> story.client.prepare(holder, LEASE));
+    assertThat(answer(it -> it.commit(waiter))).isEqualTo("CONFLICT");
+    assertThat(answer(it -> it.commit(early))).isEqualTo("DANGLING_REFERENCE");
+    story.ask(() -> story.client.abort(holder.requestId()));
+    story.commit(draft -> draft.create(upload).link(folder, upload));
+    story.world.runFor(5_000);
+    story.restart(story.fleet.nodes(Role.LEDGER));
+
+    assertThat(refusal(it -> it.commit(waiter)).ids()).containsExactly(ROOT);
+    assertThat(refusal(it -> it.commit(early)).ids()).containsExactly(upload);
+  }
+
+  private String answer(Function<Database, ?> call) {
+    Refusal refusal = refusal(call);
+    return refusal == null ? "no error" : refusal.code().name();
+  }
+
+  private Refusal refusal(Function<Database, ?> call) {
+    return catchThrowableOfType(Refusal.class, () -> direct.ask(call));
+  }
+
+  private Api.Transaction dated(Api.Transaction bare) {
+    String id = "after/" + story.oracle.lastCommit() + "/" + bare.requestId();
+    return new Api.Transaction(id, bare.writes(), bare.checks());
+  }
+
+  private Api.Transaction adding(long id) {
+    String name = "add-" + id;
+    return new Api.Transaction(
+        name,
+        List.of(),
+        List.of(new Api.Edit(folder, new long[] {id}, NONE)),
+        List.of(),
+        name.getBytes(StandardCharsets.UTF_8),
+        story.oracle.lastCommit());
+  }
+}
