@@ -124,7 +124,7 @@ def test_a_silent_gateway_gets_no_further_calls(
 def test_a_commit_whose_reply_is_lost_is_made_once(cluster: Cluster, client: winnow.Client) -> None:
     id = client.new_id()
     with serving(lose_reply(cluster.ports[0]), forward(cluster.ports[1])) as url:
-        reply = cluster.client(url).commit([api.Write(id=id)])
+        reply = cluster.client(url).commit([api.Write(id=id)], request_id=client.new_request_id())
     assert client.get(id).version == reply.tid
 
 
@@ -134,26 +134,29 @@ def test_edits_name_the_newest_tid_and_a_repeat_keeps_it(
     edits = [api.Edit(id=publish(client, b""), drop=[7])]
     newest = client.read([]).tid
     send = Gateway.send
-    named: list[int] = []
+    named: list[api.CommitRequest] = []
 
     def hide_outcome(gateway: Gateway, name: str, body: bytes, *args: Any, **more: Any) -> Any:
         reply = send(gateway, name, body, *args, **more)
         if name == "commit":
-            named.append(api.CommitRequest.FromString(body).after)
+            named.append(api.CommitRequest.FromString(body))
             if len(named) <= 2:
                 return reply._replace(status=(502, 401)[len(named) - 1], content_type=b"")
         return reply
 
     monkeypatch.setattr(Gateway, "send", hide_outcome)
-    monkeypatch.setattr("winnow._edit_dates._REUSE_SECONDS", -1)
+    monkeypatch.setattr("winnow._request_dates._REUSE_SECONDS", -1)
     with pytest.raises(winnow.UnavailableError) as raised:
         client.commit([], edits=edits)
     tid = client.commit([], edits=edits, request_id=raised.value.request_id).tid
 
-    assert len(set(named)) == 1
-    assert newest <= named[0] < tid
-    with pytest.raises(winnow.ExpiredError):
+    assert newest <= named[0].after < tid
+    assert all(it.request_id.startswith(f"after/{named[0].after}/") for it in named)
+    with pytest.raises(winnow.UnavailableError) as raised:
         client.prepare(f"after {tid}", [], edits=edits, after=2**62)
+    assert raised.value.forgotten
+    with pytest.raises(winnow.InvalidError, match='needs "after"'):
+        client.commit([], edits=edits, request_id="undated")
 
 
 @pytest.mark.parametrize("status", [401, 413, 502])
@@ -165,7 +168,7 @@ def test_a_repeat_that_is_turned_away_leaves_the_outcome_open(
         serving(lose_reply(cluster.ports[0]), answer(response(status))) as url,
         pytest.raises(winnow.UnavailableError) as raised,
     ):
-        cluster.client(url, timeout=2).commit(writes)
+        cluster.client(url, timeout=2).commit(writes, request_id=client.new_request_id())
 
     again = client.commit(writes, request_id=raised.value.request_id)
     assert again.tid == client.get(writes[0].id).version

@@ -1,5 +1,6 @@
 import contextlib
 from datetime import timedelta
+from unittest import mock
 
 import pytest
 from cluster import Cluster, increment, publish, until
@@ -30,6 +31,15 @@ def test_what_it_read_is_locked_until_its_block_ends(client: winnow.Client) -> N
     assert prepared.abort() is None
     with pytest.raises(winnow.ExpiredError):
         prepared.finish()
+
+
+def test_large_work_goes_in_parts(client: winnow.Client, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("winnow._parts._COMMIT_BYTES", 4000)
+    with mock.patch.object(client, "stage", wraps=client.stage) as stage:
+        prepared = client.prepare_work(lambda it: [it.create(bytes(900)) for _ in range(5)])
+    assert prepared.renew()
+    stored = client.read(prepared.value, at=prepared.finish()).objects
+    assert (stage.call_count, [it.data for it in stored]) == (5, [bytes(900)] * 5)
 
 
 def test_a_lease_ends(client: winnow.Client) -> None:

@@ -106,6 +106,8 @@ class Calls:
                 failure = error
             if isinstance(failure, _OutcomeHiddenError):
                 raise _unknown(str(failure), request)
+            if isinstance(failure, UnavailableError) and failure.forgotten:
+                raise _unknown(str(failure), request, forgotten=True)
             if isinstance(failure, WinnowError) and not isinstance(failure, UnavailableError):
                 raise failure
             may_have_acted |= writes and not isinstance(failure, NotSentError)
@@ -179,8 +181,9 @@ def _refusal(response: Response, may_have_acted: bool) -> Exception:
     return error
 
 
-def _unknown(reason: str, request: Message) -> UnavailableError:
+def _unknown(reason: str, request: Message, *, forgotten: bool = False) -> UnavailableError:
     error = UnavailableError(reason)
+    error.forgotten = forgotten
     error.request_id = getattr(request, "request_id", "")
     return error
 

@@ -2,7 +2,6 @@
 
 import os
 import ssl
-import uuid
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from datetime import timedelta
@@ -11,12 +10,14 @@ from typing import Generic, TypeVar
 
 from winnow._attachments import Attachments
 from winnow._calls import POLL_MS, Calls
-from winnow._edit_dates import EditDates
+from winnow._errors import UnavailableError, WinnowError
 from winnow._gateway import Endpoint
 from winnow._ids import IdSupply
 from winnow._operator import Operator, milliseconds
+from winnow._parts import needs_parts, split
 from winnow._per_process import PerProcess
 from winnow._prepared import Prepared
+from winnow._request_dates import RequestDates, request_id_after
 from winnow._snapshots import NEWEST, HasSnapshot
 from winnow._subscription import Subscription
 from winnow._token import TokenSource
@@ -82,7 +83,7 @@ class Client:
             tls = ssl.create_default_context(cafile=trust)
         self._calls = Calls(endpoints, TokenSource(token), tls, timeout, attempt_timeout)
         self._ids = PerProcess(lambda: IdSupply(self.allocate))
-        self._edit_dates = EditDates(lambda: self.read(()).tid)
+        self._dates = RequestDates(lambda: self.read(()).tid)
         self.attachments = Attachments(self)
         self.operator = Operator(self._calls)
 
@@ -132,6 +133,11 @@ class Client:
         request = api.ReadRequest(ids=ids, at=at.tid, history=at.history)
         return self._calls.call("versions", request, api.ReadReply)
 
+    def new_request_id(self) -> str:
+        """For a call that is about to be made. The id holds the newest TID, so however late a copy
+        comes, and from whichever process, it gets a true answer."""
+        return request_id_after(self._dates.recent())
+
     def commit(
         self,
         writes: Iterable[api.Write],
@@ -142,20 +148,22 @@ class Client:
         edits: Iterable[api.Edit] = (),
         after: int = 0,
     ) -> api.CommitReply:
-        """Commits at most once. Without a request id, it gets a new one.
+        """Commits at most once. Without a request id, it gets one as from `new_request_id`.
 
-        If another client may repeat these edits, give both the same `after`: a new read's TID.
+        If you choose the id, give every attempt the same `after`: the TID of a read before them.
         """
+        if not request_id:
+            after = after or self._dates.recent()
+            request_id = request_id_after(after)
         request = api.CommitRequest(
-            request_id=request_id or str(uuid.uuid4()),
+            request_id=request_id,
             writes=writes,
             checks=checks,
             metadata=metadata,
             edits=edits,
             after=after,
         )
-        with self._edit_dates.dating(request):
-            return self._calls.call("commit", request, api.CommitReply, writes=True)
+        return self._calls.call("commit", request, api.CommitReply, writes=True)
 
     def transact(self, work: Callable[[Transaction], T]) -> Committed[T]:
         """Runs the work and commits what it wrote. After a conflict it runs the work again on a
@@ -183,6 +191,7 @@ class Client:
         after: int = 0,
     ) -> api.PrepareReply:
         """Checks a commit and locks its objects, but shows nothing. A repeat renews the lease.
+        Take the request id from `new_request_id`.
 
         With `keep_locks`, stale versions raise nothing: it is not prepared if the reply has
         `conflicts`. Resolve those and prepare again under the same request id, or abort.
@@ -199,10 +208,9 @@ class Client:
             after=after,
         )
         may_take = _JOINING_SECONDS if request.parts else 0
-        with self._edit_dates.dating(request):
-            return self._calls.call(
-                "prepare", request, api.PrepareReply, writes=True, may_take=may_take
-            )
+        return self._calls.call(
+            "prepare", request, api.PrepareReply, writes=True, may_take=may_take
+        )
 
     def stage(
         self,
@@ -238,14 +246,31 @@ class Client:
             value = work(transaction)
 
             def submit(writes: list[api.Write], checks: list[api.Check]) -> Prepared[T]:
-                request_id = str(uuid.uuid4())
-                prepare = partial(self.prepare, request_id, writes, checks, lease=lease)
-                prepare()
-                return Prepared(self, request_id, value, prepare)
+                request_id = self.new_request_id()
+                renew = self._prepare_any_size(request_id, writes, checks, lease)
+                return Prepared(self, request_id, value, renew)
 
             return transaction._submit(submit)
 
         return self._calls.until_no_conflict(attempt)
+
+    def _prepare_any_size(
+        self, request_id: str, writes: list[api.Write], checks: list[api.Check], lease: timedelta
+    ) -> Callable[[], api.PrepareReply]:
+        """Returns the call that renews the lease."""
+        if not needs_parts(writes, checks):
+            prepare = partial(self.prepare, request_id, writes, checks, lease=lease)
+            prepare()
+            return prepare
+        try:
+            parts = [self.stage(request_id, *part, lease=lease) for part in split(writes, checks)]
+            prepare = partial(self.prepare, request_id, (), parts=parts, lease=lease)
+            prepare()
+        except WinnowError as error:
+            if not isinstance(error, UnavailableError):
+                self.abort(request_id)  # A refusal leaves the parts until their lease ends.
+            raise
+        return prepare
 
     def declare_bodies_hold_ids(self) -> None:
         """Tells the database, for good, that bodies name objects by id, as pickles do. It then

@@ -6,7 +6,11 @@ from winnow.v1.winnow_pb2 import Failure
 
 
 class WinnowError(Exception):
-    """A call failed. Nothing was stored, unless it is an `UnavailableError`."""
+    """A call failed. It has stored nothing and never will, unless this is an `UnavailableError`.
+
+    If you repeat a call yourself, `UnauthenticatedError`, `ForbiddenError` and a proxy's refusal
+    say nothing about the earlier one.
+    """
 
     def __init__(self, message: str, ids: Iterable[int] = ()) -> None:
         super().__init__(message)
@@ -43,7 +47,7 @@ class SnapshotTooOldError(WinnowError):
 
 
 class ExpiredError(WinnowError):
-    """The prepared transaction was aborted, or its lease ended."""
+    """The request id was aborted, or its lease ended."""
 
 
 class TooLargeError(WinnowError):
@@ -54,7 +58,10 @@ class UnavailableError(WinnowError):
     """The outcome is unknown. To learn a commit's, send it again with the same `request_id`."""
 
     request_id = ""
-    """The request's id, if it had one."""
+    """The request's id, or empty if none with an id was sent."""
+
+    forgotten = False
+    """Whether the cluster itself cannot know the outcome. Only reading the objects then tells."""
 
 
 _BY_NUMBER: dict[int, type[WinnowError]] = {
@@ -74,4 +81,7 @@ _BY_NUMBER: dict[int, type[WinnowError]] = {
 
 def error_of(failure: Failure) -> WinnowError:
     """An error that is newer than this client is a plain `WinnowError`."""
-    return _BY_NUMBER.get(failure.error, WinnowError)(failure.message, failure.ids)
+    error = _BY_NUMBER.get(failure.error, WinnowError)(failure.message, failure.ids)
+    if isinstance(error, UnavailableError):
+        error.forgotten = failure.forgotten
+    return error

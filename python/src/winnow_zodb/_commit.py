@@ -3,7 +3,6 @@
 import contextlib
 import logging
 import time
-import uuid
 from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
@@ -12,11 +11,11 @@ from ZODB import POSException
 
 import winnow
 from winnow import api
+from winnow._parts import needs_parts, split
 from winnow_zodb._bodies import serial_in
 from winnow_zodb._database import Database
 from winnow_zodb._errors import UnfinishedCommitError
 from winnow_zodb._history import metadata_of
-from winnow_zodb._parts import needs_parts, split
 from winnow_zodb._pickles import merge
 from winnow_zodb._reader import Reader
 from winnow_zodb._reads import read_all
@@ -55,6 +54,7 @@ class Commit:
         self._rebased: set[int] = set()
         self._cleanup = contextlib.ExitStack()
         self.voted = False
+        self._finishing = False
 
     def store(self, id: int, serial: bytes, data: bytes) -> None:
         self._write(id, self._reader.version_of(id, serial), serial, data)
@@ -80,7 +80,6 @@ class Commit:
         while blocked := self._try_to_prepare():
             if time.monotonic() > deadline:
                 raise POSException.ConflictError("an object stayed locked", oid=oid_of(blocked[0]))
-        self._cleanup.callback(votes.remove, self._vote)
         votes.add(self._vote)
         # Only now, since a recovery that keeps the prepare also keeps all that came before it.
         self._reader.refuse_lost_snapshot(self._history)
@@ -88,6 +87,7 @@ class Commit:
         return self._merged
 
     def finish(self) -> int:
+        self._finishing = True
         try:
             reply = self._finish_patiently()
             self._reader.committed(self.writes, reply.tid)
@@ -99,9 +99,14 @@ class Commit:
             self._clean_up()
 
     def abort(self) -> None:
+        """May be repeated. A finish that was interrupted is completed, since the transaction's
+        other resources may have committed."""
         self._clean_up()
         try:
-            self._unlock()
+            if self._finishing:
+                self._client.finish(self._request_id)
+            else:
+                self._unlock()
         except winnow.WinnowError as error:
             _log.warning("An aborted transaction keeps its locks until its lease ends: %s", error)
 
@@ -122,6 +127,11 @@ class Commit:
         except (winnow.ReclaimedError, winnow.DanglingReferenceError) as error:
             self._database.refuse_reclaimed(error.ids)
             raise
+        # A recovery before the vote may lose the upload's last commits, and keep its first.
+        manifest = self._client.get(self._uploads[-1])
+        if not manifest.data:
+            raise POSException.ReadConflictError("the upload of a blob has been lost")
+        self.checks[manifest.id] = api.Check(id=manifest.id, version=manifest.version)
         if len(self._uploads) == 1:
             self._cleanup.enter_context(attachments.keeping(self._uploads))
         return self._uploads[-1]
@@ -130,7 +140,7 @@ class Commit:
         return [*self.writes.values(), *self._blob_writes], list(self.checks.values())
 
     def _begin_request(self) -> None:
-        self._request_id, self._parts = str(uuid.uuid4()), []
+        self._request_id, self._parts = self._client.new_request_id(), []
         if needs_parts(*self._content()):
             self._parts = [
                 self._client.stage(self._request_id, *part, lease=self._database.lease)
@@ -209,7 +219,9 @@ class Commit:
                 tries += 1
                 left = forgotten - time.time()
                 expired = isinstance(error, winnow.ExpiredError) and left > 0
-                if expired or tries == _FINISH_TIMEOUTS or left < self._database.timeout:
+                hopeless = isinstance(error, winnow.UnavailableError) and error.forgotten
+                out_of_time = tries == _FINISH_TIMEOUTS or left < self._database.timeout
+                if expired or hopeless or out_of_time:
                     outcome = "has not committed" if expired else "may or may not have committed"
                     raise UnfinishedCommitError(
                         f"transaction {self._request_id} passed its vote, but {outcome}: {error}"
@@ -221,5 +233,6 @@ class Commit:
             self._request_id = ""
 
     def _clean_up(self) -> None:
+        self._database.votes.get().remove(self._vote)
         with contextlib.suppress(OSError):
             self._cleanup.close()

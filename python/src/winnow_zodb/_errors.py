@@ -24,6 +24,11 @@ class UnfinishedCommitError(StorageError):
     may have committed, so do not simply run it again."""
 
 
+class AfterCommitError(StorageError):
+    """The transaction has committed, but the next could not begin. Abort before you go on, and do
+    not run the transaction again."""
+
+
 def translated(method: Callable[P, T]) -> Callable[P, T]:
     @functools.wraps(method)
     def call(*arguments: P.args, **keywords: P.kwargs) -> T:

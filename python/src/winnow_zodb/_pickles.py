@@ -1,5 +1,6 @@
 """What the storage has to know about ZODB's records."""
 
+import contextlib
 import io
 from collections.abc import Callable
 from types import SimpleNamespace
@@ -16,12 +17,11 @@ from winnow_zodb._serials import id_of, oid_of
 
 def references(record: bytes) -> list[int]:
     """The objects that a record keeps alive. As in ZODB's own pack, weak references keep none."""
-    found: list[Any] = []
     try:
-        unpickler = PersistentUnpickler(None, found.append, io.BytesIO(record))
-        unpickler.noload()  # The class.
-        unpickler.noload()  # The state.
+        found = _persistent_ids(record)
     except Exception as error:
+        if _can_be_read(record):
+            raise  # It came from outside, as from a signal's handler.
         raise StorageError(
             "a record is not a plain pickle, so Winnow cannot tell what it refers to"
         ) from error
@@ -36,6 +36,21 @@ def references(record: bytes) -> list[int]:
                 " nothing would keep its target from being reclaimed there"
             )
     return list(dict.fromkeys(ids))
+
+
+def _persistent_ids(record: bytes) -> list[Any]:
+    found: list[Any] = []
+    unpickler = PersistentUnpickler(None, found.append, io.BytesIO(record))
+    unpickler.noload()  # The class.
+    unpickler.noload()  # The state.
+    return found
+
+
+def _can_be_read(record: bytes) -> bool:
+    with contextlib.suppress(Exception):
+        _persistent_ids(record)
+        return True
+    return False
 
 
 def merge(base: Callable[[], bytes], serial: bytes, ours: bytes, theirs: api.StoredObject) -> bytes:

@@ -26,6 +26,7 @@ class Reader:
         self._cache = cache
         self._view: View | None = None
         self._view_is_due = False
+        self._all_stale = False
         # The connection keeps the objects of its own commit, which are newer than its view.
         self._own: dict[int, Record] = {}
         self._recent_parents: deque[tuple[int, Sequence[int]]] = deque(maxlen=_RECENT_PARENTS)
@@ -43,14 +44,19 @@ class Reader:
             self._view = self._cache.next_view(last)
         except winnow.WinnowError as error:
             _log.warning("Dropping a connection's cache, since the feed failed: %s", error)
-            self._view, self._view_is_due = None, True
+            self.call_all_stale()
             return None
-        if last is None or last.changed is None:
+        if self._all_stale or last is None or last.changed is None:
+            self._all_stale = False
             return None
         # The feed must confirm them: another commit may have followed, or a recovery lost ours.
         current = {id: it for id, it in own.items() if last.changed.get(id) == it.version}
         self._cache.put(current.items(), self._view)
         return list((last.changed.keys() | own.keys()) - current.keys())
+
+    def call_all_stale(self) -> None:
+        """The next `advance` invalidates everything, even if there are loads before it."""
+        self._view, self._view_is_due, self._all_stale = None, True, True
 
     def load(self, id: int) -> Record | None:
         view = self._current_view()

@@ -17,9 +17,10 @@ from zope.interface import implementer
 import winnow
 from winnow_zodb._blob_edits import load_before_edits
 from winnow_zodb._bodies import record_and_serial
+from winnow_zodb._boundaries import guard_boundaries
 from winnow_zodb._commit import Commit
 from winnow_zodb._database import Database
-from winnow_zodb._errors import translated
+from winnow_zodb._errors import UnfinishedCommitError, translated
 from winnow_zodb._exports import report_failed_loads
 from winnow_zodb._history import Entry, part_of, revisions, transactions
 from winnow_zodb._reader import Reader
@@ -84,7 +85,8 @@ class WinnowStorage(UndoLogCompatible):
         self._first = first
         self._reader = Reader(self._client, self._database.cache)
         self._commit: Commit | None = None
-        self._committing = threading.Lock()
+        self._lock = threading.Lock()
+        self._commit_ended = threading.Condition(self._lock)
 
     def new_instance(self) -> "WinnowStorage":
         instance = copy.copy(self)
@@ -149,6 +151,8 @@ class WinnowStorage(UndoLogCompatible):
         """Has nothing to do, since every poll asks the cluster."""
 
     def poll_invalidations(self) -> list[bytes] | None:
+        if commit := self._commit:  # An exception from a signal cut its abort short.
+            self.tpc_abort(commit.transaction)
         stale = self._reader.advance()
         return None if stale is None else [oid_of(id) for id in stale]
 
@@ -224,8 +228,9 @@ class WinnowStorage(UndoLogCompatible):
             raise POSException.Unsupported("Winnow chooses each transaction's id itself")
         if self._is_committing(transaction):
             raise POSException.StorageTransactionError("this transaction has begun already")
-        self._committing.acquire()
-        self._commit = Commit(self._database, self._reader, transaction)
+        with self._lock:
+            self._commit_ended.wait_for(lambda: self._commit is None)
+            self._commit = Commit(self._database, self._reader, transaction)
 
     @translated
     def store(
@@ -261,6 +266,10 @@ class WinnowStorage(UndoLogCompatible):
             self.tpc_vote(transaction)
         try:
             serial = serial_of(commit.finish())
+        except UnfinishedCommitError:
+            self._end_commit()  # Any other exception leaves the commit to `tpc_abort`.
+            raise
+        try:
             if func:
                 func(serial)
             return serial
@@ -269,10 +278,8 @@ class WinnowStorage(UndoLogCompatible):
 
     def tpc_abort(self, transaction: Any) -> None:
         if self._is_committing(transaction):
-            try:
-                self._commit_of(transaction).abort()
-            finally:
-                self._end_commit()
+            self._commit_of(transaction).abort()
+            self._end_commit()
 
     # The past, as far back as the grace window.
 
@@ -316,8 +323,9 @@ class WinnowStorage(UndoLogCompatible):
         return commit
 
     def _end_commit(self) -> None:
-        self._commit = None
-        self._committing.release()
+        with self._lock:
+            self._commit_ended.notify_all()
+            self._commit = None
 
     def _refuse_if_read_only(self) -> None:
         if self._database.read_only:
@@ -325,4 +333,5 @@ class WinnowStorage(UndoLogCompatible):
 
 
 load_before_edits(WinnowStorage)
+guard_boundaries(WinnowStorage)
 report_failed_loads(WinnowStorage)

@@ -1,12 +1,14 @@
 """A process's transactions that have voted and not yet ended."""
 
-import contextlib
+import logging
 import threading
 import time
 from collections.abc import Callable, Set
 from dataclasses import dataclass, field
 
 import winnow
+
+_log = logging.getLogger("winnow_zodb")
 
 _RENEWALS_A_LEASE = 4
 
@@ -59,5 +61,11 @@ class Votes:
                     self._renewing = False
                     return
             for vote in slow:
-                with contextlib.suppress(winnow.WinnowError):  # The finish will say so.
-                    vote.renew()
+                self._renew(vote)
+
+    def _renew(self, vote: Vote) -> None:
+        try:
+            vote.renew()
+        except winnow.WinnowError as error:
+            if vote in self._open:  # Otherwise it only came too late for an abort.
+                _log.error("A transaction that has voted could not renew its lease: %s", error)

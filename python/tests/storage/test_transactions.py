@@ -16,7 +16,8 @@ from ZODB import POSException
 
 import winnow
 from storage.databases import Databases, Partner, Session, id_of
-from winnow_zodb import DisconnectedError, UnfinishedCommitError, _cache, _parts
+from winnow import _parts
+from winnow_zodb import DisconnectedError, UnfinishedCommitError, _cache
 
 
 def spy(method: str, effect: object = None) -> Any:

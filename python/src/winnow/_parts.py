@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator, Sequence
 
-from winnow import api
+from winnow.v1 import winnow_pb2 as api
 
 # The limits of one commit. Staging costs more, so it is only for what is past them.
 _COMMIT_OBJECTS = 100_000
