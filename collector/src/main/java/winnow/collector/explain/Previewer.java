@@ -144,7 +144,7 @@ final class Previewer {
               .filter(row -> row.mark().commit() == share.commit());
       long commit = index.marks().knownCommit(share.commit());
       // A rebuild notes just one top for each group of old garbage, however many it has.
-      long knownTops = commit == 0 ? 0 : share.tops();
+      long knownTops = share.commit() <= index.marks().base() ? 0 : share.tops();
       // Linking one top of several, or a lesser one that is left, would not bring back the row.
       boolean isOnlyTop = share.hasTop() && knownTops == 1;
       Detachment how =

@@ -10,7 +10,7 @@
  * <p>If the judge sees a paste before it has finished with the cut, it pins the object, and the cut
  * orphans nothing. A later paste costs one walk to mark and one to unmark. With parent pointers,
  * each link to a leaf of a detached tree therefore walks that tree, and a graph that is loaded
- * bottom-up is walked twice.
+ * bottom-up is walked twice. {@link Moves} refuses the pins that would mislead the sweep limit.
  *
  * <p>While a large commit is searched, a small one that falls due may overtake it, unless the sweep
  * limit is a share.

@@ -63,7 +63,11 @@ public final class VersionKeeper {
     if (time.keeping().after() != 0) {
       which.add("every detach after TID " + time.keeping().after());
     }
-    long[] asked = awaited(state).filter(commit -> commit <= time.oldestSnapshot()).toArray();
+    long oldGarbage = state.sweepTerms().forgotten().through();
+    long[] asked =
+        awaited(state)
+            .filter(commit -> commit <= time.oldestSnapshot() && commit != oldGarbage)
+            .toArray();
     Arrays.stream(asked).limit(MOST_NAMED).forEach(commit -> which.add("commit " + commit));
     if (asked.length > MOST_NAMED) {
       which.add((asked.length - MOST_NAMED) + " more");

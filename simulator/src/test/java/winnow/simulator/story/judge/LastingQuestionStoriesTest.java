@@ -7,6 +7,7 @@ import static winnow.simulator.story.Story.ROOT;
 import java.util.Arrays;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.model.SweepLimit;
 import winnow.model.log.LedgerRecord;
 import winnow.model.message.Order;
@@ -150,6 +151,14 @@ class LastingQuestionStoriesTest extends SweepLimitStories {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bugs/share-counted-a-cut-folder.md",
+      withExceptions = AssertionError.class)
+  void norDoesOneThatIsSetAfterASmallDetach() {
+    assertAskedUnderALaterShare(20);
+  }
+
+  @Test
   void smallDetachesThatFellDueInAPauseNeedNoApprovalAfterARebuild() {
     story.order(new Order.SetSweepLimit(10));
     detachInAPauseAndRebuild();
@@ -211,10 +220,5 @@ class LastingQuestionStoriesTest extends SweepLimitStories {
     story.link(ROOT, project[0]);
     story.runUntil(LedgerRecord.Recount.class::isInstance);
     return cut;
-  }
-
-  private void rebuild() {
-    story.order(new Order.Rebuild());
-    story.runUntil(LedgerRecord.Rebuilt.class::isInstance);
   }
 }

@@ -7,6 +7,8 @@ import static winnow.simulator.story.Story.ROOT;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
+import winnow.model.log.LedgerRecord;
+import winnow.model.message.Order;
 import winnow.model.message.Status;
 import winnow.simulator.story.Story;
 import winnow.world.RequestNames;
@@ -63,6 +65,11 @@ abstract class SweepLimitStories {
   /** Drops all documents of a folder in one commit. */
   long empty(long[] folder) {
     return drop(folder[0], Arrays.copyOfRange(folder, 1, folder.length));
+  }
+
+  void rebuild() {
+    story.order(new Order.Rebuild());
+    story.runUntil(LedgerRecord.Rebuilt.class::isInstance);
   }
 
   void assertWaiting(long commit, long objects) {

@@ -1,0 +1,51 @@
+package winnow.simulator.story.failure;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static winnow.simulator.story.Story.ROOT;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import winnow.gateway.Database;
+import winnow.model.Role;
+import winnow.simulator.cluster.Node;
+import winnow.simulator.story.Rewind;
+import winnow.simulator.story.Story;
+
+/** Failures that every node sees exactly as it sees an ordinary day. */
+class UnnoticedStoriesTest {
+  private static final String OPEN = "journal/bugs/failures-that-no-node-can-see.md";
+
+  private final Story story = new Story();
+  private final long document = story.child(ROOT);
+
+  @Test
+  @ExpectedToFail(value = OPEN, withExceptions = AssertionError.class)
+  void aClusterWhoseDisksAllGoBackKeepsWhatALostCommitHadLinked() {
+    story.unlink(ROOT, document);
+    story.world.runFor(Story.GRACE_MS / 2);
+    List<Runnable> restores = story.fleet.nodes().stream().map(Node::backUp).toList();
+    story.link(ROOT, document);
+
+    Rewind rewind = new Rewind(story);
+    restores.forEach(Runnable::run);
+    rewind.loseLedger();
+    rewind.startEveryNode();
+    story.world.runFor(30_000);
+
+    assertThat(rewind.ask(Database::status).objectsReclaimed()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(value = OPEN, withExceptions = AssertionError.class)
+  void aShortOutageDoesNotCountTowardAWindow() {
+    story.unlink(ROOT, document);
+
+    story.fleet.nodes(Role.STORE).forEach(store -> store.machine().pause());
+    story.world.runFor(Story.GRACE_MS / 2);
+    story.fleet.nodes(Role.STORE).forEach(store -> store.machine().resume());
+    story.world.runFor(Story.GRACE_MS * 9 / 10);
+
+    assertThat(story.present(document)).containsExactly(document);
+  }
+}

@@ -1,0 +1,89 @@
+package winnow.simulator.story.judge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+import static winnow.simulator.story.Story.ROOT;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import winnow.model.message.ExplainCalls.Cause;
+import winnow.model.message.ExplainCalls.Detachment;
+import winnow.model.message.ExplainCalls.Subtree;
+import winnow.model.message.Order;
+import winnow.simulator.story.Story;
+
+/** Which commit the operator is told to blame for an orphan. */
+class BlameStoriesTest extends SweepLimitStories {
+  private static final String OPEN =
+      "journal/bugs/rebuild-in-a-pause-asked-about-small-detaches.md";
+
+  @Test
+  void aSharedObjectThatIsReclaimedNamesTheCommitThatCutItOff() {
+    long[] tops = folders(2, 3);
+    long shared = story.child(tops[0]);
+    story.link(tops[1], shared);
+    story.unlink(ROOT, tops[0]);
+    long last = story.unlink(ROOT, tops[1]);
+
+    story.settle();
+
+    assertThat(story.ask(() -> story.client.explain(shared)).detachment().commit()).isEqualTo(last);
+  }
+
+  @Test
+  void aSetThatIsReachableForMomentsIsNotNamedAsInUse() {
+    long[] folder = story.folder(5, 1);
+    for (int i = 0; i < 10; i++) {
+      story.unlink(ROOT, folder[0]);
+      story.commit(draft -> draft.write(folder[1]));
+      story.world.runFor(Story.GRACE_MS * 3 / 4);
+      assertThat(story.status().setsKeptByUse()).isZero();
+      story.link(ROOT, folder[0]);
+    }
+  }
+
+  @Test
+  void afterAnUndoOnlyWhatWasNeverLinkedOrWasDroppedLaterNamesTheCommit() {
+    story.order(new Order.Pause("accident"));
+    long[] folder = story.folder(5, 1);
+    long stray = story.newId();
+    long accident = story.commit(draft -> draft.unlink(ROOT, folder[0]).create(stray));
+    story.world.runFor(1_000);
+    story.unlink(folder[0], folder[1]);
+
+    story.ask(story.client.undo(story.ask(story.client::newTicket), accident, false));
+
+    assertThat(rows())
+        .extracting(Subtree::detachment)
+        .extracting(Detachment::top, Detachment::commit, Detachment::cause)
+        .containsExactlyInAnyOrder(
+            tuple(stray, accident, Cause.NEVER_LINKED), tuple(folder[1], accident, Cause.UNKNOWN));
+  }
+
+  @Test
+  void afterARebuildNoRowOfAQuestionClaimsToHaveOneTop() {
+    story.order(new Order.SetSweepLimit(10));
+    assertWaiting(empty(story.folder(300, 1)), 300);
+
+    rebuild();
+
+    assertThat(rows()).hasSizeLessThan(300).extracting(Subtree::tops).containsOnly(0L);
+  }
+
+  @Test
+  @ExpectedToFail(value = OPEN, withExceptions = AssertionError.class)
+  void aDetachThatFellDueInAPauseKeepsItsCommitThroughARebuild() {
+    story.order(new Order.Pause("checking"));
+    long detach = story.unlink(ROOT, story.folder(5, 1)[0]);
+    story.world.runFor(LONG_ENOUGH_MS);
+
+    rebuild();
+
+    assertThat(rows()).extracting(row -> row.detachment().commit()).containsExactly(detach);
+  }
+
+  private List<Subtree> rows() {
+    return story.ask(() -> story.client.preview(0, 1_000)).subtrees();
+  }
+}
