@@ -2,6 +2,7 @@ package winnow.ledger.leader;
 
 import java.util.List;
 import java.util.stream.Stream;
+import winnow.ledger.leader.reclaim.OpenSweeps;
 import winnow.ledger.placement.NodeReports;
 import winnow.ledger.state.LedgerState;
 import winnow.model.log.LedgerRecord;
@@ -11,7 +12,7 @@ import winnow.model.message.Heartbeat;
  * Compares the database with the settings that its nodes were started with. A new, longer window is
  * taken. A shorter one would let orphans go, so that needs an order, and the status says so.
  */
-public record ConfiguredSettings(Sequencer sequencer, LedgerState state, NodeReports roster) {
+public record ConfiguredSettings(OpenSweeps sweeps, LedgerState state, NodeReports roster) {
   /** For the leader's own, which so acts before its first tick can end a window. */
   void hear(List<Heartbeat.Counter> counters) {
     counters.stream()
@@ -29,7 +30,7 @@ public record ConfiguredSettings(Sequencer sequencer, LedgerState state, NodeRep
   /** A repeat while the record is in flight changes nothing. */
   private void note(long graceMs) {
     if (graceMs != 0 && !state.clock().wasConfigured(graceMs)) {
-      sequencer.append(new LedgerRecord.ConfiguredGrace(graceMs));
+      sweeps.changeWindow(graceMs, new LedgerRecord.ConfiguredGrace(graceMs));
     }
   }
 

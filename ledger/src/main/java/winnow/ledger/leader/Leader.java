@@ -249,7 +249,7 @@ public final class Leader {
     detaches = new DetachWatch(sequencer, state);
     orders = new Orders(sequencer, state, timekeeper, sweeps, approvals, controller);
 
-    ConfiguredSettings settings = new ConfiguredSettings(sequencer, state, roster);
+    ConfiguredSettings settings = new ConfiguredSettings(sweeps, state, roster);
     settings.hear(host.counters().read());
 
     every(Heartbeat.INTERVAL_MS, settings::check);
