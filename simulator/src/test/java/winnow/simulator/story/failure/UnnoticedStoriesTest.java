@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.gateway.Database;
 import winnow.model.Role;
+import winnow.model.message.Order;
 import winnow.simulator.cluster.Node;
 import winnow.simulator.story.Rewind;
 import winnow.simulator.story.Story;
@@ -38,13 +39,16 @@ class UnnoticedStoriesTest {
 
   @Test
   @ExpectedToFail(value = OPEN, withExceptions = AssertionError.class)
-  void aShortOutageDoesNotCountTowardAWindow() {
+  void shortOutagesDoNotCountTowardAWindow() {
+    story.order(new Order.SetGrace(20_000));
     story.unlink(ROOT, document);
 
-    story.fleet.nodes(Role.STORE).forEach(store -> store.machine().pause());
-    story.world.runFor(Story.GRACE_MS / 2);
-    story.fleet.nodes(Role.STORE).forEach(store -> store.machine().resume());
-    story.world.runFor(Story.GRACE_MS * 9 / 10);
+    for (int outage = 0; outage < 15; outage++) {
+      story.fleet.nodes(Role.STORE).forEach(store -> store.machine().pause());
+      story.world.runFor(1_000);
+      story.fleet.nodes(Role.STORE).forEach(store -> store.machine().resume());
+      story.world.runFor(1_000);
+    }
 
     assertThat(story.present(document)).containsExactly(document);
   }
