@@ -27,6 +27,12 @@ def check(cluster: Cluster) -> None:
     misnamed = cluster.client(f"https://{UNNAMED}:7400", trust=authority, timeout=3)
     await_failure(misnamed.status, "mismatch")
 
+    other = cluster.folder.parent / "other"
+    run(CHECKOUT / "winnow", "credentials", "--dir", other, "--gateways", NAMED)
+    with cluster.client(url, trust=other / "ca.pem") as following:
+        (other / "ca.pem").write_bytes(authority.read_bytes())
+        assert following.status().bodies_hold_ids
+
 
 def main(folder: Path) -> None:
     run("ip", "link", "set", "lo", "up")

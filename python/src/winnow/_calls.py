@@ -1,7 +1,6 @@
 """Sends each call to a gateway, and repeats it unchanged until it has a verdict."""
 
 import random
-import ssl
 import threading
 import time
 from collections.abc import Callable, Sequence
@@ -24,6 +23,7 @@ from winnow._errors import (
 from winnow._gateway import CONTENT_TYPE, Doubt, Endpoint, Gateway, NotSentError
 from winnow._per_process import PerProcess
 from winnow._token import TokenSource
+from winnow._trust import TrustSource
 from winnow.v1.winnow_pb2 import Failure
 
 POLL_MS = 5000
@@ -58,7 +58,7 @@ class Calls:
         self,
         endpoints: Sequence[Endpoint],
         token: TokenSource,
-        tls: ssl.SSLContext | None,
+        tls: TrustSource | None,
         timeout: float,
         attempt_timeout: float,
     ) -> None:

@@ -22,6 +22,7 @@ from winnow._snapshots import NEWEST, HasSnapshot
 from winnow._subscription import Subscription
 from winnow._token import TokenSource
 from winnow._transaction import Transaction
+from winnow._trust import TrustSource
 from winnow.v1 import winnow_pb2 as api
 
 T = TypeVar("T")
@@ -57,6 +58,7 @@ class Client:
     timeout: for how many seconds a call is repeated, before it fails with `UnavailableError`.
     attempt_timeout: for how many seconds a gateway may be silent. Each silence doubles it.
     trust: the cluster's ca.pem or a whole TLS context, in place of the system's authorities.
+        The file is read again for each new connection.
     """
 
     def __init__(
@@ -78,9 +80,7 @@ class Client:
             )
         if not attempt_timeout > 0:
             raise ValueError("the attempt timeout must be above 0")
-        tls = trust if isinstance(trust, ssl.SSLContext) else None
-        if not isinstance(trust, ssl.SSLContext) and any(it.secure for it in endpoints):
-            tls = ssl.create_default_context(cafile=trust)
+        tls = TrustSource(trust) if any(it.secure for it in endpoints) else None
         self._calls = Calls(endpoints, TokenSource(token), tls, timeout, attempt_timeout)
         self._ids = PerProcess(lambda: IdSupply(self.allocate))
         self._dates = RequestDates(lambda: self.read(()).tid)

@@ -5,7 +5,6 @@ import enum
 import random
 import re
 import socket
-import ssl
 import threading
 import time
 from dataclasses import dataclass
@@ -13,6 +12,7 @@ from urllib.parse import urlsplit
 
 from winnow._connection import Connection, Patience, Response
 from winnow._token import TokenSource
+from winnow._trust import TrustSource
 
 CONTENT_TYPE = b"application/vnd.winnow.protobuf"
 
@@ -66,7 +66,7 @@ class NotSentError(OSError):
 class Gateway:
     """Several gateways may stand behind the URL, so a connection that fails is never used again."""
 
-    def __init__(self, endpoint: Endpoint, token: TokenSource, tls: ssl.SSLContext | None) -> None:
+    def __init__(self, endpoint: Endpoint, token: TokenSource, tls: TrustSource | None) -> None:
         self.endpoint = endpoint
         self.doubt = Doubt.NONE
         self._template = endpoint.request_template()
@@ -186,5 +186,5 @@ class Gateway:
             plain.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
             if self._tls is None:
                 return Connection(plain.dup(), address)
-            secured = self._tls.wrap_socket(plain, server_hostname=self.endpoint.host)
+            secured = self._tls.current().wrap_socket(plain, server_hostname=self.endpoint.host)
             return Connection(secured, address)
