@@ -21,15 +21,19 @@ def with_serial(record: bytes, serial: bytes) -> bytes:
     return record + serial + _AFTER_SERIAL
 
 
+def has_serial(body: bytes) -> bool:
+    return body.endswith(_AFTER_SERIAL)
+
+
 def record_in(body: bytes) -> bytes:
     """Empty if ZODB must find no object."""
-    if body.endswith(_AFTER_SERIAL):
+    if has_serial(body):
         return body[:-16]
     return b"" if body.startswith(MARKER) else body
 
 
 def serial_in(body: bytes, version: int) -> bytes:
-    return body[-16:-8] if body.endswith(_AFTER_SERIAL) else serial_of(version)
+    return body[-16:-8] if has_serial(body) else serial_of(version)
 
 
 def record_and_serial(stored: api.StoredObject) -> tuple[bytes, bytes]:

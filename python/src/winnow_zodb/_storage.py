@@ -26,6 +26,7 @@ from winnow_zodb._history import Entry, part_of, revisions, transactions
 from winnow_zodb._reader import Reader
 from winnow_zodb._reads import read_as_of
 from winnow_zodb._serials import NO_SERIAL, id_of, oid_of, serial_of, tid_before, tid_of
+from winnow_zodb._site_client import SiteClient
 from winnow_zodb._undo import undo
 
 
@@ -64,7 +65,7 @@ class WinnowStorage(UndoLogCompatible):
         if not 1 <= lease <= 300:
             raise ValueError("the lease must be from 1 to 300 s")
         urls = [gateways] if isinstance(gateways, str) else list(gateways)
-        self._client = winnow.Client(urls, token, timeout=timeout, trust=trust)
+        self._client = SiteClient(urls, token, timeout=timeout, trust=trust)
         try:
             self._database = Database(
                 self._client,

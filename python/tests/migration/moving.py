@@ -49,6 +49,12 @@ class Move(contextlib.ExitStack[None]):
         assert "Traceback" not in ended.stdout
         return ended.stdout
 
+    def finish_with(self, **items: object) -> None:
+        old = self.old()
+        old.put(**items)
+        old.db.close()
+        self.run("--finish")
+
     def attempt(self, *options: str, first: str = "") -> subprocess.CompletedProcess[str]:
         """`first` is Python that the command's process runs before it."""
         rest = "\nfrom winnow_zodb.migrate._command import main\nraise SystemExit(main())"

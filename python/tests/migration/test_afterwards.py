@@ -1,5 +1,6 @@
 """Objects whose serials are not their versions."""
 
+import shutil
 from pathlib import Path
 
 import pytest
@@ -7,10 +8,11 @@ from BTrees.Length import Length
 from cluster import Cluster
 from persistent.mapping import PersistentMapping
 from persistent.timestamp import TimeStamp
+from storage.databases import id_of
 from ZODB.blob import Blob
 from ZODB.POSException import ConflictError, ReadConflictError
 
-from migration.moving import Move
+from migration.moving import Move, contents
 from winnow_zodb._serials import as_migrated, is_migrated, serial_of
 
 
@@ -64,3 +66,50 @@ def test_migrated_objects_conflict_merge_and_are_undone(cluster: Cluster, tmp_pa
         assert (root["count"](), dict(root["page"])) == (10, {})
         assert root["page"]._p_serial > newer
         assert Path(root["file"].committed()).read_bytes() == b"old"
+
+
+def test_an_operators_undo_gives_a_migrated_object_a_new_serial(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    with Move("file", cluster, tmp_path) as move:
+        move.finish_with(count=Length())
+        new, late = move.new(), move.new()
+        late.root["count"].change(10)
+        with new.manager:
+            new.root["count"].change(1)
+
+        undone = move.client.operator.undo(int(new.db.undoLog()[0]["id"]))
+
+        with new.manager:
+            assert (new.root["count"](), new.root["count"]._p_serial) == (0, serial_of(undone.tid))
+        late.manager.commit()
+        serials = [it["tid"] for it in new.db.history(new.root["count"]._p_oid, 9)]
+        assert serials == sorted(set(serials), reverse=True)
+        assert [is_migrated(it) for it in serials] == [False, False, False, True]
+
+
+@pytest.fixture(scope="module")
+def kept_by_an_import(tmp_path_factory: pytest.TempPathFactory) -> dict[str, bool]:
+    """For two kinds of object, whether an export and import keep its record and its time."""
+    folder = tmp_path_factory.mktemp("import")
+    with Cluster(folder / "a", offset=300) as cluster, Move("file", cluster, folder) as move:
+        move.finish_with(migrated=Length(), written=Length())
+        new = move.new()
+        with new.manager:
+            new.root["written"].change(1)
+        ids, before = {name: id_of(it) for name, it in new.root.items()}, contents(new)
+        cluster.command("export", folder / "site.jsonl")
+    with Cluster(folder / "b", offset=300) as cluster, Move("file", cluster, folder) as move:
+        cluster.command("import", folder / "site.jsonl")
+        after = contents(move.new())
+    shutil.rmtree(folder)
+    return {name: before[id] == after[id] for name, id in ids.items()}
+
+
+def test_an_import_keeps_a_migrated_time(kept_by_an_import: dict[str, bool]) -> None:
+    assert kept_by_an_import["migrated"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an export carries no versions")
+def test_an_import_keeps_the_time_of_a_later_write(kept_by_an_import: dict[str, bool]) -> None:
+    assert kept_by_an_import["written"]
