@@ -64,7 +64,7 @@ class Cache:
         self._bytes = 0
         self._views: weakref.WeakSet[View] = weakref.WeakSet()
         self._restarts = 0
-        self.reclaimed: set[int] = set()
+        self._reclaimed: set[int] = set()
         """The ids that votes were refused for. A fetch may still bring such an object."""
         self._position = self._last_commit = winnow.Snapshot(start.tid, start.history)
 
@@ -139,10 +139,20 @@ class Cache:
     def forget_reclaimed(self, ids: list[int]) -> None:
         """The feed does not tell of these."""
         with self._lock.get():
-            self.reclaimed.update(ids)
+            self._reclaimed.update(ids)
             for id in ids:
                 self._drop(id)
             self._tell_views(dict.fromkeys(ids, _NEVER))
+
+    def is_reclaimed(self, id: int) -> bool:
+        """Asks only about those that it was told of, since a recovery may have lost the sweep."""
+        if id not in self._reclaimed:
+            return False
+        if self._client.versions([id]).objects[0].state == api.StoredObject.RECLAIMED:
+            return True
+        with self._lock.get():
+            self._reclaimed.discard(id)
+        return False
 
     def _take_in(self, page: api.ChangesReply) -> None:
         changed: dict[int, int] = {}
@@ -174,7 +184,7 @@ class Cache:
             if restarts == self._restarts:
                 self._restarts += 1
                 self._records.clear()
-                self.reclaimed.clear()
+                self._reclaimed.clear()
                 self._bytes = 0
                 for view in self._views:
                     view.changed = None

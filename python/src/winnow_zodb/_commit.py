@@ -3,7 +3,7 @@
 import contextlib
 import logging
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -24,8 +24,10 @@ from winnow_zodb._votes import Vote
 
 _log = logging.getLogger("winnow_zodb")
 
-# Blobs go with the transaction itself up to this sum. The others are uploaded ahead of it.
+# Blobs go with the transaction itself up to this sum, if it has room. The others go ahead of it.
 _INLINE_BLOB_BYTES = 1 << 20
+_BLOB_WRITES_A_COMMIT = 2000
+_UPLOAD_LOST = "a recovery has lost part of a blob's upload"
 
 # A finish is tried for this many timeouts, but only while the cluster must remember the outcome.
 _FINISH_TIMEOUTS = 5
@@ -121,20 +123,37 @@ class Commit:
             self._inline_bytes += size
             self._blob_writes += attachments.as_writes(path.read_bytes())
             return self._blob_writes[-1].id
-        try:
-            with path.open("rb") as file:
-                self._uploads.append(attachments.write(file))
-        except (winnow.ReclaimedError, winnow.DanglingReferenceError) as error:
-            self._database.refuse_reclaimed(error.ids)
-            raise
-        # A recovery before the vote may lose the upload's last commits, and keep its first.
-        manifest = self._client.get(self._uploads[-1])
+        with self._uploading(), path.open("rb") as file:
+            id = attachments.write(file)
+        self._keep_uploads([id])
+        # A recovery may keep the upload's first commits and lose the others, even before this read.
+        manifest = self._client.get(id)
         if not manifest.data:
-            raise POSException.ReadConflictError("the upload of a blob has been lost")
-        self.checks[manifest.id] = api.Check(id=manifest.id, version=manifest.version)
-        if len(self._uploads) == 1:
-            self._cleanup.enter_context(attachments.keeping(self._uploads))
-        return self._uploads[-1]
+            self._database.refuse_reclaimed([id])
+            raise POSException.ReadConflictError(_UPLOAD_LOST)
+        self.checks[id] = api.Check(id=id, version=manifest.version)
+        return id
+
+    def _upload_inline_blobs(self) -> None:
+        """Each manifest follows its chunk, so the list may be cut anywhere."""
+        while batch := self._blob_writes[:_BLOB_WRITES_A_COMMIT]:
+            with self._uploading():
+                self._client.commit(batch)
+            self._keep_uploads([it.id for it in batch])
+            del self._blob_writes[:_BLOB_WRITES_A_COMMIT]
+
+    @contextlib.contextmanager
+    def _uploading(self) -> Iterator[None]:
+        try:
+            yield
+        except (winnow.ReclaimedError, winnow.DanglingReferenceError, winnow.ConflictError) as lost:
+            self._database.refuse_reclaimed(lost.ids)
+            raise POSException.ReadConflictError(_UPLOAD_LOST) from lost
+
+    def _keep_uploads(self, ids: list[int]) -> None:
+        if not self._uploads:
+            self._cleanup.enter_context(self._client.attachments.keeping(self._uploads))
+        self._uploads += ids
 
     def _content(self) -> tuple[list[api.Write], list[api.Check]]:
         return [*self.writes.values(), *self._blob_writes], list(self.checks.values())
@@ -170,7 +189,15 @@ class Commit:
         except (winnow.ReclaimedError, winnow.DanglingReferenceError) as error:
             self._reader.refuse_lost_snapshot()
             self._database.refuse_reclaimed(error.ids)
+            if set(error.ids) & set(self._uploads):
+                raise POSException.ReadConflictError(_UPLOAD_LOST) from error
             raise
+        except winnow.TooLargeError:
+            if not self._blob_writes:
+                raise
+            self._unlock()
+            self._upload_inline_blobs()
+            return self._try_to_prepare()
         except (winnow.ConflictError, winnow.ExpiredError) as error:
             # The wait for a lock ran out, or the conflicting objects did not fit into the reply.
             self._unlock()

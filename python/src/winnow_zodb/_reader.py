@@ -84,8 +84,13 @@ class Reader:
         """Raises `SnapshotTooOldError` if a recovery may have lost commits that the view showed.
         Within one history none is lost, so there a transaction may outlast the window.
         Giving the present history saves a call."""
-        if self._view and (history or self._client.read([]).history) != self._view.snapshot.history:
-            self._client.read([], at=self._view.snapshot)
+        if not self._view:
+            return
+        seen = self._view.snapshot
+        # A read names the last commit's history, which a recovery keeps until the next commit.
+        now = winnow.Snapshot(seen.tid, history) if history else self._client.read([])
+        if now.history != seen.history or now.tid < seen.tid:
+            self._client.read([], at=seen)
 
     def committed(self, writes: dict[int, api.Write], tid: int) -> None:
         if self._view:
@@ -128,7 +133,7 @@ class Reader:
         return self._keep(reply.objects, view).get(id)
 
     def _keep(self, found: Iterable[api.StoredObject], view: View) -> dict[int, Record]:
-        found = (it for it in found if it.id not in self._cache.reclaimed)
+        found = (it for it in found if not self._cache.is_reclaimed(it.id))
         records = {it.id: record for it in found if (record := _record(it))}
         self._cache.put(records.items(), view)
         return records

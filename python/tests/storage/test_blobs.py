@@ -13,7 +13,7 @@ from typing import Any
 import pytest
 from cluster import await_reclaimed, needs, run, until
 from ZODB.blob import Blob
-from ZODB.POSException import ConflictError
+from ZODB.POSException import ConflictError, StorageError
 
 import winnow
 from storage.databases import Databases, id_of
@@ -33,6 +33,25 @@ def rewrite(blob: Any, data: bytes) -> None:
 def test_blobs_of_any_size_reach_another_machine(databases: Databases) -> None:
     contents = [random.randbytes(size) for size in (0, 1, 700_000, 700_000, 1 << 20, 9_000_000)]
     databases.session().put(all=[Blob(it) for it in contents])
+
+    assert [content(it) for it in databases.session().root["all"]] == contents
+
+
+def test_small_blobs_do_not_count_toward_the_limit(
+    databases: Databases, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    session, prepare = databases.session(), winnow.Client.prepare
+
+    def limited(client: winnow.Client, id: str, writes: Any, *rest: Any, **named: Any) -> object:
+        if sum(len(it.data) for it in writes) > 100_000:
+            raise winnow.TooLargeError("over this test's limit")
+        return prepare(client, id, writes, *rest, **named)
+
+    monkeypatch.setattr(winnow.Client, "prepare", limited)
+    contents = [random.randbytes(size) for size in (0, 50_000, 2 << 20)]
+    session.put(text=bytes(90_000), all=[Blob(it) for it in contents])
+    with pytest.raises(StorageError, match="too large"):
+        session.put(text=bytes(110_000), more=Blob(b"small"))
 
     assert [content(it) for it in databases.session().root["all"]] == contents
 

@@ -2,13 +2,22 @@
 
 import shutil
 from pathlib import Path
+from unittest import mock
 
 import pytest
 from cluster import Cluster
 from persistent.mapping import PersistentMapping
+from ZODB.blob import Blob
 from ZODB.POSException import ReadConflictError
 
-from storage.databases import Databases
+from storage.databases import Databases, Partner, id_of
+
+
+def go_back(cluster: Cluster, older: Path) -> None:
+    cluster.command("down")
+    shutil.rmtree(cluster.folder)
+    older.rename(cluster.folder)
+    cluster.command("up")
 
 
 @pytest.mark.timeout(900)
@@ -25,10 +34,7 @@ def test_a_transaction_that_read_lost_commits_does_not_commit(tmp_path: Path) ->
         copier.root["shipped"]["order"] = copier.root["paid"]["order"]["coins"]
         linker.root["shipped"]["order"] = linker.root["paid"]["order"]
 
-        cluster.command("down")
-        shutil.rmtree(cluster.folder)
-        (tmp_path / "older").rename(cluster.folder)
-        cluster.command("up")
+        go_back(cluster, tmp_path / "older")
 
         for session in copier, linker:
             with pytest.raises(ReadConflictError):
@@ -44,3 +50,52 @@ def test_a_transaction_that_read_lost_commits_does_not_commit(tmp_path: Path) ->
         with writer.manager:
             assert writer.root["paid"] == {"later": 1}
     shutil.rmtree(tmp_path)
+
+
+@pytest.mark.timeout(900)
+def test_a_loss_is_noticed_before_the_next_commit_and_by_a_transaction_in_parts(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with Cluster(tmp_path / "db", offset=150) as cluster, Databases(cluster) as databases:
+        writer = databases.session()
+        writer.put(paid=PersistentMapping(), shipped=PersistentMapping())
+        # With no restart, the last commit that is kept has the same history as the lost one.
+        with cluster.frozen("collector-1"), cluster.frozen("store-1"), cluster.frozen("ledger-1"):
+            shutil.copytree(cluster.folder, tmp_path / "older")
+        with writer.manager:
+            writer.root["paid"]["coins"] = 5
+        copier = databases.session()
+        copier.root["shipped"]["order"] = PersistentMapping(copier.root["paid"])
+        go_back(cluster, tmp_path / "older")
+
+        monkeypatch.setattr("winnow._parts._COMMIT_BYTES", 4)
+        with pytest.raises(ReadConflictError):
+            copier.manager.commit()
+    shutil.rmtree(tmp_path)
+
+
+def test_an_upload_that_lost_its_last_commit_is_not_linked(databases: Databases) -> None:
+    session, client = databases.session(), databases.client
+    session.put(file=Blob(b"old"))
+    start = client.read([])
+
+    def make_the_manifest_unfinished() -> None:
+        first, *_, last = client.changes(start).commits
+        (manifest,) = set(first.written) & set(last.written)
+        client.transact(lambda it: it.write(manifest, b"", it.get(manifest).refs[:4]))
+
+    early = Partner(make_the_manifest_unfinished)
+    session.root["file"] = Blob(bytes(5 << 20))
+    session.manager.get().join(early)
+    with mock.patch.object(early, "sortKey", return_value=""), pytest.raises(ReadConflictError):
+        session.manager.commit()
+
+
+def test_an_object_loads_again_once_its_sweep_is_lost(databases: Databases) -> None:
+    draft = PersistentMapping(text="back")
+    databases.session().put(draft=draft)
+    session = databases.session()
+    session.db.storage._database.cache.forget_reclaimed([id_of(draft)])
+
+    with session.manager:
+        assert session.root["draft"]["text"] == "back"
