@@ -23,6 +23,14 @@ public final class NodeJvm {
   private static final int LARGEST_FIRST_HEAP_MIB = 512;
   private static final int LEAST_ZGC_MIB = 2048;
 
+  /**
+   * The C library keeps freed memory in the arena that it came from, and has eight arenas a core.
+   * Many threads fill RocksDB's cache, so each arena would grow to hold much of it. With a fixed
+   * threshold, large buffers go back to the system as soon as they are freed.
+   */
+  private static final List<String> ALLOCATOR_SETTINGS =
+      List.of("env", "MALLOC_ARENA_MAX=2", "MALLOC_MMAP_THRESHOLD_=262144");
+
   private NodeJvm() {}
 
   /**
@@ -32,7 +40,7 @@ public final class NodeJvm {
    */
   public static List<String> command(Map<String, String> text, int neighbours) {
     NodeSettings settings = NodeSettings.parse(text);
-    List<String> command = new ArrayList<>();
+    List<String> command = new ArrayList<>(ALLOCATOR_SETTINGS);
     if (settings.role() == Role.COLLECTOR) {
       // No commit waits for a collector, so the store beside it gets the core first.
       command.addAll(List.of("nice", "-n", "5"));

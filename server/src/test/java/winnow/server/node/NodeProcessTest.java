@@ -2,6 +2,7 @@ package winnow.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -77,6 +78,15 @@ class NodeProcessTest {
 
     Files.delete(label);
     assertThat(refusal()).contains("holds data but no node.json");
+  }
+
+  @Test
+  void itsAllocatorIsToldToKeepLittleFreedMemory() throws Exception {
+    String environment = Files.readString(Path.of("/proc/" + running().pid() + "/environ"));
+
+    assertThat(Splitter.on('\0').split(environment))
+        .filteredOn(it -> it.startsWith("MALLOC_"))
+        .contains("MALLOC_ARENA_MAX=2", "MALLOC_MMAP_THRESHOLD_=262144");
   }
 
   @Test
