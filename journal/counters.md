@@ -58,7 +58,8 @@ Each is for one node, and is in the status and the metrics.
 | `replicas_damaged` | times that a copy met a failed checksum |
 | `replicas_copied`, `replicas_caught_up` | new generations that came from peers; a store's partitions that caught up in place |
 | `replica_bytes_copied` | bytes fetched from peers for both |
-| `replica_bytes_claimed`, `replicas_without_room` | the size of the copies that a store is taking; how many it has not begun for lack of room |
+| `replica_bytes_claimed`, `replicas_without_room` | the size of the copies that a store is taking; how many it holds back for lack of room |
+| `replica_unsaved_bytes`, `replay_bytes_claimed` | the memory of unsaved changes; the disk space that steps of the log have claimed |
 | `replica_saves` | saves of rows and position |
 | `feed_pulls` | pulls that this ledger member or relay served |
 | `hedged_calls` | calls sent to a second copy while the first was still open |

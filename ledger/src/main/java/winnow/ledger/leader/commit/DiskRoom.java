@@ -10,6 +10,8 @@ import winnow.ledger.CommitCalls.Propose;
 import winnow.model.Role;
 import winnow.model.log.Commit;
 import winnow.model.log.RequestKey;
+import winnow.model.log.Write;
+import winnow.model.message.Api;
 import winnow.model.message.Heartbeat;
 import winnow.store.objects.HeaderPage;
 
@@ -95,15 +97,25 @@ final class DiskRoom {
     admitted += lists.admit(proposal, admitted);
   }
 
-  /** Keeps room for a prepared transaction's edited lists, until its {@link #release}. */
+  /** Tells how wide the lists are that a transaction edits, after its {@link #reserve}. */
   void reserveLists(Propose proposal) {
-    long bytes = EditedLists.wholeBytes(proposal);
-    preparedLists.put(proposal.commit().request(), bytes);
-    reserved += bytes;
+    keepForLists(proposal.commit(), EditedLists.wholeBytes(proposal));
   }
 
+  /**
+   * Keeps room for a prepared transaction, until its {@link #release}. Only the leader that
+   * prepared it learns the widths of its edited lists, so any other takes them to be as wide as
+   * they may be.
+   */
   void reserve(Commit commit) {
+    long edits = commit.writes().stream().filter(Write::isEdit).count();
     reserved += bytesOnDisk(commit);
+    keepForLists(commit, Long.BYTES * Math.min(edits * Api.MAX_REFS, Api.MAX_REPLACED_REFS));
+  }
+
+  private void keepForLists(Commit commit, long bytes) {
+    reserved += bytes - preparedLists.getOrDefault(commit.request(), 0L);
+    preparedLists.put(commit.request(), bytes);
   }
 
   void release(Commit commit) {

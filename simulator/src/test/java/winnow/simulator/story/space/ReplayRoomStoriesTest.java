@@ -1,13 +1,16 @@
 package winnow.simulator.story.space;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import winnow.model.Role;
+import winnow.model.message.Api;
 import winnow.simulator.cluster.Node;
 import winnow.simulator.story.Story;
 import winnow.world.MemoryDisk;
@@ -57,6 +60,39 @@ class ReplayRoomStoriesTest {
     assertThat(story.present(uploads)).hasSize(uploads.length);
     others.forEach(Node::start);
     assertHealthyOnceThereIsRoom();
+  }
+
+  @Test
+  void aNewLeaderKeepsRoomForThePreparedEditOfAWideList() {
+    long dropped = story.child(Story.ROOT);
+    long list = story.child(Story.ROOT);
+    story.commit(
+        draft ->
+            Collections.nCopies(150_000, List.of(dropped, list))
+                .forEach(draft.write(list)::addAll));
+    story.world.runFor(5_000);
+    disk.setTotalBytes(20 << 20);
+    disk.fill(9 << 20);
+    story.world.runFor(2_000);
+    var edit = new Api.Edit(list, story.newIds(1), new long[] {dropped});
+    List<Api.Put> writes = story.transaction(1, draft -> draft.create(edit.add())).writes();
+    var edits = new Api.Transaction("edit", writes, List.of(edit), List.of(), new byte[] {1});
+    story.ask(() -> story.client.prepare(edits, new Api.Lease(120_000, false)));
+    story.restart(story.fleet.nodes(Role.LEDGER));
+    story.world.runFor(10_000);
+    assertThatThrownBy(
+            () -> {
+              for (long id : story.newIds(100)) {
+                story.tryOnce(story.transaction(100_000, draft -> draft.create(id)));
+              }
+            })
+        .hasMessageContaining("is full");
+
+    story.ask(() -> story.client.finish(edits.requestId()));
+    story.world.runFor(5_000);
+
+    assertThat(cramped.counter("store_lists_loaded")).as("lists that it has edited").isPositive();
+    assertThat(story.status().blockers()).noneMatch(it -> it.contains("has no room"));
   }
 
   private long[] upload() {
