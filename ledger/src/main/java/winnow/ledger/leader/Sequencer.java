@@ -146,6 +146,11 @@ public final class Sequencer {
     return queuedBytes > MAX_QUEUED_BYTES;
   }
 
+  /** How long the oldest batch in flight has waited for a quorum. */
+  public long oldestWaitMs() {
+    return inFlight.isEmpty() ? 0 : (loop.nanos() - inFlight.getFirst().sentNanos) / 1_000_000;
+  }
+
   boolean stopped() {
     return stopped;
   }

@@ -3,6 +3,8 @@ package winnow.ledger.leader.commit;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import winnow.ledger.CommitCalls;
 import winnow.ledger.CommitCalls.Propose;
 import winnow.ledger.CommitCalls.Verdict;
@@ -13,10 +15,13 @@ import winnow.ledger.state.LedgerState;
 import winnow.model.Role;
 import winnow.model.log.Amount;
 import winnow.model.log.Commit;
+import winnow.model.message.Heartbeat;
 import winnow.runtime.Loop;
 
 /** Slows and refuses commits when the stores, the log, some disk or some heap cannot take more. */
 public final class Backpressure {
+  private static final Logger LOG = LoggerFactory.getLogger(Backpressure.class);
+
   /** Commits slow down once stores are this far behind, and stop at the second limit. */
   private static final long SLOW_AT_LAG_MS = 2_000;
 
@@ -32,10 +37,12 @@ public final class Backpressure {
   private final CommitMemory memory = new CommitMemory();
   private final DiskRoom disks = new DiskRoom();
   private final RequestPace pace = new RequestPace();
+  private final StallLog stalls = new StallLog(LOG::warn);
   private SmallestHeap heap = SmallestHeap.UNKNOWN;
   private SmallestHeap memberHeap = SmallestHeap.UNKNOWN;
   private SmallestHeap anyHeap = SmallestHeap.UNKNOWN;
   private long storeLagMs;
+  private int unservedPartitions;
 
   public Backpressure(Loop loop, Sequencer sequencer, LedgerState state, NodeReports roster) {
     this.loop = loop;
@@ -46,11 +53,24 @@ public final class Backpressure {
 
   /** Reads the heartbeats, which would cost too much for each commit. */
   public void observe() {
-    storeLagMs = measureStoreLagMs();
+    measureStores();
     disks.observe(roster.up(), sequencer.newest());
     heap = heap.update(roster, role -> role != Role.GATEWAY);
     anyHeap = anyHeap.update(roster, _ -> true);
     memberHeap = memberHeap.update(roster, role -> role == Role.LEDGER);
+    stalls.look(loop.millis(), obstacle());
+  }
+
+  private Optional<String> obstacle() {
+    if (sequencer.oldestWaitMs() > Heartbeat.INTERVAL_MS) {
+      return Optional.of("a majority of the members to save the log");
+    }
+    if (storeLagMs > SLOW_AT_LAG_MS) {
+      return Optional.of("stores that are " + storeLagMs + " ms behind the log");
+    }
+    return unservedPartitions == 0
+        ? Optional.empty()
+        : Optional.of(unservedPartitions + " partitions that no store serves");
   }
 
   /** No more than this member's own, once that has been heard. */
@@ -147,17 +167,19 @@ public final class Backpressure {
   }
 
   /**
-   * How far behind the worst partition's second-best store is. With a copy down, the best counts
-   * instead, so that a store that is catching up after a restart does not stop commits.
+   * Finds how far behind the worst partition's second-best store is. With a copy down, the best
+   * counts instead, so that a store that is catching up after a restart does not stop commits.
    */
-  private long measureStoreLagMs() {
-    long lag = 0;
+  private void measureStores() {
+    storeLagMs = 0;
+    unservedPartitions = 0;
     for (int partition = 0; partition < state.topology().partitions(); partition++) {
       LongList clocks = roster.servingClocksMs(state.topology(), Role.STORE, partition);
-      if (!clocks.isEmpty()) {
-        lag = Math.max(lag, state.clockMs() - clocks.getLong(clocks.size() / 2));
+      if (clocks.isEmpty()) {
+        unservedPartitions++;
+      } else {
+        storeLagMs = Math.max(storeLagMs, state.clockMs() - clocks.getLong(clocks.size() / 2));
       }
     }
-    return lag;
   }
 }
