@@ -7,6 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.collector.index.CollectorTuning;
 import winnow.model.Role;
 import winnow.runtime.Keys;
@@ -63,6 +64,22 @@ class TableDamageStoriesTest {
     story.commit(draft -> draft.write(folder[5]));
 
     assertMended(story, folder);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Damaged tables mend only from two peers",
+      withExceptions = AssertionError.class)
+  void twoTablesThatAreDamagedInDifferentRowsMendWithoutAThird() {
+    Story story = story(1);
+    long[] folder = story.folder(20, 100);
+    damage(story, folder[5], folder[6]);
+    List<Node> stores = story.fleet.nodes(Role.STORE);
+    stores.getLast().retire();
+
+    story.world.runFor(120_000);
+
+    assertThat(stores.getFirst().machine().disk().list("partitions/0")).doesNotContain("1");
   }
 
   private static void assertMended(Story story, long[] folder) {

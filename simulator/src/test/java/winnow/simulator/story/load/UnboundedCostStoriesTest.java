@@ -1,0 +1,100 @@
+package winnow.simulator.story.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import winnow.collector.index.CollectorTuning;
+import winnow.model.Role;
+import winnow.model.log.LedgerRecord;
+import winnow.model.message.Api;
+import winnow.replica.routing.RoutingCalls;
+import winnow.simulator.cluster.Layout;
+import winnow.simulator.cluster.Node;
+import winnow.simulator.story.Story;
+
+/** Known issues: steps that take more than they are charged for. */
+class UnboundedCostStoriesTest {
+  private final Story story =
+      new Story(1, new Layout(3, 0, 3, 1, 1, 1, 600_000, CollectorTuning.STANDARD));
+
+  @Test
+  @ExpectedToFail(value = "A store's saves ask for no room", withExceptions = AssertionError.class)
+  void aStoreWhoseDiskStaysAtZeroWaits() {
+    assertOutlastsADiskAtZero(Role.STORE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A member's writes ask for no room",
+      withExceptions = AssertionError.class)
+  void aLedgerMemberWhoseDiskStaysAtZeroWaits() {
+    assertOutlastsADiskAtZero(Role.LEDGER);
+  }
+
+  private void assertOutlastsADiskAtZero(Role role) {
+    Node node = story.fleet.nodes(role).getLast();
+    for (int second = 0; second < 60 && node.machine().isUp(); second++) {
+      node.machine().disk().fill(0);
+      story.world.runFor(1_000);
+    }
+
+    assertThat(node.machine().isUp()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A copy's size leaves out its references",
+      withExceptions = AssertionError.class)
+  void theRoomThatANewCopyClaimsCoversItsReferences() {
+    wideList(100_000);
+    Node store = story.fleet.nodes(Role.STORE).getFirst();
+    store.saveBeforeStopping();
+
+    assertThat(story.forge(store.name(), new RoutingCalls.Probe(0)).bytes()).isGreaterThan(100_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An edit loads its whole list, unless that is in memory",
+      withExceptions = AssertionError.class)
+  void addingANewObjectToAWideListLoadsNoList() {
+    var edit = new Api.Edit(wideList(100_000), story.newIds(1), new long[0]);
+    List<Api.Put> writes = story.transaction(1, draft -> draft.create(edit.add())).writes();
+    story.tryOnce(new Api.Transaction("add", writes, List.of(edit), List.of(), new byte[] {1}));
+
+    assertThat(story.counted("store_lists_loaded")).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A transaction in parts is logged whole, and all other commits wait behind it",
+      withExceptions = AssertionError.class)
+  void preparingATransactionDoesNotLogItsPartsAgain() {
+    int partBytes = 100_000;
+    Api.Transaction whole = story.transaction(partBytes, draft -> draft.create(story.newIds(8)));
+    long[] parts =
+        whole.writes().stream()
+            .map(put -> new Api.Transaction(whole.requestId(), List.of(put), List.of()))
+            .mapToLong(part -> story.ask(() -> story.client.stage(part, 60_000)))
+            .toArray();
+    LongSummaryStatistics logged = new LongSummaryStatistics();
+    story.oracle.watch(
+        entry ->
+            logged.accept(entry.record() instanceof LedgerRecord.Prepared it ? it.bytes() : 0));
+
+    var rest = new Api.Transaction(whole.requestId(), List.of(), List.of());
+    story.ask(() -> story.client.prepare(whole, rest, parts, new Api.Lease(60_000, true)));
+
+    assertThat(logged.getMax()).isLessThan(2L * partBytes);
+  }
+
+  private long wideList(int width) {
+    long id = story.child(Story.ROOT);
+    story.commit(draft -> draft.write(id).addAll(Collections.nCopies(width, Story.ROOT)));
+    return id;
+  }
+}
