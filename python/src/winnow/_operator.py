@@ -7,6 +7,7 @@ from datetime import timedelta
 from google.protobuf.message import Message
 
 from winnow._calls import POLL_MS, Calls, R
+from winnow._errors import ConflictError, WinnowError
 from winnow._snapshots import NEWEST, HasSnapshot
 from winnow.v1 import winnow_pb2 as api
 
@@ -123,33 +124,57 @@ class Operator:
         request = api.RelinkRequest(id=id, under=under, only_copy_of=only_copy_of)
         return self._link("relink", request, api.CommitReply)
 
-    def undo(self, tid: int) -> api.UndoReply:
+    def undo(self, tid: int, *, may_detach: bool = False) -> api.UndoReply:
         """Gives each object that this commit rewrote its earlier body and references. If some have
-        been written since, it changes nothing, and a `ConflictError` names them."""
-        request = api.UndoRequest(tid=tid, ticket=self.ticket())
+        been written since, it changes nothing, and a `ConflictError` names them. So it does if it
+        would detach the work of another commit, unless it `may_detach`."""
+        request = api.UndoRequest(tid=tid, may_detach=may_detach, ticket=self.ticket())
         return self._calls.call("undo", request, api.UndoReply, writes=True)
 
-    def undo_links(self, tid: int) -> api.UndoReply:
-        """Puts back just the references that it dropped, and keeps all that was written since."""
-        return self._link("undo", api.UndoRequest(tid=tid, links_only=True), api.UndoReply)
+    def undo_links(self, tid: int, *, skip_conflicts: bool = False) -> api.UndoReply:
+        """Puts back just the references that it dropped, and keeps all that was written since.
+        Those that a later commit dropped again are a `ConflictError`, or else are skipped."""
+        request = api.UndoRequest(tid=tid, links_only=True, skip_conflicts=skip_conflicts)
+        return self._link("undo", request, api.UndoReply)
+
+    def plan_undo(self, request: api.UndoRequest) -> api.UndoPlan:
+        """Says what that undo would do now, or fails as it would. It changes nothing."""
+        return self._calls.call("plan-undo", request, api.UndoPlan)
 
     def _link(self, name: str, request: api.RelinkRequest | api.UndoRequest, reply: type[R]) -> R:
         """A gateway gives up on a busy parent after some tries, and refuses if a reference to the
         object was dropped after the ticket. For a much shared object that happens all the time, so
-        a call that was refused at once gets a new ticket. A call that was held up keeps its own."""
-        held_up = False
+        a call that was refused at once gets a new ticket. After a longer wait, the drop may have
+        been a detach that must stand."""
 
-        def attempt() -> R:
-            nonlocal held_up
-            if not held_up:
-                request.ticket = self.ticket()
+        def attempt() -> R | WinnowError:
+            request.ticket = self.ticket()
             start = time.monotonic()
             try:
                 return self._calls.call(name, request, reply, writes=True)
-            finally:
-                held_up |= time.monotonic() - start > _AT_ONCE_SECONDS
+            except ConflictError as refusal:
+                at_once = time.monotonic() - start <= _AT_ONCE_SECONDS
+                if isinstance(request, api.RelinkRequest):
+                    if at_once or request.under in refusal.ids:
+                        raise
+                elif at_once and not self._is_obstructed(request):
+                    raise
+                return refusal
+            except WinnowError as failure:
+                return failure
 
-        return self._calls.until_no_conflict(attempt)
+        outcome = self._calls.until_no_conflict(attempt)
+        if isinstance(outcome, WinnowError):
+            raise outcome
+        return outcome
+
+    def _is_obstructed(self, request: api.UndoRequest) -> bool:
+        """Whether a new ticket would get a conflict too."""
+        try:
+            self.plan_undo(request)
+        except WinnowError as failure:
+            return isinstance(failure, ConflictError)
+        return False
 
     def _order(self, name: str, request: Message) -> int:
         return self._calls.call(name, request, api.Done, writes=True).tid

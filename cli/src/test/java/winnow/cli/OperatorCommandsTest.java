@@ -83,6 +83,29 @@ class OperatorCommandsTest {
   }
 
   @Test
+  void anUndoGoesPastLaterWorkOnlyIfAsked() {
+    long folder = cluster.publish();
+    long document = cluster.client.read(folder).getRefs(0);
+    long moved = cluster.publish();
+    long tid = cluster.client.update(it -> it.write(folder, List.of(moved), ByteString.EMPTY));
+    cluster.detach(moved);
+
+    Output cutting = cluster.winnow("undo", tid);
+    assertThat(cutting.exitCode()).isOne();
+    assertThat(cutting.err()).contains(String.valueOf(moved), "--links-only", "--may-detach");
+    succeeds("undo", tid, "--may-detach");
+    assertThat(cluster.client.read(folder).getRefsList()).containsExactly(document);
+
+    cluster.client.update(it -> it.write(folder, List.of(moved), ByteString.EMPTY));
+    Output reverting = cluster.winnow("undo", tid, "--links-only");
+    assertThat(reverting.exitCode()).isOne();
+    assertThat(reverting.err()).contains(String.valueOf(document), "--skip-conflicts");
+    succeeds("undo", tid, "--links-only", "--skip-conflicts");
+    assertThat(cluster.client.read(folder).getRefsList()).containsExactly(moved);
+    cluster.client.operator().relink(document, folder);
+  }
+
+  @Test
   void anUndoMayDetachWhatTheCommitHadLinked() {
     long folder = cluster.publish();
     cluster.detach(folder);

@@ -2,6 +2,7 @@ package winnow.client;
 
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import winnow.v1.Failure;
 
@@ -12,14 +13,19 @@ final class Conflicts {
   private Conflicts() {}
 
   static <T> T retry(Duration timeout, Supplier<T> work) {
+    return retry(
+        timeout,
+        work,
+        e -> e.error() == Failure.Error.CONFLICT || e.error() == Failure.Error.SNAPSHOT_TOO_OLD);
+  }
+
+  static <T> T retry(Duration timeout, Supplier<T> work, Predicate<WinnowException> mayPass) {
     long start = System.nanoTime();
     for (long ceilingMs = 2; ; ceilingMs = Math.min(2 * ceilingMs, MAX_PAUSE_MS)) {
       try {
         return work.get();
       } catch (WinnowException e) {
-        boolean stale =
-            e.error() == Failure.Error.CONFLICT || e.error() == Failure.Error.SNAPSHOT_TOO_OLD;
-        if (!stale || System.nanoTime() - start > timeout.toNanos()) {
+        if (!mayPass.test(e) || System.nanoTime() - start > timeout.toNanos()) {
           throw e;
         }
       }

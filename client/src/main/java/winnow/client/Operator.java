@@ -3,10 +3,11 @@ package winnow.client;
 import com.google.protobuf.Message;
 import io.grpc.MethodDescriptor;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import winnow.v1.AddHoldRequest;
 import winnow.v1.ApproveSweepRequest;
@@ -14,6 +15,7 @@ import winnow.v1.AuditReply;
 import winnow.v1.AuditRequest;
 import winnow.v1.Done;
 import winnow.v1.DrainRequest;
+import winnow.v1.Failure;
 import winnow.v1.FinalizeUpgradeRequest;
 import winnow.v1.ForgetBackupsRequest;
 import winnow.v1.ListHoldsReply;
@@ -29,6 +31,7 @@ import winnow.v1.ResumeRequest;
 import winnow.v1.SetGraceRequest;
 import winnow.v1.SetSweepLimitRequest;
 import winnow.v1.TicketRequest;
+import winnow.v1.UndoPlan;
 import winnow.v1.UndoReply;
 import winnow.v1.UndoRequest;
 
@@ -203,46 +206,75 @@ public final class Operator {
 
   /**
    * Gives each object that the commit at this TID rewrote its earlier body and references, in one
-   * commit. If some have been written since, it changes nothing, and a {@code CONFLICT} names them.
+   * commit. If some have been written since, or it would detach the work of another commit, it
+   * changes nothing, and a {@code CONFLICT} names the objects that are in the way.
    */
   public UndoReply undo(long tid) {
-    return call(
-        OperatorGrpc.getUndoMethod(), withTicket(UndoRequest.newBuilder().setTid(tid).build()));
+    return undo(UndoRequest.newBuilder().setTid(tid).build());
+  }
+
+  /** An undo with any of the request's options. The request needs no ticket. */
+  public UndoReply undo(UndoRequest request) {
+    return request.getLinksOnly()
+        ? link(
+            OperatorGrpc.getUndoMethod(),
+            request,
+            (refusal, atOnce) -> atOnce && !isObstructed(request))
+        : call(OperatorGrpc.getUndoMethod(), withTicket(request));
   }
 
   /**
-   * Puts back just the references that the commit dropped, and keeps all that was written since.
+   * Puts back just the references that the commit dropped, and keeps all that was written since. It
+   * is a {@code CONFLICT} if a later commit has dropped one of them again.
    */
   public UndoReply undoLinks(long tid) {
-    return link(
-        OperatorGrpc.getUndoMethod(),
-        UndoRequest.newBuilder().setTid(tid).setLinksOnly(true).build());
+    return undo(UndoRequest.newBuilder().setTid(tid).setLinksOnly(true).build());
+  }
+
+  /** Says what that undo would do now, or fails as it would. It changes nothing. */
+  public UndoPlan planUndo(UndoRequest request) {
+    return call(OperatorGrpc.getPlanUndoMethod(), request);
+  }
+
+  /** Whether a new ticket would get a conflict too. */
+  private boolean isObstructed(UndoRequest request) {
+    try {
+      planUndo(request);
+      return false;
+    } catch (WinnowException e) {
+      return e.error() == Failure.Error.CONFLICT;
+    }
   }
 
   private long relink(RelinkRequest.Builder request) {
-    return link(OperatorGrpc.getRelinkMethod(), request.build()).getTid();
+    return link(
+            OperatorGrpc.getRelinkMethod(),
+            request.build(),
+            (refusal, atOnce) -> atOnce || refusal.ids().contains(request.getUnder()))
+        .getTid();
   }
 
   /**
    * A gateway gives up on a busy parent after some tries, and refuses if a reference to the object
    * has been dropped since the ticket. For a much shared object that happens all the time, so a
-   * call that was refused at once gets a new ticket. A call that was held up keeps its own.
+   * call that was refused at once may get a new ticket. After a longer wait, the drop may have been
+   * a detach that must stand.
    */
-  private <Q extends Message, R> R link(MethodDescriptor<Q, R> method, Q request) {
-    List<Q> heldUp = new ArrayList<>();
+  private <Q extends Message, R> R link(
+      MethodDescriptor<Q, R> method,
+      Q request,
+      BiPredicate<WinnowException, Boolean> getsNewTicket) {
+    AtomicLong sentNanos = new AtomicLong();
     return Conflicts.retry(
         gateways.timeout(),
         () -> {
-          Q attempt = heldUp.isEmpty() ? withTicket(request) : heldUp.get(0);
-          long start = System.nanoTime();
-          try {
-            return call(method, attempt);
-          } finally {
-            if (System.nanoTime() - start > AT_ONCE.toNanos()) {
-              heldUp.add(attempt);
-            }
-          }
-        });
+          Q attempt = withTicket(request);
+          sentNanos.set(System.nanoTime());
+          return call(method, attempt);
+        },
+        e ->
+            e.error() == Failure.Error.CONFLICT
+                && getsNewTicket.test(e, System.nanoTime() - sentNanos.get() <= AT_ONCE.toNanos()));
   }
 
   private <Q extends Message> long order(MethodDescriptor<Q, Done> method, Q request) {

@@ -48,7 +48,7 @@ final class CollectorQuestions {
     int partition = cluster.topology().partitionOf(id);
     Newest newest = newestPosition.ask();
     long need = newest.position();
-    copiesUp(partition);
+    copiesUp(cluster, partition);
     ExplainCalls.Explanation found =
         cluster.askCopy(
             Role.COLLECTOR, new ExplainCalls.Explain(partition, need, newest.lastCommit(), id));
@@ -68,7 +68,7 @@ final class CollectorQuestions {
     long since = selection.since();
     Newest before = newestPosition.ask();
     int partition = loop.random().nextInt(cluster.topology().partitions());
-    List<String> copies = copiesUp(partition);
+    List<String> copies = copiesUp(cluster, partition);
     var preview =
         new ExplainCalls.Preview(partition, before.position(), before.lastCommit(), selection);
     // The first copy is busy with the partition's sweeps.
@@ -119,7 +119,7 @@ final class CollectorQuestions {
   }
 
   /** Refuses at once if there is none, so that the caller learns why before it gives up. */
-  private List<String> copiesUp(int partition) {
+  static List<String> copiesUp(Cluster cluster, int partition) {
     List<String> copies = addressesUp(cluster.topology().copies(Role.COLLECTOR, partition));
     if (copies.isEmpty()) {
       throw new Unavailable(

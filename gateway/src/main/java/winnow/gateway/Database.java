@@ -1,13 +1,12 @@
 package winnow.gateway;
 
-import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import winnow.ledger.feed.ChangePage;
 import winnow.model.HistoryId;
-import winnow.model.IdSet;
+import winnow.model.ReferenceSet;
 import winnow.model.log.Amount;
 import winnow.model.log.RequestKey;
 import winnow.model.message.Api;
@@ -17,7 +16,6 @@ import winnow.model.message.IndexCalls;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.Order;
 import winnow.model.message.Status;
-import winnow.model.message.UndoCalls;
 import winnow.runtime.Loop;
 
 /**
@@ -106,6 +104,9 @@ public interface Database {
   /** Bars the request id. If it has committed, that stands, and this returns its TID. */
   OptionalLong abort(String requestId);
 
+  /** The same for an id that does not say after which TID it was first used. */
+  OptionalLong abort(String requestId, long after);
+
   /**
    * The TID at which this request id, whatever its content, is prepared or is remembered to have
    * committed.
@@ -144,22 +145,14 @@ public interface Database {
   /** A ticket for a call that brought none, dated as early as the call can have been sent. */
   Order.Ticket backdatedTicket();
 
-  /**
-   * One for each object that the commit at this TID rewrote, unless it has been reclaimed.
-   *
-   * @param whole whether to fetch bodies and whole lists, which is a conflict if an object has been
-   *     written since. Otherwise it gives what was dropped
-   */
-  List<UndoCalls.Earlier> replacedBy(long tid, boolean whole);
-
-  /** The objects that the commit at this TID wrote, or none if the feed has passed it. */
-  long[] writtenBy(long tid);
+  /** Unlike the other methods, those of the result throw {@link winnow.runtime.Unavailable}. */
+  RescueEvidence evidence();
 
   /**
-   * Commits, unless another commit may have dropped a reference to one of the ids after {@code
-   * since}, which is a position of the last ten minutes. That is a CONFLICT.
+   * Commits with an operator's rights, unless another commit may have dropped one of the references
+   * after the position {@code since}. That is a CONFLICT.
    */
-  long commitUnlessDropped(Api.Transaction transaction, IdSet ids, long since);
+  long commitUnlessDropped(Api.Transaction transaction, ReferenceSet references, long since);
 
   /**
    * Declares for good that bodies hold ids or, with false, only asks. Returns the TID of that

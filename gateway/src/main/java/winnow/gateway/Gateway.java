@@ -1,6 +1,5 @@
 package winnow.gateway;
 
-import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
@@ -15,7 +14,7 @@ import winnow.ledger.CommitCalls;
 import winnow.ledger.feed.ChangePage;
 import winnow.ledger.feed.FeedTuning;
 import winnow.model.HistoryId;
-import winnow.model.IdSet;
+import winnow.model.ReferenceSet;
 import winnow.model.Topology;
 import winnow.model.log.RequestKey;
 import winnow.model.message.Api;
@@ -43,7 +42,7 @@ public final class Gateway implements Database {
   private final ChangeFeed feed;
   private final OrderForwarder orders;
   private final CollectorQuestions collectors;
-  private final PastCommits past;
+  private final RescueEvidence evidence;
   private final WindowLists lists;
 
   public Gateway(
@@ -66,7 +65,7 @@ public final class Gateway implements Database {
     parts = new Parts(cluster, commits);
     feed = new ChangeFeed(loop, cluster, newestPosition::ask, feedTuning);
     orders = new OrderForwarder(loop, cluster, stalls);
-    past = new PastCommits(loop, cluster, newestPosition);
+    evidence = new RescueEvidence(loop, cluster, newestPosition);
     lists = new WindowLists(cluster, newestPosition);
     collectors = new CollectorQuestions(loop, network, cluster, newestPosition);
   }
@@ -166,6 +165,11 @@ public final class Gateway implements Database {
   }
 
   @Override
+  public OptionalLong abort(String requestId, long after) {
+    return refusing(() -> commits.abort(requestId, after));
+  }
+
+  @Override
   public void refuseAsTooLarge(RequestKey key) {
     refusing(
         () -> {
@@ -235,18 +239,16 @@ public final class Gateway implements Database {
   }
 
   @Override
-  public List<UndoCalls.Earlier> replacedBy(long tid, boolean whole) {
-    return refusing(() -> past.replacedBy(tid, whole));
+  public RescueEvidence evidence() {
+    return evidence;
   }
 
   @Override
-  public long[] writtenBy(long tid) {
-    return refusing(() -> cluster.askLedger(new UndoCalls.GetWritten(tid, tid)).ids());
-  }
-
-  @Override
-  public long commitUnlessDropped(Api.Transaction transaction, IdSet ids, long since) {
-    return refusing(() -> commits.commit(transaction, new Purpose.Relink(ids, since)));
+  public long commitUnlessDropped(
+      Api.Transaction transaction, ReferenceSet references, long since) {
+    ReferenceSet watched =
+        evidence.knowsDrops() ? references : ReferenceSet.allTo(references.ids());
+    return refusing(() -> commits.commit(transaction, new Purpose.Relink(watched, since)));
   }
 
   @Override
@@ -260,7 +262,7 @@ public final class Gateway implements Database {
     return refusing(() -> collectors.audit(id, waitMs));
   }
 
-  private static <T> T refusing(Supplier<T> call) {
+  static <T> T refusing(Supplier<T> call) {
     try {
       return call.get();
     } catch (Unavailable e) {

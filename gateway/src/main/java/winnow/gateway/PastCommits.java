@@ -26,16 +26,13 @@ final class PastCommits {
     this.newestPosition = newestPosition;
   }
 
-  /** In a fiber. See {@link Database#replacedBy}. */
-  List<Earlier> replacedBy(long tid, boolean whole) {
+  /** In a fiber. See {@link RescueEvidence#replacedBy}. */
+  List<Earlier> replacedBy(long tid, boolean whole, long maxBytes) {
     long need = newestPosition.ask().position();
     long[] ids = written(tid, need);
     int partitions = cluster.topology().partitions();
     Allowance bytes =
-        new Allowance(
-            Api.MAX_COMMIT_BYTES,
-            Math.clamp(ids.length, 1, partitions),
-            () -> tooLarge(tid, whole));
+        new Allowance(maxBytes, Math.clamp(ids.length, 1, partitions), () -> tooLarge(tid, whole));
     Scatter.Question<Earlier> question =
         (partition, own, _) ->
             bytes.fetch(

@@ -1,231 +1,295 @@
 package winnow.gateway;
 
-import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.HashCommon;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import winnow.gateway.rescue.RepeatedUndo;
+import winnow.gateway.rescue.RescueCommit;
+import winnow.gateway.rescue.RescueReads;
+import winnow.gateway.rescue.UndoPlanner;
 import winnow.model.IdSet;
-import winnow.model.ReferenceDiff;
+import winnow.model.ReferenceSet;
 import winnow.model.SortedIds;
-import winnow.model.log.Write;
 import winnow.model.message.Api;
 import winnow.model.message.Order;
 import winnow.model.message.StoreCalls;
 import winnow.model.message.StoreCalls.Stored;
-import winnow.model.message.UndoCalls.Earlier;
 
 /**
  * Makes the commits with which an operator takes a mistake back: an undo, or a relink.
  *
  * <p>Such a call may arrive twice, or long after its sender gave up. Attempts with one ticket share
- * a request id, so at most one commits. An undo of whole objects names their versions, so it cannot
- * overwrite anything newer. One that only adds references is refused if any commit has dropped a
- * reference to those objects since the ticket was made.
+ * a request id, so at most one commits, and that id is barred before any of them is refused. An
+ * undo of whole objects names their versions, so it cannot overwrite anything newer. One that only
+ * adds references is refused if any commit has dropped a reference to those objects since the
+ * ticket was made.
  */
 public final class Rescues {
-  private static final int TRIES = 20;
+  private static final int UNDO_TRIES = 6;
+  private static final int CHECKED_RELINK_TRIES = 20;
 
   /** Within the ten minutes for which the ledger knows a request id and a dropped reference. */
   private static final long TICKET_MS = 480_000;
 
-  private final Database database;
+  /** With these, a commit is refused because of what has happened since it was worked out. */
+  private static final Set<Refusal.Code> OVERTAKEN =
+      Set.of(Refusal.Code.CONFLICT, Refusal.Code.RECLAIMED, Refusal.Code.DANGLING_REFERENCE);
 
-  /** Only a fiber of the database's loop may use it. */
+  private final Database database;
+  private final RescueReads reads;
+
+  /** A call that brought none keeps this one if it is run again, as after an election. */
+  private Optional<Order.Ticket> ownTicket = Optional.empty();
+
+  /** For one call. Only a fiber of the database's loop may use it. */
   public Rescues(Database database) {
-    this.database = database;
+    this(new RescueReads(database, Api.MAX_COMMIT_BYTES));
+  }
+
+  private Rescues(RescueReads reads) {
+    this.reads = reads;
+    database = reads.database();
+  }
+
+  /** Makes a call, or gives nothing if its objects have more than {@code maxBytes}. */
+  public static <T> Optional<T> within(
+      Database database, long maxBytes, Function<Rescues, T> call) {
+    RescueReads reads = new RescueReads(database, maxBytes);
+    try {
+      return Optional.of(call.apply(new Rescues(reads)));
+    } catch (Refusal refusal) {
+      if (reads.mayPassWithMore(refusal)) {
+        return Optional.empty();
+      }
+      throw refusal;
+    }
+  }
+
+  public static String requestId(Order.Ticket ticket, Api.Undo undo) {
+    return "relink/undo/%d/%d/%b%s"
+        .formatted(
+            ticket.nonce(),
+            undo.tid(),
+            undo.linksOnly(),
+            undo.despiteLaterWork() ? "/despite" : "");
+  }
+
+  /** Only a relink with all the same ids is a repeat. */
+  public static String requestId(Order.Ticket ticket, long[] ids, long parent) {
+    long allIds =
+        Arrays.stream(ids).reduce((sum, id) -> HashCommon.murmurHash3(~sum) + id).orElseThrow();
+    return "relink/%d/%d/%d".formatted(ticket.nonce(), allIds, parent);
   }
 
   /**
    * Appends the references that a parent lacks. Returns a version of the parent that has them all.
    *
-   * @param check sees the parent before anything is added, and may refuse
+   * @param checks each sees the very version that gets them, and may refuse. If there are none, the
+   *     relink is an edit, which other edits of the parent cannot hold up
    */
   public long relink(
-      Optional<Order.Ticket> brought, long[] ids, long parentId, Consumer<Stored> check) {
-    Order.Ticket ticket = usable(brought);
-    // Only a call with all the same ids is a repeat.
-    long allIds =
-        Arrays.stream(ids).reduce((sum, id) -> HashCommon.murmurHash3(~sum) + id).orElseThrow();
-    String requestId = Api.RELINK_PREFIX + "%d/%d/%d".formatted(ticket.nonce(), allIds, parentId);
-    return once(
-        requestId,
-        TRIES,
-        () -> {
-          refuseIfBodiesHoldIds();
-          Stored parent = parents(new long[] {parentId}).objects().getFirst();
-          long[] present = SortedIds.of(parent.refs());
-          long[] lacking =
-              Arrays.stream(ids).filter(id -> Arrays.binarySearch(present, id) < 0).toArray();
-          if (lacking.length == 0) {
-            // Another attempt may have made it since this one began, and the parent been saved
-            // again.
-            return database.committedAt(requestId).orElse(parent.version());
-          }
-          check.accept(parent);
-          Api.Put put = withRefs(parent, Longs.concat(parent.refs(), lacking));
-          return link(requestId, List.of(put), IdSet.of(lacking), ticket);
-        });
+      Optional<Order.Ticket> brought, long[] ids, long parent, List<Consumer<Stored>> checks) {
+    Order.Ticket ticket = brought.orElseGet(this::ownTicket);
+    Call call = new Call(requestId(ticket, ids, parent), ticket, brought.isPresent());
+    int tries = checks.isEmpty() ? 1 : CHECKED_RELINK_TRIES;
+    return call.once(
+        () -> untilTaken(tries, _ -> tryRelink(call, ids, parent, checks), last -> last),
+        made -> made);
   }
 
   /**
-   * Makes one commit that gives each object which the commit at {@code tid} rewrote its earlier
-   * body and references, or else puts back just the references that it dropped.
+   * Makes one commit that gives each object which an earlier one rewrote its earlier body and
+   * references, or else puts back just the references that it dropped.
    */
-  public Api.Undone undo(Optional<Order.Ticket> brought, long tid, boolean linksOnly) {
-    if (linksOnly && brought.isEmpty()) {
+  public Api.Undone undo(Optional<Order.Ticket> brought, Api.Undo undo) {
+    if (undo.linksOnly() && brought.isEmpty()) {
       throw new Refusal(
           Refusal.Code.INVALID,
           "an undo of links needs a ticket, so that a late copy of it cannot undo a later detach. Get one from /v1/ticket, and send it as 'ticket'");
     }
-    Order.Ticket ticket = usable(brought);
-    String requestId =
-        Api.RELINK_PREFIX + "undo/%d/%d/%b".formatted(ticket.nonce(), tid, linksOnly);
-    long made =
-        linksOnly
-            ? once(requestId, TRIES, () -> putLinksBack(requestId, ticket, tid))
-            : once(requestId, 1, () -> putVersionsBack(requestId, tid));
-    long[] written =
-        database.committedAt(requestId).isEmpty() ? new long[0] : database.writtenBy(made);
-    // By the time of a repeat, an object that the undo did restore may have been reclaimed too.
-    IdSet leftOut = IdSet.of(database.writtenBy(tid)).without(IdSet.of(written));
-    return new Api.Undone(made, written, reclaimedAmong(leftOut.toArray()));
+    Order.Ticket ticket = brought.orElseGet(this::ownTicket);
+    Call call = new Call(requestId(ticket, undo), ticket, brought.isPresent());
+    UndoPlanner planner = UndoPlanner.of(reads, undo, ticket.position());
+    return call.once(
+        () ->
+            untilTaken(
+                UNDO_TRIES,
+                overtaken -> tryUndo(call, undo, planner.plan(overtaken)),
+                planner::giveUp),
+        new RepeatedUndo(reads, undo.tid())::madeAt);
   }
 
-  private long[] reclaimedAmong(long[] ids) {
-    return Lists.partition(Longs.asList(ids), Api.MAX_READ_IDS).stream()
-        .flatMap(some -> database.versions(Longs.toArray(some), 0).objects().stream())
-        .filter(object -> object.state() == StoreCalls.State.RECLAIMED)
-        .mapToLong(Stored::id)
-        .toArray();
+  /** What that undo would do now, or its refusal. It changes nothing. */
+  public Api.UndoPlan plan(Api.Undo undo) {
+    return Gateway.refusing(
+        () -> describe(undo, UndoPlanner.of(reads, undo, database.evidence().position()).plan(0)));
   }
 
-  private long putVersionsBack(String requestId, long tid) {
+  private Order.Ticket ownTicket() {
+    ownTicket = Optional.of(ownTicket.orElseGet(database::backdatedTicket));
+    return ownTicket.orElseThrow();
+  }
+
+  private long tryRelink(Call call, long[] ids, long parentId, List<Consumer<Stored>> checks) {
+    reads.refuseIfBodiesHoldIds();
+    Stored parent = reads.parents(new long[] {parentId}, 0).getFirst();
+    if (parent.state() == StoreCalls.State.RECLAIMED) {
+      throw new Refusal(
+          Refusal.Code.RECLAIMED, "the parent " + parentId + " was reclaimed", parentId);
+    }
+    if (parent.state() == StoreCalls.State.ABSENT) {
+      throw new Refusal(
+          Refusal.Code.INVALID, "the parent " + parentId + " does not exist", parentId);
+    }
+    long[] present = SortedIds.of(parent.refs());
+    long[] lacking =
+        Arrays.stream(ids).filter(id -> Arrays.binarySearch(present, id) < 0).toArray();
+    if (lacking.length == 0) {
+      // Another attempt may have made it since this one began, and the parent been saved again.
+      return call.madeAt().orElse(parent.version());
+    }
+    checks.forEach(check -> check.accept(parent));
     List<Api.Put> puts =
-        database.replacedBy(tid, true).stream()
-            .map(it -> new Api.Put(it.id(), tid, it.refs(), it.body()))
-            .toList();
-    if (puts.isEmpty()) {
-      throw new Refusal(
-          Refusal.Code.INVALID, "commit " + tid + " rewrote no object that still exists");
-    }
-    return database.commit(new Api.Transaction(requestId, puts, List.of()));
+        checks.isEmpty()
+            ? List.of()
+            : List.of(
+                new Api.Put(
+                    parentId,
+                    parent.version(),
+                    Longs.concat(parent.refs(), lacking),
+                    parent.body()));
+    List<Api.Edit> edits =
+        checks.isEmpty() ? List.of(new Api.Edit(parentId, lacking, new long[0])) : List.of();
+    // An edit names no version, so only the watch notices if one of the other ids is dropped.
+    ReferenceSet watched = ReferenceSet.allTo(ids);
+    return call.commit(new RescueCommit(puts, edits, List.of(), watched, call.since));
   }
 
-  private long putLinksBack(String requestId, Order.Ticket ticket, long tid) {
-    refuseIfBodiesHoldIds();
-    List<Earlier> versions = database.replacedBy(tid, false);
-    if (!versions.stream().allMatch(it -> it.dropped().known())) {
-      throw new Refusal(
-          Refusal.Code.INVALID,
-          "an earlier release stored commit "
-              + tid
-              + ", and did not note what it dropped; undo all of it, or relink");
+  private Api.Undone tryUndo(Call call, Api.Undo undo, UndoPlanner.Plan plan) {
+    Api.UndoPlan effect = describe(undo, plan);
+    if (effect.written().length > 0) {
+      return new Api.Undone(
+          call.commit(plan.commit()), effect.written(), effect.reclaimed(), false);
     }
-    List<Earlier> dropping =
-        versions.stream().filter(it -> !it.dropped().runs().isEmpty()).toList();
-    if (dropping.isEmpty()) {
-      throw new Refusal(
-          Refusal.Code.INVALID,
-          "commit " + tid + " dropped no reference from an object that still exists");
-    }
-    Api.Snapshot parents = parents(dropping.stream().mapToLong(Earlier::id).toArray());
-    List<Api.Put> puts = new ArrayList<>();
-    IdSet linked = new IdSet();
-    for (int i = 0; i < dropping.size(); i++) {
-      Stored parent = parents.objects().get(i);
-      long[] refs = dropping.get(i).dropped().putBack(dropping.get(i).refs(), parent.refs());
-      if (refs.length > parent.refs().length) {
-        puts.add(withRefs(parent, refs));
-        Arrays.stream(ReferenceDiff.of(parent.id(), parent.refs(), refs).added())
-            .forEach(linked::add);
-      }
-    }
-    if (puts.isEmpty()) {
-      return database.committedAt(requestId).orElse(parents.tid());
-    }
-    return link(requestId, puts, linked, ticket);
+    long now = database.versions(new long[0], 0).tid();
+    OptionalLong made = call.madeAt();
+    return made.isPresent()
+        ? new RepeatedUndo(reads, undo.tid()).madeAt(made.getAsLong())
+        : new Api.Undone(now, effect.written(), effect.reclaimed(), false);
   }
 
-  /** The TID of the commit with this request id, which an attempt makes unless there is one. */
-  private long once(String requestId, int mostTries, LongSupplier attempt) {
-    OptionalLong made = database.committedAt(requestId);
-    for (int tries = 1; made.isEmpty(); tries++) {
+  private Api.UndoPlan describe(Api.Undo undo, UndoPlanner.Plan plan) {
+    long[] written = plan.commit().written();
+    IdSet leftOut = IdSet.of(database.evidence().writtenBy(undo.tid())).without(IdSet.of(written));
+    IdSet reclaimed = reads.reclaimedAmong(leftOut.toArray());
+    reclaimed.addAll(plan.gone());
+    long[] unlinked = plan.commit().checks().stream().mapToLong(Api.Check::id).toArray();
+    return new Api.UndoPlan(written, reclaimed.toArray(), unlinked, plan.skipped().toArray());
+  }
+
+  private static <T> T untilTaken(
+      int tries, IntFunction<T> attempt, UnaryOperator<Refusal> giveUp) {
+    for (int overtaken = 0; ; overtaken++) {
       try {
-        return attempt.getAsLong();
+        return attempt.apply(overtaken);
+      } catch (Overtaken e) {
+        if (overtaken + 1 == tries) {
+          throw giveUp.apply(e.refusal);
+        }
+      }
+    }
+  }
+
+  /** A commit was refused, but one that is worked out again may be taken. */
+  private static final class Overtaken extends RuntimeException {
+    final Refusal refusal;
+
+    Overtaken(Refusal refusal) {
+      super(null, refusal, false, false);
+      this.refusal = refusal;
+    }
+  }
+
+  /** All attempts with one ticket and one content, on any gateway. */
+  private final class Call {
+    final String requestId;
+    final long since;
+
+    /** No attempt had this request id before this position. */
+    private final long after;
+
+    Call(String requestId, Order.Ticket ticket, boolean isBrought) {
+      this.requestId = requestId;
+      since = ticket.position();
+      long now = database.newTicket().position();
+      // It would never grow too old, and so outlast the ledger's memory of its request id.
+      if (since > now) {
+        throw new Refusal(Refusal.Code.INVALID, "the ticket is not of this database");
+      }
+      after = isBrought ? since : now;
+    }
+
+    /** {@code ifMade} gives the answer if another attempt has committed, from that one's TID. */
+    <T> T once(Supplier<T> attempt, LongFunction<T> ifMade) {
+      OptionalLong made = madeAt();
+      if (made.isEmpty()) {
+        try {
+          if (since < database.positionAgo(TICKET_MS)) {
+            throw new Refusal(Refusal.Code.CONFLICT, "the ticket is too old; get a new one");
+          }
+          return Gateway.refusing(attempt);
+        } catch (Refusal refusal) {
+          made = OptionalLong.of(madeDespite(refusal));
+        }
+      }
+      long tid = made.getAsLong();
+      return Gateway.refusing(() -> ifMade.apply(tid));
+    }
+
+    OptionalLong madeAt() {
+      return database.committedAt(requestId);
+    }
+
+    long commit(RescueCommit commit) {
+      var transaction =
+          new Api.Transaction(
+              requestId, commit.puts(), commit.edits(), commit.checks(), new byte[0], after);
+      try {
+        return database.commitUnlessDropped(transaction, commit.watched(), commit.since());
       } catch (Refusal refusal) {
-        // Another attempt may have been made meanwhile.
-        made = database.committedAt(requestId);
-        if (made.isEmpty() && (refusal.code() != Refusal.Code.CONFLICT || tries == mostTries)) {
-          throw refusal;
-        }
+        throw OVERTAKEN.contains(refusal.code()) ? new Overtaken(refusal) : refusal;
       }
     }
-    return made.getAsLong();
-  }
 
-  private Order.Ticket usable(Optional<Order.Ticket> brought) {
-    Order.Ticket ticket = brought.orElseGet(database::backdatedTicket);
-    // It would never grow too old, and so outlast the ledger's memory of its request id.
-    if (ticket.position() > database.newTicket().position()) {
-      throw new Refusal(Refusal.Code.INVALID, "the ticket is not of this database");
-    }
-    if (ticket.position() < database.positionAgo(TICKET_MS)) {
-      throw new Refusal(Refusal.Code.CONFLICT, "the ticket is too old; get a new one");
-    }
-    return ticket;
-  }
-
-  private void refuseIfBodiesHoldIds() {
-    if (database.declare(false) != 0) {
-      throw new Refusal(
-          Refusal.Code.INVALID,
-          "the application has declared that its bodies hold ids, so its next save would drop a reference that is added without the body. Undo the whole commit, or pause reclaiming and link the object through the application");
-    }
-  }
-
-  private long link(String requestId, List<Api.Put> puts, IdSet linked, Order.Ticket ticket) {
-    return database.commitUnlessDropped(
-        new Api.Transaction(requestId, puts, List.of()), linked, ticket.position());
-  }
-
-  /** They must exist, and fit in one commit. */
-  private Api.Snapshot parents(long[] ids) {
-    List<Stored> parents = new ArrayList<>();
-    long tid = 0;
-    long left = Api.MAX_COMMIT_BYTES;
-    for (List<Long> some : Lists.partition(Longs.asList(ids), Api.MAX_READ_IDS)) {
-      Api.Snapshot read =
-          database
-              .readWithin(Longs.toArray(some), 0, left)
-              .orElseThrow(
-                  () ->
-                      new Refusal(
-                          Refusal.Code.TOO_LARGE,
-                          "the parents are too large for one commit; relink under each by itself"));
-      for (Stored parent : read.objects()) {
-        if (parent.state() == StoreCalls.State.RECLAIMED) {
-          throw new Refusal(
-              Refusal.Code.RECLAIMED, "the parent " + parent.id() + " was reclaimed", parent.id());
-        }
-        if (parent.state() == StoreCalls.State.ABSENT) {
-          throw new Refusal(
-              Refusal.Code.INVALID, "the parent " + parent.id() + " does not exist", parent.id());
-        }
-        left -= Write.bytes(parent.refs(), parent.body().length);
-        parents.add(parent);
+    /**
+     * Bars the attempts that are still on their way, and throws the refusal unless one has
+     * committed.
+     */
+    private long madeDespite(Refusal refusal) {
+      if (refusal.code() == Refusal.Code.UNAVAILABLE
+          || refusal.code() == Refusal.Code.FORGOTTEN
+          || reads.mayPassWithMore(refusal)) {
+        throw refusal;
       }
-      tid = read.tid();
+      return database
+          .abort(requestId, after)
+          .orElseThrow(
+              () ->
+                  refusal.code() == Refusal.Code.EXPIRED
+                      ? new Refusal(
+                          Refusal.Code.CONFLICT,
+                          "this call was refused before, and a refusal is final; get a new ticket")
+                      : refusal);
     }
-    return new Api.Snapshot(tid, parents);
-  }
-
-  private static Api.Put withRefs(Stored object, long[] refs) {
-    return new Api.Put(object.id(), object.version(), refs, object.body());
   }
 }

@@ -3,6 +3,7 @@ package winnow.ledger;
 import java.util.List;
 import winnow.ledger.state.LedgerState;
 import winnow.model.IdSet;
+import winnow.model.ReferenceSet;
 import winnow.model.codec.Since;
 import winnow.model.codec.Tag;
 import winnow.model.log.Commit;
@@ -67,6 +68,23 @@ public final class CommitCalls {
           List.of(),
           0);
     }
+
+    /** The same commit, as an operator's undo or relink. */
+    public Propose asRescue() {
+      return new Propose(
+          commit,
+          validatedAt,
+          term,
+          expected,
+          versions,
+          linked,
+          /* grows= */ false,
+          /* rescues= */ true,
+          /* byOperator= */ true,
+          presumesCreates,
+          edits,
+          after);
+    }
   }
 
   /**
@@ -78,9 +96,18 @@ public final class CommitCalls {
    */
   public record Premise(long[] named, int room) {}
 
-  /** A commit that is taken only if none after {@code since} has dropped a reference to the ids. */
+  /**
+   * A commit that is taken only if none after {@code since} has dropped a reference to the ids.
+   *
+   * @param parents if there are any, then for each id, ascending, the only referrer that counts
+   */
   @RequestId(0x0c081159e31104b2L)
-  public record Relink(Propose proposal, long since, IdSet ids) implements Request<Verdict> {}
+  public record Relink(Propose proposal, long since, IdSet ids, @Since(5) long[] parents)
+      implements Request<Verdict> {
+    public ReferenceSet references() {
+      return new ReferenceSet(ids.toArray(), parents);
+    }
+  }
 
   /**
    * The request is slow to validate, so the leader should not forget what changes meanwhile. It is

@@ -45,6 +45,10 @@ final class UndoAnswers {
     router.serve(FeedCalls.GetMetadata.class, FeedCalls.GetMetadata::need, lists::metadata);
     router.serve(UndoCalls.GetKept.class, UndoCalls.GetKept::need, answers::kept);
     router.serve(
+        UndoCalls.GetDrops.class,
+        UndoCalls.GetDrops::need,
+        (table, request) -> table.drops().answer(request, loop));
+    router.serve(
         CommitCalls.Relink.class,
         _ -> 0,
         (table, request) -> answers.relink(leader.get(), table, request));
@@ -100,7 +104,7 @@ final class UndoAnswers {
 
   private CommitCalls.Verdict relink(Leader leader, LedgerTable table, CommitCalls.Relink request) {
     return leader.relink(
-        request, () -> table.drops().droppedAfter(request.since(), request.ids(), loop));
+        request, () -> table.drops().droppedAfter(request.since(), request.references(), loop));
   }
 
   private List<DropHistory.Drop> keptAmong(LedgerTable table, long[] tids) {

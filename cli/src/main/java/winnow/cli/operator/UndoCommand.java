@@ -13,6 +13,7 @@ import winnow.transfer.TransferFailure;
 import winnow.v1.ExplainReply;
 import winnow.v1.Failure;
 import winnow.v1.UndoReply;
+import winnow.v1.UndoRequest;
 
 @Command(
     name = "undo",
@@ -32,25 +33,52 @@ public final class UndoCommand extends ClusterCommand {
       description = "Puts back just the references that it dropped, and keeps all later edits.")
   boolean linksOnly;
 
+  @Option(
+      names = "--skip-conflicts",
+      description =
+          "With --links-only: leaves out the references that a later commit dropped again.")
+  boolean skipConflicts;
+
+  @Option(
+      names = "--may-detach",
+      description =
+          "Removes the references that it added, even if the work of other commits then goes to the trash.")
+  boolean mayDetach;
+
   @Override
   int run(WinnowClient client, Screen screen) {
     UndoReply reply;
     try {
-      reply = linksOnly ? client.operator().undoLinks(tid) : client.operator().undo(tid);
+      reply =
+          client
+              .operator()
+              .undo(
+                  UndoRequest.newBuilder()
+                      .setTid(tid)
+                      .setLinksOnly(linksOnly)
+                      .setSkipConflicts(skipConflicts)
+                      .setMayDetach(mayDetach)
+                      .build());
     } catch (WinnowException e) {
       screen.failure(e.failure());
-      if (!linksOnly && e.error() == Failure.Error.CONFLICT) {
+      if (e.error() == Failure.Error.CONFLICT && !skipConflicts) {
         screen.note(
             "winnow: 'winnow undo "
                 + tid
-                + " --links-only' keeps those edits, and puts back just the dropped references.");
+                + (linksOnly
+                    ? " --links-only --skip-conflicts' puts back only the references that no later commit has dropped again."
+                    : " --links-only' keeps all later work, and puts back just the dropped references."));
       }
       return 1;
     }
     screen.result(reply, () -> screen.line(describe(reply)));
+    if (reply.getIncomplete()) {
+      screen.note(
+          "winnow: the first answer was lost, so it is not known whether the undo left out reclaimed objects.");
+    }
     if (reply.getReclaimedCount() > 0) {
       screen.note(
-          "winnow: the commit also wrote objects that have been reclaimed since, and are NOT RESTORED: "
+          "winnow: the commit also wrote or unlinked objects that have been reclaimed since, and are NOT RESTORED: "
               + TransferFailure.some(IdSet.of(Longs.toArray(reply.getReclaimedList()))));
     }
     return areReached(client, screen, reply) && reply.getReclaimedCount() == 0 ? 0 : 1;
@@ -58,12 +86,15 @@ public final class UndoCommand extends ClusterCommand {
 
   private String describe(UndoReply reply) {
     String objects = Figures.objects(reply.getWrittenCount());
+    if (reply.getIncomplete() && reply.getWrittenCount() == 0) {
+      return "The undo of commit %d was made at TID %d.".formatted(tid, reply.getTid());
+    }
     if (!linksOnly) {
       return "Commit %d is undone as of TID %d: %s got back the earlier body and references."
           .formatted(tid, reply.getTid(), objects);
     }
     return reply.getWrittenCount() == 0
-        ? "Every reference that commit %d dropped is there as of TID %d."
+        ? "Every reference that commit %d dropped, and that can be put back, is there as of TID %d."
             .formatted(tid, reply.getTid())
         : "The references that commit %d dropped are back in %s as of TID %d. No body was restored."
             .formatted(tid, objects, reply.getTid());

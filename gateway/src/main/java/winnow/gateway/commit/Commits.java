@@ -112,7 +112,11 @@ public final class Commits {
   }
 
   public OptionalLong abort(String requestId) {
-    return end(new PrepareCalls.Abort(keyOf(requestId), sendable(RequestIds.dateOf(requestId))));
+    return abort(requestId, RequestIds.dateOf(requestId));
+  }
+
+  public OptionalLong abort(String requestId, long after) {
+    return end(new PrepareCalls.Abort(keyOf(requestId), sendable(after)));
   }
 
   /** A ledger of release 0.3.0 takes a request's date only with a proposal. */

@@ -7,6 +7,7 @@ import winnow.ledger.CommitCalls.Propose;
 import winnow.ledger.CommitCalls.Verdict;
 import winnow.ledger.PrepareCalls;
 import winnow.model.IdSet;
+import winnow.model.ReferenceSet;
 import winnow.model.SortedIds;
 import winnow.model.log.RequestKey;
 import winnow.model.log.Write;
@@ -51,10 +52,12 @@ public sealed interface Purpose {
     }
   }
 
-  record Relink(IdSet ids, long since) implements Purpose {
+  /** An operator's undo or relink. A set that names parents must have one for each object. */
+  record Relink(ReferenceSet watched, long since) implements Purpose {
     @Override
     public Request<Verdict> ifValid(Propose proposal) {
-      return new CommitCalls.Relink(proposal, since, ids);
+      return new CommitCalls.Relink(
+          proposal.asRescue(), since, IdSet.of(watched.ids()), watched.parents());
     }
   }
 

@@ -28,6 +28,14 @@ import winnow.model.message.StoreCalls.State;
 public final class Validation {
   public static final int MAX_IDS_NAMED = 1_000;
 
+  /** A body that holds ids grows by a name or a key for each object that is linked again. */
+  private static final int BODY_BYTES_A_LINK = 4_096;
+
+  /**
+   * A detach may leave a small object in the place of a large one, as emptying an attachment does.
+   */
+  private static final int BYTES_A_DETACH_MAY_ADD = 128;
+
   private final HeadLookup inspector;
   private final Api.Transaction transaction;
   private final long nextId;
@@ -75,7 +83,7 @@ public final class Validation {
     List<Write> writes = new ArrayList<>(puts.size());
     LongArrayList added = new LongArrayList();
     boolean drops = false;
-    boolean keepsBodySizes = true;
+    boolean creates = false;
     long writtenBytes = 0;
     long replacedBytes = 0;
     long replacedRefs = 0;
@@ -92,7 +100,7 @@ public final class Validation {
       ReferenceDiff diff = ReferenceDiff.of(put.id(), head.refs(), put.refs());
       added.addElements(added.size(), diff.added());
       drops |= diff.dropped().length > 0;
-      keepsBodySizes &= put.version() != 0 && put.body().length == head.size();
+      creates |= put.version() == 0;
       replacedRefs += head.refs().length;
       writtenBytes += Write.bytes(put.refs(), put.body().length) + (put.version() == 0 ? 1 : 0);
       replacedBytes += Write.bytes(head.refs(), head.size());
@@ -113,9 +121,12 @@ public final class Validation {
     }
     refuseOnFaults();
     // A replaced version stays for a window, so even a rewrite of the same size takes space.
-    boolean shrinks = writtenBytes <= (drops ? replacedBytes : replacedBytes / 2);
-    boolean relinks = keepsBodySizes && !added.isEmpty();
-    boolean byOperator = transaction.requestId().startsWith(Api.RELINK_PREFIX);
+    boolean shrinks =
+        writtenBytes <= (drops ? replacedBytes + BYTES_A_DETACH_MAY_ADD : replacedBytes / 2);
+    boolean relinks =
+        !creates
+            && !added.isEmpty()
+            && writtenBytes - replacedBytes <= (long) BODY_BYTES_A_LINK * added.size();
     return new CommitCalls.Propose(
         new Commit(key, writes, transaction.metadata()),
         inspector.position(),
@@ -124,8 +135,8 @@ public final class Validation {
         versions,
         linked,
         !shrinks && !relinks,
-        relinks && byOperator,
-        byOperator,
+        /* rescues= */ false,
+        /* byOperator= */ false,
         presumesCreates,
         edits,
         transaction.after());

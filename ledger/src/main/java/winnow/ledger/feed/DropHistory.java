@@ -1,7 +1,10 @@
 package winnow.ledger.feed;
 
+import com.google.common.primitives.Longs;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -9,15 +12,19 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import winnow.model.IdSet;
+import winnow.model.ReferenceSet;
 import winnow.model.codec.Codec;
+import winnow.model.codec.Since;
 import winnow.model.log.Batch;
 import winnow.model.log.Commit;
-import winnow.model.log.DroppedLinks;
 import winnow.model.log.Entry;
 import winnow.model.log.Write;
+import winnow.model.message.UndoCalls;
 import winnow.runtime.KeyValueReader;
 import winnow.runtime.KeyValues;
 import winnow.runtime.Keys;
@@ -36,55 +43,94 @@ public final class DropHistory {
   private static final Codec<Page> PAGE = Codec.of(Page.class);
   private static final int IDS_A_PAGE = 4_096;
 
-  /**
-   * A commit that replaces more references is not looked into, since that would hold up the log.
-   */
-  private static final int MOST_EXAMINED = 10_000;
+  /** About how many ids one answer looks through. */
+  private static final int IDS_AN_ANSWER = 64 * IDS_A_PAGE;
 
   /**
-   * One commit.
+   * One commit. Before cluster version 5 less was noted, and what is not known counts as dropped.
    *
-   * @param unexamined whether it counts as dropping a reference to every object
+   * @param unexamined whether it is not known what the commit dropped
+   * @param counts how many of {@code dropped} each rewritten object lost, if that is known
    */
-  public record Drop(long tid, long[] rewritten, long[] dropped, boolean unexamined) {
+  public record Drop(
+      long tid, long[] rewritten, long[] dropped, boolean unexamined, @Since(5) int[] counts) {
+    private static final int MOST_EXAMINED_BY_VERSION_4 = 10_000;
+
     /** Empty if the commit drops nothing. */
-    public static Optional<Drop> of(long tid, List<Write> writes) {
+    public static Optional<Drop> of(long tid, List<Write> writes, int clusterVersion) {
       long replaced = 0;
       for (Write write : writes) {
         replaced += write.undo().middle().length;
       }
-      boolean unexamined = replaced > MOST_EXAMINED;
-      long[] dropped =
-          unexamined || replaced == 0
-              ? new long[0]
-              : writes.stream()
-                  .flatMapToLong(write -> DroppedLinks.of(write).ids(write.undo()))
-                  .toArray();
-      if (!unexamined && dropped.length == 0) {
+      if (replaced == 0) {
         return Optional.empty();
       }
-      long[] rewritten =
-          writes.stream().filter(write -> !write.creates()).mapToLong(Write::id).toArray();
-      return Optional.of(new Drop(tid, rewritten, dropped, unexamined));
+      List<Write> rewrites = writes.stream().filter(write -> !write.creates()).toList();
+      long[] rewritten = rewrites.stream().mapToLong(Write::id).toArray();
+      if (clusterVersion < 5 && replaced > MOST_EXAMINED_BY_VERSION_4) {
+        return Optional.of(new Drop(tid, rewritten, new long[0], true, new int[0]));
+      }
+      long[][] each = rewrites.stream().map(Drop::droppedBy).toArray(long[][]::new);
+      int[] counts =
+          clusterVersion < 5
+              ? new int[0]
+              : Arrays.stream(each).mapToInt(ids -> ids.length).toArray();
+      return Optional.of(new Drop(tid, rewritten, Longs.concat(each), false, counts))
+          .filter(drop -> drop.dropped.length > 0);
     }
 
-    /** Adds to {@code found} those of the ids to which it may have dropped a reference. */
-    public void note(IdSet ids, IdSet found) {
-      if (unexamined) {
-        found.addAll(ids);
+    /** It sorts nothing, since the log waits for it. */
+    private static long[] droppedBy(Write write) {
+      long[] replaced = write.undo().middle();
+      LongOpenHashSet gone = new LongOpenHashSet(replaced);
+      for (int i = 0; i < write.refs().length && !gone.isEmpty(); i++) {
+        gone.remove(write.refs()[i]);
       }
-      Arrays.stream(dropped).filter(ids::contains).forEach(found::add);
+      return Arrays.stream(replaced).filter(gone::contains).toArray();
+    }
+
+    /** Hands over the place of each of these references that it may have dropped. */
+    public void note(ReferenceSet references, IntConsumer found) {
+      if (counts.length == 0) {
+        IdSet parents = IdSet.of(rewritten);
+        IntStream places =
+            unexamined
+                ? IntStream.range(0, references.ids().length)
+                : placesIn(references, 0, dropped.length);
+        places.filter(at -> references.mayBeFrom(at, parents::contains)).forEach(found);
+      }
+      for (int i = 0, from = 0; i < counts.length; from += counts[i++]) {
+        long parent = rewritten[i];
+        placesIn(references, from, from + counts[i])
+            .filter(at -> references.mayBeFrom(at, id -> id == parent))
+            .forEach(found);
+      }
+    }
+
+    private IntStream placesIn(ReferenceSet references, int from, int to) {
+      return IntStream.range(from, to).flatMap(i -> references.placesOf(dropped[i]));
     }
   }
 
   /** Ascending. Its key is its last TID. */
   record Page(List<Drop> drops) {}
 
+  /** What is known of a commit that awaits approval, and the expired pages that its undo needs. */
+  private record Spared(IdSet rewritten, IdSet dropped, Set<Long> pages) {
+    /** Whether a later commit may have dropped one of the same references. */
+    boolean overlaps(Drop later) {
+      return Arrays.stream(later.rewritten()).anyMatch(rewritten::contains)
+          && (dropped.isEmpty()
+              || later.unexamined()
+              || Arrays.stream(later.dropped()).anyMatch(dropped::contains));
+    }
+  }
+
   private final KeyValueReader table;
   private final ExpiringRows expiring;
 
-  /** The pages that have expired but for a commit that awaits approval: key by commit. */
-  private final Map<Long, Long> spared = new TreeMap<>();
+  /** By the commit that awaits approval. */
+  private final Map<Long, Spared> spared = new TreeMap<>();
 
   /** Those of the last save, which may not be durable yet, and then those that are unsaved. */
   private final List<Drop> recent = new ArrayList<>();
@@ -96,10 +142,10 @@ public final class DropHistory {
     expiring = new ExpiringRows(table, PAGES);
   }
 
-  public void apply(Batch batch) {
+  public void apply(Batch batch, int clusterVersion) {
     for (Entry entry : batch.entries()) {
       if (entry.record() instanceof Commit commit) {
-        Drop.of(entry.tid(), commit.writes()).ifPresent(recent::add);
+        Drop.of(entry.tid(), commit.writes(), clusterVersion).ifPresent(recent::add);
       }
     }
   }
@@ -127,25 +173,53 @@ public final class DropHistory {
     return Stream.concat(saved.stream(), inMemory.stream()).toList();
   }
 
-  /** In a fiber: those of the ids to which a commit after the TID may have dropped a reference. */
-  public IdSet droppedAfter(long tid, IdSet ids, Loop loop) {
+  /** In a fiber: the objects to which a commit after the TID may have dropped one of these. */
+  public IdSet droppedAfter(long tid, ReferenceSet references, Loop loop) {
     IdSet found = new IdSet();
+    for (int place : search(tid, references, Long.MAX_VALUE, loop).places()) {
+      found.add(references.ids()[place]);
+    }
+    return found;
+  }
+
+  /** In a fiber. */
+  public UndoCalls.Drops answer(UndoCalls.GetDrops request, Loop loop) {
+    return search(request.after(), request.references(), IDS_AN_ANSWER, loop);
+  }
+
+  private UndoCalls.Drops search(long after, ReferenceSet references, long enoughIds, Loop loop) {
+    BitSet found = new BitSet();
     Consumer<Drop> note =
         drop -> {
-          if (drop.tid() > tid) {
-            drop.note(ids, found);
+          if (drop.tid() > after) {
+            drop.note(references, found::set);
           }
         };
-    recent.forEach(note);
-    loop.awaitOffloaded(
-        () -> {
-          try (KeyValueReader.Scan scan = table.scan(Keys.of(PAGES, tid + 1), Keys.after(PAGES))) {
-            while (scan.next()) {
-              decode(scan).forEach(note);
-            }
-          }
-        });
-    return found;
+    List<Drop> inMemory = List.copyOf(recent);
+    long next =
+        loop.offload(
+                () -> {
+                  inMemory.forEach(note);
+                  return readSaved(after, enoughIds, note);
+                })
+            .await();
+    return new UndoCalls.Drops(found.stream().toArray(), next);
+  }
+
+  /** Blocks. Returns the TID at which it had read enough, or 0 if it has read all. */
+  private long readSaved(long after, long enoughIds, Consumer<Drop> reader) {
+    try (KeyValueReader.Scan scan = table.scan(Keys.of(PAGES, after + 1), Keys.after(PAGES))) {
+      for (long ids = 0; scan.next(); ) {
+        for (Drop drop : decode(scan)) {
+          reader.accept(drop);
+          ids += 1 + drop.rewritten().length + drop.dropped().length;
+        }
+        if (ids >= enoughIds) {
+          return Keys.number(scan.key(), 0);
+        }
+      }
+      return 0;
+    }
   }
 
   /** Hands over the rows of the next save. The one before it must be durable. */
@@ -162,10 +236,12 @@ public final class DropHistory {
   }
 
   /**
-   * Blocks. Hands over the removal of the pages through a TID, except those with an asked commit.
+   * Blocks. Hands over the removal of the pages through a TID, except those that the undo of an
+   * asked commit needs.
    */
   public void dropThrough(long tid, Set<Long> asked, Consumer<KeyValues.Change> rows) {
-    Set<Long> expired = new TreeSet<>(spared.values());
+    Set<Long> expired = new TreeSet<>();
+    spared.values().forEach(commit -> expired.addAll(commit.pages()));
     spared.keySet().retainAll(asked);
     expiring.dropThrough(
         tid,
@@ -173,14 +249,20 @@ public final class DropHistory {
           long key = Keys.number(removal.key(), 0);
           expired.add(key);
           if (!asked.isEmpty()) {
-            pageFrom(key).stream()
-                .map(Drop::tid)
-                .filter(asked::contains)
-                .forEach(commit -> spared.put(commit, key));
+            pageFrom(key).forEach(drop -> spareIfNeeded(key, drop, asked));
           }
         });
-    spared.values().forEach(expired::remove);
+    spared.values().forEach(commit -> expired.removeAll(commit.pages()));
     expired.forEach(key -> rows.accept(new KeyValues.Change(Keys.of(PAGES, key), null)));
+  }
+
+  private void spareIfNeeded(long page, Drop drop, Set<Long> asked) {
+    if (asked.contains(drop.tid())) {
+      spared.put(
+          drop.tid(),
+          new Spared(IdSet.of(drop.rewritten()), IdSet.of(drop.dropped()), new TreeSet<>()));
+    }
+    spared.values().stream().filter(it -> it.overlaps(drop)).forEach(it -> it.pages().add(page));
   }
 
   private long firstInMemory() {

@@ -107,7 +107,7 @@ public final class LedgerTable {
       verdicts.forgetAfter(floor);
     }
     changes.apply(batch);
-    drops.apply(batch);
+    drops.apply(batch, state.topology().clusterVersion());
     place = at;
     log.applied(state.position(), at.index(), bytes);
   }

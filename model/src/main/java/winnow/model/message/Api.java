@@ -61,9 +61,6 @@ public final class Api {
   /** An object that must still have this version; version 0 means that it must not exist yet. */
   public record Check(long id, long version) {}
 
-  /** The request ids of an operator's re-links begin with this. */
-  public static final String RELINK_PREFIX = "relink/";
-
   /**
    * A request whose id begins with this may also create the ids below the first that is handed out,
    * since another database's objects must keep theirs.
@@ -134,9 +131,27 @@ public final class Api {
   public record VersionList(long tid, StoreCalls.Versions found, List<byte[]> metadata) {}
 
   /**
+   * An operator's wish to take back the commit at {@code tid}.
+   *
+   * @param linksOnly whether to put back just the references that it dropped
+   * @param despiteLaterWork lets a whole undo detach whatever it may. An undo of links then leaves
+   *     out those that a later commit dropped again
+   */
+  public record Undo(long tid, boolean linksOnly, boolean despiteLaterWork) {}
+
+  /**
    * The commit that undid another, and the objects that it wrote.
    *
-   * @param reclaimed those that the other wrote, and that are past restoring
+   * @param reclaimed those that the other wrote or unlinked, and that are past restoring
+   * @param incomplete whether this is a repeat that comes too late to know those objects
    */
-  public record Undone(long tid, long[] written, long[] reclaimed) {}
+  public record Undone(long tid, long[] written, long[] reclaimed, boolean incomplete) {}
+
+  /**
+   * What an undo would do.
+   *
+   * @param unlinked those that would go to the trash, unless something else links them
+   * @param skipped those whose references it would leave out for the sake of later commits
+   */
+  public record UndoPlan(long[] written, long[] reclaimed, long[] unlinked, long[] skipped) {}
 }

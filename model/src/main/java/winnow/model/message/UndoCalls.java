@@ -2,6 +2,8 @@ package winnow.model.message;
 
 import java.util.List;
 import winnow.model.IdSet;
+import winnow.model.ReferenceSet;
+import winnow.model.codec.Since;
 import winnow.model.log.DroppedLinks;
 import winnow.model.log.Write;
 
@@ -81,6 +83,21 @@ public final class UndoCalls {
     RECLAIMED,
     EXPIRED
   }
+
+  /** Asks the leader which of these references the commits after a TID may have dropped. */
+  @Since(5)
+  @RequestId(0x6d1c93b7a52e48f1L)
+  public record GetDrops(long need, long after, ReferenceSet references)
+      implements Request<Drops> {}
+
+  /**
+   * What the first of those commits dropped.
+   *
+   * @param places in the set that was asked about
+   * @param next the TID after which to go on, or 0 if there are no more commits
+   */
+  @Since(5)
+  public record Drops(int[] places, long next) {}
 
   /** Has the leader log that bodies hold ids, unless it has. With false, it only asks. */
   @RequestId(0x4a6b7fc1ee84af5dL)

@@ -20,7 +20,8 @@ final class ActionLog {
   private static final int MAX_CHARS = 1_000;
 
   /** An operator's call is logged unless it is named here. */
-  private static final Set<String> ONLY_LOOK = Set.of("preview", "list-holds", "ticket");
+  private static final Set<String> ONLY_LOOK =
+      Set.of("preview", "list-holds", "plan-undo", "ticket");
 
   private ActionLog() {}
 

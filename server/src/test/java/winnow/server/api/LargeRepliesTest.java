@@ -13,9 +13,10 @@ import java.util.concurrent.Executors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import winnow.client.WinnowClient;
 import winnow.ledger.feed.ChangePage;
-import winnow.model.message.Api;
 import winnow.runtime.Heap;
 import winnow.v1.CommitRequest;
 import winnow.v1.ReferrersRequest;
@@ -65,9 +66,10 @@ class LargeRepliesTest {
     }
   }
 
-  @Test
-  void relinksReadTheirParentsOnlyWhileThereIsMemoryForThem() throws Exception {
-    long fitting = Math.max(1, Heap.ofThisJvm().part(16) / Api.MAX_READ_BYTES);
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20 << 20})
+  void relinksReadTheirParentsOnlyWhileThereIsMemoryForThem(int parentBytes) throws Exception {
+    long fitting = Math.max(1, Heap.ofThisJvm().part(16) / (4L * (20 << 20)));
     long asked = fitting + 20;
     Budget budget = Budget.forThisHeap();
     try (TestGateway gateway = new TestGateway(0, budget);
@@ -76,20 +78,24 @@ class LargeRepliesTest {
                 .attemptTimeout(Duration.ofMinutes(1))
                 .connect();
         var callers = Executors.newVirtualThreadPerTaskExecutor()) {
-      gateway.post("/v1/commit", "{'requestId': 'a', 'writes': [{'id': '0', 'refs': ['7']}]}");
-      gateway.database.stall();
+      var root = Write.newBuilder().addRefs(7).setData(ByteString.copyFrom(new byte[parentBytes]));
+      client.commit(CommitRequest.newBuilder().setRequestId("a").addWrites(root).build());
+      gateway.database.stallReadBodies();
       var relinks =
           Stream.generate(() -> callers.submit(() -> client.operator().relink(7, 0)))
               .limit(asked)
               .toList();
       Polling.await(
           "all the calls have arrived",
-          () -> budget.calls() >= asked && gateway.database.stalledCalls.availablePermits() > 0);
+          () ->
+              budget.calls() >= asked
+                  && gateway.database.stalledCalls.availablePermits()
+                      >= (parentBytes == 0 ? asked : 1));
       CompletableFuture.runAsync(() -> {}, gateway.database).join();
       long reading = gateway.database.stalledCalls.availablePermits();
-      gateway.database.release();
+      gateway.database.releaseBodies();
 
-      assertThat(reading).isLessThanOrEqualTo(fitting);
+      assertThat(reading).isLessThanOrEqualTo(parentBytes == 0 ? asked : fitting);
       for (var relink : relinks) {
         assertThat(relink.get()).isPositive();
       }

@@ -42,8 +42,19 @@ class RelinksTest {
     assertThat(database.commits).hasSize(1);
   }
 
+  @Test
+  void aCallWithNoTicketThatIsRunAgainGivesItsOwnTid() {
+    saveParent();
+    Rescues call = new Rescues(database);
+    long made = call.relink(Optional.empty(), new long[] {CHILD}, PARENT, List.of());
+    saveParent();
+
+    assertThat(call.relink(Optional.empty(), new long[] {CHILD}, PARENT, List.of()))
+        .isEqualTo(made);
+  }
+
   private long link() {
-    return new Rescues(database).relink(Optional.of(ticket), new long[] {CHILD}, PARENT, _ -> {});
+    return new Rescues(database).relink(Optional.of(ticket), new long[] {CHILD}, PARENT, List.of());
   }
 
   private long saveParent(long... refs) {

@@ -22,11 +22,12 @@ import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import winnow.gateway.Database;
 import winnow.gateway.Refusal;
+import winnow.gateway.RescueEvidence;
 import winnow.ledger.feed.ChangePage;
 import winnow.model.HistoryId;
-import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.Member;
+import winnow.model.ReferenceSet;
 import winnow.model.Role;
 import winnow.model.SweepLimit;
 import winnow.model.log.RequestKey;
@@ -40,7 +41,6 @@ import winnow.model.message.LedgerCalls;
 import winnow.model.message.Order;
 import winnow.model.message.Status;
 import winnow.model.message.StoreCalls;
-import winnow.model.message.UndoCalls;
 import winnow.runtime.Loop;
 import winnow.runtime.Promise;
 
@@ -74,6 +74,7 @@ public final class ScriptedDatabase implements Database, Loop, AutoCloseable {
   private final Map<String, Long> tids = new HashMap<>();
   private volatile Promise<Boolean> gate = Promise.of(true);
   private volatile Promise<Boolean> bodiesGate = Promise.of(true);
+  private volatile Runnable afterRead = () -> {};
   private long nextId = Ids.FIRST;
   private long tid = 1;
 
@@ -160,6 +161,16 @@ public final class ScriptedDatabase implements Database, Loop, AutoCloseable {
     bodiesGate = new Promise<>();
   }
 
+  /** Reads wait once they hold their objects, until {@link #releaseBodies}. */
+  void stallReadBodies() {
+    stallBodies();
+    afterRead =
+        () -> {
+          stalledCalls.release();
+          bodiesGate.await();
+        };
+  }
+
   void releaseBodies() {
     execute(() -> bodiesGate.complete(true));
   }
@@ -212,6 +223,9 @@ public final class ScriptedDatabase implements Database, Loop, AutoCloseable {
     List<StoreCalls.Stored> found =
         Arrays.stream(ids).mapToObj(id -> objects.getOrDefault(id, absent.apply(id))).toList();
     long bytes = found.stream().mapToLong(it -> Write.bytes(it.refs(), it.body().length)).sum();
+    if (bytes <= maxBytes) {
+      afterRead.run();
+    }
     return bytes > maxBytes
         ? Optional.empty()
         : Optional.of(new Api.Snapshot(at == 0 ? tid : at, found));
@@ -300,21 +314,22 @@ public final class ScriptedDatabase implements Database, Loop, AutoCloseable {
 
   @Override
   public Order.Ticket backdatedTicket() {
-    return newTicket();
+    return new Order.Ticket(tid, tid);
   }
 
   @Override
-  public List<UndoCalls.Earlier> replacedBy(long tid, boolean whole) {
+  public RescueEvidence evidence() {
     throw new UnsupportedOperationException("tested on a cluster");
   }
 
   @Override
-  public long[] writtenBy(long tid) {
-    throw new UnsupportedOperationException("tested on a cluster");
+  public OptionalLong abort(String requestId, long after) {
+    return committedAt(requestId);
   }
 
   @Override
-  public long commitUnlessDropped(Api.Transaction transaction, IdSet ids, long since) {
+  public long commitUnlessDropped(
+      Api.Transaction transaction, ReferenceSet references, long since) {
     return commit(transaction);
   }
 

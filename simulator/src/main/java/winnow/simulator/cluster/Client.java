@@ -1,5 +1,6 @@
 package winnow.simulator.cluster;
 
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
@@ -28,6 +29,7 @@ import winnow.runtime.Unavailable;
 import winnow.simulator.Trace;
 import winnow.simulator.oracle.Answers;
 import winnow.simulator.oracle.Previewed;
+import winnow.simulator.oracle.RescueOutcomes;
 import winnow.simulator.oracle.Violation;
 
 /**
@@ -56,6 +58,7 @@ public final class Client {
     loop = host.newLoop(ADDRESS);
     network = host.network(loop);
     answers = new Answers(fleet.oracle());
+    fleet.oracle().watch(fleet.oracle().undos().rescues()::logged);
   }
 
   public Loop loop() {
@@ -155,7 +158,10 @@ public final class Client {
     try {
       tid = call(TIMEOUT_MS, question);
     } catch (Refusal refusal) {
-      if (refusal.code() != Refusal.Code.EXPIRED) {
+      // The ledger cannot know that a recovery has lost nothing.
+      boolean mayDoubt = fleet.oracle().topology().orElseThrow().epoch() != 0;
+      if (refusal.code() != Refusal.Code.EXPIRED
+          && !(mayDoubt && refusal.code() == Refusal.Code.FORGOTTEN)) {
         throw new Violation(
             Violation.Kind.WRONG_ANSWER, "the end of " + requestId + " is told " + refusal.code());
       }
@@ -298,15 +304,17 @@ public final class Client {
 
   /** An undo, which is sent again with this ticket each time that the result is asked for. */
   public Supplier<Api.Undone> undo(Order.Ticket ticket, long tid, boolean linksOnly) {
-    fleet.oracle().undos().undoAsked(tid, linksOnly, ticket.position());
+    return undo(ticket, new Api.Undo(tid, linksOnly, false));
+  }
+
+  public Supplier<Api.Undone> undo(Order.Ticket ticket, Api.Undo undo) {
+    RescueOutcomes.Call judged = fleet.oracle().undos().rescues().undo(ticket, undo);
     return () -> {
-      fleet.trace().note(() -> "an operator undoes " + (linksOnly ? "the links of " : "") + tid);
+      fleet.trace().note(() -> "an operator sends " + undo);
       try {
-        return call(
-            TIMEOUT_MS,
-            database -> new Rescues(database).undo(Optional.of(ticket), tid, linksOnly));
+        return rescue(judged, rescues -> rescues.undo(Optional.of(ticket), undo));
       } catch (Refusal refusal) {
-        fleet.oracle().undos().refused(tid, refusal);
+        fleet.oracle().undos().refused(undo.tid(), refusal);
         throw refusal;
       }
     };
@@ -318,16 +326,24 @@ public final class Client {
   }
 
   public Supplier<Long> relink(Order.Ticket ticket, long[] ids, long parent) {
-    for (long id : ids) {
-      fleet.oracle().undos().relinkAsked(id, parent, ticket.position());
-    }
+    RescueOutcomes.Call judged = fleet.oracle().undos().rescues().relink(ticket, ids, parent);
     return () ->
-        call(
-            TIMEOUT_MS,
-            database -> new Rescues(database).relink(Optional.of(ticket), ids, parent, _ -> {}));
+        rescue(judged, rescues -> rescues.relink(Optional.of(ticket), ids, parent, List.of()));
+  }
+
+  private <T> T rescue(RescueOutcomes.Call judged, Function<Rescues, T> attempt) {
+    try {
+      return call(TIMEOUT_MS, database -> attempt.apply(new Rescues(database)));
+    } catch (Refusal refusal) {
+      judged.refused(refusal);
+      throw refusal;
+    }
   }
 
   public long declare(boolean bodiesHoldIds) {
+    if (bodiesHoldIds) {
+      fleet.oracle().undos().rescues().declared();
+    }
     return call(TIMEOUT_MS, database -> database.declare(bodiesHoldIds));
   }
 

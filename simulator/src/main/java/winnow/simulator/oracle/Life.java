@@ -1,6 +1,7 @@
 package winnow.simulator.oracle;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -75,5 +76,18 @@ public final class Life {
 
   boolean wasReclaimedBy(long tid) {
     return reclaimedAt != 0 && reclaimedAt <= tid;
+  }
+
+  boolean wasRewrittenAt(long tid) {
+    return at(tid - 1).isPresent() && at(tid).orElseThrow().tid() == tid;
+  }
+
+  /** The references that the commit at this TID dropped, in their earlier order. */
+  List<Long> droppedAt(long tid) {
+    Set<Long> after = new HashSet<>(at(tid).orElseThrow().refs());
+    return at(tid - 1).stream()
+        .flatMap(before -> before.refs().stream())
+        .filter(ref -> !after.contains(ref))
+        .toList();
   }
 }

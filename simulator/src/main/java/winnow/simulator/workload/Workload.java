@@ -2,7 +2,6 @@ package winnow.simulator.workload;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import winnow.gateway.Refusal;
 import winnow.model.Ids;
@@ -53,7 +52,7 @@ public final class Workload {
     keepDoing(800, this::fetch);
     keepDoing(1_000, client::status);
     keepDoing(500, this::follow);
-    keepDoing(2_000, this::undo);
+    keepDoing(1_000, new Rescuer(oracle, dice, client, this::later)::step);
     oracle.watch(this::react);
   }
 
@@ -189,23 +188,6 @@ public final class Workload {
   private long pageStart() {
     long tid = dice.among(oracle.window().recentCommits());
     return tid == 0 || dice.chance(0.4) ? 0 : tid + dice.below(2);
-  }
-
-  /** Mostly of a detach. A copy of the call may come much later. */
-  private void undo() {
-    List<Long> detaches = oracle.undos().undoable();
-    long tid =
-        dice.among(
-            detaches.isEmpty() || dice.chance(0.2) ? oracle.window().recentCommits() : detaches);
-    Supplier<Api.Undone> call = client.undo(client.newTicket(), tid, dice.chance(0.6));
-    Runnable send =
-        () -> {
-          var _ = call.get();
-        };
-    later(dice.spread(3_000), send);
-    if (dice.chance(0.8)) {
-      send.run();
-    }
   }
 
   /** Now and then it goes back, as far as the log's start. */

@@ -68,9 +68,9 @@ final class UndoMutants {
               "repaired bodies"),
           told(
               "late_relink",
-              swap("gateway/Rescues", "IdSet.of(lacking), ticket", "new IdSet(), ticket"),
+              swap("gateway/Rescues", "allTo(ids)", "allTo(new long[0])"),
               "aRelinkThatFoundNothingToDoDoesNotLinkLater",
-              "no client sent"),
+              "takes back a later drop"),
           told(
               "drop_in_flight",
               drop("ledger/leader/commit/Admission", "drops.admitted(appended.tid(), commit);"),
@@ -81,7 +81,7 @@ final class UndoMutants {
       List.of(
           new Mutant(
               "late_undo",
-              swap("gateway/Rescues", "puts, linked, ticket", "puts, new IdSet(), ticket")));
+              swap("gateway/rescue/LinksUndo", "allTo(linked.toArray())", "allTo(new long[0])")));
 
   private UndoMutants() {}
 

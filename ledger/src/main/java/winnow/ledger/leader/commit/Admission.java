@@ -144,7 +144,7 @@ public final class Admission {
         proposal,
         () ->
             drops.watch(
-                request.ids(), droppedInTheLog, dropped -> decide(proposal, null, dropped)));
+                request.references(), droppedInTheLog, dropped -> decide(proposal, null, dropped)));
   }
 
   public Verdict prepare(Prepare request) {

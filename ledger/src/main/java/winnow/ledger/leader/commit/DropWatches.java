@@ -7,11 +7,17 @@ import java.util.function.Supplier;
 import winnow.ledger.feed.DropHistory;
 import winnow.ledger.leader.Sequencer;
 import winnow.model.IdSet;
+import winnow.model.ReferenceSet;
+import winnow.model.codec.Codec;
 import winnow.model.log.Commit;
 
 /** Tells the relinks that are being decided of each reference that is dropped meanwhile. */
 final class DropWatches {
-  private record Watch(long number, IdSet ids, IdSet dropped) {}
+  private record Watch(long number, ReferenceSet references, IdSet dropped) {
+    void note(DropHistory.Drop drop) {
+      drop.note(references, place -> dropped.add(references.ids()[place]));
+    }
+  }
 
   private final Sequencer sequencer;
   private final List<Watch> watches = new ArrayList<>();
@@ -24,11 +30,11 @@ final class DropWatches {
   /**
    * In a fiber.
    *
-   * @param inTheLog those of the ids that applied commits have dropped
+   * @param inTheLog the objects to which applied commits have dropped one of the references
    * @param decide gets those too, in a set that grows with every commit that is admitted
    */
-  <T> T watch(IdSet ids, Supplier<IdSet> inTheLog, Function<IdSet, T> decide) {
-    Watch watch = new Watch(begun++, ids, new IdSet());
+  <T> T watch(ReferenceSet references, Supplier<IdSet> inTheLog, Function<IdSet, T> decide) {
+    Watch watch = new Watch(begun++, references, new IdSet());
     watches.add(watch);
     try {
       sequencer.confirm();
@@ -41,8 +47,8 @@ final class DropWatches {
 
   void admitted(long tid, Commit commit) {
     if (!watches.isEmpty()) {
-      DropHistory.Drop.of(tid, commit.writes())
-          .ifPresent(drop -> watches.forEach(it -> drop.note(it.ids(), it.dropped())));
+      DropHistory.Drop.of(tid, commit.writes(), Codec.SCHEMA)
+          .ifPresent(drop -> watches.forEach(it -> it.note(drop)));
     }
   }
 }

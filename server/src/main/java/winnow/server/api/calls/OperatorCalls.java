@@ -5,11 +5,14 @@ import static winnow.gateway.RequestChecks.inRange;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.Message;
 import io.grpc.MethodDescriptor;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -35,6 +38,7 @@ import winnow.v1.PreviewRequest;
 import winnow.v1.RelinkRequest;
 import winnow.v1.SetSweepLimitRequest;
 import winnow.v1.TicketReply;
+import winnow.v1.UndoPlan;
 import winnow.v1.UndoReply;
 import winnow.v1.UndoRequest;
 
@@ -43,12 +47,11 @@ public final class OperatorCalls {
   private static final int MAX_ORDER_BYTES = 4_096;
   private static final int MAX_CANDIDATES = 500_000;
 
+  /** A relink or an undo holds its objects so many times over. */
+  private static final long RESCUE_COPIES = Api.MAX_READ_BYTES / Api.MAX_COMMIT_BYTES;
+
   private final Lanes lanes;
 
-  /**
-   * A relink or an undo holds objects of any size several times over, so each is charged as the
-   * largest read.
-   */
   private final ReadMemory rescueMemory =
       new ReadMemory(Heap.ofThisJvm().bytes(), System::nanoTime);
 
@@ -62,6 +65,7 @@ public final class OperatorCalls {
         Call.of(OperatorGrpc.getPreviewMethod(), this::preview).withoutTimeout(),
         Call.of(OperatorGrpc.getRelinkMethod(), this::relink),
         Call.of(OperatorGrpc.getUndoMethod(), this::undo),
+        Call.of(OperatorGrpc.getPlanUndoMethod(), this::planUndo),
         Call.of(OperatorGrpc.getListHoldsMethod(), _ -> lanes.run(OperatorCalls::holds)),
         Call.of(OperatorGrpc.getTicketMethod(), _ -> lanes.run(OperatorCalls::ticket)),
         order(OperatorGrpc.getPauseMethod(), pause -> new Order.Pause(pause.getReason())),
@@ -180,35 +184,64 @@ public final class OperatorCalls {
             .toList();
     Optional<Order.Ticket> ticket = ticketOf(request);
     return rescue(
-        database ->
-            TransactionCalls.committed(
-                database,
-                () ->
-                    new Rescues(database)
-                        .relink(
-                            ticket,
-                            ids,
-                            parent,
-                            read ->
-                                onlyCopies.forEach(mark -> requireNoCopy(database, read, mark)))));
+        (database, rescues) -> {
+          List<Consumer<StoreCalls.Stored>> checks = new ArrayList<>();
+          onlyCopies.forEach(mark -> checks.add(read -> requireNoCopy(database, read, mark)));
+          return TransactionCalls.committed(
+              database, () -> rescues.relink(ticket, ids, parent, checks));
+        });
   }
 
   private CompletableFuture<UndoReply> undo(UndoRequest request) {
-    long tid = inRange(request.getTid(), "tid");
+    Api.Undo undo = undoIn(request);
     Optional<Order.Ticket> ticket = ticketOf(request);
     return rescue(
-        database -> {
-          Api.Undone undone = new Rescues(database).undo(ticket, tid, request.getLinksOnly());
+        (_, rescues) -> {
+          Api.Undone undone = rescues.undo(ticket, undo);
           return UndoReply.newBuilder()
               .setTid(undone.tid())
               .addAllWritten(Longs.asList(undone.written()))
               .addAllReclaimed(Longs.asList(undone.reclaimed()))
+              .setIncomplete(undone.incomplete())
               .build();
         });
   }
 
-  private <R> CompletableFuture<R> rescue(Function<Database, R> work) {
-    return rescueMemory.reserve(Api.MAX_READ_BYTES, () -> lanes.run(work));
+  private CompletableFuture<UndoPlan> planUndo(UndoRequest request) {
+    Api.Undo undo = undoIn(request);
+    return rescue(
+        (_, rescues) -> {
+          Api.UndoPlan plan = rescues.plan(undo);
+          return UndoPlan.newBuilder()
+              .addAllWritten(Longs.asList(plan.written()))
+              .addAllReclaimed(Longs.asList(plan.reclaimed()))
+              .addAllUnlinked(Longs.asList(plan.unlinked()))
+              .addAllSkipped(Longs.asList(plan.skipped()))
+              .build();
+        });
+  }
+
+  private static Api.Undo undoIn(UndoRequest request) {
+    if (request.getLinksOnly() ? request.getMayDetach() : request.getSkipConflicts()) {
+      throw Rejection.invalid(
+          "only a whole undo may detach, and only an undo of links can skip conflicts");
+    }
+    return new Api.Undo(
+        inRange(request.getTid(), "tid"),
+        request.getLinksOnly(),
+        request.getMayDetach() || request.getSkipConflicts());
+  }
+
+  /** It is tried with little memory first, so a small one waits for no other. */
+  private <R> CompletableFuture<R> rescue(BiFunction<Database, Rescues, R> work) {
+    return rescueMemory.read(
+        0,
+        allowance -> {
+          long maxBytes =
+              rescueMemory.isLargest(allowance) ? Api.MAX_COMMIT_BYTES : allowance / RESCUE_COPIES;
+          return lanes.run(
+              database -> Rescues.within(database, maxBytes, it -> work.apply(database, it)));
+        });
   }
 
   private static void requireNoCopy(Database database, StoreCalls.Stored parent, CopyMark mark) {

@@ -67,6 +67,11 @@ final class ReadMemory {
     return start(ids, (long) BYTES_PER_OBJECT * ids + bytes, attempt);
   }
 
+  /** Whether no try is given more. */
+  boolean isLargest(long allowance) {
+    return allowance == largestRead;
+  }
+
   /** For a fetch whose largest size is known beforehand, and which is therefore tried once. */
   <T> CompletableFuture<T> reserve(long bytes, Supplier<CompletableFuture<T>> fetch) {
     return start(0, bytes, _ -> fetch.get().thenApply(Optional::of));

@@ -2,8 +2,6 @@ package winnow.simulator.story.judge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static winnow.simulator.story.Story.ROOT;
 
 import com.google.common.primitives.Bytes;
@@ -24,15 +22,13 @@ import winnow.model.message.Order;
 import winnow.model.message.UndoCalls;
 import winnow.simulator.cluster.Node;
 import winnow.simulator.oracle.Life;
-import winnow.simulator.story.Story;
+import winnow.simulator.story.operator.RescueStories;
 import winnow.world.MemoryDisk;
 
 /** An operator takes a commit back. The oracle checks every undo's commit against the history. */
-class UndoStoriesTest {
+class UndoStoriesTest extends RescueStories {
   private static final int SIZE = 1_000;
   private static final long LONG_MS = 200_000;
-
-  private final Story story = new Story();
 
   /** Too wide for its references to be inline, so its old versions form a chain. */
   private final long[] folder = story.folder(40, SIZE);
@@ -96,7 +92,10 @@ class UndoStoriesTest {
     story.world.runFor(30_000);
 
     assertThat(story.oracle.graph().get(folder[9]).isReclaimed()).isTrue();
-    assertThat(story.ask(call)).usingRecursiveComparison().isEqualTo(first);
+    assertThat(story.ask(call))
+        .usingRecursiveComparison()
+        .ignoringFields("incomplete")
+        .isEqualTo(first);
   }
 
   @Test
@@ -492,31 +491,12 @@ class UndoStoriesTest {
     assertIsAgain(parent, original);
   }
 
-  private void stopCollectors() {
-    story.fleet.nodes(Role.COLLECTOR).forEach(node -> node.machine().crash());
-  }
-
   private long emptyTheFolder() {
     return story.commit(draft -> draft.write(parent).clear());
   }
 
-  private Order.Ticket ticket() {
-    return story.ask(story.client::newTicket);
-  }
-
-  private Api.Undone undo(long tid, boolean linksOnly) {
-    return story.ask(story.client.undo(ticket(), tid, linksOnly));
-  }
-
   private void assertUndone(long tid) {
     assertThatCode(() -> undo(tid, false)).as("the undo fails").doesNotThrowAnyException();
-  }
-
-  private static Refusal refusal(Runnable call, Refusal.Code code) {
-    Refusal refusal = catchThrowableOfType(Refusal.class, call::run);
-    assertThat(refusal).as("a refusal").isNotNull();
-    assertThat(refusal.code()).as(refusal.getMessage()).isEqualTo(code);
-    return refusal;
   }
 
   @Test
@@ -533,12 +513,7 @@ class UndoStoriesTest {
   }
 
   private void relinkMeanwhile(Order.Ticket ticket, long id) {
-    var relink = story.client.relink(ticket, id, parent);
-    story.client.loop().fork(() -> catchThrowable(relink::get) == null);
-  }
-
-  private Life.Version newest(long id) {
-    return story.oracle.graph().get(id).newest();
+    meanwhile(story.client.relink(ticket, id, parent));
   }
 
   private void assertIsAgain(long id, Life.Version earlier) {

@@ -84,11 +84,15 @@ class SlowedCommitsStoriesTest {
 
     assertThat(waitsFor(it -> it.finish(vote.requestId()))).isFalse();
     long drop = load.empty(parent);
-    assertThat(waitsFor(it -> new Rescues(it).undo(Optional.empty(), drop, false))).isFalse();
+    assertThat(
+            waitsFor(
+                it -> new Rescues(it).undo(Optional.empty(), new Api.Undo(drop, false, false))))
+        .isFalse();
     assertThat(
             waitsFor(
                 it ->
-                    new Rescues(it).relink(Optional.empty(), new long[] {other}, parent, _ -> {})))
+                    new Rescues(it)
+                        .relink(Optional.empty(), new long[] {other}, parent, List.of())))
         .isFalse();
     assertThat(limit()).isPositive();
   }

@@ -130,7 +130,11 @@ class SpaceStoriesTest {
     Api.Transaction save = story.transaction(16, it -> it.link(ROOT, tags[0]));
     assertThatThrownBy(() -> story.tryOnce(save)).hasMessageContaining("is full");
 
-    story.tryOnce(new Api.Transaction(Api.RELINK_PREFIX + "1", save.writes(), save.checks()));
+    var namedLikeARelink = new Api.Transaction("relink/1", save.writes(), save.checks());
+    assertThatThrownBy(() -> story.tryOnce(namedLikeARelink)).hasMessageContaining("is full");
+
+    story.rest.within(
+        "an answer", story.client.relink(story.ask(story.client::newTicket), tags[0], ROOT));
 
     assertThat(story.present(tags[0])).containsExactly(tags[0]);
   }

@@ -1,0 +1,124 @@
+package winnow.gateway;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Supplier;
+import winnow.model.ReferenceSet;
+import winnow.model.Role;
+import winnow.model.message.Api;
+import winnow.model.message.IndexCalls;
+import winnow.model.message.StoreCalls;
+import winnow.model.message.UndoCalls;
+import winnow.replica.Cluster;
+import winnow.runtime.Loop;
+import winnow.runtime.Unavailable;
+
+/** What an undo asks the nodes, beyond the public interface. Each method waits in a fiber. */
+public final class RescueEvidence {
+  private static final int IDS_A_CALL = 1_000;
+  private static final int REFERENCES_A_CALL = 100_000;
+
+  private final Loop loop;
+  private final Cluster cluster;
+  private final NewestPosition newestPosition;
+  private final PastCommits past;
+
+  RescueEvidence(Loop loop, Cluster cluster, NewestPosition newestPosition) {
+    this.loop = loop;
+    this.cluster = cluster;
+    this.newestPosition = newestPosition;
+    past = new PastCommits(loop, cluster, newestPosition);
+  }
+
+  /** Where the log ends. */
+  public long position() {
+    return newestPosition.ask().position();
+  }
+
+  /** Whether nothing can have been reclaimed that was detached after this commit. */
+  public boolean isRecent(long tid) {
+    return tid >= newestPosition.ask().oldestSnapshot();
+  }
+
+  /**
+   * One for each object that the commit at this TID rewrote, unless it has been reclaimed.
+   *
+   * @param whole whether to fetch bodies and whole lists, which is a conflict if an object has been
+   *     written since. Otherwise it gives what was dropped
+   */
+  public List<UndoCalls.Earlier> replacedBy(long tid, boolean whole, long maxBytes) {
+    return past.replacedBy(tid, whole, maxBytes);
+  }
+
+  /** The objects that the commit at this TID wrote, or none if the feed has passed it. */
+  public long[] writtenBy(long tid) {
+    return cluster.askLedger(new UndoCalls.GetWritten(tid, tid)).ids();
+  }
+
+  /** The references of each object, which must still have that version. No body is read. */
+  public List<long[]> referencesOf(
+      List<Api.Check> objects, long maxRefs, Supplier<Refusal> excess) {
+    long need = objects.stream().mapToLong(Api.Check::version).max().orElse(0);
+    int partitions = cluster.topology().partitions();
+    Allowance allowance = new Allowance(maxRefs, Math.clamp(objects.size(), 1, partitions), excess);
+    Scatter.Question<long[]> question =
+        (partition, ids, positions) -> {
+          long[] versions =
+              Arrays.stream(positions).mapToLong(i -> objects.get(i).version()).toArray();
+          return allowance.fetch(
+              most ->
+                  inspect(
+                      new StoreCalls.Inspect(partition, need, ids, versions, new long[0], most)),
+              lists ->
+                  lists.isEmpty()
+                      ? Allowance.EXCEEDED
+                      : lists.stream().mapToLong(it -> it.length).sum());
+        };
+    long[] ids = objects.stream().mapToLong(Api.Check::id).toArray();
+    return Scatter.ask(loop, partitions, ids, Scatter.inPieces(question, IDS_A_CALL));
+  }
+
+  /** From a copy of the index that has reached {@code need}. */
+  public IndexCalls.Referrers referrers(long id, long from, int limit, long need) {
+    int partition = cluster.topology().partitionOf(id);
+    CollectorQuestions.copiesUp(cluster, partition);
+    return cluster.askCopy(
+        Role.COLLECTOR, new IndexCalls.GetReferrers(partition, need, id, from, limit));
+  }
+
+  /**
+   * Whether the ledger answers {@link #droppedAfter}, and tells references apart by their parents.
+   */
+  public boolean knowsDrops() {
+    return cluster.topology().clusterVersion() >= 5;
+  }
+
+  /** The places of the references that were dropped after a TID, up to {@code need} at least. */
+  public BitSet droppedAfter(long tid, ReferenceSet references, long need) {
+    BitSet places = new BitSet();
+    int size = references.ids().length;
+    for (int first = 0; first < size; first += REFERENCES_A_CALL) {
+      ReferenceSet some = references.slice(first, Math.min(size, first + REFERENCES_A_CALL));
+      long after = tid;
+      do {
+        UndoCalls.Drops drops = cluster.askLedger(new UndoCalls.GetDrops(need, after, some));
+        for (int place : drops.places()) {
+          places.set(first + place);
+        }
+        after = drops.next();
+      } while (after != 0);
+    }
+    return places;
+  }
+
+  private List<long[]> inspect(StoreCalls.Inspect request) {
+    List<StoreCalls.Head> heads = cluster.askCopy(Role.STORE, request).heads();
+    for (int i = 0; i < heads.size(); i++) {
+      if (heads.get(i).version() != request.versions()[i]) {
+        throw new Unavailable("object " + request.withRefs()[i] + " changed during the call");
+      }
+    }
+    return heads.stream().map(StoreCalls.Head::refs).toList();
+  }
+}

@@ -1,0 +1,137 @@
+package winnow.gateway.rescue;
+
+import com.google.common.primitives.Longs;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+import winnow.gateway.Refusal;
+import winnow.gateway.RescueEvidence;
+import winnow.model.IdSet;
+import winnow.model.ReferenceDiff;
+import winnow.model.ReferenceSet;
+import winnow.model.SortedIds;
+import winnow.model.message.Api;
+import winnow.model.message.StoreCalls;
+import winnow.model.message.StoreCalls.Stored;
+import winnow.model.message.UndoCalls;
+
+/**
+ * Puts back the references that a commit dropped. One that a later commit dropped again from the
+ * same parent is in the way, since putting it back would undo that commit too.
+ */
+final class LinksUndo implements UndoPlanner {
+  /**
+   * Only a write of the whole list restores its order. Later tries append, as edits do not
+   * conflict.
+   */
+  private static final int TRIES_IN_ORDER = 3;
+
+  private final RescueReads reads;
+  private final RescueEvidence evidence;
+  private final Api.Undo undo;
+
+  /** The ledger refuses the commit for any drop after this position. */
+  private long since;
+
+  /** One search is enough, because it reaches past {@link #since}. */
+  private @Nullable ReferenceSet droppedAgain;
+
+  LinksUndo(RescueReads reads, Api.Undo undo, long since) {
+    this.reads = reads;
+    this.undo = undo;
+    this.since = since;
+    evidence = reads.database().evidence();
+  }
+
+  @Override
+  public Plan plan(int overtaken) {
+    reads.refuseIfBodiesHoldIds();
+    List<UndoCalls.Earlier> dropped = reads.droppedBy(undo.tid());
+    if (dropped.isEmpty()) {
+      throw new Refusal(
+          Refusal.Code.INVALID,
+          "commit " + undo.tid() + " dropped no reference from an object that still exists");
+    }
+    List<Stored> parents = reads.parents(RescueReads.idsOf(dropped), 0);
+    IdSet gone = reads.reclaimedAmong(RescueReads.lacking(dropped, parents).ids());
+    ReferenceSet later = droppedAgain(dropped, parents);
+
+    List<Api.Put> puts = new ArrayList<>();
+    List<Api.Edit> edits = new ArrayList<>();
+    IdSet linked = new IdSet();
+    IdSet skipped = new IdSet();
+    for (int i = 0; i < dropped.size(); i++) {
+      Stored parent = parents.get(i);
+      if (parent.state() != StoreCalls.State.PRESENT) {
+        continue;
+      }
+      long[] present = SortedIds.of(parent.refs());
+      LongPredicate isLacking = id -> Arrays.binarySearch(present, id) < 0;
+      LongPredicate isInTheWay =
+          isLacking.and(id -> Longs.contains(later.parentsOf(id), parent.id()));
+      long[] all = dropped.get(i).dropped().putBack(dropped.get(i).refs(), parent.refs());
+      Arrays.stream(all).filter(isInTheWay).forEach(skipped::add);
+      long[] refs = Arrays.stream(all).filter(isInTheWay.or(gone::contains).negate()).toArray();
+      long[] back = Arrays.stream(refs).filter(isLacking).toArray();
+      Arrays.stream(back).filter(id -> id != parent.id()).forEach(linked::add);
+      if (back.length > 0 && overtaken >= TRIES_IN_ORDER && parent.version() != undo.tid()) {
+        edits.add(new Api.Edit(parent.id(), back, new long[0]));
+      } else if (back.length > 0) {
+        puts.add(new Api.Put(parent.id(), parent.version(), refs, parent.body()));
+      }
+    }
+    skipped.removeAll(gone);
+    if (!skipped.isEmpty() && !undo.despiteLaterWork()) {
+      throw Refusal.naming(
+          Refusal.Code.CONFLICT,
+          skipped.toArray(),
+          "nothing was undone. With --skip-conflicts, the undo leaves out the objects that are in the way. After commit "
+              + undo.tid()
+              + ", other commits linked these again, and then deleted or moved them");
+    }
+    return new Plan(
+        new RescueCommit(puts, edits, List.of(), ReferenceSet.allTo(linked.toArray()), since),
+        gone,
+        skipped);
+  }
+
+  @Override
+  public Refusal giveUp(Refusal last) {
+    if (last.code() != Refusal.Code.CONFLICT) {
+      return UndoPlanner.busy();
+    }
+    return evidence.knowsDrops() || since != undo.tid()
+        ? last
+        : Refusal.naming(
+            Refusal.Code.INVALID,
+            last.ids(),
+            "nothing was undone. Relink the objects, or finalize the upgrade. Until then it is not known whether later commits have deleted or moved these");
+  }
+
+  private ReferenceSet droppedAgain(List<UndoCalls.Earlier> dropped, List<Stored> parents) {
+    if (droppedAgain == null) {
+      ReferenceSet.Builder doubted = new ReferenceSet.Builder();
+      for (int i = 0; i < dropped.size(); i++) {
+        long parent = parents.get(i).id();
+        if (parents.get(i).version() != undo.tid()) {
+          doubted.add(parent, ReferenceDiff.referents(parent, dropped.get(i).refs()));
+        }
+      }
+      droppedAgain = droppedAgainAmong(doubted.build());
+    }
+    return droppedAgain;
+  }
+
+  private ReferenceSet droppedAgainAmong(ReferenceSet doubted) {
+    ReferenceSet.Builder found = new ReferenceSet.Builder();
+    if (evidence.knowsDrops()) {
+      evidence.droppedAfter(undo.tid(), doubted, evidence.position()).stream()
+          .forEach(place -> found.add(doubted.parents()[place], doubted.ids()[place]));
+    } else if (doubted.ids().length > 0) {
+      since = Math.min(since, undo.tid());
+    }
+    return found.build();
+  }
+}

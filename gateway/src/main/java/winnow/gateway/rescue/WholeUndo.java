@@ -1,0 +1,66 @@
+package winnow.gateway.rescue;
+
+import java.util.Arrays;
+import java.util.List;
+import winnow.gateway.Refusal;
+import winnow.gateway.RescueEvidence;
+import winnow.model.IdSet;
+import winnow.model.ReferenceDiff;
+import winnow.model.ReferenceSet;
+import winnow.model.message.Api;
+import winnow.model.message.UndoCalls;
+
+/** Gives each object that a commit rewrote its earlier version, but for what has been reclaimed. */
+record WholeUndo(RescueReads reads, Api.Undo undo) implements UndoPlanner {
+  @Override
+  public Plan plan(int overtaken) {
+    RescueEvidence evidence = reads.database().evidence();
+    long tid = undo.tid();
+    List<UndoCalls.Earlier> versions = evidence.replacedBy(tid, true, reads.maxBytes());
+    if (versions.isEmpty()) {
+      throw new Refusal(
+          Refusal.Code.INVALID,
+          "commit "
+              + tid
+              + " rewrote no object that still exists. To keep what it created, relink that");
+    }
+    List<long[]> present =
+        evidence.referencesOf(
+            versions.stream().map(it -> new Api.Check(it.id(), tid)).toList(),
+            reads.maxBytes() / Long.BYTES,
+            () ->
+                new Refusal(
+                    Refusal.Code.TOO_LARGE,
+                    "the undo would replace more references than one commit may"));
+    ReferenceSet.Builder adding = new ReferenceSet.Builder();
+    ReferenceSet.Builder removing = new ReferenceSet.Builder();
+    for (int i = 0; i < versions.size(); i++) {
+      long id = versions.get(i).id();
+      ReferenceDiff diff = ReferenceDiff.of(id, present.get(i), versions.get(i).refs());
+      adding.add(id, diff.added());
+      removing.add(id, diff.dropped());
+    }
+    ReferenceSet added = adding.build();
+    IdSet gone = reads.reclaimedAmong(added.ids());
+    List<Api.Put> puts =
+        versions.stream()
+            .map(it -> new Api.Put(it.id(), tid, without(gone, it.refs()), it.body()))
+            .toList();
+
+    var check =
+        new CutOffCheck(reads, tid, IdSet.of(RescueReads.idsOf(versions)), added, removing.build());
+    if (!undo.despiteLaterWork()) {
+      check.run();
+    }
+    return new Plan(check.guard(puts), gone, new IdSet());
+  }
+
+  @Override
+  public Refusal giveUp(Refusal last) {
+    return UndoPlanner.busy();
+  }
+
+  private static long[] without(IdSet gone, long[] refs) {
+    return gone.isEmpty() ? refs : Arrays.stream(refs).filter(id -> !gone.contains(id)).toArray();
+  }
+}

@@ -1,0 +1,64 @@
+package winnow.model;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
+
+/**
+ * Some references, each from a parent to an object.
+ *
+ * @param ids the objects, ascending
+ * @param parents one for each id. If there are none, the set has every reference to the objects
+ */
+public record ReferenceSet(long[] ids, long[] parents) {
+  /** Collects references in any order. */
+  public static final class Builder {
+    private final LongArrayList ids = new LongArrayList();
+    private final LongArrayList parents = new LongArrayList();
+
+    public void add(long parent, long... referents) {
+      for (long id : referents) {
+        ids.add(id);
+        parents.add(parent);
+      }
+    }
+
+    public ReferenceSet build() {
+      ReferenceSet set = new ReferenceSet(ids.toLongArray(), parents.toLongArray());
+      LongArrays.radixSort(set.ids, set.parents);
+      return set;
+    }
+  }
+
+  public static ReferenceSet allTo(long[] ids) {
+    return new ReferenceSet(SortedIds.of(ids), new long[0]);
+  }
+
+  public ReferenceSet slice(int from, int to) {
+    return new ReferenceSet(
+        Arrays.copyOfRange(ids, from, to),
+        parents.length == 0 ? parents : Arrays.copyOfRange(parents, from, to));
+  }
+
+  /** The places in this set of the references to an object. */
+  public IntStream placesOf(long id) {
+    int first = Arrays.binarySearch(ids, id);
+    while (first > 0 && ids[first - 1] == id) {
+      first--;
+    }
+    return first < 0
+        ? IntStream.empty()
+        : IntStream.range(first, ids.length).takeWhile(at -> ids[at] == id);
+  }
+
+  public boolean mayBeFrom(int place, LongPredicate isParent) {
+    return parents.length == 0 || isParent.test(parents[place]);
+  }
+
+  /** Only for a set that names parents. They are ascending. */
+  public long[] parentsOf(long id) {
+    return placesOf(id).mapToLong(place -> parents[place]).toArray();
+  }
+}

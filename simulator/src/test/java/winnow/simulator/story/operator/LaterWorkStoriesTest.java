@@ -1,0 +1,195 @@
+package winnow.simulator.story.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static winnow.simulator.story.Story.ROOT;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import winnow.gateway.Refusal;
+import winnow.ledger.CommitCalls;
+import winnow.model.Role;
+import winnow.model.message.Api;
+import winnow.model.message.Order;
+import winnow.simulator.cluster.Node;
+import winnow.simulator.story.Story;
+import winnow.simulator.workload.Draft;
+
+/** An undo never undoes or orphans the work of another commit unasked. */
+class LaterWorkStoriesTest extends RescueStories {
+  private final long parent = story.child(ROOT);
+  private final long other = story.child(ROOT);
+  private final long lost = story.child(parent);
+  private final long moved = story.child(other);
+
+  @BeforeEach
+  void lengthenTheWindow() {
+    story.order(new Order.SetGrace(300_000));
+  }
+
+  @Test
+  void aSubtreeThatWasLeftInTheParentsSoleCareIsInTheWay() {
+    long tid = replaceLostBy(moved);
+    long last = story.unlink(other, moved);
+
+    assertThat(inTheWayOf(tid, false)).containsExactly(moved);
+    assertThat(story.oracle.lastCommit()).isEqualTo(last);
+
+    story.link(ROOT, moved);
+    assertThat(undo(tid, false).written()).containsExactly(parent);
+  }
+
+  @Test
+  void soIsOneWhoseOtherParentWasDeleted() {
+    long tid = replaceLostBy(moved);
+    story.unlink(ROOT, other);
+    assertThat(inTheWayOf(tid, false)).containsExactly(moved);
+  }
+
+  @Test
+  void soIsOneWhoseOtherParentHasBeenReclaimed() {
+    long[] folder = awaitingApproval();
+    long tid =
+        story.commit(
+            draft -> draft.link(folder[0], moved).write(folder[0]).retainAll(List.of(moved)));
+    story.unlink(ROOT, other);
+    story.world.runFor(700_000);
+    assertThat(story.present(other)).isEmpty();
+    assertThat(inTheWayOf(tid, false)).containsExactly(moved);
+  }
+
+  @Test
+  void theOperatorCanHaveItDetached() {
+    long tid = replaceLostBy(moved);
+    story.unlink(other, moved);
+    story.ask(story.client.undo(ticket(), new Api.Undo(tid, false, true)));
+    assertThat(newest(parent).refs()).containsExactly(lost);
+  }
+
+  /** As when an insert splits a B-tree's bucket, and later inserts go into the new half. */
+  @Test
+  void whatWasPutBelowACreatedObjectIsInTheWay() {
+    long[] created = story.newIds(2);
+    long tid =
+        story.commit(
+            draft -> draft.create(created).link(parent, created[0]).link(created[0], created[1]));
+    story.child(created[1]);
+    assertThat(inTheWayOf(tid, false)).containsExactly(created[1]);
+
+    // Otherwise it would be missing once this detach is undone too.
+    story.unlink(ROOT, parent);
+    assertThat(inTheWayOf(tid, false)).containsExactly(created[1]);
+  }
+
+  @Test
+  void aRescueCanBeUndoneUntilSomethingBelowItIsWritten() {
+    long below = story.child(story.child(moved));
+    story.unlink(other, moved);
+    undo(replaceLostBy(moved), false);
+
+    long tid = replaceLostBy(moved);
+    story.commit(draft -> draft.write(below));
+    assertThat(inTheWayOf(tid, false)).containsExactly(below);
+  }
+
+  @Test
+  void aPathIsFoundThroughAnOldTreeWithParentPointersBelowANewFolder() {
+    long[] tree = story.treeWithParentPointers(600, 300);
+    long folder = story.child(other);
+    story.commit(draft -> draft.unlink(ROOT, tree[0]).link(folder, tree[0]));
+    assertThat(undo(replaceLostBy(tree[599]), false).written()).containsExactly(parent);
+  }
+
+  @Test
+  void aDetachBetweenTheCheckAndTheCommitIsInTheWay() {
+    assertStoppedAtTheLastMoment(replaceLostBy(moved), draft -> draft.unlink(ROOT, other));
+  }
+
+  @Test
+  void soIsAWriteOfWhatItWouldDetach() {
+    long created = story.child(parent);
+    assertStoppedAtTheLastMoment(newest(parent).tid(), draft -> draft.write(created));
+  }
+
+  private void assertStoppedAtTheLastMoment(long tid, Consumer<Draft> laterWork) {
+    boolean[] isChecked = {false};
+    story
+        .world
+        .wires()
+        .delay(
+            message -> {
+              boolean held =
+                  message.reply() == null && message.request() instanceof CommitCalls.Relink;
+              isChecked[0] |= held;
+              return held ? 300 : 0;
+            });
+    meanwhile(story.client.undo(ticket(), tid, false));
+    story.world.runFor(150);
+    assertThat(isChecked[0]).as("the undo is on its way to the ledger").isTrue();
+    story.commit(laterWork);
+    story.world.runFor(5_000);
+    assertThat(newest(parent).tid()).isEqualTo(tid);
+  }
+
+  @Test
+  void anUndoThatUnlinksAnOlderObjectWaitsForACollector() {
+    long tid = replaceLostBy(moved);
+    stopCollectors();
+    story.world.runFor(10_000);
+    Supplier<Api.Undone> call = story.client.undo(ticket(), tid, false);
+    assertThatThrownBy(() -> story.rest.within("an answer", call))
+        .hasMessageContaining("cannot tell");
+    assertThat(newest(parent).tid()).isEqualTo(tid);
+
+    story.fleet.nodes(Role.COLLECTOR).forEach(Node::start);
+    assertThat(story.ask(call).written()).containsExactly(parent);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 700_000})
+  void anUndoOfLinksTakesBackNoLaterDeleteOrMove(long laterMs) {
+    long[] folder = awaitingApproval();
+    long tid = story.commit(draft -> draft.write(folder[0]).clear());
+    story.world.runFor(30_000);
+    story.commit(
+        draft -> draft.link(folder[0], folder[1]).link(folder[0], folder[2]).link(ROOT, folder[1]));
+    story.commit(draft -> draft.link(other, folder[2]).write(folder[0]).clear());
+    story.world.runFor(laterMs);
+    story.restart(story.fleet.nodes(Role.LEDGER));
+    story.world.runFor(20_000);
+
+    assertThat(inTheWayOf(tid, true)).containsExactlyInAnyOrder(folder[1], folder[2]);
+    assertThat(newest(folder[0]).refs()).isEmpty();
+
+    story.ask(story.client.undo(ticket(), new Api.Undo(tid, true, true)));
+    assertThat(newest(folder[0]).refs()).hasSize(18).doesNotContain(folder[1], folder[2]);
+  }
+
+  @Test
+  void aLaterDropFromAnotherListIsNotInItsWay() {
+    story.link(other, lost);
+    long tid = story.unlink(parent, lost);
+    story.commit(draft -> draft.unlink(other, lost).write(parent));
+    assertThat(undo(tid, true).written()).containsExactly(parent);
+  }
+
+  /** A folder that needs approval to be emptied, under a short window. */
+  private long[] awaitingApproval() {
+    story.order(new Order.SetSweepLimit(10));
+    story.order(new Order.SetGrace(Story.GRACE_MS));
+    return story.folder(20, 16);
+  }
+
+  private long replaceLostBy(long id) {
+    return story.commit(draft -> draft.unlink(parent, lost).link(parent, id));
+  }
+
+  private long[] inTheWayOf(long tid, boolean linksOnly) {
+    return refusal(() -> undo(tid, linksOnly), Refusal.Code.CONFLICT).ids();
+  }
+}

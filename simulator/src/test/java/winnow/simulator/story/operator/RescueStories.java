@@ -1,0 +1,56 @@
+package winnow.simulator.story.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import java.util.function.Supplier;
+import winnow.gateway.Refusal;
+import winnow.model.Role;
+import winnow.model.message.Api;
+import winnow.model.message.Order;
+import winnow.runtime.Unavailable;
+import winnow.simulator.oracle.Life;
+import winnow.simulator.story.Story;
+
+/** What the stories of an operator's undo and relink share. */
+public abstract class RescueStories {
+  protected final Story story = new Story();
+
+  protected final Order.Ticket ticket() {
+    return story.ask(story.client::newTicket);
+  }
+
+  protected final Api.Undone undo(long tid, boolean linksOnly) {
+    return story.ask(story.client.undo(ticket(), tid, linksOnly));
+  }
+
+  protected final Life.Version newest(long id) {
+    return story.oracle.graph().get(id).newest();
+  }
+
+  protected final void stopCollectors() {
+    story.fleet.nodes(Role.COLLECTOR).forEach(node -> node.machine().crash());
+  }
+
+  /** Sends the call once, and does not wait for its answer. */
+  protected final void meanwhile(Supplier<?> call) {
+    story
+        .client
+        .loop()
+        .spawn(
+            () -> {
+              try {
+                var _ = call.get();
+              } catch (Refusal | Unavailable _) {
+                // The oracle has judged the answer.
+              }
+            });
+  }
+
+  protected static Refusal refusal(Runnable call, Refusal.Code code) {
+    Refusal refusal = catchThrowableOfType(Refusal.class, call::run);
+    assertThat(refusal).as("a refusal").isNotNull();
+    assertThat(refusal.code()).as(refusal.getMessage()).isEqualTo(code);
+    return refusal;
+  }
+}

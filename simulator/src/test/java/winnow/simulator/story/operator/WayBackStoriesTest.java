@@ -1,0 +1,189 @@
+package winnow.simulator.story.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static winnow.simulator.story.Story.ROOT;
+
+import com.google.common.primitives.Longs;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import winnow.gateway.Refusal;
+import winnow.ledger.CommitCalls;
+import winnow.model.Role;
+import winnow.model.message.Api;
+import winnow.model.message.Order;
+import winnow.simulator.cluster.Node;
+import winnow.simulator.oracle.Life;
+
+/** While an orphan exists it can be got back, and what the operator is told about that is true. */
+class WayBackStoriesTest extends RescueStories {
+  private final long[] folder = story.folder(20, 200);
+  private final long parent = folder[0];
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anObjectThatHasBeenReclaimedIsLeftOutAndNamed(boolean linksOnly) {
+    story.order(new Order.SetSweepLimit(10));
+    story.link(ROOT, folder[1]);
+    long tid = story.commit(draft -> draft.write(parent).clear());
+    story.unlink(ROOT, folder[1]);
+    story.world.runFor(30_000);
+    story.order(new Order.Pause("accident"));
+
+    Supplier<Api.Undone> call = story.client.undo(ticket(), tid, linksOnly);
+    assertThat(story.ask(call).reclaimed()).containsExactly(folder[1]);
+    assertThat(newest(parent).refs()).hasSize(19);
+    assertThat(story.ask(call).reclaimed()).as("a repeat").containsExactly(folder[1]);
+  }
+
+  @Test
+  void aRepeatThatTheFeedHasPassedCallsNothingRestoredLeftOut() {
+    story.order(new Order.SetSweepLimit(10));
+    long saved = story.child(ROOT);
+    long[] neverLinked = story.newIds(20);
+    long tid =
+        story.commit(draft -> draft.create(neverLinked).unlink(parent, folder[1]).write(saved));
+    Supplier<Api.Undone> call = story.client.undo(ticket(), tid, false);
+    long made = story.ask(call).tid();
+    story.unlink(ROOT, saved);
+    story.world.runFor(200_000);
+
+    assertThat(story.present(saved)).isEmpty();
+    Api.Undone repeat = story.ask(call);
+    assertThat(repeat.tid()).isEqualTo(made);
+    assertThat(repeat.reclaimed()).isEmpty();
+  }
+
+  @Test
+  void anUndoThatWasRefusedIsNotMadeAfterwards() {
+    long tid = story.commit(draft -> draft.write(parent));
+    Api.Transaction reader = story.transaction(16, draft -> draft.check(parent));
+    story.ask(() -> story.client.prepare(reader, new Api.Lease(30_000, false)));
+    Supplier<Api.Undone> call = story.client.undo(ticket(), tid, false);
+    story.world.runFor(1_500);
+    meanwhile(call);
+    story.runUntilFloorPasses(tid);
+    story.world.runFor(200);
+
+    refusal(() -> story.ask(call), Refusal.Code.SNAPSHOT_TOO_OLD);
+    story.ask(() -> story.client.abort(reader.requestId()));
+    story.world.runFor(5_000);
+    assertThat(newest(parent).tid()).isEqualTo(tid);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLongListThatIsSavedAfterTheTicketIsNotInTheWay(boolean relinks) {
+    story.order(new Order.Pause("accident"));
+    long list = story.child(ROOT);
+    story.commit(draft -> draft.write(list).addAll(Collections.nCopies(12_000, folder[2])));
+    Supplier<?> call = wayBack(story.unlink(parent, folder[1]), relinks);
+    story.commit(draft -> draft.write(list).clear());
+
+    story.ask(call);
+    assertThat(newest(parent).refs()).contains(folder[1]);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aFolderThatIsEditedAllTheTimeTakesItsDocumentBack(boolean relinks) {
+    story.order(new Order.Pause("accident"));
+    Supplier<?> call = wayBack(story.unlink(parent, folder[1]), relinks);
+    story.world.wires().delay(it -> it.request() instanceof CommitCalls.Relink ? 50 : 0);
+    story.client.loop().repeat(1, this::editTheFolder);
+
+    story.ask(call);
+    assertThat(newest(parent).refs()).contains(folder[1]);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aDetachThatShortenedABodyIsTakenBackOnAFullDisk(boolean byOperator) {
+    story.order(new Order.SetGrace(60_000));
+    leaveFree(600_000);
+    long tid = story.commit(180, draft -> draft.unlink(parent, folder[1]));
+
+    if (byOperator) {
+      story.rest.within("an answer", story.client.undo(ticket(), tid, false));
+    } else {
+      story.tryOnce(story.transaction(200, draft -> draft.link(parent, folder[1])));
+    }
+    assertThat(newest(parent).refs()).contains(folder[1]);
+  }
+
+  @Test
+  void anAttachmentCanBeReplacedByAnEmptyOneOnAFullDisk() {
+    leaveFree(600_000);
+    long empty = story.newId();
+    Life.Version blob = newest(parent);
+    List<Long> refs = new ArrayList<>(blob.refs());
+    refs.set(0, empty);
+    var save = new Api.Put(parent, blob.tid(), Longs.toArray(refs), blob.body());
+    var manifest = new Api.Put(empty, 0, new long[0], new byte[21]);
+
+    story.tryOnce(new Api.Transaction("empty", List.of(save, manifest), List.of()));
+    assertThat(newest(parent).refs()).startsWith(empty);
+  }
+
+  @Test
+  @ExpectedToFail("the window runs while the disks refuse a rescue")
+  void theWindowStandsStillWhileNoRelinkHasRoom() {
+    story.order(new Order.SetGrace(20_000));
+    long tid = story.unlink(parent, folder[1]);
+    leaveFree(60_000);
+    assertItWaitsForRoom(tid);
+  }
+
+  @Test
+  @ExpectedToFail("the window runs while the disks refuse a rescue")
+  void soItDoesOnceALargeUndoHasFoundNone() {
+    story.order(new Order.SetGrace(20_000));
+    story.commit(400_000, draft -> draft.write(parent));
+    story.world.runFor(10_000);
+    leaveFree(600_000);
+    long tid = story.unlink(parent, folder[1]);
+    Supplier<Api.Undone> call = story.client.undo(ticket(), tid, false);
+    assertThatThrownBy(() -> story.rest.within("an answer", call)).hasMessageContaining("is full");
+    assertItWaitsForRoom(tid);
+  }
+
+  private void assertItWaitsForRoom(long tid) {
+    story.world.runFor(60_000);
+    assertThat(story.present(folder[1])).as("the orphan").isNotEmpty();
+    assertThat(story.status().windowStopped()).contains("is full");
+
+    story.fleet.nodes(Role.STORE).forEach(store -> store.machine().disk().relent());
+    assertThat(undo(tid, false).written()).containsExactly(parent);
+  }
+
+  private void leaveFree(long bytes) {
+    for (Node store : story.fleet.nodes(Role.STORE)) {
+      store.machine().disk().setTotalBytes(20 << 20);
+      store.machine().disk().fill(bytes);
+    }
+    story.world.runFor(2_000);
+  }
+
+  private void editTheFolder() {
+    long[] one = {folder[2]};
+    long[] none = {};
+    boolean has = newest(parent).refs().contains(folder[2]);
+    var edit = new Api.Edit(parent, has ? none : one, has ? one : none);
+    long after = story.client.known();
+    story.client.commit(
+        new Api.Transaction(
+            "edit-" + after, List.of(), List.of(edit), List.of(), Longs.toByteArray(after), after));
+  }
+
+  private Supplier<?> wayBack(long tid, boolean relinks) {
+    return relinks
+        ? story.client.relink(ticket(), folder[1], parent)
+        : story.client.undo(ticket(), tid, true);
+  }
+}
