@@ -11,7 +11,7 @@
 **The common cause.** The review took whatever the new index did not know for reachable again. [The fix](../lasting-questions.md) has it withdraw a top only on evidence.
 
 - **Tests.** `LastingQuestionStoriesTest` and `ProtectionHistoriesTest`, with the oracle's `Protections`. On the old code 11 of the first 24 histories failed. On the new, 250 of 250 passed.
-  `ProtectionMutants` shows that the stories notice five of the checks.
+  `ProtectionMutants` shows that the stories notice when a check is removed.
 
 ## Wrong guesses
 

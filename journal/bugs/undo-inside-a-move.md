@@ -11,6 +11,10 @@ The oracle now excuses a commit only if its first verdict gives it no orphans, a
 `preview` then names a commit whose undo is refused, in the middle of a pause (`aPauseKeepsBothCommitsIfARebuildGivesAnOrphanToAnother`).
 My first fix let the new verdicts replace the old. That would lose the commit that `preview` had named before the rebuild. So no commit that is judged twice counts as harmless, and a pause keeps one window's moves for each rebuild.
 
+**The excuse was taken out again.** The promise is about every detach, and this commit did cut an object off from the root. `VerdictHistory` now clears no commit between a cut and its paste.
+A pause therefore also keeps what other moves replaced in that time. `LastingQuestionStoriesTest.aPauseKeepsADetachThatAMoveHides` fails with the old rule, which is the mutant `moves_clear_nothing`.
+The rows have the same form, and a member of 0.3.0 that leads merely keeps less, so the change does not wait for the cluster version.
+
 ## The other failures among those 14,000 seeds
 
 | seeds | what the oracle had wrong |

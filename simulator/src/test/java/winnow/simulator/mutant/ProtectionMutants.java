@@ -14,6 +14,13 @@ final class ProtectionMutants {
   static final List<Told> TOLD =
       List.of(
           new Told(
+              new Mutant(
+                  "moves_clear_nothing",
+                  swap("ledger/feed/VerdictHistory", "pin.paste() - 1", "pin.cut()")),
+              QUESTIONS,
+              "aPauseKeepsADetachThatAMoveHides",
+              "the undo fails"),
+          new Told(
               new Mutant("newest_question_first", swap(OLD, "questions.reversed()", "questions")),
               QUESTIONS,
               "severalQuestionsKeepTheirOrphansAndTheirUndo",

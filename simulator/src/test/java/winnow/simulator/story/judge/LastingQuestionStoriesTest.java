@@ -1,6 +1,7 @@
 package winnow.simulator.story.judge;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.tuple;
 import static winnow.simulator.story.Story.ROOT;
 
@@ -134,6 +135,20 @@ class LastingQuestionStoriesTest extends SweepLimitStories {
 
     assertThat(waiting()).extracting(Status.Sweep::id).containsExactly(dropped);
     assertThat(story.status().objectsReclaimed()).isEqualTo(other.length);
+  }
+
+  @Test
+  void aPauseKeepsADetachThatAMoveHides() {
+    story.order(new Order.Pause("accident"));
+    long[] folder = story.folder(3, 1);
+    long page = story.child(ROOT);
+    story.link(page, folder[1]);
+    long hidden = duringAMoveOf(folder[0], () -> story.unlink(page, folder[1]));
+    story.world.runFor(2 * LONG_ENOUGH_MS);
+
+    var undo = story.client.undo(story.ask(story.client::newTicket), hidden, false);
+
+    assertThatCode(() -> story.ask(undo)).as("the undo fails").doesNotThrowAnyException();
   }
 
   @Test
