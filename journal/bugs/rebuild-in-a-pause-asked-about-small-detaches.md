@@ -5,6 +5,8 @@
 - **Cause.** A build starts at the floor, and gives all older garbage to one made-up commit.
 - **Fix.** The ledger knows whether every commit has been judged and compared with the present limit. If so, and no question stands, the build recounts its made-up commit as the largest commit that was within the limit.
   So the orphans go, and a limit that is lowered later still asks. Approving the made-up commit would have lost that. A smaller size in the marks would have misled `preview` and the sweeps.
+- **A bug that the fix exposed.** A new index declared a lower limit reviewed before it had judged its replay. After a second rebuild, a detach that was past that limit went unasked. One of 1,150 random histories showed it.
+  The review now waits for the replay, and `aLimitThatIsLoweredBetweenTwoRebuildsAppliesToWhatTheFirstDidNotReplay` failed before.
 - **What it costs.** One more record. The question stands for the moment between the two.
 - **Tests.** `LastingQuestionStoriesTest.smallDetachesThatFellDueInAPauseNeedNoApprovalAfterARebuild`, which failed before, and `butTheyWaitForALimitThatIsLowerThanEach`.
 

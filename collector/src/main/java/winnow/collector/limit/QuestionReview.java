@@ -15,6 +15,7 @@ import winnow.model.IdSet;
 import winnow.model.SweepLimit;
 import winnow.model.log.JudgeRecord;
 import winnow.model.log.LedgerRecord;
+import winnow.model.message.LedgerCalls;
 import winnow.model.message.LimitCalls;
 import winnow.model.message.Request;
 import winnow.model.message.RequestId;
@@ -89,16 +90,22 @@ public final class QuestionReview {
     if (terms.limitSetAt() > searchedFor) {
       replica.awaitPosition(terms.limitSetAt());
       askEveryPartition(to -> replica.loop().fork(() -> askAboutOlder(to, terms)));
-      if (!terms.forgotten().reviewed()) {
-        replica.cluster().submit(new LedgerRecord.LimitReviewed(terms.limitSetAt()));
-      }
       searchedFor = terms.limitSetAt();
+    }
+    if (!terms.forgotten().reviewed() && hasJudgedItsReplay()) {
+      replica.cluster().submit(new LedgerRecord.LimitReviewed(terms.limitSetAt()));
     }
     List<LimitCalls.Question> judged =
         terms.questions().stream().filter(it -> it.commit() <= marks.judged().through()).toList();
     if (!judged.isEmpty()) {
       review(judged);
     }
+  }
+
+  /** Until then this index lacks commits that an earlier one judged, under an earlier limit. */
+  private boolean hasJudgedItsReplay() {
+    long lastCommit = replica.cluster().askLedger(new LedgerCalls.GetNewest()).lastCommit();
+    return marks.judged().through() >= Math.min(marks.builtAt(), lastCommit);
   }
 
   private boolean askAboutOlder(int partition, LimitCalls.Terms terms) {

@@ -34,6 +34,12 @@ final class LargeDetaches {
    */
   private final Map<Long, Long> waitedBeforeRebuild = new TreeMap<>();
 
+  /** For each orphan, the last mark that an earlier index gave it. */
+  private final Map<Long, Long> formerMarks = new TreeMap<>();
+
+  /** Orphans whose mark was approved. No later index takes that back. */
+  private final Set<Long> approvedOrphans = new TreeSet<>();
+
   private SweepLimit limit = SweepLimit.DEFAULT;
   private long base;
 
@@ -47,6 +53,8 @@ final class LargeDetaches {
     tops.retainAll(graph.lastOrphaned());
     topsAway.values().forEach(earlier -> earlier.removeIf(graph::isReachable));
     waitedBeforeRebuild.keySet().removeIf(graph::isReachable);
+    formerMarks.keySet().removeIf(graph::isReachable);
+    approvedOrphans.removeIf(graph::isReachable);
     if (!graph.lastOrphaned().isEmpty()) {
       topsAway.put(tid, tops);
       sizes.put(tid, new Size(tid, graph.lastOrphaned().size(), reachableBefore));
@@ -63,6 +71,13 @@ final class LargeDetaches {
       }
       case LedgerRecord.ApproveOrphans(long commit) -> {
         approved.add(commit);
+        graph.orphans().stream()
+            .map(Life::id)
+            .filter(
+                id ->
+                    (isJudged(id) ? verdicts.markOf(id) : formerMarks.getOrDefault(id, 0L))
+                        == commit)
+            .forEach(approvedOrphans::add);
         waitedBeforeRebuild.values().removeIf(under -> under == commit);
         waitedBeforeRebuild
             .keySet()
@@ -82,6 +97,10 @@ final class LargeDetaches {
         .filter(life -> life.orphanedAt <= newBase && waits(life.id()))
         .map(Life::id)
         .forEach(id -> waitedBeforeRebuild.put(id, commitOf(id)));
+    graph.orphans().stream()
+        .map(Life::id)
+        .filter(this::isJudged)
+        .forEach(id -> formerMarks.put(id, verdicts.markOf(id)));
     base = newBase;
   }
 
@@ -92,6 +111,7 @@ final class LargeDetaches {
     Map<Origin, Boolean> waiting = new HashMap<>();
     for (long id : members) {
       if (graph.find(id) != null
+          && !approvedOrphans.contains(id)
           && (waiting.computeIfAbsent(
                   new Origin(isJudged(id), commitOf(id), graph.get(id).orphanedAt), _ -> waits(id))
               || waitedBeforeRebuild.containsKey(id))) {

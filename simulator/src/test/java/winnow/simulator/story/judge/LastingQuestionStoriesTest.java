@@ -196,6 +196,24 @@ class LastingQuestionStoriesTest extends SweepLimitStories {
     assertThat(story.status().objectsReclaimed()).isZero();
   }
 
+  @Test
+  void aLimitThatIsLoweredBetweenTwoRebuildsAppliesToWhatTheFirstDidNotReplay() {
+    story.order(new Order.SetGrace(10_000));
+    long[] folder = story.folder(20, 1);
+    story.unlink(ROOT, folder[0]);
+    story.world.runFor(1_000);
+    story.world.wires().drop(message -> is("GetEvents", message.request()));
+    rebuild();
+
+    story.order(new Order.SetSweepLimit(10));
+    story.world.runFor(LONG_ENOUGH_MS);
+    rebuild();
+    story.world.wires().heal();
+    story.world.runFor(LONG_ENOUGH_MS);
+
+    assertThat(story.present(folder)).hasSize(folder.length);
+  }
+
   private void detachInAPauseAndRebuild() {
     story.order(new Order.Pause("checking"));
     Arrays.stream(folders(6, 4)).forEach(top -> story.unlink(ROOT, top));
