@@ -23,6 +23,13 @@ final class ImportLimits {
                 .formatted(Long.toUnsignedString(id), limit));
   }
 
+  /** Edits can grow an object past what one commit holds, so an export's limits count apart. */
+  static Optional<String> toExportedSize(BulkCalls.Item item) {
+    return item.refs().length <= Api.MAX_REFS && item.body().length <= Api.MAX_COMMIT_BYTES
+        ? Optional.empty()
+        : toSize(item);
+  }
+
   static Optional<String> toSize(BulkCalls.Item item) {
     return item.refs().length <= Api.MAX_REFS
             && Write.bytes(item.refs(), item.body().length) <= Api.MAX_COMMIT_BYTES

@@ -169,7 +169,7 @@ final class Inventory {
 
   private void add(BulkCalls.Item item) {
     long id = checked(item.id());
-    refuse(ImportLimits.toSize(item));
+    refuse(restores() ? ImportLimits.toExportedSize(item) : ImportLimits.toSize(item));
     if (reclaimed.contains(id) || !newestObjects().add(id)) {
       throw repeated(id);
     }

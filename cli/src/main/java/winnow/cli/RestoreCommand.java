@@ -13,6 +13,7 @@ import picocli.CommandLine.ParameterException;
 import winnow.backup.DirectClient;
 import winnow.backup.continuous.Restore;
 import winnow.backup.continuous.Share;
+import winnow.backup.folder.FolderCheck;
 import winnow.model.IdSet;
 import winnow.transfer.TransferFailure;
 
@@ -35,7 +36,8 @@ final class RestoreCommand extends TransferCommand {
 
   @Option(
       names = "--check",
-      description = "Only checks the files, and says which TIDs they cover. It needs no cluster.")
+      description =
+          "Only checks every file, and says which TIDs they cover. With --at, it checks that state alone. It needs no cluster.")
   boolean checkOnly;
 
   @Option(
@@ -101,8 +103,20 @@ final class RestoreCommand extends TransferCommand {
     settings.forEach(this::say);
   }
 
+  /** Returns a clause that says which TIDs are covered. */
+  private String checkEveryFile() {
+    FolderCheck check = FolderCheck.of(folder);
+    String coverage = check.proven().describeCoverage();
+    if (!check.flaws().isEmpty()) {
+      throw new TransferFailure(
+          "%s. The backup is not whole; %s".formatted(String.join(". ", check.flaws()), coverage));
+    }
+    return coverage;
+  }
+
   private void restoreAll() {
     DirectClient cluster = checkOnly ? null : visit();
+    String coverage = checkOnly && at == null ? "; " + checkEveryFile() : "";
     OptionalLong tid = at == null ? OptionalLong.empty() : OptionalLong.of(at);
     Restore restore =
         cluster != null && tid.isEmpty()
@@ -114,7 +128,7 @@ final class RestoreCommand extends TransferCommand {
     }
     String state = "%,d objects as of TID %d".formatted(restore.objects(), restore.tid());
     if (cluster == null) {
-      say("The backup is sound for %s; %s.".formatted(state, restore.describeCoverage()));
+      say("The backup is sound for %s%s.".formatted(state, coverage));
     } else {
       say("Loading " + state + ".");
       sayRestored(state, restore.loadWithMissingAsLost(cluster));

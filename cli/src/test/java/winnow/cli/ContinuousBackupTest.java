@@ -213,6 +213,30 @@ class ContinuousBackupTest {
   }
 
   @Test
+  void aCheckCountsNoTidAsCoveredWhoseFilesAreUnsound() throws IOException {
+    long id = child(0, "in the older base");
+    long old = client.status().getTid();
+    backUpOnce();
+    rewrite(id, "in the newer base");
+    var baseAtOnce = new Backup.Retention(Duration.ofDays(1), Duration.ZERO);
+    try (DirectClient visit = live.visit();
+        Backup backup = new Backup(visit, folder, baseAtOnce, _ -> {})) {
+      backup.finishOneRun();
+    }
+    assertThat(command("restore", "--check", "--from", folder).out()).contains("TIDs " + old);
+    Path file = folder.resolve(Catalog.read(folder).stretches().getFirst().objectsFile(0));
+    byte[] sound = Files.readAllBytes(file);
+    Files.write(file, flipped(sound, sound.length / 2));
+
+    Output check = command("restore", "--check", "--from", folder);
+
+    assertThat(check.exitCode()).isOne();
+    assertThat(check.err())
+        .contains(file + " ", "it covers the TIDs")
+        .doesNotContain("TIDs " + old);
+  }
+
+  @Test
   void anInterruptedRestoreIsNotFinishedWithAnotherStateOfItsTid() {
     long doomed = child(0, "doomed");
     client.operator().setGrace(LONG_GRACE);

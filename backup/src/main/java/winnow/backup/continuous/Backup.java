@@ -1,9 +1,6 @@
 package winnow.backup.continuous;
 
-import com.google.common.hash.Hashing;
 import com.google.common.util.concurrent.Uninterruptibles;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
@@ -20,9 +17,7 @@ import winnow.backup.folder.BackupFolder;
 import winnow.backup.folder.BadFile;
 import winnow.backup.folder.Catalog;
 import winnow.backup.folder.Stretch;
-import winnow.ledger.BackupCalls;
 import winnow.model.IdSet;
-import winnow.model.log.LedgerRecord;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.Safeguards;
 import winnow.transfer.TransferClient;
@@ -33,8 +28,9 @@ import winnow.transfer.TransferFailure;
  * its folder fails. It takes no hold, so it may be killed at any moment.
  *
  * <p>One thread takes the log. Bases have another, and so have the scans that fill gaps, which must
- * not wait for a base. One looks after the files, and deletes what has expired. The last scrubs
- * them.
+ * not wait for a base. One looks after the files, and deletes what has expired. Another scrubs
+ * them. The last tells the ledger of the damage that they find, since the log may be waiting for a
+ * store.
  */
 public final class Backup implements AutoCloseable {
   private static final Duration STEP = Duration.ofMillis(250);
@@ -51,7 +47,7 @@ public final class Backup implements AutoCloseable {
 
   private final DirectClient cluster;
   private final BackupFolder folder;
-  private final long name;
+  private final Reporter reporter;
   private final Retention retention;
   private final Consumer<String> notes;
   private final LogTaker log;
@@ -65,9 +61,6 @@ public final class Backup implements AutoCloseable {
   /** When the newest step began that left all which was acknowledged before it restorable. */
   private final AtomicLong currentAsOfNanos = new AtomicLong(System.nanoTime());
 
-  /** The position in the log from which its lag counts. */
-  private long wholeAt;
-
   private long inspectedNanos = System.nanoTime();
   private long scrubbedNanos = System.nanoTime();
 
@@ -76,10 +69,11 @@ public final class Backup implements AutoCloseable {
     this.cluster = cluster;
     this.retention = retention;
     this.notes = notes;
-    name = nameOf(path);
+
     int partitions = cluster.call(TransferClient::partitions);
     long founded = cluster.call(transferClient -> transferClient.cluster().topology().founded());
     folder = BackupFolder.open(path, founded, partitions, notes);
+    reporter = new Reporter(cluster, folder);
     log = new LogTaker(cluster, folder, notes);
     scans = new ScanTaker(cluster, folder, notes, this::requireRunning);
     scrub = new FolderScrub(folder, this::requireRunning);
@@ -95,7 +89,8 @@ public final class Backup implements AutoCloseable {
             repeat("bases", GLANCE, () -> scanNext(true)),
             repeat("gaps", GLANCE, () -> scanNext(false)),
             repeat("files", STEP.multipliedBy(4), this::tendFiles),
-            repeat("scrub", STEP, this::scrubIfDue));
+            repeat("scrub", STEP, this::scrubIfDue),
+            repeat("losses", STEP, this::reportLosses));
   }
 
   public Catalog catalog() {
@@ -156,19 +151,6 @@ public final class Backup implements AutoCloseable {
                     .formatted(id)));
   }
 
-  /** The same in each run, so that a report replaces those of earlier runs. */
-  private static long nameOf(Path path) {
-    String machine;
-    try {
-      machine = Files.readString(Path.of("/proc/sys/kernel/hostname"));
-    } catch (IOException e) {
-      machine = "";
-    }
-    return Hashing.murmur3_128()
-        .hashUnencodedChars(machine + path.toAbsolutePath().normalize())
-        .asLong();
-  }
-
   private void prepare() {
     if (folder.catalog().stretches().isEmpty()) {
       log.beginAnew();
@@ -177,6 +159,7 @@ public final class Backup implements AutoCloseable {
       expire();
     }
     folder.inspect();
+    reporter.takeOver();
   }
 
   private boolean follow() {
@@ -193,12 +176,7 @@ public final class Backup implements AutoCloseable {
     Optional<Catalog.Covered> newest = catalog.newest();
     boolean current =
         reachedEnd && newest.filter(it -> it.index() == catalog.stretches().size() - 1).isPresent();
-    long tid = newest.map(Catalog.Covered::through).orElse(0L);
-    if (current || wholeAt == 0) {
-      wholeAt = current || tid == 0 ? end.position() : tid;
-    }
-    cluster.askLedger(
-        new BackupCalls.Report(new LedgerRecord.BackedUp(name, tid, Math.max(tid, wholeAt))));
+    reporter.report(end.position(), current);
     if (current) {
       currentAsOfNanos.set(began);
     }
@@ -210,6 +188,7 @@ public final class Backup implements AutoCloseable {
     try {
       return log.step(end);
     } catch (BadFile e) {
+      reporter.reportIfLower();
       if (!folder.findsNewestDamaged()) {
         throw e;
       }
@@ -240,6 +219,11 @@ public final class Backup implements AutoCloseable {
       inspectedNanos = System.nanoTime();
     }
     expire();
+    return false;
+  }
+
+  private boolean reportLosses() {
+    reporter.reportIfLower();
     return false;
   }
 

@@ -114,10 +114,6 @@ public final class Restore {
     return List.copyOf(notes);
   }
 
-  public String describeCoverage() {
-    return state.catalog().describeCoverage();
-  }
-
   /** Hands over every object once, in batches, on several threads at once. */
   public void read(Consumer<List<BulkCalls.Item>> receiver) {
     state.readAgain(share, lost(), receiver);

@@ -16,6 +16,8 @@ import java.util.stream.LongStream;
 import winnow.client.WinnowClient;
 import winnow.client.WinnowException;
 import winnow.ledger.CommitMemory;
+import winnow.model.IdSet;
+import winnow.model.message.Api;
 import winnow.store.BulkCalls;
 import winnow.transfer.CopyMark;
 import winnow.transfer.TransferFailure;
@@ -193,9 +195,49 @@ public final class SubtreeRestore {
 
   private synchronized void send() {
     if (unsent.getWritesCount() > 0) {
-      client.commit(unsent.build());
+      try {
+        client.commit(unsent.build());
+      } catch (WinnowException e) {
+        if (e.error() != Failure.Error.TOO_LARGE || unsent.getWritesCount() > 1) {
+          throw e;
+        }
+        growByEdits(unsent.getWrites(0));
+      }
       unsent.clear();
       unsentBytes = 0;
+    }
+  }
+
+  /**
+   * An object that no commit can hold was grown by edits, and so is its copy. An edit never repeats
+   * a reference, so the list up to its last repeat once fitted into a commit with the body.
+   */
+  private void growByEdits(Write whole) {
+    List<Long> refs = whole.getRefsList();
+    IdSet seen = new IdSet();
+    int done = 0;
+    for (int i = 0; i < refs.size(); i++) {
+      if (!seen.add(whole.getRefs(i))) {
+        done = i + 1;
+      }
+    }
+    Write.Builder start = whole.toBuilder().clearRefs().addAllRefs(refs.subList(0, done));
+    client.commit(CommitRequest.newBuilder().addWrites(start).build());
+    int atOnce = Math.max(1, (int) (Api.MAX_COMMIT_BYTES - whole.getData().size()) / Long.BYTES);
+    while (done < refs.size()) {
+      List<Long> more = refs.subList(done, Math.min(refs.size(), done + atOnce));
+      CommitRequest.Builder commit = CommitRequest.newBuilder();
+      commit.addEditsBuilder().setId(whole.getId()).addAllAdd(more);
+      try {
+        client.commit(commit.build());
+        done += more.size();
+      } catch (WinnowException e) {
+        if (e.error() != Failure.Error.TOO_LARGE || more.size() == 1) {
+          throw e;
+        }
+        // Nodes with little memory take less than the limit.
+        atOnce = more.size() / 2;
+      }
     }
   }
 }

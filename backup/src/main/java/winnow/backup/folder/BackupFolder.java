@@ -3,6 +3,7 @@ package winnow.backup.folder;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
@@ -54,7 +56,11 @@ public final class BackupFolder implements AutoCloseable {
             "is not empty, and has no file '" + CatalogFiles.FIRST + "'; choose an empty folder");
       }
       FileChannel lock =
-          FileChannel.open(path.resolve(LOCK), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+          FileChannel.open(
+              path.resolve(LOCK),
+              StandardOpenOption.CREATE,
+              StandardOpenOption.READ,
+              StandardOpenOption.WRITE);
       try {
         if (!tryLock(lock)) {
           throw new BadFile(path, "is in use by another backup");
@@ -82,6 +88,31 @@ public final class BackupFolder implements AutoCloseable {
 
   public Catalog catalog() {
     return catalog;
+  }
+
+  /**
+   * Notes in the lock file under which name this run reports to the ledger. If the last run had
+   * another, {@code withdraw} gets that one first.
+   */
+  public void reportAs(long name, LongConsumer withdraw) {
+    try {
+      ByteBuffer noted = ByteBuffer.allocate(Long.BYTES);
+      if (lock.read(noted, 0) == Long.BYTES) {
+        if (noted.getLong(0) == name) {
+          return;
+        }
+        withdraw.accept(noted.getLong(0));
+      }
+      lock.write(noted.clear().putLong(0, name), 0);
+      lock.force(false);
+    } catch (IOException e) {
+      throw new BadFile(path.resolve(LOCK), e);
+    }
+  }
+
+  /** Whether the folder itself has gone, as when its disk is unmounted. */
+  public boolean isGone() {
+    return !Folders.exists(path.resolve(LOCK));
   }
 
   /** Begins a base that owes nothing to earlier ones. See {@link Stretch.Start#resumesAt}. */
@@ -164,11 +195,11 @@ public final class BackupFolder implements AutoCloseable {
   }
 
   /**
-   * Inspects the newest stretch, which {@link #expire} never deletes. Throws if the folder itself
-   * has gone, as when its disk is unmounted, since a new base would go to another disk.
+   * Inspects the newest stretch, which {@link #expire} never deletes. Throws if the folder {@link
+   * #isGone}, since a new base would go to another disk.
    */
   public boolean findsNewestDamaged() {
-    if (!Folders.exists(path.resolve(LOCK))) {
+    if (isGone()) {
       throw new BadFile(path.resolve(LOCK), "is missing");
     }
     Stretch newest = catalog.stretches().getLast();
@@ -181,7 +212,7 @@ public final class BackupFolder implements AutoCloseable {
    * after each frame, and may wait, or throw to give up.
    */
   public void scrub(Stretch stretch, Runnable goOn) {
-    if (countsAsSound(stretch)) {
+    if (catalog.countsAsSound(stretch)) {
       markIfFails(stretch, () -> files(stretch).readBack(_ -> {}, goOn));
     }
   }
@@ -249,16 +280,11 @@ public final class BackupFolder implements AutoCloseable {
       check.run();
     } catch (BadFile e) {
       // It may have expired during the check.
-      if (countsAsSound(stretch)) {
+      if (catalog.countsAsSound(stretch)) {
         notes.accept(e.getMessage() + ". The TIDs that may need it no longer count as covered.");
         update(stretch, Stretch::withDamage);
       }
     }
-  }
-
-  private boolean countsAsSound(Stretch stretch) {
-    return catalog.stretches().stream()
-        .anyMatch(it -> it.start().equals(stretch.start()) && !it.damaged());
   }
 
   private void listRescued(Stretch stretch) {

@@ -227,6 +227,10 @@ public record Catalog(
     return this;
   }
 
+  boolean countsAsSound(Stretch stretch) {
+    return stretches.stream().anyMatch(it -> it.start().equals(stretch.start()) && !it.damaged());
+  }
+
   Catalog with(List<Stretch> others) {
     return new Catalog(founded, partitions, List.copyOf(others), bodiesHoldIds, settings);
   }

@@ -92,7 +92,7 @@ final class Upkeep {
       if (restore.dangling().length > 0) {
         throw new Violation("the backup lacks object " + restore.dangling()[0]);
       }
-      bench.report().add("the backup", "%s", restore.describeCoverage());
+      bench.report().add("the backup", "%s", backup.catalog().describeCoverage());
     }
   }
 

@@ -173,6 +173,41 @@ class BackupProofsTest {
   }
 
   @Test
+  void aFolderThatWasMovedTakesBackWhatItReportedFromItsOldPlace(@TempDir Path elsewhere)
+      throws IOException {
+    Path moved = elsewhere.resolve("moved");
+    String file = catalog().stretches().getFirst().objectsFile(0);
+    Files.move(path, moved);
+    Files.delete(moved.resolve(file));
+
+    assertTheStatusGoesBackWithoutAStore(moved);
+  }
+
+  @Test
+  void damageIsReportedAlthoughTheLogCannotGoOn() throws IOException {
+    Files.delete(path.resolve(catalog().stretches().getFirst().objectsFile(0)));
+    commit();
+
+    assertTheStatusGoesBackWithoutAStore(path);
+  }
+
+  /** The other tests' backups have reported lower TIDs. */
+  private void assertTheStatusGoesBackWithoutAStore(Path folder) {
+    long reported = live.client().status().getBackupTid();
+    live.local().kill("store-1");
+    try (var _ = new Backup(visit, folder, Backup.Retention.STANDARD, notes::add)) {
+      try {
+        Time.await(
+            Duration.ofMinutes(1),
+            () -> "the status still names TID " + reported,
+            () -> live.client().status().getBackupTid() < reported);
+      } finally {
+        live.local().start("store-1");
+      }
+    }
+  }
+
+  @Test
   void aDamagedCatalogIsNamedAndItsCopyTakesItsPlace() throws IOException {
     Files.writeString(path.resolve("catalog"), "damaged");
     assertThat(restore(OptionalLong.empty()).notes()).singleElement().asString().contains("copy");
