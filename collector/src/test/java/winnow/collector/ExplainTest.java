@@ -321,6 +321,20 @@ class ExplainTest {
   }
 
   @Test
+  void aSlowNetworkDoesNotChangeTheAnswerForTheEndOfALongChain() {
+    long[] chain = scene.plant(ROOT, 1_200, 1, false);
+    long detach = detach(chain[0]);
+    scene.ledger.append(new Notice.Pause("a test"));
+    scene.world.runFor(1_000);
+    scene.world.wires().delay(_ -> 3);
+
+    Explanation found = explain(chain[1_199]);
+
+    assertThat(found.detachment()).isEqualTo(new Detachment(Cause.CUT_OFF, chain[0], ROOT, detach));
+    assertThat(found.path()).isEqualTo(chain);
+  }
+
+  @Test
   void totalsThatLeaveCandidatesOutSaySo() {
     scene.ledger.append(new Notice.Pause("a test"));
     long since = scene.ledger.position();

@@ -13,25 +13,33 @@ import winnow.model.message.Request;
 import winnow.replica.Replica;
 import winnow.runtime.Promise;
 
-/** One question's view of all index partitions, and the time that it has left. In a fiber. */
+/**
+ * One question's view of all index partitions, and the reading that it has left. In a fiber.
+ *
+ * <p>That is counted in round trips and not in time, so that a busy cluster gives the same answer as an idle one.
+ */
 final class ExplainReader {
+  /** So many rows count as one more round trip. */
+  private static final int ROWS_A_TRIP = 64;
+
   private final Replica replica;
   private final CollectorTuning.Paging paging;
-  private final long deadlineMs;
   private final long need;
+  private long tripsLeft;
 
-  ExplainReader(Replica replica, CollectorTuning.Paging paging, long need, long deadlineMs) {
+  ExplainReader(Replica replica, CollectorTuning.Paging paging, long need, long trips) {
     this.paging = paging;
     this.replica = replica;
     this.need = need;
-    this.deadlineMs = deadlineMs;
+    tripsLeft = trips;
   }
 
-  boolean isOutOfTime() {
-    return replica.loop().millis() >= deadlineMs;
+  long tripsLeft() {
+    return tripsLeft;
   }
 
   List<Facts> load(IdSet ids) {
+    tripsLeft -= 1 + ids.size() / ROWS_A_TRIP;
     List<Promise<Questions.Described>> replies = new ArrayList<>();
     ids.byPartition(replica.partitions())
         .forEach(
@@ -57,6 +65,7 @@ final class ExplainReader {
     if (!mayGoOn(page)) {
       return new long[0];
     }
+    tripsLeft--;
     int partition = Ids.partition(id, replica.partitions());
     return ask(new Questions.More(partition, need, id, page[page.length - 1] + 1)).await().ids();
   }

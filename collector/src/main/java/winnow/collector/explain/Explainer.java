@@ -20,16 +20,10 @@ import winnow.replica.Replica;
  * the judge is behind, only that walk decides the fate.
  */
 final class Explainer {
-  /** Leaves the rest of a second for the last round trip and the reply. */
-  private static final long PATIENCE_MS = 700;
-
-  /** With more, most steps of a walk must first connect to a node. */
-  private static final int FEW_PARTITIONS = 64;
-
-  private static final long LONGEST_PATIENCE_MS = 3_500;
+  private static final long MOST_TRIPS = 2_048;
 
   /** Most objects are reachable, and a short walk shows that without waiting for the judge. */
-  private static final long FIRST_WALK_MS = 100;
+  private static final long FIRST_WALK_TRIPS = 64;
 
   private static final long JUDGE_PATIENCE_MS = 500;
   private static final long POLL_MS = 10;
@@ -60,25 +54,23 @@ final class Explainer {
 
   Explanation explain() {
     if (judged() < lastCommit) {
-      Explanation first = walk(FIRST_WALK_MS);
+      Explanation first = walk(FIRST_WALK_TRIPS);
       if (first.fate() == Fate.REACHABLE || first.fate() == Fate.ABSENT) {
         return first;
       }
       awaitVerdict(replica, index, lastCommit, beganMs + JUDGE_PATIENCE_MS);
     }
-    return walk(
-        Math.clamp(
-            replica.partitions() * PATIENCE_MS / FEW_PARTITIONS, PATIENCE_MS, LONGEST_PATIENCE_MS));
+    return walk(MOST_TRIPS);
   }
 
-  private Explanation walk(long patienceMs) {
-    long deadlineMs = beganMs + patienceMs;
-    boolean mayRepeat = patienceMs >= PATIENCE_MS;
+  private Explanation walk(long mostTrips) {
+    long trips = mostTrips;
+    boolean mayRepeat = mostTrips == MOST_TRIPS;
     while (true) {
       long position = replica.position();
       long judged = judged();
       ExplainReader reader =
-          new ExplainReader(replica, index.limits().paging(), position, deadlineMs);
+          new ExplainReader(replica, index.limits().paging(), position, trips);
       PathToRoot ascent = PathToRoot.from(id, reader, new IdSet());
       if (replica.reclaimed().contains(id)) {
         return reclaimed();
@@ -106,13 +98,13 @@ final class Explainer {
             && mayRepeat) {
           // A verdict during the walk: the first rows had no mark yet, and the last no dates.
           mayRepeat = false;
-          deadlineMs = replica.loop().millis() + PATIENCE_MS;
           continue;
         }
         Detachment how = cut.orElse(Detachment.unknown(ascent.highest()));
         return new Explanation(Fate.DETACHED, ascent.pathFrom(how.top()), how, ascent.lastUse(), 0);
       }
-      if (reader.isOutOfTime() || ascent.fate() == Fate.UNDECIDED) {
+      trips = reader.tripsLeft();
+      if (trips <= 0 || ascent.fate() == Fate.UNDECIDED) {
         return own.isPresent() && isJudgedReachable()
             ? reachable(ascent.supports())
             : undecided(ascent);

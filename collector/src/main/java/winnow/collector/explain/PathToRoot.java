@@ -125,7 +125,7 @@ final class PathToRoot {
       if (fate == Fate.UNDECIDED && unread.isEmpty() && untried.isEmpty()) {
         fate = Fate.DETACHED;
       }
-      if (fate != Fate.UNDECIDED || reader.isOutOfTime() || below.size() > MOST_OBJECTS) {
+      if (fate != Fate.UNDECIDED || reader.tripsLeft() <= 0 || below.size() > MOST_OBJECTS) {
         return;
       }
       IdSet reading = unread;

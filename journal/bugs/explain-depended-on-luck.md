@@ -1,0 +1,17 @@
+# `explain` gave its advice only if the machine was fast enough
+
+**Found by** a failed run of the whole suite. For the last link of a detached chain of 1,200, the answer named no top and no former parent. The test had been changed to ask until it was lucky.
+
+**Cause.** The walk toward the root takes a round trip a link, and ended after 0.7 s.
+
+**Fix.** `ExplainReader` counts 2,048 round trips, with 64 rows as one more, and looks at no clock. The same graph then gives the same answer on any machine. The gateway waits for it as long as for a preview.
+
+| option | verdict |
+| --- | --- |
+| A longer time | Still luck, on a longer chain or a busier machine |
+| Take the top from the object's mark, without a walk | After a deletion inside the trash that top no longer reaches the object, so the advice would be false |
+| Have a partition follow a chain by itself | Helps only consecutive ids, and changes a message |
+
+**Cost.** An answer about a deep object can take several seconds. A walk reads at most about 130,000 rows, however fast the cluster is.
+
+**Tests.** `ExplainTest.aSlowNetworkDoesNotChangeTheAnswerForTheEndOfALongChain` failed before the fix. `OperatorCommandsTest` asks once again.
