@@ -18,9 +18,10 @@ import winnow.store.Kinds;
 import winnow.store.objects.Header;
 
 /**
- * What this copy knows or suspects of damage to its bodies. It is all in the rows, so a restart
- * forgets none. The copy does not count as one of the three while a check of all bodies is under
- * way or a body waits for repair. A lost body does not hold it back, since no copy is better.
+ * What this copy knows or suspects of damage to its bodies. It is all in the rows or the {@link
+ * DamageNote}, so a restart forgets none. The copy does not count as one of the three while a check
+ * of all bodies is under way or a body waits for repair. A lost body does not hold it back, since
+ * no copy is better.
  */
 public final class Damage {
   private static final Logger LOG = LoggerFactory.getLogger(Damage.class);
@@ -49,10 +50,12 @@ public final class Damage {
 
   private final Replica replica;
   private final Rows rows;
+  private final DamageNote note;
   private final Gauge lostGauge;
   private final LongSortedSet someLostIds = new LongAVLTreeSet();
   private Optional<Check> check;
   private Promise<Boolean> checkWanted = new Promise<>();
+  private long notesAnswered;
   private long waiting;
   private long lost;
 
@@ -66,6 +69,18 @@ public final class Damage {
         count(ENTRY.decode(scan.value()), 1);
       }
     }
+    note = new DamageNote(replica.disk(), replica.filesFolder());
+    if (note.writes() > 0) {
+      replica.loop().execute(() -> checkAll("its files were found damaged before it last stopped"));
+    }
+  }
+
+  /**
+   * On any thread, before a write may hide the damage. It blocks, and {@link #checkAll} must
+   * follow.
+   */
+  public void noteDamagedFile() {
+    note.write();
   }
 
   /** Damage seldom comes alone, so any sign of it has every body checked. */
@@ -84,6 +99,7 @@ public final class Damage {
   }
 
   private void beginCheck() {
+    notesAnswered = note.writes();
     setCheck(Optional.of(new Check(check.map(Check::from).orElse(FIRST), check.isPresent())));
     checkWanted.complete(true);
   }
@@ -101,8 +117,14 @@ public final class Damage {
     setCheck(check.map(it -> new Check(key, it.again())));
   }
 
+  /** In a fiber. */
   void checkedAll() {
     setCheck(check.filter(Check::again).map(_ -> new Check(FIRST, false)));
+    long answered = notesAnswered;
+    if (check.isEmpty() && answered > 0) {
+      replica.awaitSaved();
+      replica.loop().awaitOffloaded(() -> note.removeAfter(answered));
+    }
   }
 
   /** Notes that a body is damaged. False if that was known. */

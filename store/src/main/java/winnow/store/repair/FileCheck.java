@@ -111,6 +111,7 @@ public final class FileCheck {
   }
 
   private void report(long file) {
+    contents.damage().noteDamagedFile();
     contents.damage().checkAll(contents.segments().path(file) + " is missing or too short");
   }
 }

@@ -56,7 +56,7 @@ public final class SegmentFiles implements AutoCloseable {
     this(disk, folder, new KnownLengths(), _ -> {});
   }
 
-  /** {@code onDamage} hears, on the caller's thread, of damage that a write has met and hidden. */
+  /** {@code onDamage} hears, on the caller's thread, of damage that a write is about to hide. */
   SegmentFiles(Disk disk, String folder, KnownLengths lengths, Consumer<String> onDamage) {
     this.lengths = lengths;
     this.onDamage = onDamage;

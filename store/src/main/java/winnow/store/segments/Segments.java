@@ -68,7 +68,11 @@ public final class Segments {
     this.totals = totals;
     Disk disk = replica.disk();
     String folder = replica.filesFolder();
-    Consumer<String> onDamage = why -> replica.loop().execute(() -> damage.checkAll(why));
+    Consumer<String> onDamage =
+        why -> {
+          damage.noteDamagedFile();
+          replica.loop().execute(() -> damage.checkAll(why));
+        };
     opener = () -> new SegmentFiles(disk, folder, lengths, onDamage);
     files = opener.get();
     tails.add(new Tail(totals.end));

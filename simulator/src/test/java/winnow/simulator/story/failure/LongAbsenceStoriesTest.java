@@ -17,6 +17,7 @@ import winnow.model.Ids;
 import winnow.model.Role;
 import winnow.model.message.Order;
 import winnow.replica.ErasurePatience;
+import winnow.runtime.DataFile;
 import winnow.simulator.cluster.Layout;
 import winnow.simulator.cluster.Node;
 import winnow.simulator.story.Story;
@@ -137,6 +138,31 @@ class LongAbsenceStoriesTest {
 
     finish();
     assertThat(story.status().lostBodies()).isZero();
+  }
+
+  /** The fetched bodies make each file long again, and going back undoes the rows that knew. */
+  @Test
+  void aCopyThatGoesBackStillRepairsTheFilesThatWereShort() {
+    store.machine().crash();
+    story.folder(400, SIZE);
+    story.world.runFor(AWAY_MS);
+    for (String path : disk.files("partitions")) {
+      if (path.endsWith("/0.seg")) {
+        try (DataFile file = disk.openFile(path)) {
+          file.truncate(file.size() / 2);
+          file.sync();
+        }
+      }
+    }
+    returnForAWhile();
+    store.machine().crash();
+    story.child(Ids.ROOT);
+    story.world.runFor(AWAY_MS);
+    store.start();
+
+    awaitCaughtUp();
+
+    assertThat(firstBodiesOnDisk(1, 401)).as("live bodies").isEqualTo(400);
   }
 
   private void missDeaths() {
