@@ -16,7 +16,8 @@ import winnow.runtime.Promise;
 /**
  * One question's view of all index partitions, and the reading that it has left. In a fiber.
  *
- * <p>That is counted in round trips and not in time, so that a busy cluster gives the same answer as an idle one.
+ * <p>That is counted in round trips and not in time, so that a busy cluster gives the same answer
+ * as an idle one.
  */
 final class ExplainReader {
   /** So many rows count as one more round trip. */

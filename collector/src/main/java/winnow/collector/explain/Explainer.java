@@ -69,8 +69,7 @@ final class Explainer {
     while (true) {
       long position = replica.position();
       long judged = judged();
-      ExplainReader reader =
-          new ExplainReader(replica, index.limits().paging(), position, trips);
+      ExplainReader reader = new ExplainReader(replica, index.limits().paging(), position, trips);
       PathToRoot ascent = PathToRoot.from(id, reader, new IdSet());
       if (replica.reclaimed().contains(id)) {
         return reclaimed();

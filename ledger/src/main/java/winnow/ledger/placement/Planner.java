@@ -137,7 +137,7 @@ public final class Planner {
       }
     }
     if (last.equals(settled)
-        && roster.up().stream().noneMatch(Planner::isShortStore)
+        && roster.up().stream().noneMatch(node -> isShortStore(node) || Room.hangs(node))
         && List.copyOf(nodes.values()).equals(last.nodes())
         && last.nodes().stream().noneMatch(node -> !node.up() && unwanted(node))) {
       return null;
@@ -297,7 +297,10 @@ public final class Planner {
   }
 
   private boolean unwanted(Node node) {
-    return node.draining() || roster.absentMs(node.member().name()) >= Heartbeat.DEAD_MS;
+    String name = node.member().name();
+    Heartbeat last = roster.last(name);
+    long diskHungMs = last == null ? 0 : last.counter(Heartbeat.DISK_SYNC_MS);
+    return node.draining() || Math.max(roster.absentMs(name), diskHungMs) >= Heartbeat.DEAD_MS;
   }
 
   private static List<int[]> positions(

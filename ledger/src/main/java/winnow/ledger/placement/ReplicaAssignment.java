@@ -59,7 +59,9 @@ final class ReplicaAssignment {
     }
   }
 
-  /** A node that can hold copies. An unwanted one is draining, or has stayed dead. */
+  /**
+   * A node that can hold copies. An unwanted one is draining, or it or its disk has stayed dead.
+   */
   static final class Holder {
     final String name;
     final String rack;
@@ -390,7 +392,7 @@ final class ReplicaAssignment {
         .anyMatch(holder -> serves.test(holder.name, partition));
   }
 
-  /** A newcomer whose disk is full will not finish its copy. */
+  /** A newcomer whose disk is full or hangs will not finish its copy. */
   private List<Holder> wanted(int partition) {
     List<Holder> copies = partitions.get(partition);
     return copies.stream()

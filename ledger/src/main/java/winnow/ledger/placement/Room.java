@@ -6,6 +6,7 @@ import winnow.model.message.Heartbeat;
 /**
  * What is left of a node's disk, in levels: the whole reserves that are free, up to three.
  *
+ * @param full whether it can take no copy, because it is full or hangs
  * @param reserveBytes 0 if it is not known what would fit, which counts as plenty
  * @param doubts each doubles the size that a copy is feared to have
  */
@@ -22,13 +23,19 @@ record Room(boolean full, long freeBytes, long reserveBytes, int doubts) {
   static Room of(Heartbeat node, int movesCalledOff) {
     // A store that holds back a copy for lack of room would be full if it had begun.
     boolean holdsBack = node.counter(Heartbeat.COPIES_WITHOUT_ROOM) > 0;
+    boolean takesNothing = node.full() || hangs(node);
     return node.member().role() == Role.STORE
         ? new Room(
-            node.full() || holdsBack,
+            takesNothing || holdsBack,
             holdsBack ? 0 : node.freeBytes(),
             node.counter(Heartbeat.DISK_RESERVE_BYTES),
             movesCalledOff)
-        : new Room(node.full(), 0, 0, 0);
+        : new Room(takesNothing, 0, 0, 0);
+  }
+
+  /** No copy on such a disk could ever count as caught up. */
+  static boolean hangs(Heartbeat node) {
+    return node.counter(Heartbeat.DISK_SYNC_MS) > Heartbeat.Progress.MOST_UNSAVED_MS;
   }
 
   boolean isHeard() {

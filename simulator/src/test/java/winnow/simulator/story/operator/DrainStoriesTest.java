@@ -2,12 +2,16 @@ package winnow.simulator.story.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import winnow.collector.index.CollectorTuning;
 import winnow.model.Role;
 import winnow.model.message.Heartbeat;
 import winnow.model.message.Order;
 import winnow.model.message.Status;
+import winnow.simulator.cluster.Layout;
 import winnow.simulator.cluster.Node;
 import winnow.simulator.story.Story;
 
@@ -36,5 +40,49 @@ class DrainStoriesTest {
             .orElseThrow();
     assertThat(listed.draining()).isEqualTo(!emptied);
     assertThat(listed.copies()).isEqualTo(emptied ? 3 : 0);
+  }
+
+  /** Only real nodes probe their disks, so the story sets that figure. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDrainEndsAlthoughOneFreeStoresDiskHangs(boolean chosenFirst) {
+    Story story =
+        new Story(1, new Layout(3, 0, 3, 3, 2, 1, Story.GRACE_MS, CollectorTuning.STANDARD));
+    story.folder(10, 100);
+    Node hung = story.fleet.add(Role.STORE);
+    story.fleet.add(Role.STORE);
+    story.world.runFor(3_000);
+    hung.machine().setSlowestOffload(100_000_000);
+    if (chosenFirst) {
+      story.order(new Order.Drain("store-1"));
+      story.world.runFor(3_000);
+      assertThat(holders(story)).contains(hung.name());
+    }
+
+    story.world.host(hung.name()).counters().get(Heartbeat.DISK_SYNC_MS).add(30_000);
+    story.world.runFor(3_000);
+    story.order(new Order.Drain("store-1"));
+    story.world.runFor(30_000);
+
+    assertThat(holders(story)).containsExactlyInAnyOrder("store-2", "store-3", "store-5");
+  }
+
+  @Test
+  void aHolderWhoseDiskHasHungForAsLongAsTheDeadAreAwaitedIsReplaced() {
+    Story story = new Story(1, 4, 3);
+    story.world.runFor(10_000);
+    String hung = holders(story).getFirst();
+
+    story.world.machine(hung).setSlowestOffload(100_000_000);
+    story.world.host(hung).counters().get(Heartbeat.DISK_SYNC_MS).add(Heartbeat.DEAD_MS);
+    story.world.runFor(30_000);
+
+    assertThat(holders(story)).hasSize(3).doesNotContain(hung);
+  }
+
+  private static List<String> holders(Story story) {
+    return story.oracle.topology().orElseThrow().copies(Role.STORE, 0).stream()
+        .map(node -> node.member().name())
+        .toList();
   }
 }
