@@ -8,7 +8,6 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -138,13 +137,7 @@ class OperatorCommandsTest {
         });
     long tid = cluster.client.update(transaction -> transaction.unlink(folder, chain[0]));
 
-    // An answer may take only a second, so a slow machine's first ones end before the top.
-    var advice = new AtomicReference<String>();
-    await(
-        "an answer has advice",
-        () -> advice.updateAndGet(_ -> succeeds("explain", chain[1_199])).contains("relink "));
-
-    assertThat(advice.get())
+    assertThat(succeeds("explain", chain[1_199]))
         .contains("relink " + chain[0] + " --under " + folder, "(200 more)", "undo " + tid);
   }
 

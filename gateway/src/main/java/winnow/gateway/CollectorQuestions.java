@@ -18,7 +18,7 @@ import winnow.runtime.Unavailable;
 /** What a gateway asks the collectors. No read or commit depends on any of it. In a fiber. */
 final class CollectorQuestions {
   private static final long AUDIT_POLL_MS = 50;
-  private static final long PREVIEW_TIMEOUT_MS = 30_000;
+  private static final long WALK_TIMEOUT_MS = 30_000;
 
   private final Loop loop;
   private final Network network;
@@ -51,7 +51,9 @@ final class CollectorQuestions {
     copiesUp(cluster, partition);
     ExplainCalls.Explanation found =
         cluster.askCopy(
-            Role.COLLECTOR, new ExplainCalls.Explain(partition, need, newest.lastCommit(), id));
+            Role.COLLECTOR,
+            new ExplainCalls.Explain(partition, need, newest.lastCommit(), id),
+            WALK_TIMEOUT_MS);
     boolean inDoubt = found.blank() && found.fate() != ExplainCalls.Fate.RECLAIMED;
     return inDoubt && isAbsent(partition, need, id) ? ExplainCalls.Explanation.absent(id) : found;
   }
@@ -72,8 +74,7 @@ final class CollectorQuestions {
     var preview =
         new ExplainCalls.Preview(partition, before.position(), before.lastCommit(), selection);
     // The first copy is busy with the partition's sweeps.
-    ExplainCalls.Pending pending =
-        network.call(copies.getLast(), preview, PREVIEW_TIMEOUT_MS).await();
+    ExplainCalls.Pending pending = network.call(copies.getLast(), preview, WALK_TIMEOUT_MS).await();
     // A TID that a lost history gave may be above what was detached after it.
     boolean mayBeLost =
         since > before.position() || (since > 0 && since < cluster.topology().ambiguousBelow());

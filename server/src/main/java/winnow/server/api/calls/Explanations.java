@@ -64,7 +64,7 @@ final class Explanations {
               : "was reclaimed at " + moment(found.reclaimedAt()) + ". " + detachment(found);
       case DETACHED -> "is detached. " + detachment(found) + " " + keeper(found, windowMs);
       case UNDECIDED ->
-          "exists. Whether the root reaches it is not known: the newest commits are not yet counted, and there was no time to look everywhere.";
+          "exists. Whether the root reaches it is not known: the newest commits are not yet counted, and there was too much to look at.";
     };
   }
 
