@@ -13,7 +13,7 @@ from proxies import CONTENT_TYPE, Handler, answer, forward, lose_reply, nginx, r
 
 import winnow
 from winnow import api
-from winnow._gateway import Gateway
+from winnow._gateway import Doubt, Gateway
 
 # What a gateway that has lost the ledger does: it keeps its connections, and refuses each call.
 CUT_OFF = answer(
@@ -119,6 +119,24 @@ def test_a_silent_gateway_gets_no_further_calls(
             tried.clear()
             client.allocate(1)
             assert tried[0] != url  # It may get a repeat, if the sound one is slow.
+
+
+def test_a_gateway_that_reaches_no_store_stays_in_doubt(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    send = Gateway.send
+
+    def without_stores(gateway: Gateway, name: str, body: bytes, *rest: Any, **more: Any) -> Any:
+        reply = send(gateway, name, body, *rest, **more)
+        return reply._replace(status=503) if api.ReadRequest.FromString(body).ids else reply
+
+    monkeypatch.setattr(Gateway, "send", without_stores)
+    with cluster.client(cluster.urls[0]) as client:
+        (gateway,) = client._calls._gateways.get()
+        gateway.doubt = Doubt.CALL_FAILED
+        gateway.probe_if_due()
+        until(lambda: gateway.doubt != Doubt.CALL_FAILED)
+        assert gateway.doubt > Doubt.CALL_FAILED
 
 
 def test_a_commit_whose_reply_is_lost_is_made_once(cluster: Cluster, client: winnow.Client) -> None:

@@ -12,6 +12,7 @@ from urllib.parse import urlsplit
 
 from winnow._connection import Connection, Patience, Response
 from winnow._token import TokenSource
+from winnow.v1.winnow_pb2 import ReadRequest
 from winnow._trust import TrustSource
 
 CONTENT_TYPE = b"application/vnd.winnow.protobuf"
@@ -111,7 +112,7 @@ class Gateway:
                 self._probing.release()
 
     def is_running(self) -> bool:
-        return self._read_nothing() is not None
+        return self._status_of("read", b"") is not None
 
     def close(self) -> None:
         with self._lock:
@@ -122,7 +123,8 @@ class Gateway:
 
     def _probe(self) -> None:
         try:
-            status = self._read_nothing()
+            # The root's version shows that the gateway reaches the ledger and a store.
+            status = self._status_of("versions", ReadRequest(ids=[0]).SerializeToString())
             if status is not None and status < 500:
                 self.doubt = Doubt.NONE
             else:
@@ -130,11 +132,10 @@ class Gateway:
         finally:
             self._probing.release()
 
-    def _read_nothing(self) -> int | None:
-        """An empty read shows that the gateway reaches the ledger, and costs it little."""
+    def _status_of(self, name: str, body: bytes) -> int | None:
         patience = Patience(_PROBE_TIMEOUT, time.monotonic() + 2 * _PROBE_TIMEOUT)
         with contextlib.suppress(OSError):
-            return self.send("read", b"", patience, fresh=False).status
+            return self.send(name, body, patience, fresh=False).status
         return None
 
     def _take(self, patience: Patience, fresh: bool) -> Connection:

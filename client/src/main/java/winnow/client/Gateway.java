@@ -217,8 +217,8 @@ final class Gateway {
   }
 
   /**
-   * An empty read shows that the gateway runs and reaches the ledger, and costs it little. The
-   * other connections are dialled only once it has been answered.
+   * The root's version shows that the gateway reaches the ledger and a store, and costs it little.
+   * The other connections are dialled only once it has been answered.
    */
   private void probe() {
     Connection first = connections.get(0);
@@ -228,8 +228,8 @@ final class Gateway {
     first.redial();
     Runnable onUnavailable = first.onUnavailable();
     first.send(
-        WinnowGrpc.getReadMethod(),
-        ReadRequest.getDefaultInstance(),
+        WinnowGrpc.getVersionsMethod(),
+        ReadRequest.newBuilder().addIds(0).build(),
         PROBE_TIMEOUT_MS,
         new Listener<>() {
           @Override

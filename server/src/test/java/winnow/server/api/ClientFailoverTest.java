@@ -77,6 +77,24 @@ class ClientFailoverTest {
   }
 
   @Test
+  void aGatewayThatReachesNoStoreIsAvoidedThoughItReachesTheLedger() throws Exception {
+    first.database.storesAreDown = true;
+    try (WinnowClient client =
+        WinnowClient.builder(List.of(first.url(), second.url()), TestGateway.APPLICATION)
+            .attemptTimeout(Duration.ofSeconds(50))
+            .connect()) {
+      while (first.database.histories.isEmpty()) {
+        client.read(7);
+      }
+      Polling.await("two probes", () -> first.database.histories.size() > 2);
+
+      IntStream.range(0, 20).forEach(_ -> client.commit(COMMIT));
+
+      assertThat(first.database.commits).isEmpty();
+    }
+  }
+
+  @Test
   void aGatewayThatAcceptsConnectionsButNeverSpeaksIsPassedOver() throws IOException {
     try (ServerSocket frozen = new ServerSocket(0, 5, InetAddress.getLoopbackAddress());
         WinnowClient client = connect("http://127.0.0.1:" + frozen.getLocalPort(), second.url())) {

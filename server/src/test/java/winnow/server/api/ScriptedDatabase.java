@@ -233,7 +233,7 @@ public final class ScriptedDatabase implements Database, Loop, AutoCloseable {
 
   @Override
   public Api.Snapshot versions(long[] ids, long at, HistoryId history) {
-    throw new UnsupportedOperationException("tested on a real cluster");
+    return readWithin(ids, at, history, Long.MAX_VALUE).orElseThrow();
   }
 
   @Override

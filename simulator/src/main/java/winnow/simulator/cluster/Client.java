@@ -91,7 +91,7 @@ public final class Client {
       return tid;
     } catch (Refusal refusal) {
       fleet.trace().note(() -> transaction.requestId() + " is refused: " + refusal.getMessage());
-      answers.refused(transaction, refusal);
+      answers.refused(transaction, toJudge(refusal));
       throw refusal;
     }
   }
@@ -106,7 +106,7 @@ public final class Client {
       answers.staged(asked, part.requestId(), leaseMs);
       return staged.part();
     } catch (Refusal refusal) {
-      answers.partRefused(part.requestId(), refusal);
+      answers.partRefused(part.requestId(), toJudge(refusal));
       throw refusal;
     }
   }
@@ -136,7 +136,7 @@ public final class Client {
       return vote;
     } catch (Refusal refusal) {
       fleet.trace().note(() -> transaction.requestId() + " is refused: " + refusal.getMessage());
-      answers.refused(transaction, refusal);
+      answers.refused(transaction, toJudge(refusal));
       throw refusal;
     }
   }
@@ -158,16 +158,24 @@ public final class Client {
     try {
       tid = call(TIMEOUT_MS, question);
     } catch (Refusal refusal) {
-      // The ledger cannot know that a recovery has lost nothing.
-      boolean mayDoubt = fleet.oracle().topology().orElseThrow().epoch() != 0;
-      if (refusal.code() != Refusal.Code.EXPIRED
-          && !(mayDoubt && refusal.code() == Refusal.Code.FORGOTTEN)) {
+      if (toJudge(refusal).code() != Refusal.Code.EXPIRED) {
         throw new Violation(
             Violation.Kind.WRONG_ANSWER, "the end of " + requestId + " is told " + refusal.code());
       }
     }
     answers.ended(requestId, tid);
     return tid;
+  }
+
+  /**
+   * The ledger cannot know that a forced recovery has lost nothing, so from then on it may call an
+   * aborted request forgotten. The oracle still demands that it was aborted, and never commits.
+   */
+  private Refusal toJudge(Refusal refusal) {
+    return refusal.code() == Refusal.Code.FORGOTTEN
+            && fleet.oracle().topology().orElseThrow().epoch() != 0
+        ? Refusal.expired()
+        : refusal;
   }
 
   public Api.Snapshot read(long[] ids, long at) {

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.model.HistoryId;
 import winnow.model.Role;
 import winnow.model.message.Api;
@@ -101,9 +102,45 @@ class FetchStoriesTest {
     fetchAcrossALoss(false, tidsRepeat);
   }
 
-  private void fetchAcrossALoss(boolean forced, boolean tidsRepeat) {
-    story.order(new Order.SetGrace(600_000));
+  @Test
+  @ExpectedToFail(value = "journal/reads-at-a-known-tid.md", withExceptions = AssertionError.class)
+  void aFetchAtALostTidIsRefusedBeforeItsGatewayHasHeardOfTheRecovery() {
     Rewind rewind = new Rewind(story);
+    Api.Fetch fetch = fetchOfALostCommit(rewind, false);
+    story.world.wires().partition(names(Role.LEDGER), names(Role.GATEWAY, Role.STORE));
+    rewind.startEveryNode();
+    story.world.runFor(5_000);
+
+    var answer = rewind.begin(gateway -> gateway.fetchWithin(fetch, ANY_SIZE));
+    story.world.runFor(1_000);
+
+    assertThat(answer.succeeded()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/feed-takes-a-tid-of-a-parallel-cluster.md",
+      withExceptions = AssertionError.class)
+  void aReadAtAnotherClustersTidIsRefusedThoughItNamesNoHistory() {
+    story.order(new Order.SetGrace(600_000));
+    Story other = new Story(2, 3, 3);
+    other.world.runFor(5_000);
+    long foreign = other.commit(draft -> draft.write(ROOT));
+    story.world.runUntil(() -> story.oracle.position() > foreign + 1_000_000);
+
+    assertThatThrownBy(() -> new Rewind(story).ask(it -> it.read(new long[] {ROOT}, foreign)))
+        .hasMessageContaining("history");
+  }
+
+  private List<String> names(Role... roles) {
+    return Stream.of(roles)
+        .flatMap(role -> story.fleet.nodes(role).stream())
+        .map(Node::name)
+        .toList();
+  }
+
+  private Api.Fetch fetchOfALostCommit(Rewind rewind, boolean tidsRepeat) {
+    story.order(new Order.SetGrace(600_000));
     if (tidsRepeat) {
       rewind.putTidsADayAhead();
     }
@@ -112,8 +149,13 @@ class FetchStoriesTest {
     long[] root = {ROOT};
     HistoryId history =
         rewind.ask(it -> it.named(() -> it.read(root, 0), Api.Snapshot::tid)).history();
-    Api.Fetch fetch = new Api.Fetch(root, lost, history, ALL);
     rewind.loseLedger();
+    return new Api.Fetch(root, lost, history, ALL);
+  }
+
+  private void fetchAcrossALoss(boolean forced, boolean tidsRepeat) {
+    Rewind rewind = new Rewind(story);
+    Api.Fetch fetch = fetchOfALostCommit(rewind, tidsRepeat);
     Stream.of("store-1", "store-2").forEach(name -> story.fleet.node(name).machine().crash());
 
     var early = rewind.begin(gateway -> gateway.fetchWithin(fetch, ANY_SIZE));
