@@ -33,11 +33,10 @@ Each was read in the code or seen once, by a model. None has a test. Remove a li
 - On four saturated cores, one small detach of the editorial load was judged for 60 s. Up to 256 tops of a commit are searched one after another, which may be why.
 - A dead chain of 200,000 links that commits had loaded cost 113 index rows for each link, before scans had to wait.
 - Commits of a few thousand orphans each are judged one at a time, with several records each. A job that makes thousands of them has not been timed.
-- A sweep limit of between 1 and 500 million counts as lower than the default, and so needs no ticket, as in 0.2.0. It does drop the rule of nine tenths.
 - A verdict is applied in one step. One link that brings back the orphans of very many small commits rewrites all their rows in one save.
 - The judge [catches up](judge-catching-up.md) at about 27,000 commits/s, on a loop that other copies share. Nobody has run it at 40,000 commits/s, or with hundreds of partitions.
 - A large group that older orphans refer to is searched again whole, though a search from those orphans would do.
-- The oracle checks no count of a preview that lacks the log's last commit, though the orphans as of its `judged` are a lower bound. It compares the rows' objects only once all their bytes are counted.
+- The oracle compares the objects of a preview's rows only once all their bytes are counted.
 - Eight quick sweeps at once were not tried on small heaps.
 - A pause keeps replaced versions after their commit's orphans have been linked again.
 - The survey of a long live list gains less as the index grows.

@@ -349,7 +349,6 @@ public final class Oracle {
         if (verdicts.apply(record) && record instanceof JudgeRecord.Verdict verdict) {
           ranks.follow(verdict);
           protections.judged(verdict);
-          undos.judged(verdict);
         }
       }
       case CollectorRecord.StartRanks _ -> {}

@@ -4,11 +4,9 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import winnow.gateway.Refusal;
 import winnow.model.log.Commit;
-import winnow.model.log.JudgeRecord;
 import winnow.model.log.Notice;
 
 /** Judges for how long a commit can be undone. */
@@ -24,7 +22,6 @@ public final class Undos {
 
   private boolean paused;
   private long oldestSnapshot;
-  private long judgedThrough;
 
   Undos(Graph graph) {
     this.graph = graph;
@@ -61,26 +58,6 @@ public final class Undos {
         .anyMatch(graph.lastOrphaned()::contains)) {
       detaches.add(tid);
     }
-  }
-
-  /**
-   * What a commit leaves hanging from a folder that is between its cut and its paste moves with
-   * that folder. Such a commit has no orphans that could wait for a pause. Only its first verdict
-   * can show that.
-   */
-  void judged(JudgeRecord.Verdict verdict) {
-    long through = verdict.result().through();
-    List<JudgeRecord.Pin> pins = verdict.result().pins();
-    Predicate<Long> onlyMoved =
-        tid ->
-            judgedThrough < tid
-                && tid <= through
-                && pins.stream().anyMatch(pin -> pin.holdsAt(tid))
-                && pins.stream().noneMatch(pin -> pin.cut() == tid)
-                && verdict.sizes().stream().noneMatch(size -> size.commit() == tid);
-    detaches.removeIf(onlyMoved);
-    kept.removeIf(onlyMoved);
-    judgedThrough = Math.max(judgedThrough, through);
   }
 
   void notice(Notice notice) {
