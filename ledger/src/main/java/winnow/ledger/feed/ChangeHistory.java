@@ -128,7 +128,8 @@ public final class ChangeHistory {
     return new ChangePage(tid, new ArrayList<>());
   }
 
-  private FeedCalls.Answer read(long tid) {
+  /** Blocks: the saved page that goes on from a TID. */
+  FeedCalls.Answer read(long tid) {
     try (KeyValueReader.Scan scan = table.scan(Keys.of(PAGES, tid + 1), Keys.after(PAGES))) {
       if (scan.next()) {
         ChangePage page = PAGE.decodeVersioned(scan.value(), "the change feed");

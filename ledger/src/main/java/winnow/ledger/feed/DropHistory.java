@@ -42,6 +42,7 @@ public final class DropHistory {
   private static final char PAGES = 'k';
   private static final Codec<Page> PAGE = Codec.of(Page.class);
   private static final int IDS_A_PAGE = 4_096;
+  private static final int PAGES_A_WRITE = 256;
 
   /** About how many ids one answer looks through. */
   private static final int IDS_AN_ANSWER = 64 * IDS_A_PAGE;
@@ -150,6 +151,33 @@ public final class DropHistory {
     }
   }
 
+  /**
+   * Blocks. Adds the saved commits after one TID and through another, which a release without this
+   * history applied. The feed does not tell what they dropped or created, so each is unexamined.
+   */
+  public static void adopt(ChangeHistory feed, long after, long through, KeyValues table) {
+    List<KeyValues.Change> rows = new ArrayList<>();
+    for (long at = after;
+        at < through && feed.read(at) instanceof FeedCalls.Found(ChangePage page);
+        at = page.through()) {
+      List<Drop> drops =
+          page.upTo(through).commits().stream()
+              .map(it -> new Drop(it.tid(), it.written(), new long[0], true, new int[0]))
+              .toList();
+      rows.add(rowOf(drops));
+      if (rows.size() == PAGES_A_WRITE) {
+        table.write(List.copyOf(rows));
+        rows.clear();
+      }
+    }
+    table.write(rows);
+  }
+
+  private static KeyValues.Change rowOf(List<Drop> drops) {
+    return new KeyValues.Change(
+        Keys.of(PAGES, drops.getLast().tid()), PAGE.encodeVersioned(new Page(drops)));
+  }
+
   /** In a fiber: those of these ascending TIDs that it has. */
   public List<Drop> among(long[] tids, Loop loop) {
     Predicate<Drop> wanted = drop -> Arrays.binarySearch(tids, drop.tid()) >= 0;
@@ -230,8 +258,7 @@ public final class DropHistory {
       for (long ids = 0; end < saving && ids < IDS_A_PAGE; end++) {
         ids += 1 + recent.get(end).rewritten().length + recent.get(end).dropped().length;
       }
-      byte[] page = PAGE.encodeVersioned(new Page(recent.subList(start, end)));
-      rows.accept(new KeyValues.Change(Keys.of(PAGES, recent.get(end - 1).tid()), page));
+      rows.accept(rowOf(recent.subList(start, end)));
     }
   }
 

@@ -72,6 +72,9 @@ public final class LedgerTable {
   private long heldAfter;
   private Place place;
 
+  /** The last commit of a state that a release without a history of drops has saved, or 0. */
+  private long dropsMissingThrough;
+
   LedgerTable(Consensus consensus, KeyValues table, Head head, FeedTuning feedTuning) {
     this.consensus = consensus;
     this.table = table;
@@ -88,6 +91,8 @@ public final class LedgerTable {
     changes =
         new ChangeHistory(table, head.state().position(), head.state().lastCommit(), feedTuning);
     drops = new DropHistory(table);
+    boolean isOfOldRelease = head.state().approvals().limit().isEmpty();
+    dropsMissingThrough = isOfOldRelease ? head.state().lastCommit() : 0;
     verdicts = new VerdictHistory(table);
     log = new RetainedLog(consensus, table, head.log());
   }
@@ -151,6 +156,11 @@ public final class LedgerTable {
    * In a fiber: saves the state, and only then lets consensus drop what the state no longer uses.
    */
   void save(Loop loop) {
+    if (dropsMissingThrough != 0) {
+      long after = Math.max(state.clock().time().detachesKeptAfter(), state.lastImport().end());
+      loop.awaitOffloaded(() -> DropHistory.adopt(changes, after, dropsMissingThrough, table));
+      dropsMissingThrough = 0;
+    }
     long[] expiredMetadata = state.metadata().findExpired(state.clock().time().floor(), loop);
     while (!released.isEmpty() && released.getFirst().index() <= consensus.firstHeld()) {
       heldAfter = released.remove().tid();
