@@ -12,8 +12,8 @@ from urllib.parse import urlsplit
 
 from winnow._connection import Connection, Patience, Response
 from winnow._token import TokenSource
-from winnow.v1.winnow_pb2 import ReadRequest
 from winnow._trust import TrustSource
+from winnow.v1.winnow_pb2 import ReadRequest
 
 CONTENT_TYPE = b"application/vnd.winnow.protobuf"
 
