@@ -2,11 +2,13 @@
 
 import pytest
 from BTrees.Length import Length
+from BTrees.OOBTree import OOBTree
 from cluster import await_reclaimed
 from persistent.mapping import PersistentMapping
 from ZODB.blob import Blob
 from ZODB.POSException import POSKeyError, UndoError
 
+import winnow
 from storage.databases import Databases, Session, id_of
 
 
@@ -85,6 +87,22 @@ def test_a_note_that_does_not_fit_is_cut(databases: Databases, info: int) -> Non
     assert entry["user_name"] == "zoë"
     assert entry["description"][32_700:].lstrip("é") == "..."
     assert ("info" in entry) == (info < 100)
+
+
+def test_an_operator_cannot_undo_a_split_below_later_inserts(databases: Databases) -> None:
+    session = databases.session()
+    tree = OOBTree({key: PersistentMapping() for key in range(45)})
+    session.put(tree=tree)
+    with session.manager:
+        tree[45] = PersistentMapping()  # The last bucket is full.
+    split = int(session.db.undoLog()[0]["id"])
+    plan = databases.client.operator.plan_undo(winnow.api.UndoRequest(tid=split))
+    assert id_of(tree[45]) in plan.unlinked
+    with session.manager:
+        tree[46] = PersistentMapping()
+
+    with pytest.raises(winnow.ConflictError, match="would leave detached"):
+        databases.client.operator.undo(split)
 
 
 def test_an_operators_undo_reaches_the_connections(databases: Databases) -> None:

@@ -11,6 +11,7 @@ import winnow.simulator.mutant.ToldMutants.Told;
 final class UndoMutants {
   private static final String KEEPER = "ledger/leader/window/VersionKeeper";
   private static final String DROPS = "ledger/feed/DropHistory";
+  private static final String CUT_OFF = "gateway/rescue/CutOffCheck";
   private static final String KEPT = "store/objects/KeptVersions";
 
   static final List<Told> TOLD =
@@ -75,7 +76,15 @@ final class UndoMutants {
               "drop_in_flight",
               drop("ledger/leader/commit/Admission", "drops.admitted(appended.tid(), commit);"),
               "norDoesOneThatArrivesWithTheDetach",
-              "the relink came first"));
+              "the relink came first"),
+          ofLaterWork(
+              "undo_watches_paths",
+              swap(CUT_OFF, "paths.reliedOn()", "ReferenceSet.allTo(new long[0])"),
+              "aDetachBetweenTheCheckAndTheCommitIsInTheWay"),
+          ofLaterWork(
+              "undo_checks_what_may_go",
+              swap(CUT_OFF, "List.of(), mayGo,", "List.of(), List.of(),"),
+              "soIsAWriteOfWhatItWouldDetach"));
 
   static final List<Mutant> SEEDED =
       List.of(
@@ -87,5 +96,9 @@ final class UndoMutants {
 
   private static Told told(String rule, Mutant.Edit edit, String story, String symptom) {
     return new Told(new Mutant(rule, edit), "judge.UndoStoriesTest", story, symptom);
+  }
+
+  private static Told ofLaterWork(String rule, Mutant.Edit edit, String story) {
+    return new Told(new Mutant(rule, edit), "operator.LaterWorkStoriesTest", story, "cuts off");
   }
 }

@@ -30,6 +30,9 @@ public final class Backpressure {
   private static final long HEAP_PER_METADATA_BYTE = 32;
   private static final long HEAP_PER_STAGED_BYTE = 16;
 
+  /** After a rescue has found no room, its operator has so long to make some, or to pause. */
+  private static final long RESCUE_WAITS_MS = 600_000;
+
   private final Loop loop;
   private final Sequencer sequencer;
   private final LedgerState state;
@@ -42,6 +45,8 @@ public final class Backpressure {
   private SmallestHeap memberHeap = SmallestHeap.UNKNOWN;
   private SmallestHeap anyHeap = SmallestHeap.UNKNOWN;
   private long storeLagMs;
+  private long refusedRescueBytes;
+  private long rescueRefusedMs;
   private int unservedPartitions;
 
   public Backpressure(Loop loop, Sequencer sequencer, LedgerState state, NodeReports roster) {
@@ -54,6 +59,9 @@ public final class Backpressure {
   /** Reads the heartbeats, which would cost too much for each commit. */
   public void observe() {
     measureStores();
+    if (loop.millis() - rescueRefusedMs > RESCUE_WAITS_MS) {
+      refusedRescueBytes = 0;
+    }
     disks.observe(roster.up(), sequencer.newest());
     heap = heap.update(roster, role -> role != Role.GATEWAY);
     anyHeap = anyHeap.update(roster, _ -> true);
@@ -120,6 +128,11 @@ public final class Backpressure {
     return storeLagMs > REFUSE_AT_LAG_MS;
   }
 
+  /** Whether the disks would take a relink, and also the largest that they have lately refused. */
+  public boolean hasRoomForRescues() {
+    return disks.hasRoomForRescue(refusedRescueBytes);
+  }
+
   /** In a fiber: delays one commit. Returns why it must be refused instead, or nothing. */
   String awaitTurn() {
     if (refusesAll()) {
@@ -140,9 +153,12 @@ public final class Backpressure {
         && state.metadata().unsavedBytes() > memberHeap.bytes() / HEAP_PER_METADATA_BYTE) {
       return "the ledger has no memory for more metadata until its next save";
     }
-    return disks
-        .objectionTo(proposal)
-        .orElse(sequencer.overloaded() ? "the ledger's queue is full" : "");
+    Optional<String> noRoom = disks.objectionTo(proposal);
+    if (noRoom.isPresent() && proposal.rescues()) {
+      refusedRescueBytes = Math.max(refusedRescueBytes, DiskRoom.mostBytes(proposal));
+      rescueRefusedMs = loop.millis();
+    }
+    return noRoom.orElse(sequencer.overloaded() ? "the ledger's queue is full" : "");
   }
 
   /** Other commits must leave this one's space on the disks, until {@link #releaseRoom}. */

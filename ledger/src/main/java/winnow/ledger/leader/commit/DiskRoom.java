@@ -131,8 +131,16 @@ final class DiskRoom {
               + fullNode
               + " is full; only commits that detach, re-link or empty objects are taken until space is reclaimed or added");
     }
-    return objectionTo(
-        Kind.of(proposal), bytesOnDisk(proposal.commit()) + EditedLists.wholeBytes(proposal));
+    return objectionTo(Kind.of(proposal), mostBytes(proposal));
+  }
+
+  /** Whether an operator's undo or relink of this size fits. None is smaller than a page. */
+  boolean hasRoomForRescue(long bytes) {
+    return objectionTo(Kind.RESCUES, Math.max(bytes, HeaderPage.MAX_ROW_BYTES)).isEmpty();
+  }
+
+  static long mostBytes(Propose proposal) {
+    return bytesOnDisk(proposal.commit()) + EditedLists.wholeBytes(proposal);
   }
 
   /**

@@ -97,6 +97,9 @@ public final class RelinkWatch {
         || unconfirmedMs() > LONGEST_UNCONFIRMED_MS) {
       return Optional.of("no gateway reaches a store of every partition");
     }
+    if (!backpressure.hasRoomForRescues()) {
+      return Optional.of("a disk is full, and would refuse an undo or a relink");
+    }
     return backpressure.refusesAll()
         ? Optional.of("the stores are too far behind to take commits")
         : Optional.empty();

@@ -12,7 +12,6 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.gateway.Refusal;
 import winnow.ledger.CommitCalls;
 import winnow.model.Role;
@@ -132,7 +131,6 @@ class WayBackStoriesTest extends RescueStories {
   }
 
   @Test
-  @ExpectedToFail("the window runs while the disks refuse a rescue")
   void theWindowStandsStillWhileNoRelinkHasRoom() {
     story.order(new Order.SetGrace(20_000));
     long tid = story.unlink(parent, folder[1]);
@@ -141,7 +139,6 @@ class WayBackStoriesTest extends RescueStories {
   }
 
   @Test
-  @ExpectedToFail("the window runs while the disks refuse a rescue")
   void soItDoesOnceALargeUndoHasFoundNone() {
     story.order(new Order.SetGrace(20_000));
     story.commit(400_000, draft -> draft.write(parent));
