@@ -1,9 +1,9 @@
-// What an operator can do from the page, and what each action says first.
+// Pause and Undo, which keep objects, and what each says first.
 
 import * as api from "./api.js";
 import { propose } from "./dialog.js";
-import { bytes, count, element, objects, time, timeOfDay } from "./text.js";
-import { total } from "./trash.js";
+import { element, objects, timeOfDay, warning } from "./text.js";
+import { noteUndone } from "./trash.js";
 
 /** @typedef {import("./dialog.js").Plan} Plan */
 
@@ -11,10 +11,7 @@ const MOST_IDS_A_READ = 10_000;
 const MOST_NAMED = 5;
 /** So many of the objects that an undo wrote are looked up afterwards. */
 const MOST_EXPLAINED = 20;
-const FOR_GOOD = "Only a backup can bring back what has been reclaimed.";
-
-/** @param {string} text */
-const warning = (text) => element("strong", "warn", text);
+const ALREADY_BACK = "all that can be put back is already back.";
 
 /** @param {string[]} ids */
 const named = (ids) =>
@@ -31,65 +28,9 @@ export function pause() {
     label: "Pause",
     async act(ticket) {
       await api.pause(why.value.trim() || "from the status page", ticket);
-      return ["Reclaiming is paused."];
+      return { lines: ["Reclaiming is paused."] };
     },
   }));
-}
-
-/** @param {string} id the pause's */
-export function resume(id) {
-  propose("Resume reclaiming", async () => {
-    const others = (await api.patiently(api.status)).pauses.filter((each) => each.id !== id).length;
-    return {
-      effects: [
-        others ? `This pause ends, but reclaiming waits for ${count(others)} more.` : "Reclaiming goes on at once.",
-        await api.patiently(() => api.preview({})).then(whatIsDue, () => warning("It is not known how much is due: the trash cannot be listed.")),
-        FOR_GOOD,
-      ],
-      label: "Resume",
-      deletes: true,
-      async act(ticket) {
-        await api.resume(id, ticket);
-        return ["That pause has ended."];
-      },
-    };
-  });
-}
-
-/** @param {api.Preview} preview */
-function whatIsDue({ subtrees, complete, nextPage, totalObjects }) {
-  const due = subtrees.filter((subtree) => !subtree.awaitsApproval && Number(subtree.dueInMs) === 0);
-  const listed = total(due, "objects");
-  // Any of the smaller detaches on later pages may be due as well.
-  const most = listed + Math.max(0, Number(totalObjects) - total(subtrees, "objects"));
-  const amount = nextPage ? `between ${count(listed)} and ${objects(most)}` : `${objects(listed)}, ${bytes(total(due, "bytes"))}`;
-  return (
-    `Due as soon as no pause stands: ${amount}, of ${objects(totalObjects)} in the trash.` +
-    (complete ? "" : " Not everything is counted yet, so more may go.")
-  );
-}
-
-/** @param {string} id the sweep's, which is its commit's TID */
-export function approve(id) {
-  propose(`Approve sweep ${id}`, async () => {
-    const { sweeps, pauses, holds } = await api.patiently(api.status);
-    const sweep = sweeps.find((each) => each.id === id && each.awaitsApproval);
-    if (!sweep) throw new Error("it no longer awaits approval.");
-    const when = Number(sweep.dueInMs) > 0 ? `when the window ends, in ${time(sweep.dueInMs)}` : "at once";
-    return {
-      effects: [
-        warning(`${objects(sweep.objects)} can then be reclaimed ${when}.`),
-        pauses.length || holds.length ? "Pauses and holds still apply." : "",
-        `An approval cannot be withdrawn. ${FOR_GOOD}`,
-      ],
-      label: "Approve",
-      deletes: true,
-      async act(ticket) {
-        await api.approve(id, ticket);
-        return ["The sweep is approved."];
-      },
-    };
-  });
 }
 
 /** @param {string} commit @param {import("./trash.js").Row} [row] */
@@ -168,18 +109,19 @@ async function writesOf(commit) {
 /** @param {string} commit @param {boolean} linksOnly @param {api.Undone} undone */
 function outcome(commit, linksOnly, undone) {
   const { tid, written, reclaimed } = undone;
-  // An undo needs no collector, but this check does, so the outcome does not wait for it.
-  const check = element("span", "", "Looking for other commits that have detached the same objects…");
-  stillDetached(commit, undone)
-    .catch(() => "It is not known whether other commits have detached the same objects. Look at the trash before you resume.")
-    .then((doubt) => check.replaceChildren(warning(doubt)));
-  return [
+  if (!written.length) throw new Error(ALREADY_BACK);
+  noteUndone(commit);
+  const lines = [
     linksOnly
       ? `The references are back as of TID ${tid}. No body was restored.`
       : `The commit is undone as of TID ${tid}: ${objects(written.length)} got back the earlier body and references.`,
     reclaimed.length ? warning(`Not restored, because reclaimed since: ${named(reclaimed)}.`) : "",
-    check,
   ];
+  // An undo needs no collector, but this check does, so the outcome does not wait for it.
+  const doubt = stillDetached(commit, undone).catch(
+    () => "It is not known whether other commits have detached the same objects. Look at the trash before you resume.",
+  );
+  return { lines, doubt };
 }
 
 /**

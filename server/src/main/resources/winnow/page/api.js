@@ -13,13 +13,13 @@
  *   graceMs: string, analysisLagMs: string, reclaimLagMs: string, purgeLagMs: string,
  *   erasureLagMs: string, commits: string, objectsReclaimed: string, bytesReclaimed: string, partitions: number,
  *   leader: string, nodes: ClusterNode[], sweeps: Sweep[], holds: Hold[], detaches: Detach[],
- *   pauses: Pause[], bodiesHoldIds: boolean}} Status
+ *   pauses: Pause[], bodiesHoldIds: boolean, clusterVersion: number}} Status
  * @typedef {{fate: string, summary: string, path: string[], omittedSteps?: string, cutOff?: string,
  *   formerParent?: string, detachedBy?: string}} Explanation
  * @typedef {{top: string, tops: string, objects: string, bytes: string, detachedBy: string, dueInMs: string,
  *   counted: boolean, bytesCounted: boolean, awaitsApproval: boolean}} Subtree
  * @typedef {{subtrees: Subtree[], totalObjects: string, totalBytes: string, complete: boolean,
- *   nextPage: string}} Preview
+ *   nextPage: string, judgedTid: string}} Preview
  * @typedef {{tid: string, written: string[], reclaimed: string[]}} Undone
  */
 

@@ -10,6 +10,13 @@ const END_STEPS = 3;
 let newestQuestion = 0;
 let unfolded = false;
 let shown = saying("");
+/** A relink is refused where bodies hold ids. */
+let mayRelink = false;
+
+/** @param {Pick<api.Status, "bodiesHoldIds">} status */
+export function adviseFor({ bodiesHoldIds }) {
+  mayRelink = !bodiesHoldIds;
+}
 
 /** @param {string} summary @returns {api.Explanation} */
 function saying(summary) {
@@ -54,7 +61,8 @@ function show(answer) {
   const known = cutOff !== undefined && formerParent !== undefined;
   // Apart, because the summary's ages change while the command is being copied.
   update("story", summary.replace(/(\d) (s|min|h)\b/g, "$1\u00a0$2"));
-  update("undo", known ? ` To keep it: winnow relink ${cutOff} --under ${formerParent}` : "");
+  const advice = mayRelink ? `: winnow relink ${cutOff} --under ${formerParent}` : `, undo that commit, or link ${cutOff} again through the application.`;
+  update("undo", known ? ` To keep it${advice}` : "");
 
   /** @type {(Node | string)[]} */
   const steps = path.map(objectButton);

@@ -1,11 +1,12 @@
 // The status page: signs in, polls the gateway that served it, and shows the status.
 
-import { approve, pause, resume, undo } from "./actions.js";
+import { pause, undo } from "./actions.js";
 import * as api from "./api.js";
 import { charts, GAP_MS } from "./charts.js";
-import { closeDialog } from "./dialog.js";
-import { forgetExplanation } from "./explain.js";
-import { age, button, byId, bytes, count, element, fill, input, onPress, reason, time, timeOfDay, update } from "./text.js";
+import { forgetDialogs } from "./dialog.js";
+import { adviseFor, forgetExplanation } from "./explain.js";
+import { approve, pauseText, resume } from "./reclaiming.js";
+import { age, button, byId, bytes, count, element, fill, input, onPress, reason, time, update } from "./text.js";
 import { forgetTrash, rowOf, showTrash } from "./trash.js";
 
 const POLL_MS = 1000;
@@ -18,6 +19,8 @@ const usedBytes = /** @type {Map<string, number>} */ (new Map());
 let lastStatusAt = 0;
 /** Why there is no current status. Empty if there is one. */
 let outage = "";
+/** The token whose rights are known, or being asked for. @type {string | null} */
+let askedAbout = null;
 
 async function poll() {
   const given = api.token();
@@ -66,7 +69,9 @@ function useToken(token, complaint = "") {
   samples.length = 0;
   usedBytes.clear();
   outage = "";
-  closeDialog();
+  askedAbout = null;
+  byId("cluster").classList.remove("may-act");
+  forgetDialogs();
   forgetTrash();
   forgetExplanation();
   ["facts", "charts", "nodes", "pauses", "sweeps", "holds"].forEach((id) => update(id));
@@ -77,8 +82,10 @@ function useToken(token, complaint = "") {
 function show({ nodes, ...status }) {
   outage = "";
   lastStatusAt = Date.now();
+  showButtonsIfAllowed();
+  adviseFor(status);
   showTrash(status);
-  update("pauses", ...status.pauses.map(pauseLine));
+  update("pauses", ...status.pauses.map((each) => element("li", "", pauseText(each), button("Resume…", "resume", each.id))));
   const mood = !status.promiseKept ? "broken" : status.summary.includes("at risk") ? "at-risk" : "";
   showVerdict(mood, status.summary, status.blockers);
   byId("facts").textContent =
@@ -119,10 +126,17 @@ function show({ nodes, ...status }) {
   ]);
 }
 
-/** @param {api.Pause} pause */
-function pauseLine({ id, reason }) {
-  const text = element("span", "words", element("strong", "", `Paused at ${timeOfDay(id)}: `), element("bdi", "", reason));
-  return element("li", "", text, button("Resume…", "resume", id));
+/** Only a token that may act gets a ticket. */
+async function showButtonsIfAllowed() {
+  const given = api.token();
+  if (askedAbout === given) return;
+  askedAbout = given;
+  try {
+    await api.ticket();
+    if (given === askedAbout) byId("cluster").classList.add("may-act");
+  } catch (error) {
+    if (given === askedAbout && !api.is(error, "FORBIDDEN")) askedAbout = null;
+  }
 }
 
 /** @param {api.Sweep} sweep */

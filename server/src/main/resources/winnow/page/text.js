@@ -13,6 +13,9 @@ export function element(tag, className, ...children) {
   return made;
 }
 
+/** @param {string} text */
+export const warning = (text) => element("strong", "warn", text);
+
 /** @param {string} id */
 export const input = (id) => /** @type {HTMLInputElement} */ (byId(id));
 

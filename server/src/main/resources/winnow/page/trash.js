@@ -22,6 +22,8 @@ const OLD_MS = 10_000;
 /** @type {Omit<api.Status, "nodes"> | undefined} */
 let status;
 let view = newView([]);
+/** When this page undid each commit. An older preview still lists it. @type {Map<string, number>} */
+const undoneAt = new Map();
 
 /**
  * An answer goes to the view that asked for it, so a late one changes nothing that is shown.
@@ -29,11 +31,13 @@ let view = newView([]);
  */
 function newView(pages) {
   const preview = /** @type {api.Preview | undefined} */ (undefined);
-  return { pages, preview, at: 0, askAt: 0, problem: "", forbidden: false };
+  return { pages, preview, at: 0, graceMs: 0, askAt: 0, problem: "", forbidden: false };
 }
 
 export function forgetTrash() {
   status = undefined;
+  input("period").value = "0";
+  undoneAt.clear();
   view = newView([]);
   ["trash", "trash-total", "trash-note", "trash-pages"].forEach((id) => update(id));
 }
@@ -47,9 +51,12 @@ export function showTrash(newest) {
 export const refreshTrash = () => turnTo({ ...view, askAt: 0 });
 
 /** @param {string} commit */
+export const noteUndone = (commit) => undoneAt.set(commit, Date.now());
+
+/** @param {string} commit */
 export const rowOf = (commit) => rows().find((row) => row.commit === commit);
 
-/** @param {typeof view} next */
+/** @param {ReturnType<typeof newView>} next */
 async function turnTo(next) {
   view = next;
   draw();
@@ -60,9 +67,10 @@ async function turnTo(next) {
   try {
     const lastMs = input("period").value;
     const period = lastMs === "0" ? {} : { lastMs, candidates: MOST_EXAMINED };
+    const asOf = { at: Date.now(), graceMs: Number(status.graceMs) };
     next.preview = await api.preview({ commits: COMMITS_A_PAGE, page: next.pages.at(-1), ...period });
-    next.at = Date.now();
-    next.problem = "";
+    Object.assign(next, asOf, { problem: "" });
+    if (next === view && next.pages.length && !next.preview.subtrees.length) turnBack();
   } catch (error) {
     next.forbidden = api.is(error, "FORBIDDEN");
     next.problem = reason(error);
@@ -72,9 +80,22 @@ async function turnTo(next) {
   draw();
 }
 
+function turnBack() {
+  turnTo(newView(view.pages.slice(0, -1)));
+}
+
+const rows = () => listedRows().filter((row) => !isUndone(row));
+
+/** @param {Row} row */
+const isUndone = ({ commit }) => (undoneAt.get(commit) ?? -1) > view.at;
+
 /** Without a preview, the status still has the large detaches. @returns {Row[]} */
-function rows() {
-  if (view.preview) return byCommit(view.preview.subtrees);
+function listedRows() {
+  if (view.preview) {
+    // Windows run on, and may be shortened, while no new preview comes. A due time is never too late.
+    const spentMs = Date.now() - view.at + Math.max(0, view.graceMs - Number(status?.graceMs));
+    return byCommit(view.preview.subtrees).map((row) => ({ ...row, dueInMs: Math.max(0, row.dueInMs - spentMs) }));
+  }
   return (status && view.problem ? status.detaches : []).map((detach) => ({
     ...detach,
     commit: detach.foundByRebuild ? "0" : detach.commit,
@@ -87,7 +108,7 @@ function rows() {
 }
 
 /** @param {api.Subtree[]} subtrees largest first @returns {Row[]} */
-function byCommit(subtrees) {
+export function byCommit(subtrees) {
   return [...Map.groupBy(subtrees, (subtree) => subtree.detachedBy)]
     .map(([commit, parts]) => ({
       commit,
@@ -113,7 +134,7 @@ function draw() {
   const totals = waits ? `${objects(preview.totalObjects)}, ${bytes(preview.totalBytes)}` : "";
   update("trash-total", totals && `Detached and not yet reclaimed: ${totals}.`);
   update("trash-note", note());
-  const none = preview?.complete ? "Nothing here waits to be reclaimed." : preview || view.problem ? "" : "Looking…";
+  const none = preview?.complete && !waits ? "Nothing here waits to be reclaimed." : preview || view.problem ? "" : "Looking…";
   fill("trash", ["objects", "bytes", "detached", "due", "top", "commit", ""], rows(), cells, none);
   update(
     "trash-pages",
@@ -130,6 +151,7 @@ function note() {
   }
   const notes = preview.complete ? [] : ["Not everything is counted yet, so a detach may be missing."];
   if (problem || Date.now() - at > OLD_MS) notes.push(`This list is ${age(at)} old. ${problem}`);
+  if (listedRows().some(isUndone)) notes.push("The total still counts what you have undone since.");
   return notes.join(" ");
 }
 
@@ -161,7 +183,7 @@ function due(row) {
   return !view.preview && status?.holds.length ? "now, unless held" : "now";
 }
 
-onPress("larger", () => turnTo(newView(view.pages.slice(0, -1))));
+onPress("larger", turnBack);
 onPress("smaller", () => view.preview && turnTo(newView([...view.pages, view.preview.nextPage])));
 byId("period").addEventListener("change", () => turnTo(newView([])));
 // The list's age also grows while no status comes.

@@ -65,16 +65,26 @@ final class Browser implements AutoCloseable {
 
   /** Runs the script on each {@code reply} to a {@code url}, before the page gets it. */
   void whenFetched(String script) {
+    aroundFetch("", script);
+  }
+
+  /** Runs the script before each request to a {@code url} is sent. */
+  void beforeFetch(String script) {
+    aroundFetch(script, "");
+  }
+
+  private void aroundFetch(String before, String after) {
     driver.executeScript(
         """
         const real = window.fetch;
         window.fetch = async (url, options) => {
+          %s
           const reply = await real(url, options);
           %s
           return reply;
         };
         """
-            .formatted(script));
+            .formatted(before, after));
   }
 
   void whenStatusArrives(String script) {
@@ -118,6 +128,18 @@ final class Browser implements AutoCloseable {
             return false;
           }
         });
+  }
+
+  /** Gives the element the second click of a double click. */
+  void endDoubleClickOn(String id) {
+    String middle =
+        "const box = document.getElementById(arguments[0]).getBoundingClientRect(); return [box.x + box.width / 2, box.y + box.height / 2]";
+    List<?> at = (List<?>) driver.executeScript(middle, id);
+    for (String type : List.of("mousePressed", "mouseReleased")) {
+      driver.executeCdpCommand(
+          "Input.dispatchMouseEvent",
+          Map.of("type", type, "x", at.get(0), "y", at.get(1), "button", "left", "clickCount", 2));
+    }
   }
 
   List<String> textsOf(String selector) {

@@ -4,38 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import winnow.cli.SharedCluster;
-import winnow.client.WinnowClient;
-import winnow.testkit.TestCluster;
 import winnow.v1.StatusReply;
 
-/**
- * An operator's accidents, mended from the page. Each has a cluster, and so a trash, of its own.
- */
-class TrashPageTest {
+/** An operator's accidents, mended from the page. */
+class TrashPageTest extends OperatorsPage {
   private static final String REASON = "<img src=x onerror=alert(1)>" + "long".repeat(30);
-
-  @AutoClose
-  private final TestCluster cluster =
-      TestCluster.throwaway(
-          Path.of(System.getProperty("java.io.tmpdir")),
-          TestCluster.smallest().grace(Duration.ofMinutes(30)));
-
-  private final WinnowClient client = cluster.client();
-  @AutoClose private Browser page;
-
-  @BeforeEach
-  void signIn() {
-    page = new Browser(cluster.access().gateways().getFirst());
-    page.type("token", cluster.access().token());
-  }
 
   @Test
   void theTrashListsEveryDetachLargestFirstAndFitsAPhone() throws IOException {
@@ -68,10 +45,7 @@ class TrashPageTest {
     page.type("token", cluster.local().file().monitoringToken());
     page.awaitText("trash-note", "The operator's token shows them all");
     page.awaitText("trash", "2,048");
-    ask("undo", large);
-    page.awaitText("problem", "This token may not do that");
-    assertThat(page.textOf("confirm")).isEmpty();
-    page.click("#close");
+    assertThat(page.textOf("trash")).doesNotContain("Undo");
 
     page.click("#sign-out");
     page.type("token", cluster.access().token());
@@ -195,42 +169,5 @@ class TrashPageTest {
     SharedCluster.await("they go", () -> client.status().getObjectsReclaimed() == 200);
     page.awaitText("trash", "Nothing here waits");
     assertThat(client.read(kept).getRefsCount()).isEqualTo(299);
-  }
-
-  private void ask(String action, long commit) {
-    page.click("#trash [name=%s][value='%d']".formatted(action, commit));
-  }
-
-  /** Tries again, as an operator would, for as long as the outcome is not known. */
-  private void confirm(String outcome) {
-    page.click("#confirm");
-    SharedCluster.await(
-        "the page says " + outcome,
-        () -> {
-          page.driver.executeScript(
-              "const it = document.getElementById('confirm'); if (it.textContent === 'Try again') it.click()");
-          return page.textOf("effects").contains(outcome);
-        });
-  }
-
-  /** Links a new folder, which with its documents is so many objects of 1 KiB. */
-  private long folder(long parent, int objects) {
-    ByteString body = ByteString.copyFrom(new byte[1024]);
-    return client
-        .transact(
-            transaction -> {
-              List<Long> documents =
-                  Stream.generate(() -> transaction.create(List.of(), body))
-                      .limit(objects - 1)
-                      .toList();
-              long folder = transaction.create(documents, body);
-              transaction.link(parent, folder);
-              return folder;
-            })
-        .value();
-  }
-
-  private long detach(long parent, long child) {
-    return client.update(transaction -> transaction.unlink(parent, child));
   }
 }

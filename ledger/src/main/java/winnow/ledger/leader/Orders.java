@@ -128,7 +128,9 @@ final class Orders {
     Change change = check(ticket, request.order());
     for (Ordered newer : since) {
       boolean mayBeARepeat = !request.ownTicket() && newer.effect().equals(change.effect());
-      if (mayBeARepeat || change.undoes().contains(newer.effect())) {
+      if (request.order() instanceof Order.IfNext
+          || mayBeARepeat
+          || change.undoes().contains(newer.effect())) {
         throw outdated("after it was made, another order " + newer.effect());
       }
     }
@@ -148,6 +150,7 @@ final class Orders {
     return switch (order) {
       case Order.Pause pause -> pause(pause.reason());
       case Order.Resume resume -> resume(ticket, resume.pause());
+      case Order.ResumeIfNext(long pause) -> resume(ticket, pause);
       case Order.Hold hold -> hold(hold);
       case Order.ReleaseHold(String name) ->
           new Change(
@@ -169,15 +172,8 @@ final class Orders {
                 () -> sweeps.endSweepsBefore(new LedgerRecord.SetSweepLimit(limit)))
             .unprotectingIf(!limit.lowers(state.sweepTerms().limit()));
       }
-      case Order.Approve(long commit) -> {
-        require(
-            approvals.mayApprove(commit),
-            "no sweep " + commit + " awaits approval; status lists those that do");
-        yield new Change(
-            "approved " + commit,
-            Set.of(),
-            () -> sequencer.append(new LedgerRecord.ApproveOrphans(commit)));
-      }
+      case Order.Approve(long commit) -> approve(commit);
+      case Order.ApproveIfNext(long commit) -> approve(commit);
       case Order.Rebuild _ -> {
         require(
             !state.lastImport().open(), "an import is under way; the index is built when it ends");
@@ -227,6 +223,16 @@ final class Orders {
     }
     return new Change(resumed(pause.reason()), Set.of(), () -> sweeps.pauses().end(pause))
         .unprotectingIf(id == 0);
+  }
+
+  private Change approve(long commit) {
+    require(
+        approvals.mayApprove(commit),
+        "no sweep " + commit + " awaits approval; status lists those that do");
+    return new Change(
+        "approved " + commit,
+        Set.of(),
+        () -> sequencer.append(new LedgerRecord.ApproveOrphans(commit)));
   }
 
   private Change hold(Order.Hold order) {

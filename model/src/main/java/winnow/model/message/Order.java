@@ -2,6 +2,7 @@ package winnow.model.message;
 
 import winnow.model.HistoryId;
 import winnow.model.SweepLimit;
+import winnow.model.codec.Since;
 import winnow.model.codec.Tag;
 
 /** An operator's change to the cluster. */
@@ -99,4 +100,18 @@ public sealed interface Order {
   /** Raises the cluster's version, after which no program that lacks it can take part. */
   @Tag(110)
   record FinalizeUpgrade(int clusterVersion) implements Order {}
+
+  /**
+   * An order that any other outdates, if that is carried out after its ticket was made. It thus
+   * acts only under the pauses, holds and settings that its sender saw after getting the ticket.
+   */
+  interface IfNext {}
+
+  @Tag(120)
+  @Since(5)
+  record ResumeIfNext(long pause) implements Order, IfNext {}
+
+  @Tag(121)
+  @Since(5)
+  record ApproveIfNext(long sweep) implements Order, IfNext {}
 }

@@ -162,8 +162,8 @@ public record Status(
       long horizon,
       long tops,
       long top) {
-    public Sweep(long id, long objects, long ageMs, boolean sealed, boolean awaitsApproval) {
-      this(id, objects, ageMs, sealed, awaitsApproval, 0, 0, 0, 0, 0);
+    public static Sweep awaitingApproval(long commit, long objects, long ageMs, long dueInMs) {
+      return new Sweep(commit, objects, ageMs, false, true, 0, dueInMs, 0, 0, 0);
     }
   }
 }

@@ -27,6 +27,7 @@ final class WebPage {
             "charts.js",
             "dialog.js",
             "explain.js",
+            "reclaiming.js",
             "text.js",
             "trash.js")) {
       server.route().get("/page/" + name).build(requests.bounding(file(name)));

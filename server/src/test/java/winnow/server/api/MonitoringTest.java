@@ -49,7 +49,7 @@ class MonitoringTest {
   @Test
   void theVerdictOnThePromiseNamesWhatStandsInItsWay() {
     var hold = List.of(new Status.Hold("backup", 1, 1, false));
-    var sweep = List.of(new Status.Sweep(1, 9, 1, false, true));
+    var sweep = List.of(Status.Sweep.awaitingApproval(1, 9, 1, 0));
 
     assertThat(verdict(900, true, "", List.of(), List.of())).endsWith("is being kept.");
     assertThat(verdict(900, false, "", List.of(), List.of()))

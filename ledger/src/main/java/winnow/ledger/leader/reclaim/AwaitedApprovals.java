@@ -28,15 +28,14 @@ public record AwaitedApprovals(LedgerState state, OpenSweeps sweeps, LeadershipC
   }
 
   public List<Status.Sweep> describe() {
-    return state.sweepTerms().standing().stream()
-        .map(
-            question ->
-                new Status.Sweep(
-                    question.commit(),
-                    question.objects(),
-                    state.clockMs() - question.askedMs(),
-                    false,
-                    true))
-        .toList();
+    return state.sweepTerms().standing().stream().map(this::describe).toList();
+  }
+
+  private Status.Sweep describe(LimitCalls.Question question) {
+    return Status.Sweep.awaitingApproval(
+        question.commit(),
+        question.objects(),
+        state.clockMs() - question.askedMs(),
+        state.clock().leftMs(new long[] {question.commit()})[0]);
   }
 }

@@ -1,0 +1,67 @@
+package winnow.cli.page;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
+
+/** On the page, an action that has failed never looks like one that has worked. */
+class OutcomePageTest extends OperatorsPage {
+  @Test
+  void neitherADoubleClickNorClosingEarlyHidesAFailure() {
+    long parent = folder(0, 1);
+    long commit = detach(parent, folder(parent, 5));
+    page.beforeFetch(
+        """
+        if (url.endsWith(window.held)) await new Promise(go => window.send = go);
+        if (url.endsWith('/undo') && !window.mended) {
+          return Response.json({error: 'INVALID', message: 'it was refused'}, {status: 400});
+        }
+        """);
+
+    ask("undo", commit);
+    confirm("it was refused");
+    page.endDoubleClickOn("close");
+    assertThat(page.textOf("problem")).contains("it was refused");
+    page.click("#close");
+
+    undoAndCloseDuring("/undo", commit);
+    page.awaitText("missed", "it was refused");
+    assertThat(page.textOf("missed")).contains("Undo commit " + commit);
+    page.click("[name=dismiss]");
+    assertThat(page.textOf("missed")).isEmpty();
+
+    page.awaitText("trash", Long.toString(detach(0, parent)));
+    page.driver.executeScript("window.mended = true");
+    undoAndCloseDuring("/explain", commit);
+    page.awaitText("missed", "Still detached");
+  }
+
+  @Test
+  void anUndoThatSomebodyElseHasMadeIsNotClaimed() {
+    long parent = folder(0, 1);
+    long folder = folder(parent, 5);
+    long commit = detach(parent, folder);
+    client.update(it -> it.write(parent, List.of(), ByteString.copyFromUtf8("edited")));
+    ask("undo", commit);
+    page.awaitText("confirm", "Put the references back");
+
+    client.operator().relink(folder, parent);
+    page.click("#confirm");
+
+    awaitDialog("Nothing was changed", "The references are back");
+    assertThat(page.textOf("dialog")).contains("Nothing was changed", "already back");
+  }
+
+  private void undoAndCloseDuring(String call, long commit) {
+    page.driver.executeScript("window.held = arguments[0]; window.send = null", call);
+    ask("undo", commit);
+    page.click("#confirm");
+    page.awaitScript("return !!window.send");
+    page.driver.findElement(By.id("close")).sendKeys(Keys.ESCAPE);
+    page.driver.executeScript("window.held = null; window.send()");
+  }
+}
