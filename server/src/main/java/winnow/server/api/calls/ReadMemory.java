@@ -138,13 +138,13 @@ final class ReadMemory {
   /** Turns start in order while they fit together. One always fits. */
   private synchronized @Nullable Runnable nextVerdict() {
     Turn next = waiting.peek();
-    boolean late = next != null && nanos.getAsLong() - next.askedNanos() > MAX_WAIT.toNanos();
-    if (next == null || (!late && inTurns > 0 && inTurns + next.bytes() > poolBytes)) {
+    boolean fits = next != null && (inTurns == 0 || inTurns + next.bytes() <= poolBytes);
+    if (next == null || (!fits && nanos.getAsLong() - next.askedNanos() <= MAX_WAIT.toNanos())) {
       granting = false;
       return null;
     }
     waitingIds -= waiting.remove().ids();
-    if (late) {
+    if (!fits) {
       return () -> next.granted().completeExceptionally(noMemory());
     }
     inTurns += next.bytes();

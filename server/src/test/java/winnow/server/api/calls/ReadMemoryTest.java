@@ -82,6 +82,19 @@ class ReadMemoryTest {
   }
 
   @Test
+  void aReadIsNotRefusedOnceThereIsMemoryForIt() {
+    CompletableFuture<Long> slow = read(1, HEAP / 6);
+    CompletableFuture<Long> next = read(1, HEAP / 6);
+    nanos += ReadMemory.MAX_WAIT.toNanos() + 1;
+
+    finishOne();
+    assertThat(slow).isCompleted();
+    assertThat(next).isNotDone();
+    finishOne();
+    assertThat(next).isCompletedWithValue(HEAP / 6);
+  }
+
+  @Test
   void theIdsOfWaitingReadsAreBoundedToo() {
     var reads = Stream.generate(() -> read(Api.MAX_READ_IDS, 0)).limit(1_000).toList();
 
