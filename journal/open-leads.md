@@ -19,7 +19,7 @@ Each was read in the code or seen once, by a model. None has a test. Remove a li
 - On a full disk, a flood of small saves can get an application's own re-link refused. A member that must catch up on a full disk stops again.
 - Neither the conversion of a 0.1.0 index nor RocksDB's own flush asks for disk room.
 - On a full disk: a ledger table that is too large to compact. The charge for changed pages also counts against the members' disks.
-- An import of 3 million scattered reclaimed ids left the cluster unhealthy for over 240 s, on starved cores.
+- An import of 3 million scattered reclaimed ids left the cluster unhealthy for over 240 s, on starved cores. In the simulator 150,000 cost half a second, so the pace of folding is not the cause.
 - An entry of `unheardDrains` stays if its node never returns.
 - `LostBodyCheck` holds mended bodies with no bound in bytes.
 - A copy's reported size leaves out references, and after a restart is only what has been replayed. Unreadable pages were repaired only in the simulator.
