@@ -5,10 +5,10 @@
 **Cause.** The command forced `read-only`, and a read-only client takes whichever server answers first.
 
 **Fix.** It asks for a writable server, with no fallback, as a site does. Asking writes nothing. If none answers, it refuses.
-RelStorage's `replica-conf` can also fail over to a standby, and no call tells a standby from the primary on every SQL server. So that setting is refused. This came from reading, and has no test.
+RelStorage's `replica-conf` can also fail over to a standby, and no call tells a standby from the primary on every SQL server. So that setting is refused. This came from reading.
 
 **Not chosen.** Asking every server and taking the newest would still take a replica while the primary is down.
 
 **Cost.** A ZEO server that was made read-only to stop the site must be made writable again.
 
-**Test.** `test_only_a_primary_that_is_left_alone_ends_it`.
+**Tests.** `test_only_a_primary_that_is_left_alone_ends_it` and `test_a_relstorage_that_may_fail_over_is_refused`.

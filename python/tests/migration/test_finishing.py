@@ -12,6 +12,8 @@ from ZODB.POSException import StorageError
 
 import winnow
 from migration.moving import Move, contents, let_a_window_pass
+from winnow_zodb.migrate import MigrationError
+from winnow_zodb.migrate._opening import open_source
 
 pytestmark = pytest.mark.filterwarnings("ignore::ResourceWarning", "ignore::DeprecationWarning")
 
@@ -55,6 +57,19 @@ def test_only_a_primary_that_is_left_alone_ends_it(cluster: Cluster, tmp_path: P
 
         move.run("--finish")
         assert dict(move.new().root) == {"first": 1, "second": 2, "order": "paid"}
+
+
+def test_a_relstorage_that_may_fail_over_is_refused(tmp_path: Path) -> None:
+    (tmp_path / "replicas").write_text("localhost\n")
+    (path := tmp_path / "zope.conf").write_text(
+        f"%import relstorage\n<relstorage>\nreplica-conf {tmp_path}/replicas\n"
+        f"<sqlite3>\ndata-dir {tmp_path}/sqlite\n</sqlite3>\n</relstorage>\n"
+    )
+    with (
+        pytest.raises(MigrationError, match="only the primary"),
+        open_source(path, None, tmp_path / "downloads"),
+    ):
+        pass
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="RelStorage does not list clients")
