@@ -2,10 +2,13 @@ package winnow.collector.rebuild;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -23,10 +26,38 @@ import winnow.runtime.Unavailable;
 /**
  * How a build calls the index copies. It is the one job in which every store talks to every
  * collector, often for the first time, and a copy that misses one call is useless. So calls go a
- * few at a time, and outlast a dial that fails.
+ * few at a time, and outlast a dial that fails. A node that has been silent through all the
+ * attempts at one call is not waited for again by the calls that are queued behind it.
  */
-record Fanout(Loop loop, Network network, int callsAtOnce) {
+final class Fanout {
   private static final Retries RETRIES = new Retries(6, _ -> 10_000, attempt -> attempt * 500L);
+
+  /** A call that fails sooner than this was refused, which says nothing of the node's others. */
+  private static final long SILENCE_MS = 60_000;
+
+  private final Loop loop;
+  private final Network network;
+  private final int callsAtOnce;
+  private final Map<String, Long> answeredAtMs = new HashMap<>();
+  private final Set<String> silent = new HashSet<>();
+
+  Fanout(Loop loop, Network network, int callsAtOnce) {
+    this.loop = loop;
+    this.network = network;
+    this.callsAtOnce = callsAtOnce;
+  }
+
+  Loop loop() {
+    return loop;
+  }
+
+  Network network() {
+    return network;
+  }
+
+  int callsAtOnce() {
+    return callsAtOnce;
+  }
 
   /** In a fiber: works through the items in order, a few at a time. */
   <T> void forEach(List<T> items, Consumer<T> work) {
@@ -40,7 +71,22 @@ record Fanout(Loop loop, Network network, int callsAtOnce) {
 
   /** In a fiber. The request must be harmless to repeat. */
   <R> R ask(String address, Request<R> request) {
-    return RETRIES.ask(network, address, request);
+    if (silent.contains(address)) {
+      throw new Unavailable(address + " has stopped answering");
+    }
+    long askedAtMs = loop.millis();
+    try {
+      R reply = RETRIES.ask(network, address, request);
+      answeredAtMs.put(address, loop.millis());
+      silent.remove(address);
+      return reply;
+    } catch (Unavailable e) {
+      long sinceMs = Math.max(askedAtMs, answeredAtMs.getOrDefault(address, askedAtMs));
+      if (loop.millis() - sinceMs >= SILENCE_MS) {
+        silent.add(address);
+      }
+      throw e;
+    }
   }
 
   /** In a fiber: asks for as long as the copy answers that it is busy. */
@@ -52,7 +98,7 @@ record Fanout(Loop loop, Network network, int callsAtOnce) {
 
   /**
    * In a fiber: gives each receiver its partition's part of a slice, if there is one. Returns those
-   * that may have missed it.
+   * that may have missed it, or whose node is silent.
    *
    * @param next where the source's next slice begins
    */
@@ -69,7 +115,7 @@ record Fanout(Loop loop, Network network, int callsAtOnce) {
                 .values());
     // Each store has its own order, or all would call the same few collectors at once.
     Collections.shuffle(byNode, loop.random());
-    List<Receiver> failed = new ArrayList<>();
+    Set<Receiver> failed = new HashSet<>();
     Consumer<Receiver> give =
         receiver -> {
           try {
@@ -87,7 +133,9 @@ record Fanout(Loop loop, Network network, int callsAtOnce) {
         };
     int nodesAtOnce = Math.max(1, callsAtOnce * byNode.size() / Math.max(1, wanted.size()));
     forEach(byNode, nodesAtOnce, node -> forEach(node, give));
-    return failed;
+    return receivers.stream()
+        .filter(receiver -> failed.contains(receiver) || silent.contains(receiver.address()))
+        .toList();
   }
 
   private <T> void forEach(List<T> items, int atOnce, Consumer<T> work) {

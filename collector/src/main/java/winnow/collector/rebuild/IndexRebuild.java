@@ -3,21 +3,19 @@ package winnow.collector.rebuild;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.collector.index.CollectorTuning;
+import winnow.collector.rebuild.BuildOwnership.State;
 import winnow.collector.rebuild.GraphSender.Receiver;
 import winnow.model.Member;
 import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.model.log.LedgerRecord;
-import winnow.model.message.BuildCalls;
 import winnow.model.message.BuildCalls.Build;
-import winnow.model.message.LedgerCalls;
 import winnow.replica.Checkpoints;
 import winnow.replica.Cluster;
 import winnow.replica.RefillCalls;
@@ -38,8 +36,8 @@ import winnow.runtime.Unavailable;
  * it was at the floor, replays the window's commits, and follows the log from the marker. So the
  * judge finds again what each of those commits detached, and no window starts again. A copy that
  * fails meanwhile drops out, and later copies a peer. If a partition loses all, the work starts
- * again at a new marker. If this node dies, its {@link RebuildScheduler deputy} goes on from its
- * last report.
+ * again at a new marker. If this node or its disk fails, its {@link RebuildScheduler deputy} goes
+ * on from its last report.
  *
  * <p>A build is proven twice. Each copy must have taken exactly the sum that the stores sent it,
  * and an audit must then find its rows equal to the stores.
@@ -48,10 +46,17 @@ public final class IndexRebuild {
   private static final Logger LOG = LoggerFactory.getLogger(IndexRebuild.class);
   private static final long CHECK_MS = 1_000;
   private static final long CALL_TIMEOUT_MS = 10_000;
-  private static final long REPORT_MS = 2_000;
-  private static final int CLAIM_ATTEMPTS = 3;
   static final long SLICE_TIMEOUT_MS = 180_000;
   private static final long AUDIT_PATIENCE_MS = 600_000;
+
+  /** A try of the audit that lasts longer than this before it fails was doing its work. */
+  private static final long FAILING_MS = 30_000;
+
+  /** Each owner waits this much longer than the last, in case every disk is slow. */
+  private static final long DISK_PATIENCE_MS = 30_000;
+
+  /** If so many owners have had no room for the window, it is too large for any. */
+  private static final int OWNERS_FOR_THE_WINDOW = 3;
 
   private final Loop loop;
   private final Network network;
@@ -59,11 +64,12 @@ public final class IndexRebuild {
   private final Fanout fanout;
   private final HintFlood hints;
   private final ReceiverLists receiverLists;
+  private final WindowTable table;
   private final WindowSender window;
   private final Build build;
   private final long marker;
   private final int takeovers;
-  private final Optional<String> deputy;
+  private final BuildOwnership ownership;
 
   // These are its Progress.
   private final List<Receiver> receivers;
@@ -72,10 +78,9 @@ public final class IndexRebuild {
   private long version;
   private boolean hinted;
 
+  private boolean begun;
   private boolean written;
   private boolean released;
-  private boolean ended;
-  private boolean takenOver;
   private boolean windowFailed;
 
   /** Runs on every collector; the first that is up acts. Call on {@code loop}. */
@@ -89,47 +94,38 @@ public final class IndexRebuild {
       BuildAudit.Starter audit) {
     RebuildScheduler turn = new RebuildScheduler(loop, network, cluster, self);
     RoomWait room = new RoomWait(loop, network, cluster);
-    var tidied = loop.startOffloaded(() -> WindowSender.deleteTable(disk));
+    var place = new WindowTable.Place(loop, disk);
     loop.repeat(
         CHECK_MS,
-        () -> {
-          tidied.await();
-          Optional<Progress> from = turn.take();
-          if (from.isEmpty()) {
-            return;
-          }
-          IndexRebuild attempt = null;
-          try {
-            Build build = cluster.askLedger(new BuildCalls.GetBuild(from.get().marker()));
-            var deputy = turn.others().stream().findFirst();
-            attempt =
-                new IndexRebuild(loop, network, cluster, disk, limits, build, from.get(), deputy);
-            attempt.run(audit, room);
-          } finally {
-            turn.end(attempt != null && attempt.takenOver, attempt != null && attempt.windowFailed);
-          }
-        });
+        () ->
+            turn.take()
+                .map(owned -> new IndexRebuild(loop, network, cluster, place, limits, owned))
+                .ifPresent(attempt -> attempt.run(audit, room)));
   }
 
   private IndexRebuild(
       Loop loop,
       Network network,
       Cluster cluster,
-      Disk disk,
+      WindowTable.Place place,
       CollectorTuning limits,
-      Build build,
-      Progress from,
-      Optional<String> deputy) {
-    this.build = build;
+      BuildOwnership ownership) {
+    this.build = ownership.build();
     this.loop = loop;
     this.network = network;
     this.cluster = cluster;
     this.fanout = new Fanout(loop, network, limits.sweeping().buildCalls());
-    this.deputy = deputy;
+    this.ownership = ownership;
+    Progress from = ownership.from();
     marker = from.marker();
     takeovers = from.takeovers();
-    hints = new HintFlood(fanout, marker, limits);
-    window = new WindowSender(fanout, cluster, disk, build, limits);
+    // A node that was silent while the copies were written may be back by the time of the flood.
+    hints = new HintFlood(new Fanout(loop, network, fanout.callsAtOnce()), marker, limits);
+    table =
+        new WindowTable(
+            place, DISK_PATIENCE_MS * takeovers, () -> ownership.handOver(this::progress));
+    window = new WindowSender(fanout, cluster, table, build, limits);
+    begun = !from.receivers().isEmpty();
     receivers = new ArrayList<>(from.receivers());
     receiverLists = new ReceiverLists(cluster, receivers, fanout.callsAtOnce());
     next = from.next().clone();
@@ -141,19 +137,27 @@ public final class IndexRebuild {
   private void run(BuildAudit.Starter audit, RoomWait room) {
     String how = receivers.isEmpty() ? "building" : "going on with building";
     LOG.info("{} the index from the stores, from TID {} through {}", how, build.base(), marker);
+    loop.spawn(() -> whileOwned(() -> ownership.report(progress())));
+    loop.spawn(() -> whileOwned(ownership::confirm));
     try {
       buildAndAudit(audit);
       LOG.info("the index is built");
       room.reset();
+      ownership.end(State.ENDED);
     } catch (Unavailable e) {
-      windowFailed |= window.failedHere();
-      LOG.warn(
-          "building the index {}: {}", takenOver ? "has moved" : "starts again", e.getMessage());
-      if (!takenOver) {
+      boolean moved = ownership.state() == State.MOVED;
+      LOG.warn("building the index {}: {}", moved ? "has moved" : "starts again", e.getMessage());
+      if (ownership.isOwned()) {
         room.after(marker);
       }
+      ownership.end(windowFailed || table.ranOutOfRoom() ? State.LOST_BY_THE_WINDOW : State.LOST);
     }
-    ended = true;
+  }
+
+  private void whileOwned(Runnable chore) {
+    for (; ownership.isOwned(); loop.sleep(CHECK_MS)) {
+      chore.run();
+    }
   }
 
   /** The checkpoints are kept to the end, since a deputy would look for the old garbage again. */
@@ -161,7 +165,7 @@ public final class IndexRebuild {
     Topology topology = cluster.topology();
     var checkpoints = new Checkpoints(loop, network, topology, marker, Role.STORE);
     try {
-      BuildAudit audit = auditor.start(build, takeovers, () -> !released && !takenOver);
+      BuildAudit audit = auditor.start(build, takeovers, () -> !released && ownership.isOwned());
       write(topology);
       LOG.info("the new copies are written, and will be audited once they have caught up");
       Promise<Result> audited = loop.fork(() -> insist(audit::check));
@@ -174,13 +178,20 @@ public final class IndexRebuild {
       flooded.await();
       insist(
           () -> {
-            requireTheBuild();
+            ownership.askTheLedger();
+            ownership.require();
             audit.logOldGarbage();
             return cluster.submit(new LedgerRecord.Rebuilt(marker, build.base()));
           });
+    } catch (Unavailable e) {
+      // An owner that was only away must not release the checkpoints that its successor reads.
+      if (ownership.confirm() && table.ranOutOfRoom() && takeovers < OWNERS_FOR_THE_WINDOW) {
+        ownership.handOver(this::progress);
+      }
+      throw e;
     } finally {
       released = true;
-      if (takenOver) {
+      if (ownership.state() == State.MOVED) {
         checkpoints.handOver();
       } else {
         checkpoints.close();
@@ -189,49 +200,39 @@ public final class IndexRebuild {
   }
 
   private void write(Topology topology) {
-    try (window) {
+    try {
       loop.spawn(this::keepSessions);
-      if (receivers.isEmpty()) {
+      if (!begun) {
         fanout.forEach(partitions(), partition -> begin(partition, topology));
       }
       requireEveryPartition();
-      loop.spawn(this::keepReporting);
+      begun = true;
       List<Promise<Boolean>> graph =
           partitions().stream().map(partition -> loop.fork(() -> sendGraph(partition))).toList();
       sendWindow();
       Promise.awaitAll(graph);
-      report();
-      requireTheBuild();
+      // A finished copy takes no more slices, so no successor may start from an older report.
+      ownership.confirm();
+      ownership.reportFirmly(this::progress);
+      ownership.require();
       LOG.info("the stores have sent their objects, and the new copies are writing their rows");
       fanout.forAllAtOnce(List.copyOf(receivers), this::finish);
       requireEveryPartition();
     } finally {
       written = true;
-      report();
+      table.close();
     }
   }
 
-  private void keepReporting() {
-    for (; !ended && !takenOver; loop.sleep(CHECK_MS)) {
-      report();
-    }
-  }
-
-  /** In a fiber. Returns whether any collector that could go on from here knows this much. */
-  private boolean report() {
-    var progress =
-        new Progress(
-            marker,
-            takeovers,
-            ++version,
-            List.copyOf(receivers),
-            next.clone(),
-            sums.clone(),
-            hinted);
-    var answers =
-        network.canvass(deputy.stream().toList(), new RebuildScheduler.Report(progress), REPORT_MS);
-    takenOver |= answers.values().stream().anyMatch(RebuildScheduler.Heard::takenOver);
-    return !takenOver && (deputy.isEmpty() || !answers.isEmpty());
+  private Progress progress() {
+    return new Progress(
+        marker,
+        takeovers,
+        ++version,
+        begun ? List.copyOf(receivers) : List.of(),
+        next.clone(),
+        sums.clone(),
+        hinted);
   }
 
   private boolean setHints(BooleanSupplier caughtUp) {
@@ -244,19 +245,13 @@ public final class IndexRebuild {
     return true;
   }
 
-  /** The flood may run only once for a marker, so the deputy must know of it first. */
+  /** The flood may run only once for a marker. */
   private boolean claimTheHints() {
     if (hinted) {
       return false;
     }
     hinted = true;
-    return IntStream.range(0, CLAIM_ATTEMPTS).anyMatch(_ -> report());
-  }
-
-  private void requireTheBuild() {
-    if (takenOver) {
-      throw new Unavailable("another collector has taken it over");
-    }
+    return ownership.claimTheHints(this::progress);
   }
 
   private void begin(int partition, Topology topology) {
@@ -288,7 +283,7 @@ public final class IndexRebuild {
   }
 
   private boolean isSending() {
-    return !written && !takenOver;
+    return !written && ownership.isOwned();
   }
 
   private boolean sendGraph(int partition) {
@@ -337,31 +332,23 @@ public final class IndexRebuild {
   }
 
   /**
-   * The new copies must first replay the window, for which they get its length, and catch up. The
-   * time counts from the first failure, since an attempt takes longer the larger the database is.
+   * The new copies must first replay the window, for which they get its length, and catch up. Only
+   * the time spent failing counts, since a try takes longer the larger the database is.
    */
   private <T> T insist(Supplier<T> step) {
     long patienceMs = AUDIT_PATIENCE_MS + (marker - build.base()) / 1_000;
-    long deadline = Long.MAX_VALUE;
     while (true) {
+      long beganMs = loop.millis();
       try {
         return step.get();
       } catch (Unavailable e) {
-        deadline = Math.min(deadline, loop.millis() + patienceMs);
-        if (takenOver || loop.millis() > deadline || isReplaced()) {
+        patienceMs -= CHECK_MS + Math.min(loop.millis() - beganMs, FAILING_MS);
+        if (!ownership.confirm() || patienceMs < 0) {
           throw e;
         }
         LOG.info("the audit of the new index will be tried again: {}", e.getMessage());
         loop.sleep(CHECK_MS);
       }
-    }
-  }
-
-  private boolean isReplaced() {
-    try {
-      return cluster.askLedger(new LedgerCalls.GetNewest()).rebuildMarker() != marker;
-    } catch (Unavailable e) {
-      return false;
     }
   }
 

@@ -1,14 +1,15 @@
 package winnow.collector.rebuild;
 
+import java.util.Comparator;
 import java.util.List;
 import winnow.collector.rebuild.GraphSender.Receiver;
 
 /**
  * All that another collector needs in order to go on with a build.
  *
- * @param takeovers how often a deputy has taken the build over
+ * @param takeovers how often a collector has taken the build, the first time too
  * @param version rises with each report, through all the build's coordinators
- * @param receivers the copies that have had every slice so far
+ * @param receivers the copies that have had every slice so far, or none until all have begun
  * @param next for each store partition, where its next slice begins; and last, the TID at which the
  *     window's next slice does
  * @param sums for each index partition, the sum over all that the stores have sent it
@@ -23,12 +24,19 @@ record Progress(
     long[] sums,
     boolean hinted) {
 
+  /** The oldest comes first. */
+  static final Comparator<Progress> BY_AGE =
+      Comparator.comparingLong(Progress::marker)
+          .thenComparingInt(Progress::takeovers)
+          .thenComparingLong(Progress::version);
+
   static Progress start(long marker, int partitions) {
     return new Progress(
         marker, 0, 0, List.of(), new long[partitions + 1], new long[partitions], false);
   }
 
-  Progress takenOver() {
-    return new Progress(marker, takeovers + 1, version, receivers, next, sums, hinted);
+  Progress takenOver(int loggedTakeovers) {
+    return new Progress(
+        marker, Math.max(takeovers, loggedTakeovers) + 1, version, receivers, next, sums, hinted);
   }
 }

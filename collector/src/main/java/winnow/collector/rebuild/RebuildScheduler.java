@@ -1,14 +1,18 @@
 package winnow.collector.rebuild;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import winnow.collector.rebuild.BuildOwnership.State;
 import winnow.model.Member;
 import winnow.model.Role;
 import winnow.model.Topology;
+import winnow.model.codec.Since;
 import winnow.model.log.Notice;
-import winnow.model.message.LedgerCalls;
-import winnow.model.message.Outcome;
+import winnow.model.message.BuildCalls.Attempt;
+import winnow.model.message.BuildCalls.Owner;
 import winnow.model.message.Request;
 import winnow.model.message.RequestId;
 import winnow.replica.Cluster;
@@ -19,9 +23,9 @@ import winnow.runtime.Network;
  * Decides when this collector starts a build, or goes on with another's.
  *
  * <p>The first collector that is up starts one, and reports its progress to a deputy, which takes
- * over if the reports stop. A new marker cancels the build before it, and a coordinator that is
- * only busy can look down for some seconds. So a build is replaced only after its own coordinator
- * has given it up, or when no collector has spoken for it for a while.
+ * over if the reports stop. If no collector speaks for a build, the first takes it up from its
+ * start. Silence thus never changes the marker: only an {@link BuildOwnership owner} that has found
+ * the work lost asks for another.
  */
 final class RebuildScheduler {
   /** With the wait for answers, this must end well inside the copies' lease. */
@@ -31,7 +35,7 @@ final class RebuildScheduler {
   private static final long SILENCE_ONCE_WRITTEN_MS = 30_000;
 
   private static final long ASK_MS = 2_000;
-  private static final long ABANDONED_MS = 20_000;
+  private static final int CANVASSES_UNTIL_ABANDONED = 10;
 
   /** Keeps the deputy up to date. */
   @RequestId(0xa2bdaa0721612e80L)
@@ -43,7 +47,8 @@ final class RebuildScheduler {
   @RequestId(0x5bde1a949021edcbL)
   record AskRole(long marker) implements Request<Part> {}
 
-  record Part(boolean coordinates, boolean standsBy) {}
+  /** {@code version} is that of the report with which it stands by. */
+  record Part(boolean coordinates, boolean standsBy, @Since(5) long version) {}
 
   private final Loop loop;
   private final Network network;
@@ -51,74 +56,78 @@ final class RebuildScheduler {
   private final Member self;
   private @Nullable Progress reported;
   private long reportedAtMs;
-  private long spokenForAtMs;
 
-  /** The build that this collector has coordinated last, unless its deputy has it now. */
-  private long ownMarker;
+  /** How many canvasses in a row have found nobody who speaks for the build. */
+  private int unanswered;
 
-  private int ownTakeovers;
-  private boolean coordinating;
-  private boolean withoutWindow;
+  /** This collector's last turn, which may have ended. */
+  private @Nullable BuildOwnership own;
 
   RebuildScheduler(Loop loop, Network network, Cluster cluster, Member self) {
     this.loop = loop;
     this.network = network;
     this.cluster = cluster;
     this.self = self;
-    spokenForAtMs = loop.millis();
     network.serve(Report.class, this::hear);
     network.serve(AskRole.class, this::role);
   }
 
   /** In a fiber, about once a second: the build that this collector must now make or finish. */
-  Optional<Progress> take() {
+  Optional<BuildOwnership> take() {
+    int unansweredBefore = unanswered;
+    unanswered = 0;
     boolean first = cluster.topology().isFirstUp(self);
-    spokenForAtMs = first ? spokenForAtMs : loop.millis();
-    if (!first && reported == null && ownMarker == 0) {
+    if (!first && reported == null && own == null) {
       return Optional.empty();
     }
-    var newest = cluster.askLedger(new LedgerCalls.GetNewest());
-    long marker = newest.rebuilding() ? newest.rebuildMarker() : 0;
-    ownMarker = ownMarker == marker ? ownMarker : 0;
-    reported = reported != null && reported.marker() == marker ? reported : null;
-    if (!newest.rebuilding()) {
+    Attempt attempt = BuildOwnership.wanted(cluster).orElse(null);
+    long marker = attempt == null ? 0 : attempt.marker();
+    own = ownOf(marker).orElse(null);
+    reported = reportOf(marker).orElse(null);
+    if (attempt == null) {
       return Optional.empty();
     }
     if (reported != null) {
-      return takeOverIfSilent(marker);
+      return takeOverIfSilent(attempt);
     }
-    boolean mayStart = ownMarker != 0 || (first && (marker == 0 || isAbandoned(marker)));
-    return mayStart ? start() : Optional.empty();
+    if (own != null && (own.state() == State.LOST || own.state() == State.LOST_BY_THE_WINDOW)) {
+      return start(marker, own.state() == State.LOST_BY_THE_WINDOW);
+    }
+    if (!first) {
+      return Optional.empty();
+    }
+    return marker == 0 ? start(0, false) : takeUpIfAbandoned(attempt, unansweredBefore);
   }
 
-  /** The build that {@link #take} gave has ended here. */
-  void end(boolean takenOver, boolean nextWithoutWindow) {
-    withoutWindow = nextWithoutWindow;
-    coordinating = false;
-    ownMarker = takenOver ? 0 : ownMarker;
-  }
-
-  /** The other collectors that are up. */
-  List<String> others() {
-    return cluster.topology().nodes(Role.COLLECTOR).stream()
-        .filter(Topology.Node::up)
-        .filter(node -> !node.member().name().equals(self.name()))
+  /** The other collectors that are up, from the one after this, so that a build moves round. */
+  private List<String> others() {
+    List<Topology.Node> nodes = new ArrayList<>(cluster.topology().nodes(Role.COLLECTOR));
+    Collections.rotate(nodes, -(int) nodes.stream().takeWhile(node -> !isSelf(node)).count());
+    return nodes.stream()
+        .filter(node -> node.up() && !isSelf(node))
         .map(node -> node.member().address())
         .toList();
   }
 
-  private Optional<Progress> start() {
-    return cluster.askLedger(new LedgerCalls.Submit(new Notice.Rebuild(withoutWindow)))
-            instanceof Outcome.Accepted marker
-        ? coordinate(Progress.start(marker.tid(), cluster.topology().partitions()))
-        : Optional.empty();
+  private boolean isSelf(Topology.Node node) {
+    return node.member().name().equals(self.name());
   }
 
-  private Optional<Progress> takeOverIfSilent(long marker) {
-    if (!isSilent() || roles(marker).stream().anyMatch(Part::coordinates) || !isSilent()) {
+  private Optional<BuildOwnership> start(long replaces, boolean withoutWindow) {
+    var notice = new Notice.Rebuild(withoutWindow, BuildOwnership.isLogged(cluster) ? replaces : 0);
+    return Optional.of(claimFromItsStart(new Attempt(cluster.submit(notice), Owner.NONE)));
+  }
+
+  /** Of several deputies, the one with the newest report goes on. */
+  private Optional<BuildOwnership> takeOverIfSilent(Attempt attempt) {
+    if (!isSilent()) {
       return Optional.empty();
     }
-    return Optional.ofNullable(reported).map(Progress::takenOver).flatMap(this::coordinate);
+    List<Part> roles = roles(attempt.marker());
+    return reportOf(attempt.marker())
+        .filter(_ -> isSilent() && roles.stream().noneMatch(Part::coordinates))
+        .filter(last -> roles.stream().allMatch(other -> other.version() <= last.version()))
+        .map(last -> claim(attempt, last));
   }
 
   private boolean isSilent() {
@@ -126,19 +135,33 @@ final class RebuildScheduler {
     return loop.millis() - reportedAtMs >= (written ? SILENCE_ONCE_WRITTEN_MS : SILENCE_MS);
   }
 
-  private boolean isAbandoned(long marker) {
-    if (roles(marker).stream().anyMatch(part -> part.coordinates() || part.standsBy())) {
-      spokenForAtMs = loop.millis();
+  /** Unless the log names the owner, only a new marker can stop one that is merely silent. */
+  private Optional<BuildOwnership> takeUpIfAbandoned(Attempt attempt, int unansweredBefore) {
+    if (roles(attempt.marker()).stream().noneMatch(part -> part.coordinates() || part.standsBy())) {
+      unanswered = unansweredBefore + 1;
     }
-    return loop.millis() - spokenForAtMs >= ABANDONED_MS;
+    if (unanswered < CANVASSES_UNTIL_ABANDONED) {
+      return Optional.empty();
+    }
+    unanswered = 0;
+    return BuildOwnership.isLogged(cluster)
+        ? Optional.of(claimFromItsStart(attempt))
+        : start(attempt.marker(), false);
   }
 
-  private Optional<Progress> coordinate(Progress progress) {
+  /** This collector stands by meanwhile, so a claim that fails is made again. */
+  private BuildOwnership claimFromItsStart(Attempt attempt) {
+    Progress start = Progress.start(attempt.marker(), cluster.topology().partitions());
+    hear(new Report(start));
+    return claim(attempt, start);
+  }
+
+  private BuildOwnership claim(Attempt attempt, Progress last) {
+    Progress from = last.takenOver(attempt.owner().takeovers());
+    BuildOwnership claimed = new BuildOwnership(loop, network, cluster, this::others, from);
+    own = claimed;
     reported = null;
-    ownMarker = progress.marker();
-    ownTakeovers = progress.takeovers();
-    coordinating = true;
-    return Optional.of(progress);
+    return claimed;
   }
 
   private List<Part> roles(long marker) {
@@ -146,23 +169,33 @@ final class RebuildScheduler {
   }
 
   private Part role(AskRole ask) {
+    Optional<Progress> last = reportOf(ask.marker());
     return new Part(
-        coordinating && ownMarker == ask.marker(),
-        reported != null && reported.marker() == ask.marker());
+        ownOf(ask.marker()).filter(BuildOwnership::isAsserted).isPresent(),
+        last.isPresent(),
+        BuildOwnership.isLogged(cluster) ? last.map(Progress::version).orElse(0L) : 0);
   }
 
   private Heard hear(Report report) {
     Progress progress = report.progress();
     // A coordinator that was only busy may hear from its successor, who must go on.
-    if (progress.marker() == ownMarker && progress.takeovers() <= ownTakeovers) {
+    if (ownOf(progress.marker())
+        .filter(turn -> turn.from().takeovers() >= progress.takeovers())
+        .isPresent()) {
       return new Heard(true);
     }
-    if (reported == null
-        || progress.marker() > reported.marker()
-        || (progress.marker() == reported.marker() && progress.version() > reported.version())) {
+    if (reported == null || Progress.BY_AGE.compare(progress, reported) > 0) {
       reported = progress;
       reportedAtMs = loop.millis();
     }
     return new Heard(false);
+  }
+
+  private Optional<BuildOwnership> ownOf(long marker) {
+    return Optional.ofNullable(own).filter(turn -> turn.from().marker() == marker);
+  }
+
+  private Optional<Progress> reportOf(long marker) {
+    return Optional.ofNullable(reported).filter(last -> last.marker() == marker);
   }
 }

@@ -4,9 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import winnow.collector.analyser.Analyser;
@@ -24,12 +22,9 @@ import winnow.model.view.StoreView.Edits;
 import winnow.model.view.StoreView.Place;
 import winnow.replica.Cluster;
 import winnow.replica.Slices;
-import winnow.runtime.Damaged;
-import winnow.runtime.Disk;
 import winnow.runtime.KeyValueReader;
 import winnow.runtime.KeyValues;
 import winnow.runtime.Keys;
-import winnow.runtime.Loop;
 import winnow.runtime.Unavailable;
 
 /**
@@ -39,8 +34,7 @@ import winnow.runtime.Unavailable;
  * are sorted by TID in a scratch table, so that the analyser sees each commit whole, just as it did
  * in the log. The new copies get its shares, and apply them in a {@link WindowReplay}.
  */
-final class WindowSender implements AutoCloseable {
-  private static final String TABLE = "rebuild-window";
+final class WindowSender {
   private static final char EDIT = 'e';
   private static final Codec<Edit> EDITS = Codec.of(Edit.class);
   private static final RequestKey NO_REQUEST = new RequestKey(0, 0, 0);
@@ -55,29 +49,24 @@ final class WindowSender implements AutoCloseable {
   record Slice(long next, Map<Integer, byte[]> parts, long[] sums) {}
 
   private final Fanout fanout;
-  private final Loop loop;
   private final Cluster cluster;
-  private final Disk disk;
+  private final WindowTable table;
   private final BuildCalls.Build build;
   private final int partitions;
   private final CollectorTuning limits;
-  private @Nullable KeyValues table;
-  private boolean failedHere;
 
   WindowSender(
-      Fanout fanout, Cluster cluster, Disk disk, BuildCalls.Build build, CollectorTuning limits) {
+      Fanout fanout,
+      Cluster cluster,
+      WindowTable table,
+      BuildCalls.Build build,
+      CollectorTuning limits) {
     this.fanout = fanout;
     this.cluster = cluster;
-    this.disk = disk;
+    this.table = table;
     this.build = build;
     this.limits = limits;
-    loop = fanout.loop();
     partitions = cluster.topology().partitions();
-  }
-
-  /** Blocks. It removes what a crash has left, too. */
-  static void deleteTable(Disk disk) {
-    disk.delete(TABLE);
   }
 
   static long weight(Edit edit) {
@@ -88,8 +77,6 @@ final class WindowSender implements AutoCloseable {
    * In a fiber: fetches the writes of the commits from a TID on, for as long as they are wanted.
    */
   void gather(long from, BooleanSupplier wanted) {
-    KeyValues sorted = onDisk(() -> disk.openKeyValues(TABLE));
-    table = sorted;
     fanout.forEach(
         IntStream.range(0, partitions).boxed().toList(),
         partition -> {
@@ -101,7 +88,7 @@ final class WindowSender implements AutoCloseable {
             Edits some = cluster.askCopy(Role.STORE, request, IndexRebuild.SLICE_TIMEOUT_MS);
             List<Edit> edits = some.edits().stream().filter(edit -> edit.tid() >= from).toList();
             if (!edits.isEmpty()) {
-              onDisk(() -> save(edits, sorted));
+              table.use(sorted -> save(edits, sorted));
             }
             next = some.next();
           }
@@ -110,38 +97,7 @@ final class WindowSender implements AutoCloseable {
 
   /** In a fiber, after {@link #gather}. */
   Slice slice(long from) {
-    KeyValues sorted = Objects.requireNonNull(table);
-    return onDisk(() -> analyse(sorted, from));
-  }
-
-  /** Whether this node's disk could not hold the window. */
-  boolean failedHere() {
-    return failedHere;
-  }
-
-  /** In a fiber. */
-  @Override
-  public void close() {
-    KeyValues sorted = table;
-    loop.awaitOffloaded(
-        () -> {
-          if (sorted != null) {
-            sorted.close();
-          }
-          deleteTable(disk);
-        });
-  }
-
-  private <T> T onDisk(Supplier<T> work) {
-    if (disk.isFull()) {
-      failedHere = true;
-      throw new Unavailable("this collector's disk has no room to sort the window's commits");
-    }
-    try {
-      return loop.offload(work).await();
-    } catch (Damaged e) {
-      throw new Unavailable("the table of the window's commits is damaged: " + e.getMessage());
-    }
+    return table.use(sorted -> analyse(sorted, from));
   }
 
   private static boolean save(List<Edit> edits, KeyValues sorted) {

@@ -118,6 +118,7 @@ public final class Leader {
     router.serve(LedgerCalls.GetAge.class, (it, request) -> it.times.age(request));
     router.serve(LedgerCalls.GetMoment.class, (it, request) -> it.times.moment(request));
     router.serve(LedgerCalls.Submit.class, (it, request) -> it.submissions.submit(request));
+    router.serve(BuildCalls.GetAttempt.class, (it, _) -> it.submissions.attempt());
     router.serve(BuildCalls.GetBuild.class, (it, request) -> it.submissions.build(request));
     router.serve(LedgerCalls.MarkWholeIndex.class, (it, _) -> it.submissions.markWholeIndex());
     router.serveAnyone(LedgerCalls.Heartbeats.class, Leader::hear);

@@ -27,6 +27,9 @@ final class Submissions {
   private final OpenSweeps sweeps;
   private final WrongIndexWatch wrongIndex;
 
+  /** The TID of the last build's marker, which the state may not show yet. */
+  private long markedAt;
+
   Submissions(
       Sequencer sequencer,
       LedgerState state,
@@ -49,7 +52,7 @@ final class Submissions {
     if (request.record() instanceof Notice.Marker) {
       admission.refuseWhileImporting();
     }
-    if (request.record() instanceof Notice.Rebuild && !state.rebuild().wanted()) {
+    if (request.record() instanceof Notice.Rebuild build && !mayBegin(build)) {
       return new Outcome.Refused(Outcome.Reason.NOT_WANTED);
     }
     if (request.record() instanceof JudgeRecord.Verdict verdict) {
@@ -57,7 +60,7 @@ final class Submissions {
     }
     Sequencer.Appended appended =
         switch (request.record()) {
-          case Notice.Rebuild build -> sweeps.rebuild(build);
+          case Notice.Rebuild build -> begin(build);
           case Notice.Pause pause -> sweeps.pause(pause);
           case LedgerRecord.IndexFault fault -> wrongIndex.report(fault);
           case CollectorRecord _,
@@ -66,6 +69,7 @@ final class Submissions {
               LedgerRecord.WithdrawQuestion _,
               LedgerRecord.Recount _,
               LedgerRecord.LimitReviewed _,
+              LedgerRecord.ClaimBuild _,
               LedgerRecord.Rebuilt _ ->
               sequencer.append(request.record());
           default ->
@@ -73,6 +77,22 @@ final class Submissions {
                   "only the ledger writes a " + request.record().getClass().getSimpleName());
         };
     return new Outcome.Accepted(appended.await());
+  }
+
+  private boolean mayBegin(Notice.Rebuild build) {
+    boolean namesTheLast =
+        state.position() >= markedAt && build.replaces() == state.rebuild().attempt();
+    return state.rebuild().wanted() && (namesTheLast || state.topology().clusterVersion() < 5);
+  }
+
+  private Sequencer.Appended begin(Notice.Rebuild build) {
+    Sequencer.Appended marker = sweeps.rebuild(build);
+    markedAt = marker.tid();
+    return marker;
+  }
+
+  BuildCalls.Attempt attempt() {
+    return new BuildCalls.Attempt(state.rebuild().attempt(), state.rebuild().owner());
   }
 
   BuildCalls.Build build(BuildCalls.GetBuild request) {

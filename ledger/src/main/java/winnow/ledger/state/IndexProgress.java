@@ -29,6 +29,10 @@ final class IndexProgress {
     standing = standing.with(fault);
   }
 
+  void apply(LedgerRecord.ClaimBuild claim) {
+    rebuild = rebuild.claimed(claim);
+  }
+
   void apply(LedgerRecord.Rebuilt built) {
     if (built.marker() == rebuild.marker()) {
       rebuild = rebuild.ended();

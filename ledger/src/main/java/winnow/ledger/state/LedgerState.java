@@ -285,6 +285,7 @@ public final class LedgerState {
                   next.purgedMs(),
                   next.erasedMs());
       case LedgerRecord.WantRebuild want -> index.wantBuild(want.reason());
+      case LedgerRecord.ClaimBuild claim -> index.apply(claim);
       case LedgerRecord.Rebuilt built -> index.apply(built);
       case LedgerRecord.IndexFault fault -> index.apply(fault);
       case LedgerRecord.Audited audit -> {

@@ -1,7 +1,9 @@
 package winnow.ledger.state;
 
 import winnow.model.codec.Since;
+import winnow.model.log.LedgerRecord;
 import winnow.model.message.BuildCalls;
+import winnow.model.message.BuildCalls.Owner;
 
 /**
  * Why the index must be built from the stores, or nothing; and the last attempt at that.
@@ -16,8 +18,9 @@ public record Rebuild(
     @Since(4) long base,
     @Since(4) long lastCommit,
     @Since(4) boolean unjudged,
-    @Since(4) long judgedThrough) {
-  static final Rebuild NONE = new Rebuild("", 0, 0, 0, false, 0);
+    @Since(4) long judgedThrough,
+    @Since(5) Owner owner) {
+  static final Rebuild NONE = new Rebuild("", 0, 0, 0, false, 0, Owner.NONE);
 
   public boolean wanted() {
     return !reason.isEmpty();
@@ -33,7 +36,7 @@ public record Rebuild(
   }
 
   Rebuild wantedBecause(String why) {
-    return new Rebuild(why, 0, 0, 0, false, judgedThrough);
+    return new Rebuild(why, 0, 0, 0, false, judgedThrough, Owner.NONE);
   }
 
   /**
@@ -47,10 +50,21 @@ public record Rebuild(
         newBase.tid(),
         newestCommit,
         through < newBase.oldestSnapshot(),
-        through);
+        through,
+        Owner.NONE);
+  }
+
+  Rebuild claimed(LedgerRecord.ClaimBuild claim) {
+    boolean wins = claim.takeovers() > owner.takeovers() || claim.owner() == owner.name();
+    if (claim.marker() != attempt() || !wins) {
+      return this;
+    }
+    long writtenBy = owner.writtenBy() == 0 && claim.written() ? claim.owner() : owner.writtenBy();
+    Owner next = new Owner(claim.owner(), claim.takeovers(), writtenBy);
+    return new Rebuild(reason, marker, base, lastCommit, unjudged, judgedThrough, next);
   }
 
   Rebuild ended() {
-    return new Rebuild("", marker, base, lastCommit, unjudged, judgedThrough);
+    return new Rebuild("", marker, base, lastCommit, unjudged, judgedThrough, Owner.NONE);
   }
 }

@@ -210,6 +210,18 @@ public sealed interface LedgerRecord extends LogRecord {
   record Rebuilt(long marker, @Since(4) long base) implements LedgerRecord {}
 
   /**
+   * A collector claims the build at this marker. Of the claims that count the same number of
+   * takeovers, only the first has any effect.
+   *
+   * @param owner a random name for that collector's turn
+   * @param written the owner says that every partition has a written copy
+   */
+  @Since(5)
+  @Tag(117)
+  record ClaimBuild(long marker, long owner, int takeovers, boolean written)
+      implements LedgerRecord {}
+
+  /**
    * The index was seen to be wrong. It stays so until one has been built from a later marker.
    *
    * @param storesFirst whether a build has been tried, and the stores must be mended before another

@@ -122,9 +122,11 @@ public sealed interface Notice extends LogRecord {
    *
    * @param withoutWindow the last attempt could not replay them, so this one starts at the marker
    *     itself. Every orphan's window then starts again
+   * @param replaces the marker of the attempt that is given up, or 0. The leader refuses the record
+   *     if another stands
    */
   @Tag(16)
-  record Rebuild(@Since(4) boolean withoutWindow) implements Notice {}
+  record Rebuild(@Since(4) boolean withoutWindow, @Since(5) long replaces) implements Notice {}
 
   /**
    * An import begins. No commit is taken until its {@link Base}.

@@ -1,12 +1,31 @@
 package winnow.model.message;
 
-/** How the coordinator of an index build learns where that build starts. */
+import winnow.model.codec.Since;
+
+/** How the coordinator of an index build learns where that build starts, and who owns it. */
 public final class BuildCalls {
   private BuildCalls() {}
 
   /** Unavailable unless the attempt at this marker is under way. */
   @RequestId(0x6c1f83d94b27e5a1L)
   public record GetBuild(long marker) implements Request<Build> {}
+
+  @Since(5)
+  @RequestId(0x2e95b7c04fd1836aL)
+  public record GetAttempt() implements Request<Attempt> {}
+
+  /** The marker is 0 if no attempt is under way. */
+  public record Attempt(long marker, Owner owner) {}
+
+  /**
+   * Who runs an attempt.
+   *
+   * @param name from the claim that stands, or 0
+   * @param writtenBy the first owner to say that the copies are written, or 0
+   */
+  public record Owner(long name, int takeovers, long writtenBy) {
+    public static final Owner NONE = new Owner(0, 0, 0);
+  }
 
   /**
    * One attempt to build the index.

@@ -122,6 +122,9 @@ final class RebuildSession {
     hear(request.session());
     expectedSum.complete(request.sum());
     inbox.close();
+    if (isStuck()) {
+      abandon();
+    }
     return finished.doneWithin(WATCH_MS) && finished.await();
   }
 
@@ -154,11 +157,12 @@ final class RebuildSession {
       while (!whole.doneWithin(WATCH_MS)) {
         boolean forgotten =
             !expectedSum.isDone() && loop.millis() - heardAtMs > RefillCalls.LEASE_MS;
-        if (forgotten || loop.millis() > stuckAtMs) {
+        if (forgotten || isStuck()) {
           abandon();
         }
       }
       whole.await();
+      stuckAtMs = loop.millis() + STUCK_MS;
       AppliedPosition stores = start.await();
       AppliedPosition bookmark =
           new AppliedPosition(marker, stores.time(), stores.paused(), placedAt, stores.lineage());
@@ -277,6 +281,10 @@ final class RebuildSession {
     boolean result = scope.offload(work::getAsBoolean).await();
     stuckAtMs = NOT_WORKING;
     return result;
+  }
+
+  private boolean isStuck() {
+    return lane.loop().millis() > stuckAtMs;
   }
 
   private void rejectAsInexact() {

@@ -68,22 +68,13 @@ final class ToldMutants {
           new Told(
               new Mutant(
                   "build_deputy",
-                  drop("collector/rebuild/RebuildScheduler", "reported = progress;")),
-              REBUILD,
-              "theDeputyGoesOnWhileTheStoresSend",
-              "builds begun"),
+drop("collector/rebuild/RebuildScheduler", "reported = progress;")),
+"index.BuildFaultStoriesTest", "aDeadDeputyIsReplaced", "who began the copies again"),
+new Told(new Mutant("build_replaces", drop("ledger/leader/Submissions", "&& build.replaces() == state.rebuild().attempt()")),
+"index.BuildFaultStoriesTest", "aLateRequestForTheFirstMarkerIsRefused", "builds begun"),
           new Told(
               new Mutant(
-                  "build_successor",
-                  drop(
-                      "collector/rebuild/RebuildScheduler",
-                      "&& progress.takeovers() <= ownTakeovers")),
-              REBUILD,
-              "aCoordinatorThatWasOnlyBusyLetsItsSuccessorFinish",
-              "who finished the build"),
-          new Told(
-              new Mutant(
-                  "hints_once", drop("collector/rebuild/IndexRebuild", "hinted = from.hinted();")),
+                  "hints_once", drop("collector/rebuild/IndexRebuild", "hinted = from.hinted();"), drop("ledger/state/Rebuild", "owner.writtenBy() == 0 &&")),
               REBUILD,
               "theDeputyGoesOnDuringTheAudit",
               "floods of hints"),
@@ -278,8 +269,8 @@ final class ToldMutants {
                   "audit_patience",
                   swap(
                       "collector/rebuild/IndexRebuild",
-                      "long deadline = Long.MAX_VALUE;",
-                      "long deadline = loop.millis() + patienceMs;")),
+                      "beganMs, FAILING_MS)",
+                      "beganMs, Long.MAX_VALUE)")),
               "index.LargeBuildStoriesTest",
               "anAuditThatFirstFailsAfterTenMinutesIsTriedAgain",
               "builds begun"),

@@ -11,19 +11,21 @@ import winnow.model.log.LedgerRecord;
 import winnow.model.message.Heartbeat;
 import winnow.model.message.Heartbeat.Progress;
 
-/** Notices an index partition that has no copy left. */
+/**
+ * Notices an index partition that has no copy left. A build has no copies to lose until its owner
+ * says that they are written, so until then it is left to that owner.
+ */
 public final class LostIndexWatch {
   /** How many checks in a row, a second apart, must find an index partition lost. */
   private static final int CHECKS_UNTIL_LOST = 15;
 
-  /** Giving up a build wastes it, and in a large fleet its copies are slow to begin. */
+  /** Giving up a build wastes it, and in a large fleet its copies are slow to report. */
   private static final int CHECKS_DURING_A_BUILD = 50;
 
   private final Sequencer sequencer;
   private final LedgerState state;
   private final NodeReports roster;
   private int checksWithLostIndex;
-  private int lostAtLastCheck;
   private Rebuild watched;
 
   public LostIndexWatch(Sequencer sequencer, LedgerState state, NodeReports roster) {
@@ -38,15 +40,12 @@ public final class LostIndexWatch {
     int[] lost =
         IntStream.range(0, state.topology().partitions()).filter(this::isIndexLost).toArray();
     Rebuild rebuild = state.rebuild();
-    // Each attempt gets the full count, since its copies need time to report that they have begun.
-    boolean moreHaveBegun = rebuild.wanted() && lost.length < lostAtLastCheck;
-    lostAtLastCheck = lost.length;
+    boolean unwritten = rebuild.wanted() && rebuild.owner().writtenBy() == 0;
     checksWithLostIndex =
-        lost.length > 0 && rebuild.equals(watched) && !moreHaveBegun ? checksWithLostIndex + 1 : 0;
+        lost.length > 0 && rebuild.equals(watched) && !unwritten ? checksWithLostIndex + 1 : 0;
     watched = rebuild;
-    boolean awaitsAttempt = rebuild.wanted() && rebuild.marker() == 0;
     int patience = rebuild.wanted() ? CHECKS_DURING_A_BUILD : CHECKS_UNTIL_LOST;
-    if (checksWithLostIndex >= patience && !awaitsAttempt && !state.lastImport().open()) {
+    if (checksWithLostIndex >= patience && !state.lastImport().open()) {
       checksWithLostIndex = 0;
       sequencer
           .append(
@@ -72,18 +71,7 @@ public final class LostIndexWatch {
   /** A copy reports nothing until it is open and has heard from the log, which can take hours. */
   private boolean saysItHasNone(String name, int partition) {
     Progress progress = roster.progress(name, partition);
-    return progress != null
-        && !progress.serving()
-        && !isBeingBuilt(progress)
-        && !awaitsRoomForABuild(name);
-  }
-
-  /** The build's coordinator decides when to try again. */
-  private boolean awaitsRoomForABuild(String name) {
-    Heartbeat last = roster.last(name);
-    return state.rebuild().wanted()
-        && last != null
-        && last.counter(Heartbeat.BUILDS_WITHOUT_ROOM) > 0;
+    return progress != null && !progress.serving() && !isBeingBuilt(progress);
   }
 
   /** Such a copy pins the log at the marker, which it has not reached. */

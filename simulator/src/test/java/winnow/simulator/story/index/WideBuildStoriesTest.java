@@ -76,7 +76,7 @@ class WideBuildStoriesTest {
     return most;
   }
 
-  private static CollectorTuning fourCallsAtOnce() {
+  static CollectorTuning fourCallsAtOnce() {
     CollectorTuning usual = CollectorTuning.STANDARD;
     return new CollectorTuning(
         usual.inlineLinks(),

@@ -331,7 +331,16 @@ class WindowReplayStoriesTest {
   }
 
   @Test
-  void aCoordinatorWithNoRoomForTheWindowStartsEveryWindowAgainAndTheStatusSaysSo() {
+  void aCoordinatorWithNoRoomForTheWindowLeavesTheBuildToItsDeputy() {
+    List<Long> attempts = story.watchBuildAttempts();
+    rebuildWithAFullCoordinator();
+
+    assertThat(attempts).as("builds begun").hasSize(1);
+    assertThat(story.present(folder)).isEmpty();
+    assertThat(story.status().windowsRestarted()).isFalse();
+  }
+
+  private void rebuildWithAFullCoordinator() {
     story.unlink(ROOT, folder[0]);
     story.world.runFor(GRACE_MS - 20_000);
     Member first = story.oracle.topology().orElseThrow().nodes(Role.COLLECTOR).getFirst().member();
@@ -341,6 +350,15 @@ class WindowReplayStoriesTest {
     disk.relent();
     story.restart(story.fleet.nodes(Role.LEDGER));
     story.world.runFor(GRACE_MS / 2);
+  }
+
+  @Test
+  void withNoDeputyEitherEveryWindowStartsAgainAndTheStatusSaysSo() {
+    story
+        .world
+        .wires()
+        .drop(message -> RequestNames.is("RebuildScheduler$Report", message.request()));
+    rebuildWithAFullCoordinator();
 
     assertThat(story.present(folder)).hasSize(folder.length);
     assertThat(story.status().healthy()).isTrue();
