@@ -68,13 +68,24 @@ final class ToldMutants {
           new Told(
               new Mutant(
                   "build_deputy",
-drop("collector/rebuild/RebuildScheduler", "reported = progress;")),
-"index.BuildFaultStoriesTest", "aDeadDeputyIsReplaced", "who began the copies again"),
-new Told(new Mutant("build_replaces", drop("ledger/leader/Submissions", "&& build.replaces() == state.rebuild().attempt()")),
-"index.BuildFaultStoriesTest", "aLateRequestForTheFirstMarkerIsRefused", "builds begun"),
+                  drop("collector/rebuild/RebuildScheduler", "reported = progress;")),
+              "index.BuildFaultStoriesTest",
+              "aDeadDeputyIsReplaced",
+              "who began the copies again"),
           new Told(
               new Mutant(
-                  "hints_once", drop("collector/rebuild/IndexRebuild", "hinted = from.hinted();"), drop("ledger/state/Rebuild", "owner.writtenBy() == 0 &&")),
+                  "build_replaces",
+                  drop(
+                      "ledger/leader/Submissions",
+                      "&& build.replaces() == state.rebuild().attempt()")),
+              "index.BuildFaultStoriesTest",
+              "aLateRequestForTheFirstMarkerIsRefused",
+              "builds begun"),
+          new Told(
+              new Mutant(
+                  "hints_once",
+                  drop("collector/rebuild/IndexRebuild", "hinted = from.hinted();"),
+                  drop("ledger/state/Rebuild", "owner.writtenBy() == 0 &&")),
               REBUILD,
               "theDeputyGoesOnDuringTheAudit",
               "floods of hints"),
