@@ -6,4 +6,5 @@
 - **Fix.** From cluster version 5 it notes exactly what every commit drops, with a hash set and no sorting.
 - **Options.** The gateway could put the drops in the log, which changes every commit's record. A Bloom filter's false hits add up over the thousands of ids in one undo. The stores may have let the versions go.
 - **Cost.** Each member makes three passes over the changed stretch of a list. It keeps every dropped id on disk for ten minutes or a window, and in its heap until it is saved.
+- **The same mistake elsewhere.** A seed showed that an orphan which dropped a reference to itself counted as detached again. `anOrphanThatDropsItsReferenceToItselfIsStillRelinked` covers that.
 - **Test.** `WayBackStoriesTest.aLongListThatIsSavedAfterTheTicketIsNotInTheWay`.

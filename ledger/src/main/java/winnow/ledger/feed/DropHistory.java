@@ -103,6 +103,8 @@ public final class DropHistory {
       for (int i = 0, from = 0; i < counts.length; from += counts[i++]) {
         long parent = rewritten[i];
         placesIn(references, from, from + counts[i])
+            // Dropping a reference to itself detaches nothing.
+            .filter(at -> references.ids()[at] != parent)
             .filter(at -> references.mayBeFrom(at, id -> id == parent))
             .forEach(found);
       }

@@ -2,17 +2,22 @@ package winnow.simulator.story.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static winnow.simulator.story.Story.ROOT;
 
 import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import winnow.gateway.Database;
 import winnow.gateway.Refusal;
+import winnow.gateway.Rescues;
 import winnow.ledger.CommitCalls;
 import winnow.model.Role;
 import winnow.model.message.Api;
@@ -94,8 +99,7 @@ class WayBackStoriesTest extends RescueStories {
   void aFolderThatIsEditedAllTheTimeTakesItsDocumentBack(boolean relinks) {
     story.order(new Order.Pause("accident"));
     Supplier<?> call = wayBack(story.unlink(parent, folder[1]), relinks);
-    story.world.wires().delay(it -> it.request() instanceof CommitCalls.Relink ? 50 : 0);
-    story.client.loop().repeat(1, this::editTheFolder);
+    keepTheFolderBusy();
 
     story.ask(call);
     assertThat(newest(parent).refs()).contains(folder[1]);
@@ -157,6 +161,43 @@ class WayBackStoriesTest extends RescueStories {
 
     story.fleet.nodes(Role.STORE).forEach(store -> store.machine().disk().relent());
     assertThat(undo(tid, false).written()).containsExactly(parent);
+  }
+
+  @Test
+  void anOrphanThatDropsItsReferenceToItselfIsStillRelinked() {
+    story.link(folder[1], folder[1]);
+    Supplier<?> call = wayBack(story.unlink(parent, folder[1]), true);
+    story.unlink(folder[1], folder[1]);
+
+    story.ask(call);
+    assertThat(newest(parent).refs()).contains(folder[1]);
+  }
+
+  @Test
+  @ExpectedToFail("it names a version of the folder, and an edit always comes first")
+  void aRelinkThatMustCheckABusyFolderIsTakenToo() {
+    story.order(new Order.Pause("accident"));
+    story.unlink(parent, folder[1]);
+    Order.Ticket ticket = ticket();
+    long[] ids = {folder[1]};
+    story.oracle.undos().rescues().relink(ticket, ids, parent);
+    keepTheFolderBusy();
+
+    Database gateway = story.fleet.nodes(Role.GATEWAY).getFirst().lanes().getFirst();
+    story.world.call(
+        gateway.loop(),
+        () ->
+            catchThrowable(
+                    () ->
+                        new Rescues(gateway)
+                            .relink(Optional.of(ticket), ids, parent, List.of(_ -> {})))
+                == null);
+    assertThat(newest(parent).refs()).contains(folder[1]);
+  }
+
+  private void keepTheFolderBusy() {
+    story.world.wires().delay(it -> it.request() instanceof CommitCalls.Relink ? 50 : 0);
+    story.client.loop().repeat(1, this::editTheFolder);
   }
 
   private void leaveFree(long bytes) {
