@@ -27,6 +27,7 @@ class MemoryTest {
   void aVersionAtAnOldSnapshotIsFoundWithoutItsReferences() {
     long first = reorderOften();
     var read = new StoreCalls.Read(0, log.position(), first, new long[] {FOLDER}, 0, false);
+    stores.ask(read); // The first call loads classes, which allocates too.
 
     assertThat(allocatedBy(() -> stores.ask(read))).isLessThan(LIST_BYTES);
   }
