@@ -3,6 +3,7 @@ package winnow.server.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.grpc.ManagedChannel;
 import io.grpc.ManagedChannelBuilder;
 import io.grpc.Metadata;
@@ -34,11 +35,12 @@ import winnow.v1.WinnowGrpc;
 import winnow.v1.Write;
 
 class ClientFailoverTest {
-  private static final CommitRequest UNNAMED =
-      CommitRequest.newBuilder().addWrites(Write.newBuilder().setId(7)).build();
-
   /** It has its id, so the client sends it without first reading a date. */
-  private static final CommitRequest COMMIT = UNNAMED.toBuilder().setRequestId("named").build();
+  private static final CommitRequest COMMIT =
+      CommitRequest.newBuilder()
+          .setRequestId("named")
+          .addWrites(Write.newBuilder().setId(7))
+          .build();
 
   private final TestGateway first = new TestGateway();
   private final TestGateway second = new TestGateway();
@@ -51,10 +53,12 @@ class ClientFailoverTest {
 
   @Test
   void aCommitThatGetsNoAnswerGoesToAnotherGatewayWithTheSameRequestId() {
-    first.database.stall();
+    // Reads must pass, or one for a date could put this gateway in doubt before any commit came.
+    first.database.stallBodies();
+    var write = Write.newBuilder().setId(7).setData(ByteString.copyFromUtf8("body"));
     try (WinnowClient client = connect(first.url(), second.url())) {
       while (first.database.commits.isEmpty()) {
-        client.commit(UNNAMED);
+        client.commit(CommitRequest.newBuilder().addWrites(write).build());
       }
       assertThat(second.database.commits)
           .extracting(Api.Transaction::requestId)
