@@ -7,9 +7,10 @@ import winnow.model.Topology;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.Request;
 import winnow.replica.Cluster;
+import winnow.runtime.Unavailable;
 
 /** A copy's way to the other roles. Each record that it submits says where the copy stood. */
-record CopyCluster(Cluster lanes, Supplier<Position> place) implements Cluster {
+record CopyCluster(Cluster lanes, Supplier<Position> place, LedgerReach reach) implements Cluster {
   @Override
   public Topology topology() {
     return lanes.topology();
@@ -18,11 +19,16 @@ record CopyCluster(Cluster lanes, Supplier<Position> place) implements Cluster {
   @Override
   @SuppressWarnings("unchecked") // A Submit is replaced by a Submit.
   public <R> R askLedger(Request<R> request, long timeoutMillis) {
-    return lanes.askLedger(
-        request instanceof LedgerCalls.Submit submit
-            ? (Request<R>) new LedgerCalls.Submit(submit.record(), place.get())
-            : request,
-        timeoutMillis);
+    try {
+      return lanes.askLedger(
+          request instanceof LedgerCalls.Submit submit
+              ? (Request<R>) new LedgerCalls.Submit(submit.record(), place.get())
+              : request,
+          timeoutMillis);
+    } catch (Unavailable e) {
+      reach.doubt();
+      throw e;
+    }
   }
 
   @Override

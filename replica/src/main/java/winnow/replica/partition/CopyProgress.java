@@ -77,12 +77,12 @@ final class CopyProgress {
   /**
    * {@code longestWaitMs} is how long the oldest caller has waited for the copy to reach its TID.
    */
-  RoutingCalls.Standing standing(long longestWaitMs) {
+  RoutingCalls.Standing standing(long longestWaitMs, LedgerReach reach) {
     boolean keepingUp = !behind && longestWaitMs < STALLED_MS;
     Upkeep upkeep = applier.upkeep();
     return new RoutingCalls.Standing(
         applier.position(),
-        applier.time().clockMs(),
+        reach.clockMs(),
         keepingUp,
         copy.isDamaged(),
         upkeep.unchecked(),

@@ -80,6 +80,7 @@ public final class LocalReplica<S> implements Replica, Saver.Source, Applier.Par
   private final ReplayRoom replayRoom;
   private final Gauge unsaved;
   private final CopyProgress progress;
+  private final LedgerReach reach;
   private final Optional<BackfillingGeneration> unfinished;
   private final Promise<Stop> stopped = new Promise<>();
   private Promise<Boolean> readingAhead = Promise.of(true);
@@ -115,6 +116,7 @@ public final class LocalReplica<S> implements Replica, Saver.Source, Applier.Par
     this.room = new UnsavedRoom(lane, scope, saver, stopped);
     this.replayRoom = new ReplayRoom(lane, this, held.siblings());
     this.unsaved = new Gauge(lane.host().counters(), Heartbeat.UNSAVED_BYTES);
+    this.reach = new LedgerReach(scope, lane.cluster(), () -> time().clockMs());
     this.progress = new CopyProgress(lane, this, applier, saver);
   }
 
@@ -129,7 +131,7 @@ public final class LocalReplica<S> implements Replica, Saver.Source, Applier.Par
           scope.serve(
               RoutingCalls.Probe.class,
               partition(),
-              _ -> progress.standing(waiters.longestWaitMs()));
+              _ -> progress.standing(waiters.longestWaitMs(), reach));
           scope.serve(RoutingCalls.ProbeLane.class, partition(), _ -> lane.servingWith(this));
           copies.serve();
           doChores();
@@ -398,7 +400,7 @@ public final class LocalReplica<S> implements Replica, Saver.Source, Applier.Par
 
   @Override
   public Cluster cluster() {
-    return new CopyCluster(lane.cluster(), this::place);
+    return new CopyCluster(lane.cluster(), this::place, reach);
   }
 
   @Override

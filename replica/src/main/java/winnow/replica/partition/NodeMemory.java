@@ -3,6 +3,7 @@ package winnow.replica.partition;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -16,6 +17,7 @@ public final class NodeMemory {
   private static final int REQUESTS_WAITING_A_LANE = 256;
 
   private final Map<MemoryUse, MemoryTurns> turns = new EnumMap<>(MemoryUse.class);
+  private final AtomicInteger stalledTurns = new AtomicInteger();
 
   public NodeMemory(Host host) {
     for (MemoryUse use : MemoryUse.values()) {
@@ -37,6 +39,18 @@ public final class NodeMemory {
   /** The same for work that tells, once it knows, how many of those bytes it still needs. */
   <T> T inTurn(Loop loop, MemoryUse use, long bytes, Function<LongConsumer, T> work) {
     return Objects.requireNonNull(turns.get(use)).inTurn(loop, bytes, work);
+  }
+
+  /** In a fiber: waits for work that has stalled on the disk, and keeps its turn meanwhile. */
+  void awaitStalled(Runnable wait) {
+    stalledTurns.incrementAndGet();
+    wait.run();
+    stalledTurns.decrementAndGet();
+  }
+
+  /** Whether a turn may never come. */
+  boolean isStalled() {
+    return stalledTurns.get() > 0;
   }
 
   /** Ends the turns of a loop whose fibers will never run again. */

@@ -68,6 +68,7 @@ final class RebuildSession {
   private final BuildRoom room;
   private long heardAtMs;
   private long stuckAtMs = NOT_WORKING;
+  private long turnDueAtMs = NOT_WORKING;
 
   RebuildSession(Lane<?> lane, int partition, long marker, long base) {
     this.lane = lane;
@@ -179,7 +180,11 @@ final class RebuildSession {
       LOG.warn("Partition {} was not rebuilt: {}", partition, e.getMessage());
       abandon();
       scope.close();
-      scope.awaitQuiet();
+      if (loop.millis() > stuckAtMs) {
+        lane.memory().awaitStalled(scope::awaitQuiet);
+      } else {
+        scope.awaitQuiet();
+      }
       loop.awaitOffloaded(
           () -> {
             scratch.close();
@@ -272,19 +277,23 @@ final class RebuildSession {
 
   /** In a fiber: does blocking work on another thread. */
   private boolean step(BooleanSupplier work) {
+    turnDueAtMs = scope.millis() + STUCK_MS;
     return lane.memory()
         .inTurn(scope, MemoryUse.BACKGROUND, Slices.STEP_BYTES, () -> watched(work));
   }
 
   private boolean watched(BooleanSupplier work) {
+    turnDueAtMs = NOT_WORKING;
     stuckAtMs = scope.millis() + STUCK_MS;
     boolean result = scope.offload(work::getAsBoolean).await();
     stuckAtMs = NOT_WORKING;
     return result;
   }
 
+  /** A step may be stuck itself, or wait for the memory of one that is. */
   private boolean isStuck() {
-    return lane.loop().millis() > stuckAtMs;
+    long now = lane.loop().millis();
+    return now > stuckAtMs || (now > turnDueAtMs && lane.memory().isStalled());
   }
 
   private void rejectAsInexact() {

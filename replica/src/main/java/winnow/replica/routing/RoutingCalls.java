@@ -50,6 +50,8 @@ public final class RoutingCalls {
   /**
    * A copy's condition.
    *
+   * @param clockMs the log's clock there. It stands still while the copy's calls to the ledger
+   *     fail, so that another copy takes over its sweeps
    * @param keepingUp false if a request for a recent position would have to wait for long
    * @param damaged whether it has met damage that no peer could repair
    * @param unchecked whether it has yet to check and repair its bodies

@@ -83,6 +83,18 @@ final class ToldMutants {
               "builds begun"),
           new Told(
               new Mutant(
+                  "build_stalled_memory",
+                  drop("replica/partition/NodeMemory", "stalledTurns.incrementAndGet();")),
+              "index.BuildFaultStoriesTest",
+              "soDoThoseThatWaitForTheMemoryOfAStalledStep",
+              "whether the build has ended"),
+          new Told(
+              new Mutant("ledger_reach", drop("replica/partition/CopyCluster", "reach.doubt();")),
+              "failure.ReclaimingGoesOnStoriesTest",
+              "anotherCopyActsForAJudgeThatHearsTheLogButCannotReachTheLeader",
+              "Expecting empty"),
+          new Told(
+              new Mutant(
                   "hints_once",
                   drop("collector/rebuild/IndexRebuild", "hinted = from.hinted();"),
                   drop("ledger/state/Rebuild", "owner.writtenBy() == 0 &&")),

@@ -96,6 +96,19 @@ class BuildFaultStoriesTest {
   }
 
   @Test
+  void soDoThoseThatWaitForTheMemoryOfAStalledStep() {
+    Build build = new Build(Story.PARTITIONS);
+    Node node = build.collector(Victim.RECEIVER);
+    node.machine().setHeapBytes(400 << 20);
+    build.story.restart(List.of(node));
+    build.story.world.runFor(5_000);
+    build.orderAndRunUntil(Moment.SENDING);
+    node.machine().setSlowestOffload(FOR_EVER_MS);
+
+    build.assertEndsUnderItsFirstMarker();
+  }
+
+  @Test
   void aStalledCollectorDoesNotMakeTheLeaderCancelAWideBuild() {
     Build build = new Build(24);
     build.collector(Victim.RECEIVER).machine().setSlowestOffload(FOR_EVER_MS);
