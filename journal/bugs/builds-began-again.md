@@ -25,4 +25,6 @@
 ## Wrong guesses
 
 - The first story of the frozen collector passed on the old code, which kept its marker at that size. It had to ask how long the build took.
+- `Fanout` first called a node silent after a minute, the sum of a call's timeouts. The stories passed, but real processes failed as before, probably because a connection to a frozen node fails sooner.
+  The limit is the sessions' lease, and a `GetEdits` that times out is repeated while a store has the checkpoint.
 - The first story of the short silence passed too, because the silence missed the former coordinator's first canvass.

@@ -32,8 +32,11 @@ import winnow.runtime.Unavailable;
 final class Fanout {
   private static final Retries RETRIES = new Retries(6, _ -> 10_000, attempt -> attempt * 500L);
 
-  /** A call that fails sooner than this was refused, which says nothing of the node's others. */
-  private static final long SILENCE_MS = 60_000;
+  /**
+   * Attempts that are all refused take less, and say nothing of the node's other copies. Those to a
+   * silent node may take less than their timeouts, since its connections fail first.
+   */
+  private static final long SILENCE_MS = RefillCalls.LEASE_MS;
 
   private final Loop loop;
   private final Network network;

@@ -20,6 +20,7 @@ import winnow.model.message.BuildCalls;
 import winnow.model.view.StoreView.Edit;
 import winnow.model.view.StoreView.Edits;
 import winnow.model.view.StoreView.Place;
+import winnow.replica.Checkpoints;
 import winnow.replica.Cluster;
 import winnow.replica.Slices;
 import winnow.runtime.KeyValueReader;
@@ -84,8 +85,7 @@ final class WindowSender {
             if (!wanted.getAsBoolean()) {
               throw new Unavailable("the build has ended");
             }
-            var request = new GraphSender.GetEdits(partition, build.marker(), build.base(), next);
-            Edits some = cluster.askCopy(Role.STORE, request, IndexRebuild.SLICE_TIMEOUT_MS);
+            Edits some = fetch(partition, next);
             List<Edit> edits = some.edits().stream().filter(edit -> edit.tid() >= from).toList();
             if (!edits.isEmpty()) {
               table.use(sorted -> save(edits, sorted));
@@ -93,6 +93,19 @@ final class WindowSender {
             next = some.next();
           }
         });
+  }
+
+  /**
+   * A busy store can keep the call waiting for memory. Nothing is lost while it has the checkpoint.
+   */
+  private Edits fetch(int partition, Place from) {
+    var request = new GraphSender.GetEdits(partition, build.marker(), build.base(), from);
+    try {
+      return cluster.askCopy(Role.STORE, request, IndexRebuild.SLICE_TIMEOUT_MS);
+    } catch (Unavailable e) {
+      cluster.askCopy(Role.STORE, new Checkpoints.Keep(partition, build.marker()));
+      return new Edits(List.of(), from);
+    }
   }
 
   /** In a fiber, after {@link #gather}. */

@@ -129,6 +129,16 @@ class BuildFaultStoriesTest {
   }
 
   @Test
+  void storesThatAreSlowToGiveTheWindowAreWaitedFor() {
+    Build build = new Build(Story.PARTITIONS);
+    build.dropFor(200_000, message -> RequestNames.is("GraphSender$GetEdits", message.request()));
+    build.order();
+    build.story.world.runFor(200_000);
+
+    build.assertEndsUnderItsFirstMarker();
+  }
+
+  @Test
   void aDeadDeputyIsReplaced() {
     Build build = new Build(Story.PARTITIONS);
     build.orderASlowOne();
