@@ -24,9 +24,14 @@ class ChainStoriesTest {
       CollectorTuning.STANDARD.with(
           new CollectorTuning.Spreading(65_536, 8, 16, 131_072, 256, 120_000, 4));
 
-  private final Story story = new Story(1, new Layout(3, 0, 3, 3, 2, 12, Story.GRACE_MS, LIMITS));
-  private final long[] chain = story.newIds(LINKS);
-  private long leastBatchBytes = Long.MAX_VALUE;
+  private Story story;
+  private long[] chain;
+  private String slowCollector;
+  private long leastBatchBytes;
+
+  ChainStoriesTest() {
+    begin(1);
+  }
 
   @Test
   void onlyThePartAboveASecondHolderGoes() {
@@ -37,11 +42,17 @@ class ChainStoriesTest {
         .containsExactly(Arrays.stream(chain).skip(LINKS / 2).boxed().toArray(Long[]::new));
   }
 
+  /**
+   * Whether a jump leaves a gap at the end depends on the order of messages, so it tries several.
+   */
   @Test
   void aListThatIsHeldAtItsFarEndIsSettledAtTheFirstTry() {
-    plantAndDetach(true, LINKS - 1);
+    for (int seed = 1; seed <= 6; seed++) {
+      begin(seed);
+      plantAndDetach(true, LINKS - 1);
 
-    assertThat(story.present(chain)).hasSize(LINKS);
+      assertThat(story.present(chain)).hasSize(LINKS);
+    }
   }
 
   @Test
@@ -60,6 +71,13 @@ class ChainStoriesTest {
     assertThat(story.present(more)).isEmpty();
   }
 
+  private void begin(int seed) {
+    story = new Story(seed, new Layout(3, 0, 3, 3, 2, 12, Story.GRACE_MS, LIMITS));
+    chain = story.newIds(LINKS);
+    slowCollector = "collector-" + (1 + (seed - 1) % 3);
+    leastBatchBytes = Long.MAX_VALUE;
+  }
+
   /** One collector is slow to get batches of many ids, so a jump leaves gaps for a while. */
   private long delayMs(Wires.Message message) {
     if (message.reply() != null) {
@@ -70,7 +88,7 @@ class ChainStoriesTest {
     }
     leastBatchBytes = Math.min(leastBatchBytes, message.bytes());
     boolean many = message.bytes() > leastBatchBytes + 16;
-    return many && message.to().equals("collector-1") ? 200 * HOP_MS : HOP_MS;
+    return many && message.to().equals(slowCollector) ? 200 * HOP_MS : HOP_MS;
   }
 
   private void plantAndDetach(boolean bothWays, int held) {
