@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import winnow.model.Role;
 import winnow.model.message.Api;
+import winnow.model.message.Heartbeat;
 import winnow.simulator.cluster.Node;
 import winnow.simulator.story.Story;
 import winnow.world.MemoryDisk;
@@ -93,6 +94,11 @@ class ReplayRoomStoriesTest {
 
     assertThat(cramped.counter("store_lists_loaded")).as("lists that it has edited").isPositive();
     assertThat(story.status().blockers()).noneMatch(it -> it.contains("has no room"));
+
+    // The leader counts the widest list until the store has saved, which leaves no room for a
+    // relink.
+    story.world.runFor(Heartbeat.Progress.MOST_UNSAVED_MS);
+    assertThat(story.status().windowStopped()).isEmpty();
   }
 
   private long[] upload() {
