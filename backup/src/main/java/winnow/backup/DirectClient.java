@@ -101,6 +101,11 @@ public final class DirectClient implements AutoCloseable {
     return askLedger(new UndoCalls.Declare(bodiesHoldIds)).bodiesHoldIdsAt() != 0;
   }
 
+  /** Whether the cluster is known to have finalized its upgrade to this version. */
+  public boolean hasVersion(int version) {
+    return call(transferClient -> transferClient.cluster().topology().clusterVersion()) >= version;
+  }
+
   public <R> R askStore(Request<R> request) {
     return call(transferClient -> transferClient.askAnyCopy(request));
   }

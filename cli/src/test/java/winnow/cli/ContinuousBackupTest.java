@@ -238,21 +238,7 @@ class ContinuousBackupTest {
 
   @Test
   void anInterruptedRestoreIsNotFinishedWithAnotherStateOfItsTid() {
-    long doomed = child(0, "doomed");
-    client.operator().setGrace(LONG_GRACE);
-    try (DirectClient visit = live.visit();
-        Backup backup = new Backup(visit, folder, Backup.Retention.STANDARD, _ -> {})) {
-      catchUp(backup);
-      client.update(tx -> tx.unlink(0, doomed));
-      catchUp(backup);
-      client.operator().setGrace(GRACE);
-      await(
-          "the backup has seen it reclaimed",
-          () -> {
-            catchUp(backup);
-            return new Restore(folder, OptionalLong.empty(), (_, _, _) -> {}).objects() == 1;
-          });
-    }
+    long doomed = reclaimedAfterTheLastCommit();
     try (TestCluster fresh = TestCluster.throwaway(scratch, TestCluster.smallest());
         DirectClient visit = fresh.visit()) {
       Path target = fresh.local().dir();
@@ -265,6 +251,118 @@ class ContinuousBackupTest {
           .contains("Restored 1 objects as of TID " + tid);
       assertThat(fresh.client().read(doomed).getState()).isEqualTo(State.RECLAIMED);
     }
+  }
+
+  @Test
+  void anInterruptedRestoreIsFinishedWithoutWhatWentAfterItsTidAlthoughTheBackupHasGoneOn() {
+    long doomed = reclaimedAfterTheLastCommit();
+    try (TestCluster fresh = TestCluster.throwaway(scratch, TestCluster.smallest());
+        DirectClient visit = fresh.visit()) {
+      long tid = interruptedRestore(visit).tid();
+      reclaimedAfterABackup();
+      backUpOnce();
+
+      assertThat(command("restore", "--dir", fresh.local().dir(), "--from", folder).out())
+          .contains("Restored 1 objects as of TID " + tid);
+      assertThat(fresh.client().read(doomed).getState()).isEqualTo(State.RECLAIMED);
+    }
+  }
+
+  @Test
+  void aMomentHasExactlyTheOrphansThatWereStillThere() {
+    long doomed = reclaimedAfterTheLastCommit();
+    long detached = client.status().getTid();
+    client.operator().setGrace(LONG_GRACE);
+    long next = rewrite(0, "later");
+    backUpOnce();
+
+    assertThat(stateAt(detached + 1).reclaimed()).isEqualTo(new IdSet());
+    assertThat(stateAt(next - 1).reclaimed()).isEqualTo(IdSet.of(doomed));
+  }
+
+  @Test
+  void aMomentGetsTheWindowAndTheSweepLimitThatItHad() {
+    client.operator().setGrace(LONG_GRACE);
+    command("sweep", "limit", 10, "--dir", dir());
+    long moment = rewrite(0, "guarded");
+    backUpOnce();
+    command("sweep", "limit", 1_000, "--dir", dir());
+    client.operator().setGrace(GRACE);
+    rewrite(0, "unguarded");
+    backUpOnce();
+
+    try (TestCluster then = restored("--at", moment)) {
+      assertThat(then.client().status().getGraceMs()).isEqualTo(LONG_GRACE.toMillis());
+      assertThat(then.client().status().getSweepLimit()).isEqualTo(10);
+    }
+  }
+
+  @Test
+  void aSubtreeDoesNotComeFromTheHistoryThatARestoreLeftBehind() {
+    client.operator().setGrace(LONG_GRACE);
+    long id = child(0, "good");
+    long good = client.status().getTid();
+    backUpOnce();
+    rewrite(id, "spoiled");
+    backUpOnce();
+    live.close();
+    live = restored("--at", good);
+    client = live.client();
+    client.operator().setGrace(GRACE);
+    command("resume", "--dir", dir());
+    client.update(tx -> tx.unlink(0, id));
+    awaitReclaimed(id);
+
+    assertThat(restoreSubtree(id, "--restored-from-it").err()).contains("--at");
+    assertThat(restoreSubtree(id, "--restored-from-it", "--at", good).exitCode()).isZero();
+    assertThat(client.read(0).getRefsList())
+        .map(copy -> client.read(copy).getData())
+        .containsExactly(text("good"));
+  }
+
+  @Test
+  void aSharedDocumentThatOutlivedTheTopDoesNotComeBackStale() {
+    long top = child(0, "folder");
+    long document = child(top, "draft");
+    client.update(tx -> tx.link(0, document));
+    reclaimWithAnEditBetween(top, document);
+
+    assertThat(restoreSubtree(top).err()).contains("[" + document + "] were written after");
+    assertThat(client.read(0).getRefsList()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDocumentAndItsSiteDoNotBothComeBackUnasked(boolean siteFirst) {
+    long site = child(0, "site");
+    long document = child(child(site, "folder"), "document");
+    backUpOnce();
+    client.update(tx -> tx.unlink(0, site));
+    awaitReclaimed(document);
+    restoreSubtree(siteFirst ? site : document);
+    long copy = Iterables.getOnlyElement(client.read(0).getRefsList());
+
+    Output second = restoreSubtree(siteFirst ? document : site);
+
+    assertThat(client.read(0).getRefsList()).containsExactly(copy);
+    assertThat(second.err()).contains("already has " + copy, "--again");
+  }
+
+  @Test
+  void aSiblingWithTheMarkAndNoNeighboursIsNotTakenForACopy() {
+    long top = child(0, "document");
+    long sibling = new CopyMark(top).newId(count -> client.allocate((int) count));
+    CommitRequest.Builder commit = CommitRequest.newBuilder();
+    commit.addWritesBuilder().setId(sibling);
+    commit.addEditsBuilder().setId(0).addAdd(sibling);
+    client.commit(commit.build());
+    backUpOnce();
+    client.update(tx -> tx.unlink(0, top));
+    awaitReclaimed(top);
+
+    assertThat(restoreSubtree(top).out()).contains("Restored");
+    assertThat(restoreSubtree(top).err())
+        .contains("already refers to " + client.read(0).getRefs(1));
   }
 
   @Test
@@ -463,14 +561,7 @@ class ContinuousBackupTest {
   void aTopThatWasEditedAfterAnotherHadGoneDoesNotComeBackStale() {
     long early = child(0, "early");
     long late = child(0, "late");
-    whileBackingUp(
-        () -> {
-          client.update(tx -> tx.unlink(0, early));
-          awaitReclaimed(early);
-          rewrite(late, "edited");
-          client.update(tx -> tx.unlink(0, late));
-          awaitReclaimed(late);
-        });
+    reclaimWithAnEditBetween(early, late);
 
     assertThat(restoreSubtree(early, late).err()).contains("[" + late + "] were written after");
     assertThat(client.read(0).getRefsList()).isEmpty();
@@ -708,6 +799,40 @@ class ContinuousBackupTest {
       catchUp(backup);
     }
     client.operator().setGrace(GRACE);
+  }
+
+  private long reclaimedAfterTheLastCommit() {
+    long doomed = child(0, "doomed");
+    client.operator().setGrace(LONG_GRACE);
+    try (DirectClient visit = live.visit();
+        Backup backup = new Backup(visit, folder, Backup.Retention.STANDARD, _ -> {})) {
+      catchUp(backup);
+      client.update(tx -> tx.unlink(0, doomed));
+      catchUp(backup);
+      client.operator().setGrace(GRACE);
+      await(
+          "the backup has seen it reclaimed",
+          () -> {
+            catchUp(backup);
+            return new Restore(folder, OptionalLong.empty(), (_, _, _) -> {}).objects() == 1;
+          });
+    }
+    return doomed;
+  }
+
+  private Restore stateAt(long tid) {
+    return new Restore(folder, OptionalLong.of(tid), (_, _, _) -> {});
+  }
+
+  private void reclaimWithAnEditBetween(long early, long late) {
+    whileBackingUp(
+        () -> {
+          client.update(tx -> tx.unlink(0, early));
+          awaitReclaimed(early);
+          rewrite(late, "edited");
+          client.update(tx -> tx.unlink(0, late));
+          awaitReclaimed(late);
+        });
   }
 
   private long reclaimedAfterABackup() {

@@ -3,6 +3,7 @@ package winnow.ledger;
 import java.util.List;
 import winnow.model.IdSet;
 import winnow.model.Topology;
+import winnow.model.codec.Since;
 import winnow.model.log.LedgerRecord;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.Request;
@@ -21,9 +22,12 @@ public final class BackupCalls {
     public static final Place NOWHERE = new Place(0, 0);
   }
 
-  /** Asks what was reclaimed after a place. */
+  /** Asks what was reclaimed after a place and, if {@code dated}, at which TIDs. */
   @RequestId(0xa7275172f7e98a52L)
-  public record GetNews(Place since) implements Request<News> {}
+  public record GetNews(Place since, @Since(5) boolean dated) implements Request<News> {}
+
+  /** The ids that one sweep reclaimed, and the TID at which they went. */
+  public record Swept(long tid, IdSet ids) {}
 
   /** How the present stands to the place that was asked about. */
   public enum Link {
@@ -41,6 +45,7 @@ public final class BackupCalls {
    * @param reclaimedInAll counts the objects up to the last of {@code reclaimed}
    * @param openLoad the name of the import or restore that is under way, or 0
    * @param gaps where the ledger stood still, or may have lost commits
+   * @param sweeps the same ids as {@code reclaimed}, oldest first, if their TIDs were asked for
    */
   public record News(
       Link link,
@@ -48,7 +53,8 @@ public final class BackupCalls {
       long reclaimedInAll,
       LedgerCalls.Newest newest,
       long openLoad,
-      List<Topology.Gap> gaps) {}
+      List<Topology.Gap> gaps,
+      @Since(5) List<Swept> sweeps) {}
 
   /** For the status. */
   @RequestId(0x89b9f49e0c6f7557L)

@@ -4,11 +4,16 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
 import winnow.backup.Workers;
 import winnow.backup.folder.BadFile;
@@ -30,10 +35,11 @@ import winnow.transfer.TransferFailure;
  * not after the TID is the one that counts. Only a bitmap of the ids is kept.
  *
  * @param sources a base, and the stretches after it
- * @param newest whether all that the backup has seen reclaimed is left out, even after the TID
+ * @param sweptThrough all that the backup knows to have been reclaimed by this TID is left out. In
+ *     the newest state that is all, even what went after the last commit
  */
 record BackedUpState(
-    Path folder, Catalog catalog, List<Stretch> sources, long tid, boolean newest) {
+    Path folder, Catalog catalog, List<Stretch> sources, long tid, long sweptThrough) {
   static final int THREADS = Math.min(Workers.READERS, Runtime.getRuntime().availableProcessors());
 
   private static final String DONE_WITHOUT =
@@ -51,7 +57,7 @@ record BackedUpState(
     Catalog.Covered range = ranges.findFirst().orElseThrow(() -> uncovered(folder, catalog, at));
     long tid = at.orElse(range.through());
     List<Stretch> sources = catalog.sourcesOf(range.index(), tid, at.orElse(Long.MAX_VALUE));
-    return new BackedUpState(folder, catalog, sources, tid, at.isEmpty());
+    return new BackedUpState(folder, catalog, sources, tid, at.orElse(Long.MAX_VALUE));
   }
 
   private static TransferFailure uncovered(Path folder, Catalog catalog, OptionalLong at) {
@@ -79,7 +85,7 @@ record BackedUpState(
     SequencedMap<String, BadFile> flaws = new LinkedHashMap<>();
     for (List<Stretch> way = sources; !way.isEmpty(); way = catalog.fromAnEarlierBase(way, tid)) {
       try {
-        T result = reading.apply(new BackedUpState(folder, catalog, way, tid, newest));
+        T result = reading.apply(new BackedUpState(folder, catalog, way, tid, sweptThrough));
         flaws.values().forEach(flaw -> notes.accept(flaw.getMessage() + DONE_WITHOUT));
         return result;
       } catch (BadFile e) {
@@ -92,9 +98,46 @@ record BackedUpState(
     throw flaws.firstEntry().getValue();
   }
 
-  /** The stretches whose scans count. */
+  /** The stretches whose scans' reclaimed ids count. */
   List<Stretch> scans() {
-    return sources.stream().filter(this::isNeeded).toList();
+    return sources.stream().filter(it -> isNeeded(it) && undatedUntil(it) <= sweptThrough).toList();
+  }
+
+  /** The state of this TID in which reclaiming has got so far that its count passes a test. */
+  Optional<BackedUpState> withReclaimed(LongPredicate isTheCount) {
+    ReclaimedSet reclaimed = new ReclaimedSet();
+    SortedMap<Long, IdSet> later = new TreeMap<>(Map.of(tid, new IdSet()));
+    ObjLongConsumer<IdSet> goneBy =
+        (ids, by) -> {
+          if (by <= tid) {
+            reclaimed.addAll(ids);
+          } else {
+            later.computeIfAbsent(by, _ -> new IdSet()).addAll(ids.without(reclaimed.among(ids)));
+          }
+        };
+    for (Stretch stretch : sources) {
+      long until = undatedUntil(stretch);
+      if (isNeeded(stretch)) {
+        FrameReader.readWhole(
+            folder,
+            stretch.reclaimedFile(),
+            piece -> goneBy.accept(((Piece.Reclaimed) piece).ids(), until));
+      }
+      readLog(
+          stretch,
+          piece -> {
+            if (piece instanceof Piece.Reclaimed gone) {
+              goneBy.accept(gone.ids(), Math.max(until, gone.after() + 1));
+            }
+          });
+    }
+    for (Map.Entry<Long, IdSet> sweep : later.entrySet()) {
+      reclaimed.addAll(sweep.getValue());
+      if (isTheCount.test(reclaimed.size())) {
+        return Optional.of(new BackedUpState(folder, catalog, sources, tid, sweep.getKey()));
+      }
+    }
+    return Optional.empty();
   }
 
   /** Hands over every object once, in batches, on up to {@link #THREADS} threads at once. */
@@ -138,17 +181,14 @@ record BackedUpState(
   /**
    * Hands over every version through the TID that its files have, one at a time and in any order.
    */
-  void readHistory(Consumer<BulkCalls.Version> receiver) {
+  void readHistory(Consumer<Revision> receiver) {
     Object turn = new Object();
     Consumer<Piece> taker =
-        piece ->
-            piece.forEachPage(
-                _ -> true,
-                page -> {
-                  synchronized (turn) {
-                    page.versions().stream().filter(it -> it.version() <= tid).forEach(receiver);
-                  }
-                });
+        piece -> {
+          synchronized (turn) {
+            Revision.in(piece).filter(it -> it.tid() <= tid).forEach(receiver);
+          }
+        };
     sources.forEach(stretch -> readStretch(stretch, Share.ALL, taker));
   }
 
@@ -163,7 +203,7 @@ record BackedUpState(
         catalog,
         all.subList(all.indexOf(sources.getLast()), all.size()),
         Long.MAX_VALUE,
-        true);
+        Long.MAX_VALUE);
   }
 
   private void readStretch(Stretch stretch, Share share, Consumer<Piece> taker) {
@@ -182,6 +222,7 @@ record BackedUpState(
   }
 
   private void readLog(Stretch stretch, Consumer<Piece> taker) {
+    boolean sweepsCount = undatedUntil(stretch) <= sweptThrough;
     for (int i = stretch.log().size() - 1; i >= 0; i--) {
       Stretch.LogFile file = stretch.log().get(i);
       if (follows(file.after())) {
@@ -190,7 +231,8 @@ record BackedUpState(
             stretch.logFile(i),
             file.durable(),
             piece -> {
-              if (!(piece instanceof Piece.Reclaimed gone) || follows(gone.after())) {
+              if (!(piece instanceof Piece.Reclaimed gone)
+                  || (sweepsCount && follows(gone.after()))) {
                 taker.accept(piece);
               }
             });
@@ -204,7 +246,20 @@ record BackedUpState(
   }
 
   private boolean follows(long earlier) {
-    return newest || earlier < tid;
+    return earlier < sweptThrough;
+  }
+
+  /**
+   * If the log has every commit but has missed sweeps, a scan lists their ids without TIDs. The
+   * states before its end keep those objects, and so must keep those of later sweeps too.
+   */
+  private long undatedUntil(Stretch stretch) {
+    Stretch scan =
+        sources.subList(0, sources.indexOf(stretch) + 1).reversed().stream()
+            .filter(this::isNeeded)
+            .findFirst()
+            .orElseThrow();
+    return scan.hasObjects() ? 0 : scan.reclaimedThrough();
   }
 
   /** Returns the objects that count, but for those that it adds to {@code lost}. */

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -165,12 +166,15 @@ public final class Backup implements AutoCloseable {
   private boolean follow() {
     long began = System.nanoTime();
     beginBaseIfDue();
+    Safeguards safeguards = cluster.askLedger(new Safeguards.Get());
     LedgerCalls.Newest end = cluster.askLedger(new LedgerCalls.GetNewest());
     if (!catalog().bodiesHoldIds() && cluster.declare(false)) {
       folder.noteBodiesHoldIds();
     }
-    Safeguards safeguards = cluster.askLedger(new Safeguards.Get());
-    folder.note(new Catalog.Settings(safeguards, retention.keep().toMillis()));
+
+    folder.note(
+        new Catalog.Settings(safeguards, retention.keep().toMillis()),
+        cluster.hasVersion(5) ? OptionalLong.of(end.position()) : OptionalLong.empty());
     boolean reachedEnd = stepUnlessDamaged(end);
     Catalog catalog = folder.catalog();
     Optional<Catalog.Covered> newest = catalog.newest();

@@ -1,6 +1,8 @@
 package winnow.backup.continuous;
 
-import com.google.common.collect.Iterators;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import java.util.List;
 import java.util.OptionalLong;
@@ -16,7 +18,8 @@ import winnow.v1.ReadRequest;
 import winnow.v1.StoredObject;
 
 /**
- * Finds what an earlier {@link SubtreeRestore} made of a top, wherever it is linked now.
+ * Finds what an earlier {@link SubtreeRestore} made of a subtree's objects, wherever it is linked
+ * now. That run's top was one of them, or stood above one.
  *
  * <p>Only one id in 17 million has the top's {@link CopyMark}, and a copy is newer than all that
  * the restored state has. So this asks the database for each newer id with the mark. Those are few,
@@ -37,22 +40,30 @@ public final class EarlierCopies {
     this.client = client;
   }
 
-  /** Throws if the parent refers to a copy of the old top. */
-  public void requireNoneUnder(StoredObject parent, long oldTop) {
-    OptionalLong copy =
-        new CopyMark(oldTop).findAmong(Longs.toArray(parent.getRefsList()), this::areAllAbsent);
-    if (copy.isPresent()) {
-      throw found(parent.getId() + " already refers to", copy.getAsLong(), oldTop);
+  /** Throws if the parent refers to a copy of a top. */
+  public void requireNoneUnder(StoredObject parent, Subtree subtree) {
+    long[] newer =
+        parent.getRefsList().stream()
+            .mapToLong(id -> id)
+            .filter(id -> id > subtree.highestIdInState)
+            .toArray();
+    for (long top : subtree.tops) {
+      OptionalLong copy = new CopyMark(top).findAmong(newer, this::areAllAbsent);
+      if (copy.isPresent()) {
+        throw found(parent.getId() + " already refers to", copy.getAsLong(), top);
+      }
     }
   }
 
-  /** Throws if the root may reach a copy of any top. An interrupted run's orphans do not count. */
+  /** Throws if the root may reach a copy of a member. An interrupted run's orphans do not count. */
   public void requireNoneReachable(Subtree subtree, long mostIdsAsked) {
+    IdSet originals = subtree.withAncestors(client);
     BackedUpState state = subtree.state;
     long founded = client.status().getFounded();
     long firstOwnId = founded == state.catalog().founded() ? 0 : IdLine.leastAfterRestore(founded);
     long end = client.allocate(1);
-    long lowestAskable = end - mostIdsAsked / subtree.tops.length * CopyMark.PERIOD;
+    long askable = Math.ceilDiv(mostIdsAsked, originals.size()) * CopyMark.PERIOD;
+    long lowestAskable = end - askable;
 
     long from = subtree.highestIdInState;
     IdSet backedUp = new IdSet();
@@ -66,23 +77,37 @@ public final class EarlierCopies {
                 + " restored these objects, so nothing was linked. Bring the backup up to date"
                 + " with 'winnow backup --once', or add --again");
       }
-      from = Longs.max(from, backedUp.last() - IDS_TAKEN_MEANWHILE, firstOwnId);
+      from = Longs.max(from, backedUp.last() - Math.min(askable, IDS_TAKEN_MEANWHILE), firstOwnId);
     }
-    for (long top : subtree.tops) {
-      CopyMark mark = new CopyMark(top);
-      LongStream marked = LongStream.concat(mark.markedIn(backedUp), mark.markedBetween(from, end));
-      Iterators.partition(marked.iterator(), Api.MAX_READ_IDS)
-          .forEachRemaining(ids -> requireNoneAmong(ids, top));
+    ListMultimap<Long, Long> suspects = ArrayListMultimap.create();
+    for (long original : originals.toArray()) {
+      CopyMark mark = new CopyMark(original);
+      LongStream.concat(mark.markedIn(backedUp), mark.markedBetween(from, end))
+          .filter(id -> id > subtree.highestIdInState)
+          .forEach(
+              id -> {
+                suspects.put(id, original);
+                if (suspects.size() == Api.MAX_READ_IDS) {
+                  requireNoneAmong(suspects);
+                  suspects.clear();
+                }
+              });
     }
+    requireNoneAmong(suspects);
   }
 
-  private void requireNoneAmong(List<Long> ids, long oldTop) {
-    for (StoredObject object : versions(ids)) {
-      long id = object.getId();
-      if (object.getState() == StoredObject.State.PRESENT
-          && new CopyMark(oldTop).findAmong(new long[] {id}, this::areAllAbsent).isPresent()
-          && mayBeReachable(id)) {
-        throw found("the database already has", id, oldTop);
+  /** Each id is given with the originals whose mark it has. */
+  private void requireNoneAmong(ListMultimap<Long, Long> suspects) {
+    List<Long> present = thoseThatAre(StoredObject.State.PRESENT, List.copyOf(suspects.keySet()));
+    // One call rules out nearly all that have a mark by chance.
+    for (long next :
+        thoseThatAre(StoredObject.State.ABSENT, present.stream().map(id -> id + 1).toList())) {
+      long id = next - 1;
+      for (long original : suspects.get(id)) {
+        if (new CopyMark(original).findAmong(new long[] {id}, this::areAllAbsent).isPresent()
+            && mayBeReachable(id)) {
+          throw found("the database already has", id, original);
+        }
       }
     }
   }
@@ -93,12 +118,16 @@ public final class EarlierCopies {
   }
 
   private boolean areAllAbsent(long[] ids) {
-    return versions(Longs.asList(ids)).stream()
-        .allMatch(object -> object.getState() == StoredObject.State.ABSENT);
+    return thoseThatAre(StoredObject.State.ABSENT, Longs.asList(ids)).size() == ids.length;
   }
 
-  private List<StoredObject> versions(List<Long> ids) {
-    return client.versions(ReadRequest.newBuilder().addAllIds(ids).build()).getObjectsList();
+  private List<Long> thoseThatAre(StoredObject.State state, List<Long> ids) {
+    return Lists.partition(ids, Api.MAX_READ_IDS).stream()
+        .map(some -> client.versions(ReadRequest.newBuilder().addAllIds(some).build()))
+        .flatMap(reply -> reply.getObjectsList().stream())
+        .filter(object -> object.getState() == state)
+        .map(StoredObject::getId)
+        .toList();
   }
 
   private static TransferFailure found(String where, long copy, long oldTop) {

@@ -5,10 +5,10 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLongBiConsumer;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import winnow.backup.reach.ScratchGraph;
 import winnow.model.IdSet;
-import winnow.store.BulkCalls;
 
 /**
  * Finds the reclaimed objects that a walk from some tops meets, and that stood above those tops. A
@@ -72,27 +72,32 @@ final class FormerParents {
             .orElse(0));
   }
 
-  private void noteReferences(BulkCalls.Version version) {
-    long id = version.item().id();
-    for (long ref : version.item().refs()) {
+  private void noteReferences(Revision version) {
+    long id = version.id();
+    for (long ref : version.refs()) {
       if (!members.contains(id) && members.contains(ref)) {
         Entrance entrance =
             entrances
                 .computeIfAbsent(id, _ -> new HashMap<>())
                 .computeIfAbsent(ref, _ -> new Entrance());
-        entrance.seenAt = Math.max(entrance.seenAt, version.version());
+        entrance.seenAt = Math.max(entrance.seenAt, version.tid());
       } else if (tops.contains(ref) && !tops.contains(id)) {
         referredToATop.add(id);
       }
     }
   }
 
-  private void noteDrops(BulkCalls.Version version) {
-    for (Entrance entrance : entrances.getOrDefault(version.item().id(), Map.of()).values()) {
-      if (version.version() > entrance.seenAt) {
-        entrance.droppedAt = Math.min(entrance.droppedAt, version.version());
-      }
-    }
+  private void noteDrops(Revision version) {
+    Map<Long, Entrance> own = entrances.getOrDefault(version.id(), Map.of());
+    Stream<Entrance> concerned =
+        version.isWhole()
+            ? own.values().stream()
+            : LongStream.of(version.dropped())
+                .boxed()
+                .flatMap(id -> Stream.ofNullable(own.get(id)));
+    concerned
+        .filter(it -> version.tid() > it.seenAt)
+        .forEach(it -> it.droppedAt = Math.min(it.droppedAt, version.tid()));
   }
 
   private Stream<Map.Entry<Long, Entrance>> entrances() {

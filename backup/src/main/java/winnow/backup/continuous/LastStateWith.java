@@ -62,8 +62,7 @@ final class LastStateWith {
     if (tid < range.from()) {
       return Optional.empty();
     }
-    var state =
-        new BackedUpState(folder, catalog, catalog.sourcesOf(range.index(), tid), tid, false);
+    var state = new BackedUpState(folder, catalog, catalog.sourcesOf(range.index(), tid), tid, tid);
     // Whoever reads the state meets the same files, and tells of them.
     return state.fromASoundBase(this::hasIt, _ -> {}) ? Optional.of(state) : Optional.empty();
   }

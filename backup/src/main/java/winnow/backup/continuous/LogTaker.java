@@ -99,7 +99,7 @@ record LogTaker(DirectClient cluster, BackupFolder folder, Consumer<String> note
         folder.beginCatchingUp(headAt(head.through(), news));
       } else {
         long through = commits.get().isEmpty() ? head.through() : commits.get().getLast().tid();
-        file.add(new Piece.Reclaimed(head.through(), news.reclaimed()));
+        sweepsIn(news).forEach(it -> file.add(new Piece.Reclaimed(it.tid() - 1, it.ids())));
         log.add(new Stretch.LogFile(last.after(), last.begunMs(), file.sync()));
         folder.update(stretch, it -> it.logged(headAt(through, news), log));
         return through >= newest.lastCommit();
@@ -201,7 +201,14 @@ record LogTaker(DirectClient cluster, BackupFolder folder, Consumer<String> note
   }
 
   private BackupCalls.News news(BackupCalls.Place since) {
-    return cluster.askLedger(new BackupCalls.GetNews(since));
+    return cluster.askLedger(new BackupCalls.GetNews(since, cluster.hasVersion(5)));
+  }
+
+  /** A ledger that gives no TIDs has reclaimed the ids by its newest position at the latest. */
+  private static List<BackupCalls.Swept> sweepsIn(BackupCalls.News news) {
+    return news.sweeps().isEmpty() && !news.reclaimed().isEmpty()
+        ? List.of(new BackupCalls.Swept(news.newest().position(), news.reclaimed()))
+        : news.sweeps();
   }
 
   private static boolean isEmpty(BackupCalls.News news) {

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -11,6 +12,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import winnow.backup.DirectClient;
 import winnow.backup.Import;
 import winnow.backup.Progress;
@@ -20,6 +22,7 @@ import winnow.backup.folder.Catalog;
 import winnow.backup.folder.Stretch;
 import winnow.ledger.BackupCalls;
 import winnow.model.IdSet;
+import winnow.model.message.Safeguards;
 import winnow.store.BulkCalls;
 import winnow.transfer.TransferFailure;
 
@@ -48,11 +51,15 @@ public final class Restore {
    * shares are {@link #finish finished}.
    */
   public Restore(Path folder, OptionalLong at, Share share, Progress progress) {
+    this(folder, catalog -> BackedUpState.of(folder, catalog, at), share, progress);
+  }
+
+  private Restore(
+      Path folder, Function<Catalog, BackedUpState> choice, Share share, Progress progress) {
     this.share = share;
     this.progress = progress;
     Checked checked =
-        BackedUpState.of(folder, Catalog.read(folder, notes::add), at)
-            .fromASoundBase(this::check, notes::add);
+        choice.apply(Catalog.read(folder, notes::add)).fromASoundBase(this::check, notes::add);
     state = checked.state();
     ids = checked.ids();
     dangling.removeAll(ids.objects());
@@ -63,17 +70,36 @@ public final class Restore {
    * exactly that. Otherwise the newest, which a cluster with another load refuses.
    */
   public static Restore interruptedOrNewest(DirectClient cluster, Path folder, Progress progress) {
-    long load = cluster.askLedger(new BackupCalls.GetNews(BackupCalls.Place.NOWHERE)).openLoad();
+    long load =
+        cluster.askLedger(new BackupCalls.GetNews(BackupCalls.Place.NOWHERE, false)).openLoad();
     Restore newest = new Restore(folder, OptionalLong.empty(), progress);
     if (load == 0 || load == newest.loadName()) {
       return newest;
     }
     long tid = newest.tid() - ((newest.loadName() - load) & ((1L << TID_BITS) - 1));
-    if (newest.state.catalog().listed().stream().noneMatch(range -> range.has(tid))) {
-      return newest;
+    Catalog catalog = newest.state.catalog();
+    return catalog.listed().stream()
+        .filter(range -> range.has(tid))
+        .flatMap(
+            range ->
+                Stream.iterate(
+                    catalog.sourcesOf(range.index(), tid, Long.MAX_VALUE),
+                    way -> !way.isEmpty(),
+                    way -> catalog.fromAnEarlierBase(way, tid)))
+        .map(way -> new BackedUpState(folder, catalog, way, tid, Long.MAX_VALUE))
+        .flatMap(state -> withName(state, load).stream())
+        .findFirst()
+        .map(state -> new Restore(folder, _ -> state, Share.ALL, progress))
+        .orElse(newest);
+  }
+
+  private static Optional<BackedUpState> withName(BackedUpState state, long load) {
+    try {
+      return state.withReclaimed(count -> loadName(state, count) == load);
+    } catch (BadFile e) {
+      // Another base may lead to it.
+      return Optional.empty();
     }
-    Restore earlier = new Restore(folder, OptionalLong.of(tid), progress);
-    return earlier.loadName() == load ? earlier : newest;
   }
 
   public long tid() {
@@ -133,7 +159,7 @@ public final class Restore {
     return inAnImport(
         cluster,
         load -> {
-          List<String> settings = RestoredSafeguards.apply(cluster, state.catalog().safeguards());
+          List<String> settings = RestoredSafeguards.apply(cluster, safeguards(objects()));
           send(load);
           load.addMissing(dangling);
           open(cluster, load, objects() + dangling.size());
@@ -159,10 +185,14 @@ public final class Restore {
     return inAnImport(
         cluster,
         load -> {
-          List<String> settings = RestoredSafeguards.apply(cluster, state.catalog().safeguards());
+          List<String> settings = RestoredSafeguards.apply(cluster, safeguards(objects));
           open(cluster, load, objects);
           return settings;
         });
+  }
+
+  private Optional<Safeguards> safeguards(long objects) {
+    return state.catalog().safeguardsAt(state.sweptThrough(), objects);
   }
 
   private void open(DirectClient cluster, Import load, long objects) {
@@ -194,8 +224,12 @@ public final class Restore {
    * The low bits follow the TID, so that the next run can guess which state to check.
    */
   private long loadName() {
-    long salt = HashCommon.murmurHash3(state.catalog().founded() * 31 + tid()) << TID_BITS;
-    return salt + tid() + Long.rotateLeft(ids.reclaimed().size(), TID_BITS);
+    return loadName(state, ids.reclaimed().size());
+  }
+
+  private static long loadName(BackedUpState of, long reclaimed) {
+    long salt = HashCommon.murmurHash3(of.catalog().founded() * 31 + of.tid()) << TID_BITS;
+    return salt + of.tid() + Long.rotateLeft(reclaimed, TID_BITS);
   }
 
   private Checked check(BackedUpState candidate) {

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.LongStream;
 import winnow.backup.folder.Catalog;
 import winnow.backup.reach.ScratchGraph;
 import winnow.client.WinnowClient;
@@ -51,11 +52,9 @@ public final class Subtree {
         .getObjectsList()
         .forEach(Subtree::requireReclaimed);
     BackedUpState wanted =
-        at.isPresent()
-            ? BackedUpState.of(folder, catalog, at)
-            : new LastStateWith(folder, catalog, tops).find();
+        at.isPresent() ? BackedUpState.of(folder, catalog, at) : lastState(client, folder, catalog);
     state = wanted.fromASoundBase(candidate -> collect(client, candidate), notes::add);
-    if (at.isEmpty() && tops.length > 1) {
+    if (at.isEmpty()) {
       requireLastVersions();
     }
   }
@@ -88,6 +87,40 @@ public final class Subtree {
     return lostInState.and(members);
   }
 
+  /** The members, and the reclaimed objects that have led to any of them since the state's base. */
+  IdSet withAncestors(WinnowClient client) {
+    IdSet found = members.copy();
+    for (long known = 0; known < found.size(); ) {
+      known = found.size();
+      IdSet holders = new IdSet();
+      state.readHistory(
+          version -> {
+            if (LongStream.of(version.refs()).anyMatch(found::contains)) {
+              holders.add(version.id());
+            }
+          });
+      for (List<Long> some :
+          Lists.partition(Longs.asList(holders.without(found).toArray()), IDS_A_READ)) {
+        client.versions(ReadRequest.newBuilder().addAllIds(some).build()).getObjectsList().stream()
+            .filter(it -> it.getState() == StoredObject.State.RECLAIMED)
+            .forEach(it -> found.add(it.getId()));
+      }
+    }
+    return found;
+  }
+
+  /** Nothing says where a restore or a forced recovery left the history that it came from. */
+  private BackedUpState lastState(WinnowClient client, Path folder, Catalog catalog) {
+    BackedUpState last = new LastStateWith(folder, catalog, tops).find();
+    if (catalog.founded() != client.status().getFounded()
+        || !catalog.current().contains(last.sources().getLast())) {
+      throw new TransferFailure(
+          "the backup has these objects from before this database was restored or recovered, so it may have versions that this database never had. Give --at the TID that it went back to, or an earlier one; "
+              + catalog.describeCoverage());
+    }
+    return last;
+  }
+
   private BackedUpState collect(WinnowClient client, BackedUpState from) {
     try (ScratchGraph graph = new ScratchGraph()) {
       Object turn = new Object();
@@ -114,20 +147,20 @@ public final class Subtree {
     }
   }
 
-  /** A top that was reclaimed later than another may have been edited in between. */
+  /** A member that was reclaimed later than a top may have been edited in between. */
   private void requireLastVersions() {
     IdSet written = new IdSet();
     state
         .onward()
         .readHistory(
             version -> {
-              if (version.version() > state.tid() && members.contains(version.item().id())) {
-                written.add(version.item().id());
+              if (version.tid() > state.tid() && members.contains(version.id())) {
+                written.add(version.id());
               }
             });
     if (!written.isEmpty()) {
       throw new TransferFailure(
-          "the last state with all these objects is at TID %d, and %s were written after it. Restore the later ones apart, or give --at %d to take the older versions"
+          "the last state with all these objects is at TID %d, and %s were written after it. Restore those apart, and leave them out here or name them in --without. Or give --at %d to take the older versions"
               .formatted(state.tid(), TransferFailure.some(written), state.tid()));
     }
   }

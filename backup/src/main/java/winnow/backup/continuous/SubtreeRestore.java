@@ -25,7 +25,6 @@ import winnow.v1.AddHoldRequest;
 import winnow.v1.CommitRequest;
 import winnow.v1.Failure;
 import winnow.v1.StatusReply;
-import winnow.v1.StoredObject;
 import winnow.v1.Write;
 
 /**
@@ -128,8 +127,11 @@ public final class SubtreeRestore {
         return OptionalLong.empty();
       }
       if (e.error() == Failure.Error.INVALID && !again) {
-        StoredObject under = client.read(parent);
-        newTops.keySet().forEach(top -> new EarlierCopies(client).requireNoneUnder(under, top));
+        new EarlierCopies(client).requireNoneUnder(client.read(parent), subtree);
+        // The gateway cannot know that an id with the mark is older than any copy.
+        if (e.ids().stream().anyMatch(id -> id <= subtree.highestIdInState)) {
+          return tryToLink(parent, true);
+        }
       }
       throw e;
     }

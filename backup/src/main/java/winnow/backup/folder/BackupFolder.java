@@ -12,6 +12,7 @@ import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -68,7 +69,7 @@ public final class BackupFolder implements AutoCloseable {
         Catalog catalog =
             CatalogFiles.exist(path)
                 ? Catalog.read(path, notes)
-                : new Catalog(founded, partitions, List.of(), false, List.of());
+                : new Catalog(founded, partitions, List.of(), false, List.of(), List.of());
         if (catalog.founded() != founded) {
           throw new BadFile(path, "holds the backup of another database; choose an empty folder");
         }
@@ -121,24 +122,13 @@ public final class BackupFolder implements AutoCloseable {
   }
 
   public synchronized void noteBodiesHoldIds() {
-    save(
-        new Catalog(
-            catalog.founded(),
-            catalog.partitions(),
-            catalog.stretches(),
-            true,
-            catalog.settings()));
+    save(catalog.withBodiesHoldingIds());
   }
 
-  public synchronized void note(Catalog.Settings settings) {
+  /** Without {@code inForceBy} they count for every state, and need no newer format than 3. */
+  public synchronized void note(Catalog.Settings settings, OptionalLong inForceBy) {
     if (!catalog.settings().contains(settings)) {
-      save(
-          new Catalog(
-              catalog.founded(),
-              catalog.partitions(),
-              catalog.stretches(),
-              catalog.bodiesHoldIds(),
-              List.of(settings)));
+      save(catalog.withSettings(settings, inForceBy));
     }
   }
 
@@ -235,10 +225,13 @@ public final class BackupFolder implements AutoCloseable {
     if (!base.equals(before.stretches().getFirst())) {
       RescuedBodies bodies = new RescuedBodies();
       markIfFails(base, () -> files(base).readBack(bodies::noteLost, goOn));
-      List<Stretch> older = before.stretches().subList(0, before.stretches().indexOf(base));
-      bodies.save(path, base, older.stream().map(this::files).toList(), goOn);
-      listRescued(base);
-      dropBefore(base);
+      UnaryOperator<Catalog> fromBase = it -> it.expired(each -> each.start().equals(base.start()));
+      // Damage may have been found meanwhile, so that the older stretches are needed after all.
+      if (fromBase.apply(catalog).stretches().getFirst().start().equals(base.start())) {
+        List<Stretch> older = before.stretches().subList(0, before.stretches().indexOf(base));
+        rescue(bodies, older, base, goOn);
+        makeRoom(fromBase);
+      }
     }
     int first = catalog.stretches().getFirst().start().number();
     for (String name : Folders.list(path)) {
@@ -258,8 +251,21 @@ public final class BackupFolder implements AutoCloseable {
     }
   }
 
-  private synchronized void dropBefore(Stretch base) {
-    Catalog rest = catalog.expired(it -> it.start().equals(base.start()));
+  /** The disk may be full, so all files that have none of the bodies go before it writes them. */
+  private void rescue(RescuedBodies bodies, List<Stretch> older, Stretch base, Runnable goOn) {
+    List<StretchFiles.Listed> all = older.stream().flatMap(it -> files(it).all().stream()).toList();
+    List<StretchFiles.Listed> holders = bodies.holdersAmong(all, goOn);
+    if (!holders.isEmpty()) {
+      makeRoom(it -> it.withDamageBefore(base));
+      all.stream().filter(it -> !holders.contains(it)).forEach(StretchFiles.Listed::delete);
+      bodies.save(path, base, holders, goOn);
+      listRescued(base);
+    }
+  }
+
+  /** Saves a catalog that lets files go. */
+  private synchronized void makeRoom(UnaryOperator<Catalog> change) {
+    Catalog rest = change.apply(catalog);
     if (!rest.equals(catalog)) {
       try {
         save(rest);

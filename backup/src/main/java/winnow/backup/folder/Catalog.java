@@ -2,12 +2,15 @@ package winnow.backup.folder;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import winnow.model.SweepLimit;
 import winnow.model.Topology;
 import winnow.model.codec.Since;
 import winnow.model.message.Safeguards;
@@ -19,13 +22,19 @@ import winnow.model.message.Safeguards;
  * @param stretches oldest first; the first is a base
  * @param bodiesHoldIds whether the application has declared so. It then holds for every state
  * @param settings the newest, or none if an earlier release wrote it last
+ * @param replaced oldest first: the safeguards that were in force before the newest
  */
 public record Catalog(
     long founded,
     int partitions,
     List<Stretch> stretches,
     @Since(4) boolean bodiesHoldIds,
-    @Since(4) List<Settings> settings) {
+    @Since(4) List<Settings> settings,
+    @Since(5) List<Replaced> replaced) {
+
+  /** Safeguards that were in force through one TID, and had been changed by a later one. */
+  public record Replaced(Safeguards safeguards, long through, long changedBy) {}
+
   /** The database's, and the backup's own {@code --keep}. */
   public record Settings(Safeguards safeguards, long keepMs) {}
 
@@ -43,8 +52,26 @@ public record Catalog(
         : 0;
   }
 
-  public Optional<Safeguards> safeguards() {
-    return settings.stream().map(Settings::safeguards).findFirst();
+  /**
+   * Those that were in force at a TID. Around a change it is not known which, so each setting is
+   * then the one that protects a database of so many objects better.
+   */
+  public Optional<Safeguards> safeguardsAt(long tid, long objects) {
+    List<Safeguards> possible = new ArrayList<>();
+    settings.forEach(newest -> possible.add(newest.safeguards()));
+    for (Replaced earlier : replaced.reversed()) {
+      if (tid <= earlier.through()) {
+        possible.clear();
+      }
+      if (tid < earlier.changedBy()) {
+        possible.add(earlier.safeguards());
+      }
+    }
+    long graceMs = possible.stream().mapToLong(Safeguards::graceMs).max().orElse(0);
+    return possible.stream()
+        .map(Safeguards::sweepLimit)
+        .min(Comparator.comparingLong(it -> SweepLimit.parse(it).orElseThrow().mostAmong(objects)))
+        .map(limit -> new Safeguards(graceMs, limit));
   }
 
   public static Catalog read(Path folder) {
@@ -208,7 +235,7 @@ public record Catalog(
   }
 
   /** The stretches of the database's present history. The scans of others can never be done. */
-  List<Stretch> current() {
+  public List<Stretch> current() {
     return sinceLast(it -> it.start().after() == 0);
   }
 
@@ -232,7 +259,33 @@ public record Catalog(
   }
 
   Catalog with(List<Stretch> others) {
-    return new Catalog(founded, partitions, List.copyOf(others), bodiesHoldIds, settings);
+    long oldest = others.stream().mapToLong(it -> it.start().tid()).min().orElse(0);
+    List<Replaced> needed = replaced.stream().filter(it -> it.changedBy() > oldest).toList();
+    return new Catalog(founded, partitions, List.copyOf(others), bodiesHoldIds, settings, needed);
+  }
+
+  Catalog withDamageBefore(Stretch base) {
+    return with(
+        stretches.stream()
+            .map(it -> it.start().number() < base.start().number() ? it.withDamage() : it)
+            .toList());
+  }
+
+  Catalog withBodiesHoldingIds() {
+    return new Catalog(founded, partitions, stretches, true, settings, replaced);
+  }
+
+  /** With the position by which they were in force, it keeps the safeguards that they replace. */
+  Catalog withSettings(Settings next, OptionalLong inForceBy) {
+    List<Replaced> all = new ArrayList<>(replaced);
+    for (Settings last : settings) {
+      if (inForceBy.isPresent() && !last.safeguards().equals(next.safeguards())) {
+        long changedBy = inForceBy.getAsLong();
+        long through = Math.min(stretches.getLast().head().through(), changedBy - 1);
+        all.add(new Replaced(last.safeguards(), through, changedBy));
+      }
+    }
+    return new Catalog(founded, partitions, stretches, bodiesHoldIds, List.of(next), all);
   }
 
   private List<Stretch> sinceLast(Predicate<Stretch> kind) {

@@ -62,7 +62,8 @@ final class CatalogFiles {
   }
 
   private static void writeOne(Path folder, String name, Catalog catalog) {
-    try (FrameWriter file = FrameWriter.unpublished(folder, name, Extent.NONE)) {
+    int version = catalog.replaced().isEmpty() ? Frames.USUAL_VERSION : Frames.VERSION;
+    try (FrameWriter file = FrameWriter.unpublished(folder, name, version)) {
       file.add(new Piece.Contents(catalog));
       file.publish();
     }

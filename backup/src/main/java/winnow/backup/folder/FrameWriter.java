@@ -21,10 +21,12 @@ public final class FrameWriter implements AutoCloseable {
   private final String name;
   private final FileChannel file;
   private final boolean isNew;
+  private final int version;
   private Extent written;
 
   /** Drops whatever follows {@code kept}. */
-  private FrameWriter(Path path, String name, Extent kept) {
+  private FrameWriter(Path path, String name, Extent kept, int version) {
+    this.version = version;
     this.path = path;
     this.name = name;
     written = kept;
@@ -45,7 +47,7 @@ public final class FrameWriter implements AutoCloseable {
       throw new BadFile(path, e);
     }
     if (isNew) {
-      write(ByteBuffer.allocate(Frames.FIRST).put(Frames.SIGNATURE).put((byte) Frames.VERSION), 0);
+      write(ByteBuffer.allocate(Frames.FIRST).put(Frames.SIGNATURE).put((byte) version), 0);
       add(new Piece.Label(name));
     }
   }
@@ -53,7 +55,7 @@ public final class FrameWriter implements AutoCloseable {
   /** Goes on after a file's durable part. */
   public static FrameWriter after(Path folder, String name, Extent kept) {
     String actual = kept.bytes() == 0 ? name : LocalDigits.find(folder, name);
-    return new FrameWriter(folder.resolve(actual), actual, kept);
+    return new FrameWriter(folder.resolve(actual), actual, kept, Frames.USUAL_VERSION);
   }
 
   /**
@@ -62,7 +64,7 @@ public final class FrameWriter implements AutoCloseable {
    * @param kept what {@link FrameReader#readUnpublished} has found
    */
   public static FrameWriter unpublished(Path folder, String name, Extent kept) {
-    FrameWriter file = new FrameWriter(partial(folder, name), name, kept);
+    FrameWriter file = new FrameWriter(partial(folder, name), name, kept, Frames.USUAL_VERSION);
     if (!file.isNew) {
       // The old mark may have been in the page cache alone, so it is written again.
       file.add(new Piece.Synced());
@@ -70,15 +72,20 @@ public final class FrameWriter implements AutoCloseable {
     return file;
   }
 
+  /** Begins such a file in a given format. */
+  static FrameWriter unpublished(Path folder, String name, int version) {
+    return new FrameWriter(partial(folder, name), name, Extent.NONE, version);
+  }
+
   static Path partial(Path folder, String name) {
     return folder.resolve(name + PARTIAL);
   }
 
   public void add(Piece piece) {
-    byte[] bytes = Frames.PIECE.encode(piece);
+    byte[] bytes = Frames.encode(piece, version);
     ByteBuffer frame = ByteBuffer.allocate(Frames.HEAD_BYTES + bytes.length);
     synchronized (this) {
-      int checksum = Frames.checksum(name, Frames.VERSION, written.bytes(), bytes);
+      int checksum = Frames.checksum(name, version, written.bytes(), bytes);
       write(frame.putInt(bytes.length).putInt(checksum).put(bytes), checksum);
     }
   }

@@ -2,9 +2,11 @@ package winnow.backup.folder;
 
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.zip.CRC32C;
 import winnow.model.codec.Codec;
 import winnow.model.codec.Decoder;
+import winnow.model.codec.Encoder;
 
 /**
  * The layout of all a backup's files: a signature and the format's version, then frames of (length,
@@ -12,18 +14,27 @@ import winnow.model.codec.Decoder;
  */
 final class Frames {
   static final byte[] SIGNATURE = "WINNOW-BACKUP\0".getBytes(StandardCharsets.US_ASCII);
-  static final int VERSION = 3;
+  static final int VERSION = 4;
+
+  /** A file has this version unless it needs the newest, so that an upgrade can be taken back. */
+  static final int USUAL_VERSION = 3;
+
   static final int FIRST = SIGNATURE.length + 1;
   static final int HEAD_BYTES = 2 * Integer.BYTES;
   static final Codec<Piece> PIECE = Codec.of(Piece.class);
 
   private Frames() {}
 
-  /**
-   * Formats 1 and 2 have the records of schemas 2 and 3. Only the catalog's differ from today's.
-   */
+  /** Each format has the records of the schema whose number is one higher. */
   static Piece decode(byte[] bytes, int version) {
-    return version < VERSION ? PIECE.read(new Decoder(bytes, version + 1)) : PIECE.decode(bytes);
+    return PIECE.read(new Decoder(bytes, version + 1));
+  }
+
+  static byte[] encode(Piece piece, int version) {
+    Encoder out = new Encoder().writeSchema(version + 1);
+    int start = out.size();
+    PIECE.write(out, piece);
+    return Arrays.copyOfRange(out.toArray(), start, out.size());
   }
 
   /**

@@ -74,7 +74,7 @@ public sealed interface Piece {
     }
   }
 
-  /** Reclaimed ids. The root reached none of them at the TID {@code after}, or later. */
+  /** Reclaimed ids. The states above the TID {@code after} need none of them. */
   @Tag(2)
   record Reclaimed(long after, IdSet ids) implements Piece {}
 

@@ -1,6 +1,7 @@
 package winnow.backup.folder;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -57,18 +58,7 @@ public final class RescuedBodies {
       Consumer<BulkCalls.Item> receiver) {
     Map<Key, BulkCalls.Version> left = new LinkedHashMap<>();
     lost.forEach(version -> left.put(new Key(version), version));
-    IdSet ids = idsOf(left.keySet());
-    Consumer<Piece> taker =
-        piece ->
-            piece.forEachPage(
-                ids::contains,
-                page -> {
-                  for (BulkCalls.Version version : page.versions()) {
-                    if (!page.isLost(version) && left.remove(new Key(version)) != null) {
-                      receiver.accept(version.item());
-                    }
-                  }
-                });
+    Consumer<Piece> taker = taking(left.keySet(), sound -> receiver.accept(sound.item()));
     for (Stretch stretch : catalog.stretches()) {
       if (!left.isEmpty()) {
         new StretchFiles(folder, stretch, catalog.partitions())
@@ -85,20 +75,21 @@ public final class RescuedBodies {
     }
   }
 
-  /** {@code goOn} may throw, to give up. */
-  void save(Path folder, Stretch base, List<StretchFiles> older, Runnable goOn) {
-    if (wanted.isEmpty()) {
-      return;
-    }
-    IdSet ids = idsOf(wanted);
-    try (FrameWriter file = FrameWriter.unpublished(folder, base.rescuedFile(), Extent.NONE)) {
-      for (StretchFiles files : older) {
-        files.readWhatIsSound(
-            piece -> {
-              goOn.run();
-              piece.forEachPage(ids::contains, page -> copyWanted(page, file));
-            });
+  /** The first file that has each of the lost bodies. {@code goOn} may throw, to give up. */
+  List<StretchFiles.Listed> holdersAmong(List<StretchFiles.Listed> files, Runnable goOn) {
+    Set<Key> left = new HashSet<>(wanted);
+    List<StretchFiles.Listed> holders = new ArrayList<>();
+    for (StretchFiles.Listed file : files) {
+      if (!left.isEmpty() && takeFrom(file, left, goOn, _ -> {})) {
+        holders.add(file);
       }
+    }
+    return holders;
+  }
+
+  void save(Path folder, Stretch base, List<StretchFiles.Listed> holders, Runnable goOn) {
+    try (FrameWriter file = FrameWriter.unpublished(folder, base.rescuedFile(), Extent.NONE)) {
+      holders.forEach(holder -> takeFrom(holder, wanted, goOn, version -> copy(version, file)));
       file.publishChecked(goOn);
     } catch (WriteFailed e) {
       throw e.problem;
@@ -109,15 +100,37 @@ public final class RescuedBodies {
     return IdSet.of(keys.stream().mapToLong(Key::id).toArray());
   }
 
-  private void copyWanted(Piece.Versions page, FrameWriter file) {
-    for (BulkCalls.Version version : page.versions()) {
-      if (!page.isLost(version) && wanted.remove(new Key(version))) {
-        try {
-          file.add(new Piece.Versions(List.of(version), new IdSet(), 0));
-        } catch (BadFile e) {
-          throw new WriteFailed(e);
-        }
-      }
+  /** Hands over the versions among {@code left} that the file has, and returns whether any. */
+  private static boolean takeFrom(
+      StretchFiles.Listed file,
+      Set<Key> left,
+      Runnable goOn,
+      Consumer<BulkCalls.Version> receiver) {
+    int before = left.size();
+    file.readWhatIsSound(taking(left, receiver).andThen(_ -> goOn.run()));
+    return left.size() < before;
+  }
+
+  /** Takes each version that it meets with its body out of {@code left}, and hands it over. */
+  private static Consumer<Piece> taking(Set<Key> left, Consumer<BulkCalls.Version> receiver) {
+    IdSet ids = idsOf(left);
+    return piece ->
+        piece.forEachPage(
+            ids::contains,
+            page -> {
+              for (BulkCalls.Version version : page.versions()) {
+                if (!page.isLost(version) && left.remove(new Key(version))) {
+                  receiver.accept(version);
+                }
+              }
+            });
+  }
+
+  private static void copy(BulkCalls.Version version, FrameWriter file) {
+    try {
+      file.add(new Piece.Versions(List.of(version), new IdSet(), 0));
+    } catch (BadFile e) {
+      throw new WriteFailed(e);
     }
   }
 }

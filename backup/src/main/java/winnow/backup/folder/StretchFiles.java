@@ -1,5 +1,7 @@
 package winnow.backup.folder;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -13,6 +15,22 @@ import winnow.store.BulkCalls;
 
 /** Checks the files that the catalog lists for a stretch. A flaw is a {@link BadFile}. */
 record StretchFiles(Path folder, Stretch stretch, int partitions) {
+  /** One of the files, and the way to read all its pieces. */
+  record Listed(Path path, Consumer<Consumer<Piece>> reading) {
+    /** Passes over the rest of a file that is damaged. */
+    void readWhatIsSound(Consumer<Piece> receiver) {
+      unlessDamaged(() -> reading.accept(receiver));
+    }
+
+    void delete() {
+      try {
+        Files.deleteIfExists(path);
+      } catch (IOException e) {
+        throw new BadFile(path, e);
+      }
+    }
+  }
+
   /** Each is there, with its label and its length. */
   void glance() {
     endedFiles().forEach(name -> FrameReader.requireEnded(folder, name));
@@ -56,20 +74,22 @@ record StretchFiles(Path folder, Stretch stretch, int partitions) {
     return names;
   }
 
-  /** Hands over all pieces, in no order, and passes over the rest of a file that is damaged. */
-  void readWhatIsSound(Consumer<Piece> receiver) {
-    unlessDamaged(() -> RescuedBodies.read(folder, stretch, receiver));
-    for (String name : stretch.scanFiles(partitions)) {
-      unlessDamaged(() -> FrameReader.readWhole(folder, name, receiver));
+  List<Listed> all() {
+    List<Listed> all = new ArrayList<>();
+    for (String name : endedFiles()) {
+      all.add(new Listed(folder.resolve(name), to -> FrameReader.readWhole(folder, name, to)));
     }
     for (int i = 0; i < stretch.log().size(); i++) {
       String name = stretch.logFile(i);
       Extent durable = stretch.log().get(i).durable();
-      unlessDamaged(() -> FrameReader.readBackwards(folder, name, durable, receiver));
+      all.add(
+          new Listed(
+              folder.resolve(name), to -> FrameReader.readBackwards(folder, name, durable, to)));
     }
+    return all;
   }
 
-  /** The same for only those files that may have one of these versions. */
+  /** Hands over the sound pieces of those files that may have one of these versions. */
   void readWhatMayHave(Collection<BulkCalls.Version> wanted, Consumer<Piece> receiver) {
     unlessDamaged(() -> RescuedBodies.read(folder, stretch, receiver));
     if (stretch.isScanned() && stretch.hasObjects()) {

@@ -21,6 +21,7 @@ import winnow.backup.folder.Stretch;
 import winnow.ledger.BackupCalls;
 import winnow.model.IdSet;
 import winnow.store.BulkCalls;
+import winnow.store.objects.OldList;
 
 /** What states have of a draft of TID 20. A second base has begun at TID 30. */
 class BackedUpStateTest {
@@ -68,6 +69,49 @@ class BackedUpStateTest {
     assertThat(atDetach.read(_ -> {}).objects().contains(DRAFT)).isTrue();
     assertThat(last.tid()).isEqualTo(60);
     assertThat(last.read(_ -> {}).objects().contains(DRAFT)).isTrue();
+  }
+
+  @Test
+  void whatWentAtAnUnknownMomentIsKeptUntilItHadSurelyGone() {
+    folder.beginCatchingUp(head(30));
+    log(70, new Piece.Reclaimed(60, new IdSet()));
+    scan(2, 30, 50, true);
+
+    assertThat(new Restore(path, OptionalLong.of(49), (_, _, _) -> {}).objects()).isOne();
+    assertThat(new Restore(path, OptionalLong.of(50), (_, _, _) -> {}).objects()).isZero();
+  }
+
+  @Test
+  void expiredFilesMakeRoomBeforeABodyIsRescuedAndOnlyItsOwnFileWaits() throws IOException {
+    scanWithTheDraftLost(30);
+    Stretch old = folder.catalog().stretches().getFirst();
+    Stretch base = folder.catalog().stretches().getLast();
+    Path obstacle = Files.createDirectory(path.resolve(base.folder() + "/rescued.partial"));
+
+    assertThatThrownBy(() -> folder.expire(_ -> true, () -> {})).hasMessageContaining("rescued");
+
+    assertThat(path.resolve(old.objectsFile(0))).doesNotExist();
+    assertThat(folder.catalog().coverage()).noneMatch(it -> it.has(20));
+    Files.delete(obstacle);
+    folder.expire(_ -> true, () -> {});
+    assertThat(path.resolve(old.folder())).doesNotExist();
+    assertTheNewestStateHasTheDraft();
+  }
+
+  @Test
+  void theHistoryGivesAWideListOnceHoweverOftenItWasEdited() {
+    var wide = new BulkCalls.Item(DRAFT, new long[10_000], new byte[0]);
+    var page = new Piece.Versions(List.of(new BulkCalls.Version(wide, 40, 0)), new IdSet(), 0);
+    List<BulkCalls.Edit> edits = new ArrayList<>();
+    for (long tid = 100; tid < 200; tid++) {
+      edits.add(new BulkCalls.Edit(0, tid, new OldList.Change(new long[] {tid}, new long[0])));
+    }
+    log(200, new Piece.Edited(page, edits));
+    List<Revision> history = new ArrayList<>();
+
+    BackedUpState.of(path, folder.catalog(), OptionalLong.empty()).readHistory(history::add);
+
+    assertThat(history.stream().mapToInt(it -> it.refs().length).sum()).isEqualTo(10_100);
   }
 
   @Test

@@ -129,10 +129,6 @@ public final class RestoreSubtreeCommand extends ClusterCommand {
         return reportEarlierRun(client, screen, copies);
       }
     }
-    EarlierCopies earlier = new EarlierCopies(client);
-    if (!again) {
-      ids.forEach(id -> earlier.requireNoneUnder(under, id));
-    }
     OptionalLong tid = at == null ? OptionalLong.empty() : OptionalLong.of(at);
     Catalog catalog = Catalog.read(folder, note -> screen.note("winnow: " + note));
     if (catalog.founded() != client.status().getFounded() && !restoredFromIt) {
@@ -162,6 +158,8 @@ public final class RestoreSubtreeCommand extends ClusterCommand {
               + ". An earlier --at may have older versions. With --lost-as-empty they come back empty");
     }
     if (!again) {
+      EarlierCopies earlier = new EarlierCopies(client);
+      earlier.requireNoneUnder(under, subtree);
       earlier.requireNoneReachable(subtree, EarlierCopies.MOST_IDS_ASKED);
     }
     SubtreeRestore graft = new SubtreeRestore(client, subtree);

@@ -1,6 +1,8 @@
 package winnow.ledger.leader;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import winnow.ledger.BackupCalls;
 import winnow.ledger.BackupCalls.Link;
 import winnow.ledger.state.LedgerState;
@@ -20,7 +22,7 @@ final class Backups {
   private static final long BYTES_A_SET = 256;
 
   /** {@code before} counts all objects that were reclaimed earlier. */
-  private record Executed(long before, IdSet ids, long bytes) {}
+  private record Executed(long before, long tid, IdSet ids, long bytes) {}
 
   private final Sequencer sequencer;
   private final LedgerState state;
@@ -37,10 +39,10 @@ final class Backups {
     reclaimed = state.totals().objectsReclaimed();
   }
 
-  /** The set must not change afterwards. */
+  /** To be called as soon as the Execute is appended. The set must not change afterwards. */
   void reclaimed(IdSet ids) {
     if (asked) {
-      executed.add(new Executed(reclaimed, ids, BYTES_A_SET + ids.bytes()));
+      executed.add(new Executed(reclaimed, sequencer.newest(), ids, BYTES_A_SET + ids.bytes()));
       bytes += executed.getLast().bytes();
       while (bytes > MOST_BYTES) {
         bytes -= executed.remove().bytes();
@@ -54,12 +56,14 @@ final class Backups {
     asked = true;
     BackupCalls.Place since = request.since();
     IdSet ids = new IdSet();
+    List<BackupCalls.Swept> sweeps = new ArrayList<>();
     long knownAfter = reclaimed;
     for (Executed set : executed.reversed()) {
       if (set.before() < since.reclaimed()) {
         break;
       }
       ids.addAll(set.ids());
+      sweeps.add(new BackupCalls.Swept(set.tid(), set.ids()));
       knownAfter = set.before();
     }
     long inAll = reclaimed;
@@ -70,7 +74,13 @@ final class Backups {
             : knownAfter == since.reclaimed() ? Link.WHOLE : Link.FORGOTTEN;
     LedgerState.Import load = state.lastImport();
     return new BackupCalls.News(
-        link, ids, inAll, state.newest(), load.open() ? load.load() : 0, state.topology().gaps());
+        link,
+        ids,
+        inAll,
+        state.newest(),
+        load.open() ? load.load() : 0,
+        state.topology().gaps(),
+        request.dated() ? sweeps.reversed() : List.of());
   }
 
   /** In a fiber. */
