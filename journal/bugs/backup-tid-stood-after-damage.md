@@ -19,3 +19,5 @@
 - **What is left.** Damage counts as covered until a round reaches it. A backup that is stopped scrubs nothing. The time of a round was not measured on a large folder.
 - **Cost.** Up to a tenth of one thread and of the disk's time. `--once` reads up to two bases more.
 - **Tests.** Three in `BackupProofsTest` that flip a bit, and two in `BackedUpStateTest` that remove `rescued`. All five failed before.
+
+`BackupProofsTest.theStatusDoesNotVouchForAStoppedBackupThatHasLostAFile` shows what is left, and is expected to fail.

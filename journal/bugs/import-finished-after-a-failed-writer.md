@@ -8,3 +8,5 @@
 - **Not chosen.** Failing the import after a refused `add`: nothing of that object was taken, and programs of 0.2.0 may go on.
 - **What is left.** If the only copy that saw both contents is down, another process can still finish.
 - **Tests.** `TransferStoriesTest.andThenNoSenderCanFinishEvenAfterTheStoresHaveRestarted`, and two in `BackupTest`. All failed before.
+
+`TransferStoriesTest.norWhileTheOnlyCopyThatSawBothContentsIsDown` shows what is left, and is expected to fail.

@@ -8,3 +8,5 @@
 - **Tests.** In `ContinuousBackupTest`: `twoFoldersComeBackInOneCommitWithOneCopyOfWhatTheyShare`, `aParentPointerDoesNotBringBackADeletedFolderUnasked`, `aDocumentThatWasMovedInIsNotTakenForAParent`.
 
 What is left: a folder that dropped the top before the backup's base began, and that the top still points to, looks like any shared object, and comes back. A catalog that listed the children until the detach makes them look like parents, which costs a flag.
+
+`ContinuousBackupTest.aParentThatDroppedTheTopBeforeTheBaseDoesNotComeBackUnasked` shows what is left, and is expected to fail.

@@ -15,3 +15,5 @@
 
 - **What is left.** Two runs at once under different parents each link a copy, as each was told to. If a marked object exists, the check needs a collector. A real jump of 10 million was not timed.
 - **Test.** `ContinuousBackupTest.aCopyThatWasMovedToAnotherParentIsNotMadeAgainUnasked`, which failed before.
+
+`ContinuousBackupTest.ofTwoRunsAtOnceUnderDifferentParentsOnlyOneLinks` shows what is left, and is expected to fail.

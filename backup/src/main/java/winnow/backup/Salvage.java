@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import winnow.model.IdSet;
 import winnow.platform.Folders;
 import winnow.platform.disk.ReadOnlyDisk;
+import winnow.replica.DatabaseIdentity;
 import winnow.runtime.Disk;
 import winnow.server.node.NodeFolder;
 import winnow.transfer.SalvageReader;
@@ -50,7 +51,8 @@ public final class Salvage {
                   "salvage must begin again without that copy, which a pipe does not allow; write to a file");
             }
             Path earlier = placeForEarlierBodies(attempt, path);
-            long objects = ExportFile.write(path, binary, progress, file -> fill(file, attempt));
+            long objects =
+                ExportFile.write(path, binary, progress, file -> fill(file, attempt, disks));
             return new Result(
                 attempt.tid(),
                 attempt.newestTid(),
@@ -63,8 +65,11 @@ public final class Salvage {
     }
   }
 
-  private static long fill(ExportFile file, SalvageReader remains) {
+  private static long fill(ExportFile file, SalvageReader remains, List<Disk> disks) {
     file.start(remains.tid(), 0);
+    if (disks.stream().anyMatch(DatabaseIdentity::bodiesHoldIds)) {
+      file.addBodiesHoldIds();
+    }
     remains.readObjects(items -> file.addObjects(items, remains.lost()));
     remains.readReclaimed(file::addReclaimed);
     file.later(remains.tid(), remains.idOnTheLine(file.highestId()));

@@ -36,6 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.backup.DirectClient;
 import winnow.backup.Progress;
 import winnow.backup.continuous.Backup;
@@ -632,9 +633,16 @@ class ContinuousBackupTest {
     Path binary = scratch.resolve("export.bin");
     command("export", "--dir", dir(), lines);
     command("export", "--dir", dir(), binary);
+    Path noted = live.local().folder("store-1").resolve("data/bodies-hold-ids/true");
+    await("the store has noted it", () -> Files.exists(noted));
+    live.local().down();
+    Path salvaged = scratch.resolve("salvaged.bin");
+    command("salvage", salvaged, live.local().folder("store-1"));
 
     for (Object[] words :
-        new Object[][] {{"restore", "--from", folder}, {"import", lines}, {"import", binary}}) {
+        new Object[][] {
+          {"restore", "--from", folder}, {"import", lines}, {"import", binary}, {"import", salvaged}
+        }) {
       try (TestCluster fresh = TestCluster.throwaway(scratch, TestCluster.smallest())) {
         Object[] target = {"--dir", fresh.local().dir()};
         assertThat(command(ObjectArrays.concat(words, target, Object.class)).exitCode()).isZero();
@@ -770,6 +778,42 @@ class ContinuousBackupTest {
 
       assertThat(client.read(parent).getRefsList()).containsExactly(graft.newId(top));
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/subtree-brought-back-its-parent.md",
+      withExceptions = AssertionError.class)
+  void aParentThatDroppedTheTopBeforeTheBaseDoesNotComeBackUnasked() {
+    long old = child(0, "old folder");
+    long wanted = child(old, "wanted");
+    client.update(
+        tx -> {
+          tx.link(wanted, old);
+          tx.link(0, wanted);
+          tx.unlink(old, wanted);
+        });
+    backUpOnce();
+    client.update(tx -> tx.write(0, List.of(), text("")));
+    awaitReclaimed(old);
+
+    assertThat(restoreSubtree(wanted).err()).contains("--with-parents");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/subtree-missed-a-moved-copy.md",
+      withExceptions = AssertionError.class)
+  void ofTwoRunsAtOnceUnderDifferentParentsOnlyOneLinks() {
+    long archive = child(0, "archive");
+    long top = reclaimedAfterABackup();
+    var checked =
+        new Subtree(client, folder, Catalog.read(folder), OptionalLong.empty(), new IdSet(), top);
+    Runnable otherRun = () -> restoreSubtree(top);
+
+    assertThatThrownBy(
+            () -> new SubtreeRestore(client, checked).linkUnder(archive, false, otherRun))
+        .hasMessageContaining("--again");
   }
 
   @Test

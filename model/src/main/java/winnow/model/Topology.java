@@ -22,6 +22,7 @@ import winnow.model.codec.Since;
  * @param unheardDrains of nodes that are no longer in {@code nodes}
  * @param outages those of the {@code gaps} in which no node is known to have seen a TID
  * @param clusterVersion the schema version that nodes write, to each other and to their disks
+ * @param bodiesHoldIds repeats the declaration, so that stores can note it for a salvage
  */
 public record Topology(
     long founded,
@@ -35,7 +36,8 @@ public record Topology(
     @Since(3) long ambiguousBelow,
     @Since(3) List<UnheardDrain> unheardDrains,
     @Since(4) List<Gap> outages,
-    @Since(4) int clusterVersion) {
+    @Since(4) int clusterVersion,
+    @Since(5) boolean bodiesHoldIds) {
   private static final int MOST_UNFORCED_GAPS = 32;
 
   /**
@@ -84,7 +86,8 @@ public record Topology(
         0,
         List.of(),
         List.of(),
-        Codec.BASE_SCHEMA);
+        Codec.BASE_SCHEMA,
+        false);
   }
 
   /** A member and what the ledger last decided about it. */
@@ -126,10 +129,19 @@ public record Topology(
         ambiguousBelow,
         unheardDrains,
         outages,
-        clusterVersion);
+        clusterVersion,
+        bodiesHoldIds);
   }
 
   public Topology withClusterVersion(int raised) {
+    return with(raised, bodiesHoldIds);
+  }
+
+  public Topology withBodiesHoldingIds() {
+    return with(clusterVersion, true);
+  }
+
+  private Topology with(int schema, boolean declared) {
     return new Topology(
         founded,
         version,
@@ -142,7 +154,8 @@ public record Topology(
         ambiguousBelow,
         unheardDrains,
         outages,
-        raised);
+        schema,
+        declared);
   }
 
   Topology withPlacement(List<Node> members, List<int[]> ofStores, List<int[]> ofCollectors) {
@@ -158,7 +171,8 @@ public record Topology(
         ambiguousBelow,
         unheardDrains,
         outages,
-        clusterVersion);
+        clusterVersion,
+        bodiesHoldIds);
   }
 
   public Topology withTerm(Lineage.Term term) {
@@ -202,7 +216,8 @@ public record Topology(
         ambiguity,
         unheardDrains,
         quiet,
-        clusterVersion);
+        clusterVersion,
+        bodiesHoldIds);
   }
 
   /** The id of the newest term. */

@@ -14,6 +14,7 @@ import winnow.runtime.Disk;
 public final class DatabaseIdentity {
   private static final String FOLDER = "founded";
   private static final String PARTITIONS = "partition-count";
+  private static final String DECLARED = "bodies-hold-ids";
 
   private DatabaseIdentity() {}
 
@@ -22,6 +23,16 @@ public final class DatabaseIdentity {
     founded(disk).forEach(founded -> require(founded, topology));
     disk.openFile(FOLDER + "/" + topology.founded()).close();
     disk.openFile(PARTITIONS + "/" + topology.partitions()).close();
+  }
+
+  /** Blocks. Otherwise the declaration would be lost with the ledger. */
+  static void noteBodiesHoldIds(Disk disk) {
+    disk.openFile(DECLARED + "/true").close();
+  }
+
+  /** Blocks. Whether the disk says that its database has declared that bodies hold ids. */
+  public static boolean bodiesHoldIds(Disk disk) {
+    return !disk.list(DECLARED).isEmpty();
   }
 
   /** Blocks. How many partitions the disk's database has, if the disk says. */

@@ -114,6 +114,10 @@ public final class Membership {
       // A ledger member's log and state name its database.
       DatabaseIdentity.claim(host.disk(), topology);
     }
+    boolean declared = topology.bodiesHoldIds() && (known == null || !known.bodiesHoldIds());
+    if (declared && joins && peers.self().role() == Role.STORE) {
+      DatabaseIdentity.noteBodiesHoldIds(host.disk());
+    }
     if (known == null || topology.version() > known.version()) {
       host.addressing().learn(topology);
       view = new View(topology, ledgersIn(topology), relaysIn(topology));

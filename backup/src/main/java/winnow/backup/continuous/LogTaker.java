@@ -13,6 +13,7 @@ import winnow.backup.Workers;
 import winnow.backup.folder.BackupFolder;
 import winnow.backup.folder.Extent;
 import winnow.backup.folder.FrameWriter;
+import winnow.backup.folder.LoggedLists;
 import winnow.backup.folder.Piece;
 import winnow.backup.folder.Stretch;
 import winnow.ledger.BackupCalls;
@@ -37,7 +38,8 @@ import winnow.transfer.TransferFailure;
  * <p>It also counts only if the ledger, asked last of all, has kept every position that it rests
  * on. Otherwise a new base is taken.
  */
-record LogTaker(DirectClient cluster, BackupFolder folder, Consumer<String> notes) {
+record LogTaker(
+    DirectClient cluster, BackupFolder folder, Consumer<String> notes, LoggedLists lists) {
   private static final int IDS_A_STEP = 32_768;
   private static final long FILE_BYTES = 1L << 30;
   private static final long FILE_MS = 600_000;
@@ -47,6 +49,10 @@ record LogTaker(DirectClient cluster, BackupFolder folder, Consumer<String> note
     void sort() {
       LongArrays.quickSort(ids.elements(), tids.elements(), 0, ids.size());
     }
+  }
+
+  LogTaker(DirectClient cluster, BackupFolder folder, Consumer<String> notes) {
+    this(cluster, folder, notes, new LoggedLists());
   }
 
   /** Begins a stretch at the newest commit, with a base that owes nothing to earlier ones. */
@@ -83,8 +89,10 @@ record LogTaker(DirectClient cluster, BackupFolder folder, Consumer<String> note
     Optional<List<ChangePage.Change>> commits = commits(head.through(), newest);
     List<Stretch.LogFile> log = withRoom(stretch);
     Stretch.LogFile last = log.removeLast();
+    String name = stretch.logFile(log.size());
+    lists.begin(name, last.durable());
     try (FrameWriter file =
-        FrameWriter.after(folder.path(), stretch.logFile(log.size()), last.durable())) {
+        FrameWriter.after(folder.path(), name, last.durable(), cluster.hasVersion(5))) {
       commits.ifPresent(them -> copyVersions(them, file, seen));
       BackupCalls.News news = news(head.place());
       seen.add(news.newest().end());
@@ -102,6 +110,7 @@ record LogTaker(DirectClient cluster, BackupFolder folder, Consumer<String> note
         sweepsIn(news).forEach(it -> file.add(new Piece.Reclaimed(it.tid() - 1, it.ids())));
         log.add(new Stretch.LogFile(last.after(), last.begunMs(), file.sync()));
         folder.update(stretch, it -> it.logged(headAt(through, news), log));
+        lists.end(name, log.getLast().durable());
         return through >= newest.lastCommit();
       }
       return false;
@@ -181,7 +190,7 @@ record LogTaker(DirectClient cluster, BackupFolder folder, Consumer<String> note
               transferClient ->
                   LostBodyCheck.on(transferClient, partition, answer.versions(), answer.lost()));
       var page = new Piece.Versions(checked.versions(), checked.lost(), 0);
-      file.add(answer.edits().isEmpty() ? page : new Piece.Edited(page, answer.edits()));
+      lists.write(new Piece.Edited(page, answer.edits()), file);
       Backup.noteLost(checked.lost(), notes);
       wanted.ids().removeElements(0, answer.answered());
       wanted.tids().removeElements(0, answer.answered());

@@ -123,8 +123,12 @@ public final class FrameReader implements AutoCloseable {
         throw new BadFile(
             reader.path, "is not as the catalog lists it: it is damaged, or from another copy");
       }
+      Sequels joined = new Sequels(receiver);
       while (!offsets.isEmpty()) {
-        receiver.accept(reader.pieceAt(offsets.popLong()));
+        joined.accept(reader.pieceAt(offsets.popLong()));
+      }
+      if (!joined.areAllJoined()) {
+        throw new BadFile(reader.path, "has edits of a list that it lacks");
       }
     }
   }

@@ -1,6 +1,7 @@
 package winnow.backup.folder;
 
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
@@ -24,9 +25,9 @@ public final class FrameWriter implements AutoCloseable {
   private final int version;
   private Extent written;
 
-  /** Drops whatever follows {@code kept}. */
+  /** Drops whatever follows {@code kept}. A file that has begun keeps its version. */
   private FrameWriter(Path path, String name, Extent kept, int version) {
-    this.version = version;
+
     this.path = path;
     this.name = name;
     written = kept;
@@ -36,13 +37,14 @@ public final class FrameWriter implements AutoCloseable {
       file =
           FileChannel.open(
               path,
-              isNew ? Set.of(CREATE, WRITE) : Set.of(WRITE),
+              isNew ? Set.of(CREATE, WRITE) : Set.of(READ, WRITE),
               PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
       if (file.size() < kept.bytes()) {
         file.close();
         throw new BadFile(path, "was cut short");
       }
       file.truncate(kept.bytes()).position(kept.bytes());
+      this.version = isNew ? version : versionOf(file);
     } catch (IOException e) {
       throw new BadFile(path, e);
     }
@@ -54,8 +56,14 @@ public final class FrameWriter implements AutoCloseable {
 
   /** Goes on after a file's durable part. */
   public static FrameWriter after(Path folder, String name, Extent kept) {
+    return after(folder, name, kept, false);
+  }
+
+  /** The same. If the file is new, it may be given the format that {@link #takesSequels}. */
+  public static FrameWriter after(Path folder, String name, Extent kept, boolean forSequels) {
     String actual = kept.bytes() == 0 ? name : LocalDigits.find(folder, name);
-    return new FrameWriter(folder.resolve(actual), actual, kept, Frames.USUAL_VERSION);
+    return new FrameWriter(
+        folder.resolve(actual), actual, kept, forSequels ? Frames.VERSION : Frames.USUAL_VERSION);
   }
 
   /**
@@ -79,6 +87,16 @@ public final class FrameWriter implements AutoCloseable {
 
   static Path partial(Path folder, String name) {
     return folder.resolve(name + PARTIAL);
+  }
+
+  private static int versionOf(FileChannel file) throws IOException {
+    ByteBuffer number = ByteBuffer.allocate(1);
+    file.read(number, Frames.SIGNATURE.length);
+    return Math.clamp(number.get(0), Frames.USUAL_VERSION, Frames.VERSION);
+  }
+
+  boolean takesSequels() {
+    return version >= 4;
   }
 
   public void add(Piece piece) {

@@ -7,6 +7,7 @@ import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import winnow.model.IdSet;
 import winnow.model.Position;
+import winnow.model.codec.Since;
 import winnow.model.codec.Tag;
 import winnow.store.BulkCalls;
 import winnow.store.objects.OldList;
@@ -73,6 +74,15 @@ public sealed interface Piece {
           base.checksum());
     }
   }
+
+  /**
+   * Further edits of the object's last version in the same file of the log. Their {@code base}
+   * means nothing. A reader never gets this piece, since {@link Sequels} adds them to that
+   * version's page.
+   */
+  @Tag(101)
+  @Since(5)
+  record Sequel(long id, List<BulkCalls.Edit> edits) implements Piece {}
 
   /** Reclaimed ids. The states above the TID {@code after} need none of them. */
   @Tag(2)

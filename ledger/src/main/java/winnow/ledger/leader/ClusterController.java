@@ -1,6 +1,7 @@
 package winnow.ledger.leader;
 
 import com.google.common.primitives.Longs;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import winnow.ledger.Founding;
@@ -134,6 +135,10 @@ final class ClusterController {
 
   private void propose(Set<String> drain) {
     Topology next = planner.next(state.topology(), state.clockMs(), drain);
+    Topology last = state.topology();
+    if (state.bodiesHoldIdsAt() != 0 && !last.bodiesHoldIds() && last.clusterVersion() >= 5) {
+      next = Objects.requireNonNullElse(next, last).withBodiesHoldingIds();
+    }
     if (next != null) {
       append(next);
     }

@@ -172,7 +172,8 @@ public final class Planner {
             last.ambiguousBelow(),
             unheardDrains(last, nodes, positions.keySet()),
             last.outages(),
-            last.clusterVersion());
+            last.clusterVersion(),
+            last.bodiesHoldIds());
     Codec<Topology> codec = Codec.of(Topology.class);
     if (!Arrays.equals(codec.encodeVersioned(next), codec.encodeVersioned(last))) {
       return next;

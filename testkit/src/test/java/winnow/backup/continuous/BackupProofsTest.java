@@ -3,14 +3,19 @@ package winnow.backup.continuous;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Random;
+import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
@@ -19,17 +24,23 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.backup.DirectClient;
 import winnow.backup.folder.BackupFolder;
 import winnow.backup.folder.Catalog;
+import winnow.backup.folder.ScanClaim;
 import winnow.backup.folder.SeenFile;
 import winnow.backup.folder.Stretch;
+import winnow.client.WinnowClient;
 import winnow.model.Position;
 import winnow.model.PositionsSeen;
 import winnow.model.message.LedgerCalls;
 import winnow.platform.Folders;
+import winnow.store.BulkCalls;
 import winnow.testkit.TestCluster;
 import winnow.testkit.Time;
+import winnow.v1.CommitRequest;
+import winnow.v1.StoredObject;
 
 /** A backup doubts its clock, its files and its positions. Each test begins with one base. */
 class BackupProofsTest {
@@ -208,6 +219,52 @@ class BackupProofsTest {
   }
 
   @Test
+  void aWideListIsInALogFileOnceAndRestoresAtEveryTid() throws IOException {
+    WinnowClient client = live.client();
+    List<Long> zeros = Collections.nCopies(50_000, 0L);
+    long wide = client.transact(tx -> tx.create(zeros, ByteString.EMPTY)).value();
+    client.update(tx -> tx.link(0, wide));
+    List<Long> targets = client.read(0).getRefsList();
+    Map<Long, StoredObject> states = new TreeMap<>();
+    Random random = new Random(1);
+    try (Backup backup = new Backup(visit, path, Backup.Retention.STANDARD, notes::add)) {
+      for (int i = 0; i < 45; i++) {
+        long target = targets.get(random.nextInt(2));
+        StoredObject before = client.read(wide);
+        CommitRequest.Builder commit = CommitRequest.newBuilder();
+        switch (i == 20 ? 0 : random.nextInt(3)) {
+          case 1 -> commit.addEditsBuilder().setId(wide).addAdd(target);
+          case 2 -> commit.addEditsBuilder().setId(wide).addDrop(target);
+          default ->
+              commit
+                  .addWritesBuilder()
+                  .setId(wide)
+                  .setVersion(before.getVersion())
+                  .addAllRefs(before.getRefsList())
+                  .addRefs(target)
+                  .setData(i == 20 ? ByteString.copyFromUtf8("renamed") : before.getData());
+        }
+        states.put(client.commit(commit.build()), client.read(wide));
+        if (i % 2 == 0) {
+          assertThat(backup.catchUpWithin(Duration.ofMinutes(2))).isTrue();
+        }
+      }
+    }
+
+    states.forEach(
+        (tid, expected) -> {
+          List<BulkCalls.Item> items = new CopyOnWriteArrayList<>();
+          restore(OptionalLong.of(tid)).read(items::addAll);
+          var item = items.stream().filter(it -> it.id() == wide).findAny().orElseThrow();
+          assertThat(item.refs()).isEqualTo(Longs.toArray(expected.getRefsList()));
+          assertThat(item.body()).isEqualTo(expected.getData().toByteArray());
+        });
+    // It is whole at first, with the new body, and where a write repeats a reference.
+    assertThat(Files.size(path.resolve(catalog().stretches().getLast().logFile(0))))
+        .isLessThan(16L * 50_000);
+  }
+
+  @Test
   void aDamagedCatalogIsNamedAndItsCopyTakesItsPlace() throws IOException {
     Files.writeString(path.resolve("catalog"), "damaged");
     assertThat(restore(OptionalLong.empty()).notes()).singleElement().asString().contains("copy");
@@ -304,6 +361,33 @@ class BackupProofsTest {
             });
 
     assertThatThrownBy(scan::get).hasMessageContaining("history changed");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/hung-assistant-holds-up-a-base.md",
+      withExceptions = AssertionError.class)
+  void aBaseIsDoneWithoutAnAssistantThatHangs() {
+    withFolder(folder -> new LogTaker(visit, folder, notes::add).beginAnew());
+
+    ScanClaim.publishOnce(
+        path,
+        catalog().stretches().getLast().objectsFile(0),
+        () -> {
+          try (Backup backup = new Backup(visit, path, Backup.Retention.STANDARD, notes::add)) {
+            assertThat(backup.catchUpWithin(Duration.ofSeconds(15))).isTrue();
+          }
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/backup-tid-stood-after-damage.md",
+      withExceptions = AssertionError.class)
+  void theStatusDoesNotVouchForAStoppedBackupThatHasLostAFile() throws IOException {
+    Files.delete(path.resolve(catalog().stretches().getFirst().objectsFile(0)));
+
+    assertThat(live.client().status().getBackupTid()).isLessThan(newest().lastCommit());
   }
 
   private void runOnce(Backup.Retention retention) {

@@ -11,6 +11,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.ledger.BackupCalls;
 import winnow.ledger.CommitCalls;
 import winnow.model.IdSet;
@@ -322,6 +323,30 @@ class TransferStoriesTest {
 
     assertThatThrownBy(() -> run(() -> again.finish(transferClient, 40, NEXT_ID, new IdSet(), "")))
         .hasMessageContainingAll("added twice", "[" + last.id() + "]");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/import-finished-after-a-failed-writer.md",
+      withExceptions = AssertionError.class)
+  void norWhileTheOnlyCopyThatSawBothContentsIsDown() {
+    Item last = items.getLast();
+    Loading loading = begin();
+    send(loading, items.subList(0, items.size() - 1));
+    story.fleet.node("store-3").machine().crash();
+    send(loading, List.of(last));
+    story.fleet.node("store-2").machine().crash();
+    story.fleet.node("store-3").start();
+    story.world.runFor(10_000);
+    assertThatThrownBy(() -> send(loading, List.of(new Item(last.id(), last.refs(), new byte[1]))))
+        .hasMessageContaining("added twice");
+    story.fleet.node("store-1").machine().crash();
+    story.fleet.node("store-2").start();
+    story.world.runFor(10_000);
+
+    assertThatThrownBy(
+            () -> run(() -> loading.finish(transferClient, 40, NEXT_ID, new IdSet(), "")))
+        .hasMessageContaining("added twice");
   }
 
   @Test
