@@ -32,7 +32,10 @@ import winnow.v1.Write;
 /** One address stands for two gateways, and the one that a client has reached loses the ledger. */
 class BehindOneAddressTest {
   private static final CommitRequest COMMIT =
-      CommitRequest.newBuilder().addWrites(Write.newBuilder().setId(7)).build();
+      CommitRequest.newBuilder()
+          .setRequestId("named")
+          .addWrites(Write.newBuilder().setId(7))
+          .build();
 
   private final Refusal noLeader = new Refusal(Refusal.Code.UNAVAILABLE, "no leader");
 

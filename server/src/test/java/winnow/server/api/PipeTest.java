@@ -176,7 +176,7 @@ class PipeTest {
     Write.Builder write = Write.newBuilder().setId(7).setData(ByteString.copyFrom(new byte[bytes]));
     return PipedCall.newBuilder()
         .setNumber(number)
-        .setCommit(CommitRequest.newBuilder().addWrites(write))
+        .setCommit(CommitRequest.newBuilder().setRequestId("named").addWrites(write))
         .build();
   }
 }
