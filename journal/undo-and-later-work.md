@@ -27,7 +27,7 @@ It reads no snapshot. A path that it found is safe by the watch. A path that it 
 ## An undo of links
 
 A reference is in the way if a later commit dropped it again from the same parent. A drop from another parent is not: without T, the object would still be in T's folder. Counting those would let one change to a list of favourites block the return of a whole folder.
-So an undo of the links of a move puts the object back at its old place, even if it was deleted at the new one.
+So an undo of the links of a move puts the object back at its old place, even if it was deleted at the new one. That is [an open bug](bugs/undo-of-a-moves-links-takes-back-a-delete.md).
 
 The ledger's history of drops has the answer. For a commit that awaits approval, it keeps the later pages that touch the same parents and objects.
 

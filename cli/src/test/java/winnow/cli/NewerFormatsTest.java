@@ -71,6 +71,19 @@ class NewerFormatsTest {
     }
   }
 
+  @ParameterizedTest
+  @MethodSource("releases")
+  void aRefusedUndoSaysWhyBeforeTheUpgradeIsFinalized(String release) throws IOException {
+    Fixture.unpack(Fixture.FOLDER.resolve(release + ".zip"), dir);
+    LocalCluster local = LocalCluster.up(dir, TestCluster.smallest());
+    try (TestCluster cluster = TestCluster.in(dir)) {
+      assertThatThrownBy(() -> cluster.client().operator().undo(Long.MAX_VALUE))
+          .hasMessageContaining("no commit with the TID");
+    } finally {
+      local.down();
+    }
+  }
+
   private static void assertTransactionsGoOn(WinnowClient client, long part) {
     client.prepare(
         PrepareRequest.newBuilder()

@@ -94,6 +94,12 @@ public final class RescueEvidence {
     return cluster.topology().clusterVersion() >= 5;
   }
 
+  /** Whether an abort cannot carry this date yet, and no recovery has been forced since then. */
+  boolean doubtsOnlyForLackOf(long date) {
+    return cluster.topology().clusterVersion() < 5
+        && date >= Math.max(cluster.topology().epoch(), cluster.topology().founded());
+  }
+
   /** The places of the references that were dropped after a TID, up to {@code need} at least. */
   public BitSet droppedAfter(long tid, ReferenceSet references, long need) {
     BitSet places = new BitSet();

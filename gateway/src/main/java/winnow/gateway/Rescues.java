@@ -35,7 +35,6 @@ import winnow.model.message.StoreCalls.Stored;
  * ticket was made.
  */
 public final class Rescues {
-  private static final int UNDO_TRIES = 6;
   private static final int CHECKED_RELINK_TRIES = 20;
 
   /** Within the ten minutes for which the ledger knows a request id and a dropped reference. */
@@ -123,7 +122,7 @@ public final class Rescues {
     return call.once(
         () ->
             untilTaken(
-                UNDO_TRIES,
+                planner.tries(),
                 overtaken -> tryUndo(call, undo, planner.plan(overtaken)),
                 planner::giveUp),
         new RepeatedUndo(reads, undo.tid())::madeAt);
@@ -276,20 +275,42 @@ public final class Rescues {
      * committed.
      */
     private long madeDespite(Refusal refusal) {
+      boolean wasBarred = saysBarred(refusal);
       if (refusal.code() == Refusal.Code.UNAVAILABLE
-          || refusal.code() == Refusal.Code.FORGOTTEN
+          || (refusal.code() == Refusal.Code.FORGOTTEN && !wasBarred)
           || reads.mayPassWithMore(refusal)) {
         throw refusal;
       }
-      return database
-          .abort(requestId, after)
+      return bar()
           .orElseThrow(
               () ->
-                  refusal.code() == Refusal.Code.EXPIRED
+                  wasBarred
                       ? new Refusal(
                           Refusal.Code.CONFLICT,
                           "this call was refused before, and a refusal is final; get a new ticket")
                       : refusal);
+    }
+
+    private OptionalLong bar() {
+      try {
+        return database.abort(requestId, after);
+      } catch (Refusal refusal) {
+        if (saysBarred(refusal)) {
+          return OptionalLong.empty();
+        }
+        throw refusal;
+      }
+    }
+
+    /**
+     * A ledger that is not told an abort's date bars the id, but doubts that it never committed. It
+     * would remember a commit as recent as this call, unless a recovery has lost it.
+     */
+    private boolean saysBarred(Refusal refusal) {
+      return refusal.code() == Refusal.Code.EXPIRED
+          || (refusal.code() == Refusal.Code.FORGOTTEN
+              && database.evidence().doubtsOnlyForLackOf(after)
+              && after >= database.positionAgo(TICKET_MS));
     }
   }
 }

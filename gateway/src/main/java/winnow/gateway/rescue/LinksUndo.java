@@ -3,7 +3,9 @@ package winnow.gateway.rescue;
 import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import winnow.gateway.Refusal;
@@ -23,10 +25,12 @@ import winnow.model.message.UndoCalls;
  */
 final class LinksUndo implements UndoPlanner {
   /**
-   * Only a write of the whole list restores its order. Later tries append, as edits do not
-   * conflict.
+   * Only a write of the whole list restores its order. Later tries append to the lists that have
+   * changed during the call, as edits do not conflict.
    */
-  private static final int TRIES_IN_ORDER = 3;
+  private static final int TRIES_IN_ORDER = 20;
+
+  private static final int TRIES_THAT_APPEND = 3;
 
   private final RescueReads reads;
   private final RescueEvidence evidence;
@@ -37,6 +41,9 @@ final class LinksUndo implements UndoPlanner {
 
   /** One search is enough, because it reaches past {@link #since}. */
   private @Nullable ReferenceSet droppedAgain;
+
+  /** The version of each parent at the first try. */
+  private final Map<Long, Long> firstSeen = new HashMap<>();
 
   LinksUndo(RescueReads reads, Api.Undo undo, long since) {
     this.reads = reads;
@@ -76,7 +83,8 @@ final class LinksUndo implements UndoPlanner {
       long[] refs = Arrays.stream(all).filter(isInTheWay.or(gone::contains).negate()).toArray();
       long[] back = Arrays.stream(refs).filter(isLacking).toArray();
       Arrays.stream(back).filter(id -> id != parent.id()).forEach(linked::add);
-      if (back.length > 0 && overtaken >= TRIES_IN_ORDER && parent.version() != undo.tid()) {
+      long first = firstSeen.computeIfAbsent(parent.id(), _ -> parent.version());
+      if (back.length > 0 && overtaken >= TRIES_IN_ORDER && parent.version() != first) {
         edits.add(new Api.Edit(parent.id(), back, new long[0]));
       } else if (back.length > 0) {
         puts.add(new Api.Put(parent.id(), parent.version(), refs, parent.body()));
@@ -95,6 +103,11 @@ final class LinksUndo implements UndoPlanner {
         new RescueCommit(puts, edits, List.of(), ReferenceSet.allTo(linked.toArray()), since),
         gone,
         skipped);
+  }
+
+  @Override
+  public int tries() {
+    return TRIES_IN_ORDER + TRIES_THAT_APPEND;
   }
 
   @Override

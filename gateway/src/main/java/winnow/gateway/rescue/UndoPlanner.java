@@ -22,6 +22,9 @@ public sealed interface UndoPlanner permits WholeUndo, LinksUndo {
   /** In a fiber. Other commits have overtaken so many earlier plans. */
   Plan plan(int overtaken);
 
+  /** How many plans one call may make. */
+  int tries();
+
   /** The answer once the last plan has been overtaken too, which the ledger said with this. */
   Refusal giveUp(Refusal last);
 

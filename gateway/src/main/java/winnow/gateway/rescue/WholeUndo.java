@@ -12,6 +12,8 @@ import winnow.model.message.UndoCalls;
 
 /** Gives each object that a commit rewrote its earlier version, but for what has been reclaimed. */
 record WholeUndo(RescueReads reads, Api.Undo undo) implements UndoPlanner {
+  private static final int TRIES = 6;
+
   @Override
   public Plan plan(int overtaken) {
     RescueEvidence evidence = reads.database().evidence();
@@ -53,6 +55,11 @@ record WholeUndo(RescueReads reads, Api.Undo undo) implements UndoPlanner {
       check.run();
     }
     return new Plan(check.guard(puts), gone, new IdSet());
+  }
+
+  @Override
+  public int tries() {
+    return TRIES;
   }
 
   @Override

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.gateway.Refusal;
 import winnow.ledger.CommitCalls;
 import winnow.model.Role;
@@ -176,6 +177,19 @@ class LaterWorkStoriesTest extends RescueStories {
     long tid = story.unlink(parent, lost);
     story.commit(draft -> draft.unlink(other, lost).write(parent));
     assertThat(undo(tid, true).written()).containsExactly(parent);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/undo-of-a-moves-links-takes-back-a-delete.md",
+      withExceptions = AssertionError.class)
+  void anUndoOfAMovesLinksTakesBackNoDeleteAtTheNewPlace() {
+    long tid = story.commit(draft -> draft.unlink(other, moved).link(parent, moved));
+    story.unlink(parent, moved);
+
+    story.ask(story.client.undo(ticket(), new Api.Undo(tid, true, true)));
+    assertThat(newest(other).refs()).doesNotContain(moved);
+    assertThat(inTheWayOf(tid, true)).containsExactly(moved);
   }
 
   /** A folder that needs approval to be emptied, under a short window. */

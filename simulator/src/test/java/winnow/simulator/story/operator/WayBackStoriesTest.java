@@ -22,6 +22,7 @@ import winnow.ledger.CommitCalls;
 import winnow.model.Role;
 import winnow.model.message.Api;
 import winnow.model.message.Order;
+import winnow.model.message.UndoCalls;
 import winnow.simulator.cluster.Node;
 import winnow.simulator.oracle.Life;
 
@@ -103,6 +104,28 @@ class WayBackStoriesTest extends RescueStories {
 
     story.ask(call);
     assertThat(newest(parent).refs()).contains(folder[1]);
+  }
+
+  @Test
+  void aBurstOfEditsDoesNotCostADocumentItsPlace() {
+    story.order(new Order.Pause("accident"));
+    long tid = story.unlink(parent, folder[1]);
+    keepTheFolderBusy(8);
+
+    undo(tid, true);
+    assertThat(newest(parent).refs()).startsWith(folder[1]);
+  }
+
+  @Test
+  void aQuietListGetsItsOrderBackBesideABusyOne() {
+    story.order(new Order.Pause("accident"));
+    long[] quiet = story.folder(3, 16);
+    long tid = story.commit(draft -> draft.unlink(parent, folder[1]).unlink(quiet[0], quiet[1]));
+    story.commit(draft -> draft.write(quiet[0]));
+    keepTheFolderBusy();
+
+    undo(tid, true);
+    assertThat(newest(quiet[0]).refs()).containsExactly(quiet[1], quiet[2], quiet[3]);
   }
 
   @ParameterizedTest
@@ -196,8 +219,32 @@ class WayBackStoriesTest extends RescueStories {
   }
 
   private void keepTheFolderBusy() {
-    story.world.wires().delay(it -> it.request() instanceof CommitCalls.Relink ? 50 : 0);
-    story.client.loop().repeat(1, this::editTheFolder);
+    keepTheFolderBusy(Integer.MAX_VALUE);
+  }
+
+  /** Each try of a rescue begins by asking whether bodies hold ids. */
+  private void keepTheFolderBusy(int forTries) {
+    int[] tries = {0};
+    story
+        .world
+        .wires()
+        .delay(
+            message -> {
+              if (message.reply() == null && message.request() instanceof UndoCalls.Declare) {
+                tries[0]++;
+              }
+              return message.request() instanceof CommitCalls.Relink ? 50 : 0;
+            });
+    story
+        .client
+        .loop()
+        .repeat(
+            1,
+            () -> {
+              if (tries[0] <= forTries) {
+                editTheFolder();
+              }
+            });
   }
 
   private void leaveFree(long bytes) {
