@@ -15,7 +15,10 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.AnnotatedElementContext;
+import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.io.TempDirFactory;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -31,7 +34,17 @@ class ForeignFilesTest {
   private static final String REFUSAL = "is not safe to use";
   private static final int STRANGER = 54_321;
 
-  @TempDir Path scratch;
+  @TempDir(factory = WhereAllCanEnter.class)
+  Path scratch;
+
+  /** The usual temporary folder may be private, which would protect any secret in it. */
+  static final class WhereAllCanEnter implements TempDirFactory {
+    @Override
+    public Path createTempDirectory(AnnotatedElementContext element, ExtensionContext test)
+        throws IOException {
+      return Files.createTempDirectory(Path.of("/tmp"), "winnow-foreign-");
+    }
+  }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
