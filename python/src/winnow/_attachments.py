@@ -4,6 +4,7 @@ import contextlib
 import io
 import threading
 import time
+import uuid
 from collections.abc import Callable, Iterator, Sequence
 from typing import TYPE_CHECKING, Protocol
 
@@ -180,7 +181,9 @@ class _KeepAlive:
         self._window = self._client.status().grace_ms / 1000
 
     def _use(self) -> None:
-        self._client.commit([Write(id=self._client.new_id(), refs=list(self._manifests))])
+        """Its outcome does not matter, so it waits for no date."""
+        referrer = Write(id=self._client.new_id(), refs=list(self._manifests))
+        self._client.commit([referrer], request_id=str(uuid.uuid4()))
 
 
 def _begin(open_calls: threading.Semaphore, call: Callable[[], None]) -> None:

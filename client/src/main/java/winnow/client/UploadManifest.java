@@ -92,9 +92,11 @@ final class UploadManifest implements AutoCloseable {
         .execute(this::keepAlive);
   }
 
+  /** Its outcome does not matter, so it waits for no date. */
   private CompletableFuture<?> createReferrer(long referrer) {
     return client.commitAsync(
         CommitRequest.newBuilder()
+            .setRequestId(client.newRequestId())
             .addWrites(Write.newBuilder().setId(referrer).addRefs(id))
             .build());
   }
