@@ -41,5 +41,5 @@ The plan is a call of its own, not a flag. A gateway of 0.3.0 ignores an unknown
 - A whole undo that removes a reference to an older object needs a collector that has caught up. One that removes none, or only references to its own unchanged objects that lead nowhere else, does not.
 - The check gives up after about 100,000 objects. A deep chain costs a round trip for each step.
 - An undo of links whose parent was written again reads the history of drops since T. That grows with the age of T and the rate of drops, and was not measured.
-- Until an upgrade from 0.3.0 is finalized, every older object that would be detached is in the way, and so is a later drop from any parent.
+- Until an upgrade from 0.3.0 is finalized, every older object that would be detached is in the way. So is a later drop from any parent, if [the parents' versions](bugs/undo-of-links-blamed-a-wide-save.md) cannot tell.
 - For a commit that already awaited approval under 0.3.0, the later pages that had expired by the upgrade are gone, so drops in them are not seen.

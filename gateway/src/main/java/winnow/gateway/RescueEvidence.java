@@ -100,9 +100,13 @@ public final class RescueEvidence {
         && date >= Math.max(cluster.topology().epoch(), cluster.topology().founded());
   }
 
+  /** Places in a set of references. See {@link UndoCalls.Drops}. */
+  public record Dropped(BitSet possible, BitSet certain) {}
+
   /** The places of the references that were dropped after a TID, up to {@code need} at least. */
-  public BitSet droppedAfter(long tid, ReferenceSet references, long need) {
+  public Dropped droppedAfter(long tid, ReferenceSet references, long need) {
     BitSet places = new BitSet();
+    BitSet certain = new BitSet();
     int size = references.ids().length;
     for (int first = 0; first < size; first += REFERENCES_A_CALL) {
       ReferenceSet some = references.slice(first, Math.min(size, first + REFERENCES_A_CALL));
@@ -112,10 +116,13 @@ public final class RescueEvidence {
         for (int place : drops.places()) {
           places.set(first + place);
         }
+        for (int place : drops.certain()) {
+          certain.set(first + place);
+        }
         after = drops.next();
       } while (after != 0);
     }
-    return places;
+    return new Dropped(places, certain);
   }
 
   private List<long[]> inspect(StoreCalls.Inspect request) {

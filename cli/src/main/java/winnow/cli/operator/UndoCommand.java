@@ -66,7 +66,7 @@ public final class UndoCommand extends ClusterCommand {
             "winnow: 'winnow undo "
                 + tid
                 + (linksOnly
-                    ? " --links-only --skip-conflicts' puts back only the references that no later commit has dropped again."
+                    ? " --links-only --skip-conflicts' puts back only the references that no later commit is known to have dropped again."
                     : " --links-only' keeps all later work, and puts back just the dropped references."));
       }
       return 1;

@@ -125,7 +125,10 @@ final class CutOffCheck {
   }
 
   private boolean lostAReferenceAfter(long after) {
-    return !evidence.droppedAfter(after, paths.intoWhatIsCutOff(), paths.newestAnswer()).isEmpty();
+    return !evidence
+        .droppedAfter(after, paths.intoWhatIsCutOff(), paths.newestAnswer())
+        .possible()
+        .isEmpty();
   }
 
   private Refusal inTheWay(long[] ids, String which) {

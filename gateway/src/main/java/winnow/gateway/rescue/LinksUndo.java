@@ -3,9 +3,11 @@ package winnow.gateway.rescue;
 import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import winnow.gateway.Refusal;
@@ -139,12 +141,29 @@ final class LinksUndo implements UndoPlanner {
 
   private ReferenceSet droppedAgainAmong(ReferenceSet doubted) {
     ReferenceSet.Builder found = new ReferenceSet.Builder();
-    if (evidence.knowsDrops()) {
-      evidence.droppedAfter(undo.tid(), doubted, evidence.position()).stream()
-          .forEach(place -> found.add(doubted.parents()[place], doubted.ids()[place]));
-    } else if (doubted.ids().length > 0) {
-      since = Math.min(since, undo.tid());
-    }
+    placesDroppedAgain(doubted).stream()
+        .forEach(place -> found.add(doubted.parents()[place], doubted.ids()[place]));
     return found.build();
+  }
+
+  private BitSet placesDroppedAgain(ReferenceSet doubted) {
+    StoredDrops stored = new StoredDrops(reads, undo.tid(), doubted);
+    if (!evidence.knowsDrops()) {
+      Optional<BitSet> found = stored.find();
+      since = found.isPresent() ? since : Math.min(since, undo.tid());
+      return found.orElseGet(BitSet::new);
+    }
+    RescueEvidence.Dropped noted = evidence.droppedAfter(undo.tid(), doubted, evidence.position());
+    if (noted.possible().equals(noted.certain())) {
+      return noted.certain();
+    }
+    Optional<BitSet> found = stored.find();
+    if (found.isEmpty() && !undo.despiteLaterWork()) {
+      throw Refusal.naming(
+          Refusal.Code.CONFLICT,
+          noted.possible().stream().mapToLong(place -> doubted.ids()[place]).distinct().toArray(),
+          "nothing was undone. With --skip-conflicts, the undo puts back all but what is known to be in the way. It is not known whether commits from before the upgrade was finalized have deleted or moved these");
+    }
+    return found.orElse(noted.certain());
   }
 }

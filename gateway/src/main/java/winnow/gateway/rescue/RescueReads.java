@@ -60,8 +60,12 @@ public record RescueReads(Database database, long maxBytes) {
   }
 
   Stream<Stored> versions(long[] ids) {
+    return versions(ids, 0);
+  }
+
+  Stream<Stored> versions(long[] ids, long at) {
     return Lists.partition(Longs.asList(ids), Api.MAX_READ_IDS).stream()
-        .flatMap(some -> database.versions(Longs.toArray(some), 0).objects().stream());
+        .flatMap(some -> database.versions(Longs.toArray(some), at).objects().stream());
   }
 
   /** What a commit dropped, for each parent that lost something and still exists. */

@@ -219,10 +219,11 @@ public final class DropHistory {
 
   private UndoCalls.Drops search(long after, ReferenceSet references, long enoughIds, Loop loop) {
     BitSet found = new BitSet();
+    BitSet possible = new BitSet();
     Consumer<Drop> note =
         drop -> {
           if (drop.tid() > after) {
-            drop.note(references, found::set);
+            drop.note(references, drop.unexamined() ? possible::set : found::set);
           }
         };
     List<Drop> inMemory = List.copyOf(recent);
@@ -233,7 +234,8 @@ public final class DropHistory {
                   return readSaved(after, enoughIds, note);
                 })
             .await();
-    return new UndoCalls.Drops(found.stream().toArray(), next);
+    possible.or(found);
+    return new UndoCalls.Drops(possible.stream().toArray(), found.stream().toArray(), next);
   }
 
   /** Blocks. Returns the TID at which it had read enough, or 0 if it has read all. */

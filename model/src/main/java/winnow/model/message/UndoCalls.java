@@ -94,10 +94,11 @@ public final class UndoCalls {
    * What the first of those commits dropped.
    *
    * @param places in the set that was asked about
+   * @param certain those of them that do not rest on a commit of which nothing was noted
    * @param next the TID after which to go on, or 0 if there are no more commits
    */
   @Since(5)
-  public record Drops(int[] places, long next) {}
+  public record Drops(int[] places, int[] certain, long next) {}
 
   /** Has the leader log that bodies hold ids, unless it has. With false, it only asks. */
   @RequestId(0x4a6b7fc1ee84af5dL)

@@ -16,6 +16,7 @@ import winnow.gateway.Refusal;
 import winnow.ledger.CommitCalls;
 import winnow.model.Role;
 import winnow.model.message.Api;
+import winnow.model.message.IndexCalls;
 import winnow.model.message.Order;
 import winnow.simulator.cluster.Node;
 import winnow.simulator.story.Story;
@@ -104,6 +105,27 @@ class LaterWorkStoriesTest extends RescueStories {
     long folder = story.child(other);
     story.commit(draft -> draft.unlink(ROOT, tree[0]).link(folder, tree[0]));
     assertThat(undo(replaceLostBy(tree[599]), false).written()).containsExactly(parent);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/undo-check-outlasts-the-command.md",
+      withExceptions = AssertionError.class)
+  void theCheckOfALongChainEndsBeforeTheCommandGivesUp() {
+    long[] chain = story.newIds(2_000);
+    story.commit(
+        draft -> {
+          draft.create(chain).link(other, chain[0]);
+          for (int i = 1; i < chain.length; i++) {
+            draft.link(chain[i - 1], chain[i]);
+          }
+        });
+    long tid = replaceLostBy(chain[chain.length - 1]);
+    story.world.wires().delay(it -> it.request() instanceof IndexCalls.GetReferrers ? 10 : 0);
+
+    meanwhile(story.client.undo(ticket(), tid, false));
+    story.world.runFor(15_000);
+    assertThat(newest(parent).refs()).containsExactly(lost);
   }
 
   @Test

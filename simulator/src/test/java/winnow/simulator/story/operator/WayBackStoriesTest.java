@@ -63,6 +63,7 @@ class WayBackStoriesTest extends RescueStories {
     Api.Undone repeat = story.ask(call);
     assertThat(repeat.tid()).isEqualTo(made);
     assertThat(repeat.reclaimed()).isEmpty();
+    assertThat(repeat.incomplete()).isTrue();
   }
 
   @Test
