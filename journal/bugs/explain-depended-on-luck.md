@@ -14,4 +14,7 @@
 
 **Cost.** An answer about a deep object can take several seconds. A walk reads at most about 130,000 rows, however fast the cluster is.
 
+**The fix caused a bug,** which another independent tester (a model) found. With no deadline, 600 questions at once about a detached picture with 150,000 referrers ran a collector out of heap.
+The clock had bounded memory too, and we had not seen that. Each walk now waits for its share of the node's memory, and a short one comes first, since it settles most questions. `aFloodOfLongWalksIsTurnedAwayInPart` tests that.
+
 **Tests.** `ExplainTest.aSlowNetworkDoesNotChangeTheAnswerForTheEndOfALongChain` failed before the fix. `OperatorCommandsTest` asks once again.

@@ -35,6 +35,7 @@ import winnow.model.message.Request;
 import winnow.runtime.Host;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
+import winnow.runtime.Promise;
 
 class ExplainTest {
   private final Scene scene = new Scene();
@@ -332,6 +333,31 @@ class ExplainTest {
 
     assertThat(found.detachment()).isEqualTo(new Detachment(Cause.CUT_OFF, chain[0], ROOT, detach));
     assertThat(found.path()).isEqualTo(chain);
+  }
+
+  @Test
+  void aFloodOfLongWalksIsTurnedAwayInPart() {
+    String node = Scene.NODES.getFirst();
+    scene.crash(node);
+    scene.world.machine(node).setHeapBytes(500 << 20);
+    scene.restart(node);
+    long end = scene.plant(ROOT, 200, 1, false)[199];
+    scene.settle();
+    scene.world.wires().delay(_ -> 1);
+    var question =
+        new ExplainCalls.Explain(Ids.partition(end, Scene.PARTITIONS), lastCommit(), end);
+    List<Promise<Explanation>> answers =
+        scene.world.call(
+            loop,
+            () ->
+                Stream.generate(() -> network.call(Scene.NODES.getFirst(), question, 60_000))
+                    .limit(2_000)
+                    .toList());
+
+    scene.world.runUntil(() -> answers.stream().allMatch(Promise::isDone));
+
+    assertThat(answers.stream().filter(Promise::succeeded).count()).isBetween(1L, 1_000L);
+    assertThat(explain(end).path()).hasSize(201);
   }
 
   @Test

@@ -21,7 +21,7 @@ import winnow.runtime.Promise;
  */
 final class ExplainReader {
   /** So many rows count as one more round trip. */
-  private static final int ROWS_A_TRIP = 64;
+  static final int ROWS_A_TRIP = 64;
 
   private final Replica replica;
   private final CollectorTuning.Paging paging;

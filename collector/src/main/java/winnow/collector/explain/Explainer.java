@@ -1,6 +1,7 @@
 package winnow.collector.explain;
 
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import winnow.collector.explain.Questions.Facts;
 import winnow.collector.index.Index;
@@ -11,7 +12,9 @@ import winnow.model.message.ExplainCalls.Cause;
 import winnow.model.message.ExplainCalls.Detachment;
 import winnow.model.message.ExplainCalls.Explanation;
 import winnow.model.message.ExplainCalls.Fate;
+import winnow.replica.MemoryUse;
 import winnow.replica.Replica;
+import winnow.runtime.Unavailable;
 
 /**
  * Finds out why one object is kept, or when and why it went. In a fiber.
@@ -21,6 +24,10 @@ import winnow.replica.Replica;
  */
 final class Explainer {
   private static final long MOST_TRIPS = 2_048;
+  private static final long BYTES_A_ROW = 200;
+
+  /** The gateway has asked another copy by then. */
+  private static final long LONGEST_WAIT_MS = 15_000;
 
   /** Most objects are reachable, and a short walk shows that without waiting for the judge. */
   private static final long FIRST_WALK_TRIPS = 64;
@@ -34,6 +41,9 @@ final class Explainer {
   private final long id;
   private final long lastCommit;
   private final long beganMs;
+
+  /** Whether the last walk used up its round trips. */
+  private BooleanSupplier wasCutShort = () -> false;
 
   Explainer(Replica replica, Index index, ReclaimHistory history, ExplainCalls.Explain question) {
     this.replica = replica;
@@ -53,14 +63,26 @@ final class Explainer {
   }
 
   Explanation explain() {
-    if (judged() < lastCommit) {
-      Explanation first = walk(FIRST_WALK_TRIPS);
-      if (first.fate() == Fate.REACHABLE || first.fate() == Fate.ABSENT) {
-        return first;
-      }
-      awaitVerdict(replica, index, lastCommit, beganMs + JUDGE_PATIENCE_MS);
+    boolean isBehind = judged() < lastCommit;
+    Explanation first = walkInTurn(FIRST_WALK_TRIPS);
+    boolean needsNoJudge = first.fate() == Fate.REACHABLE || first.fate() == Fate.ABSENT;
+    if (!wasCutShort.getAsBoolean() && (needsNoJudge || !isBehind)) {
+      return first;
     }
-    return walk(MOST_TRIPS);
+    awaitVerdict(replica, index, lastCommit, beganMs + JUDGE_PATIENCE_MS);
+    return walkInTurn(MOST_TRIPS);
+  }
+
+  private Explanation walkInTurn(long mostTrips) {
+    return replica.withMemory(
+        MemoryUse.ANSWERS,
+        mostTrips * ExplainReader.ROWS_A_TRIP * BYTES_A_ROW,
+        () -> {
+          if (replica.loop().millis() - beganMs > LONGEST_WAIT_MS) {
+            throw new Unavailable("too many explanations wait at this collector; try again later");
+          }
+          return walk(mostTrips);
+        });
   }
 
   private Explanation walk(long mostTrips) {
@@ -70,6 +92,7 @@ final class Explainer {
       long position = replica.position();
       long judged = judged();
       ExplainReader reader = new ExplainReader(replica, index.limits().paging(), position, trips);
+      wasCutShort = () -> reader.tripsLeft() <= 0;
       PathToRoot ascent = PathToRoot.from(id, reader, new IdSet());
       if (replica.reclaimed().contains(id)) {
         return reclaimed();
