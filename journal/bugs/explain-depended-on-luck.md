@@ -18,3 +18,6 @@
 The clock had bounded memory too, and we had not seen that. Each walk now waits for its share of the node's memory, and a short one comes first, since it settles most questions. `aFloodOfLongWalksIsTurnedAwayInPart` tests that.
 
 **Tests.** `ExplainTest.aSlowNetworkDoesNotChangeTheAnswerForTheEndOfALongChain` failed before the fix. `OperatorCommandsTest` asks once again.
+
+**Still open.** An object over 2,048 steps below its top gets its commit, but no top or former parent. The same tester saw 0.3.0 name them for a chain of 2,200, in 20 answers of 20.
+A partition that followed a chain by itself would reach much further. `theEndOfAVeryLongChainGetsItsFormerParentToo` is expected to fail.

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.log.Commit;
@@ -358,6 +359,17 @@ class ExplainTest {
 
     assertThat(answers.stream().filter(Promise::succeeded).count()).isBetween(1L, 1_000L);
     assertThat(explain(end).path()).hasSize(201);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/explain-depended-on-luck.md",
+      withExceptions = AssertionError.class)
+  void theEndOfAVeryLongChainGetsItsFormerParentToo() {
+    long[] chain = scene.plant(ROOT, 2_200, 1, false);
+    detach(chain[0]);
+
+    assertThat(explain(chain[2_199]).detachment().cause()).isEqualTo(Cause.CUT_OFF);
   }
 
   @Test
