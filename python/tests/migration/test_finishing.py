@@ -4,10 +4,11 @@ import shutil
 from pathlib import Path
 
 import pytest
-from cluster import Cluster, await_reclaimed, is_reclaimed
+from cluster import Cluster, await_reclaimed, is_reclaimed, until
 from persistent.mapping import PersistentMapping
 from storage.databases import id_of
 from ZODB.blob import Blob
+from ZODB.fsIndex import fsIndex
 from ZODB.POSException import StorageError
 
 import winnow
@@ -114,6 +115,37 @@ def test_what_the_iterator_skips_and_a_blob_that_grew_are_copied(
         assert new.connection.get(mounted._p_oid)["text"] == "kept"
 
 
+@pytest.mark.parametrize("damaged", ["length", "index"])
+def test_an_old_state_does_not_replace_a_good_copy(
+    damaged: str, cluster: Cluster, tmp_path: Path
+) -> None:
+    with Move("file", cluster, tmp_path) as move:
+        old, path, index = move.old(), tmp_path / "Data.fs", tmp_path / "Data.fs.index"
+        old.put(orders=1)
+        place, early = path.stat().st_size, fsIndex(dict(old.db.storage._index))
+        old.put(orders=2)
+        old.put(orders=3)
+        with old.manager:  # ZODB checks an index only against the last transaction.
+            old.connection.add(last := PersistentMapping())
+        early[last._p_oid] = old.db.storage._index[last._p_oid]
+        old.db.close()
+        move.run()
+        whole, copied = path.read_bytes(), move.client.read([])
+        if damaged == "length":
+            index.unlink()
+            path.write_bytes(whole[: place + 11] + b"\1" + whole[place + 12 :])
+        else:
+            early.save(len(whole), str(index))
+
+        assert "may be damaged" in move.run("--finish", code=1)
+        assert not move.client.changes(copied).commits
+
+        path.write_bytes(whole)
+        index.unlink(missing_ok=True)
+        move.run("--finish")
+        assert move.new().root["orders"] == 3
+
+
 @pytest.mark.parametrize("kind", ["file", "zeo"])
 def test_a_pack_may_drop_the_last_transaction(kind: str, cluster: Cluster, tmp_path: Path) -> None:
     with Move(kind, cluster, tmp_path) as move:
@@ -168,3 +200,14 @@ def test_all_is_kept_until_it_is_released_and_no_rescue_harms_it(
         await_reclaimed(client, id_of(moved))
         await_reclaimed(client, id_of(shared))
         move.new().put(still="writable")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the release detaches it")
+def test_the_preview_names_a_deletion_before_the_release(cluster: Cluster, tmp_path: Path) -> None:
+    with Move("file", cluster, tmp_path) as move:
+        move.finish_with(folder=(folder := PersistentMapping()))
+        move.new().put(folder=None)
+        move.run("--finish", "--release")
+        preview = move.client.operator.preview
+        until(lambda: (rows := preview().subtrees) and all(it.counted for it in rows))
+        assert id_of(folder) in [it.top for it in preview().subtrees]

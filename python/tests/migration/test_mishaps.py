@@ -14,7 +14,9 @@ from ZODB.blob import Blob
 from ZODB.Connection import TransactionMetaData
 from ZODB.POSException import POSKeyError
 
+import winnow
 from migration.moving import Move, contents, let_a_window_pass
+from winnow_zodb._bodies import MARKER
 
 # Dies just before or just after one of its commits and saves, with batches of three objects.
 DYING = """
@@ -83,8 +85,18 @@ def test_kills_packs_and_passing_windows_lose_nothing(cluster: Cluster, tmp_path
         expected = contents(old)
         old.db.close()
         move.run()
-        for moment in range(6):
+        for moment in itertools.count():
             move.run("--finish", first=DYING.format(moment), code=-signal.SIGKILL)
+            if not move.client.get(winnow.ROOT).data.startswith(MARKER):
+                break
+        # That kill came just after the last commit. Later runs skip to the seal, so count anew.
+        assert not move.client.status().bodies_hold_ids
+        for moment in itertools.count():
+            ended = move.attempt("--finish", first=DYING.format(moment))
+            if ended.returncode == 0:
+                break
+            assert ended.returncode == -signal.SIGKILL, ended.stdout
+        assert move.client.status().bodies_hold_ids
         move.run("--finish", "--release")
         move.client.operator.resume()
         let_a_window_pass(move.client)

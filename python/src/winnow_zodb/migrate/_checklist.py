@@ -91,6 +91,10 @@ class Checklist:
         row = self._run(query, [revision.id, revision.serial, step]).fetchone()
         return row is not None and row[0] == zlib.crc32(revision.data)
 
+    def knows_newer_than(self, revision: Revision) -> bool:
+        query = "SELECT 1 FROM objects WHERE id = ? AND serial > ?"
+        return bool(self._run(query, [revision.id, revision.serial]).fetchone())
+
     def describe(self, id: int, size: int, class_name: str, refs: Iterable[int]) -> None:
         query = "UPDATE objects SET bytes = ?, class = ?, refs = ? WHERE id = ?"
         self._run(query, [size, class_name, array("q", refs).tobytes(), id])

@@ -60,12 +60,21 @@ class FinalCheck:
             return [id for id in ids if id < self._target.end_of_oids]
         return []
 
+    def _refuse_older(self, revision: Revision) -> None:
+        """Even an undo raises the serial, so the fault is the old database's and not the copy's."""
+        if self._checklist.knows_newer_than(revision):
+            raise MigrationError(
+                f"the old database gives an older state of object {revision.id:#x} than it gave"
+                " before; it or its index may be damaged"
+            )
+
     def _settle(self, batch: list[Revision]) -> None:
         copied = []
         for revision, outcome in zip(batch, self._verifier.compare(batch), strict=True):
             if outcome.step == Step.FAILED and not revision.data:
                 self._checklist.move([Outcome(revision.id, Step.FAILED, GONE)])
             elif outcome.step == Step.FAILED:
+                self._refuse_older(revision)
                 self._checklist.note(revision)
                 self._copier.add(revision)
                 copied.append(revision)

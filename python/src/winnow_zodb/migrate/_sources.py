@@ -66,10 +66,7 @@ class Source(abc.ABC):
                 yield from self._revisions_in(transaction)
         # ZODB's iterators end quietly at damage.
         if reached < self.last and not self._pack_took_last():
-            raise MigrationError(
-                f"the old database cannot be read past transaction {reached:#x}, though its last"
-                f" is {self.last:#x}; it may be damaged"
-            )
+            raise self._unreadable_past(reached)
 
     def load(self, id: int) -> Revision:
         """What a site reads. It is empty if there is no such object."""
@@ -102,6 +99,12 @@ class Source(abc.ABC):
     def is_open_elsewhere(self) -> bool:
         """False also if that cannot be known."""
         return False
+
+    def _unreadable_past(self, reached: int) -> MigrationError:
+        return MigrationError(
+            f"the old database cannot be read past transaction {reached:#x}, though its last"
+            f" is {self.last:#x}; it may be damaged"
+        )
 
     def _has_lost(self, known: int) -> bool:
         """A pack is no loss, though it drops a transaction that is empty or wrote only garbage."""
@@ -174,6 +177,9 @@ class FileSource(Source):
     def _site_storage(self) -> Any:
         if self._storage is None:
             self._storage = FileStorage(str(self._path), read_only=True)
+        # Its scan of what the saved index lacks ends quietly at damage.
+        if (reached := id_of(self._storage.lastTransaction())) < self.last:
+            raise self._unreadable_past(reached)
         return self._storage
 
     def _transactions(self, first: int, last: int) -> Iterator[Any]:
