@@ -67,3 +67,11 @@ Each was read in the code or seen once, by a model. None has a test. Remove a li
 - A sketch, the judge's hedged rounds and its stride after a failure have no test of their own. Nor has the import's send window.
 - One collector of 256 MiB ran out of heap while it built 8M objects.
 - Not yet tried by an independent tester: rotating credentials, and nodes that share one certificate; the page's actions; the purge by ranges; relays for survivors; edits on a full disk.
+
+## ZODB
+
+- Objects that a pack removed after they were copied stay loadable until the release, so dead weak references may come back to life.
+- `_alone_with` takes an exclusive `flock` on a read-only descriptor, which NFS refuses, so a `blob-dir` there may never be trimmed.
+- Code that takes two names from `Blob.committed()` may lose the first at once. 0.3.0 spared it for 60 s.
+- A storage of 0.3.0 that writes the root drops the keeper. A release past the sweep limit needs an approval that the manual's step 6 does not name.
+- Not run: the keeper across a backup, a restore and a salvage; a migration from PostgreSQL; an operator's undo of a BTree's split; the manual's rescue of a folder that awaits approval.

@@ -11,3 +11,7 @@ The runbook sent ZODB sites to `restore-subtree`, which refuses them. It sends t
 
 **Test.** `test_the_manuals_script_links_a_folder_that_no_undo_brings_back` runs the script in a real Zope.
 It was also run once on a migrated site of Plone 6.2.4, after the undo had been refused. The folder's page and file came back, and the search found both. The page kept its UID, but got a new modification date, and the folder came last in its parent.
+
+**A second finding.** Another independent tester (a model) paused in time, as the runbook says, and let the window end. The folder waited in the trash, but the script raised `POSKeyError`, because a pause keeps orphans and no snapshot.
+So the script links by oid, which needs no snapshot, and lists the oids of a path's deletions while the window lasts. After the window the oid does come from the preview, and the script refuses a top that has another name.
+The test's `pause` case waits until the snapshot is refused. It was not run with the earlier script, which takes no oid. This version has run in Zope but not in Plone, where the operator may have to try several tops.

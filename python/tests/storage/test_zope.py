@@ -18,6 +18,7 @@ from cluster import CHECKOUT, run, until, window
 from transaction import TransactionManager
 from ZODB.POSException import UndoError
 
+import winnow
 from storage.databases import Databases
 
 PROGRAMS = Path(sys.executable).parent
@@ -119,26 +120,56 @@ def test_a_deleted_folder_is_undone_deleted_again_and_leaves_the_disk(
     assert (audit.missed_orphans, audit.dangling_references, audit.index_mismatches) == (0, 0, 0)
 
 
+def link_again(home: Path, oid: int | None) -> str:
+    (script,) = re.findall(r"```python\n(.*?)```", MANUAL.read_text(), re.DOTALL)
+    (home / "link_again.py").write_text(script.replace("OID = None", f"OID = {oid}"))
+    return run(PROGRAMS / "zconsole", "run", "etc/zope.conf", "link_again.py", cwd=home)
+
+
+@pytest.mark.parametrize("kept_by", ["hold", "pause"])
 def test_the_manuals_script_links_a_folder_that_no_undo_brings_back(
-    databases: Databases, tmp_path: Path
+    kept_by: str, databases: Databases, tmp_path: Path
 ) -> None:
     client, db = databases.client, databases.db()
     with zope(tmp_path, databases.cluster.folder) as site:
         site.submit("/manage_addFolder", {"id": "Plone"})
         site.submit("/Plone/manage_addFolder", {"id": "press"})
         site.upload("/Plone/press/report.bin", b"annual")
+        before = client.read([])
         site.submit("/Plone/manage_delObjects", {"ids:list": "press"})
         deletion = db.undoLog()[0]["id"]
         site.upload("/Plone/later.bin", b"later")
         with pytest.raises(UndoError), TransactionManager() as transaction:
             db.undo(deletion, transaction)
 
-        (script,) = re.findall(r"```python\n(.*?)```", MANUAL.read_text(), re.DOTALL)
-        (tmp_path / "link_again.py").write_text(re.sub(r"\d{16}", deletion.decode(), script))
-        client.operator.add_hold("rescue", timedelta(days=1))
-        databases.callback(client.operator.release_hold, "rescue")
+        if kept_by == "hold":
+            client.operator.add_hold("rescue", timedelta(days=1))
+            databases.callback(client.operator.release_hold, "rescue")
+        else:
+            client.operator.pause("rescue")
+            databases.callback(client.operator.resume)
+
+        def tops() -> list[int]:
+            rows = client.operator.preview().subtrees
+            return [it.top for it in rows if it.counted and it.detached_by == int(deletion)]
+
+        def has_left_the_window() -> bool:
+            try:
+                client.read([winnow.ROOT], at=before)
+            except winnow.SnapshotTooOldError:
+                return True
+            return False
+
         with window(client, 0.1):
-            run(PROGRAMS / "zconsole", "run", "etc/zope.conf", "link_again.py", cwd=tmp_path)
+            if kept_by == "hold":
+                listed = link_again(tmp_path, None)
+                (oid,) = re.findall(rf"OID = (\d+) was removed by {int(deletion)}", listed)
+            else:
+                until(has_left_the_window)
+                until(tops)
+                (oid,) = tops()
+            link_again(tmp_path, int(oid))
 
         assert site.call("GET", "/Plone/press/report.bin") == (200, b"annual")
         assert site.call("GET", "/Plone/later.bin") == (200, b"later")
+        site.submit("/manage_delObjects", {"ids:list": "Plone"})
