@@ -15,3 +15,12 @@ Requiring a date would refuse every commit of a 0.3.0 client. The versions that 
 
 A forced recovery that loses a transaction's end leaves it prepared. Its abort or lapse is then reported as forgotten. But a late copy of a `finish` still commits one whose abort was lost, because no record tells the two apart.
 Ending all prepared transactions at the recovery would stop that, and would tear every transaction that really was waiting for its `finish`. That is the common case, so it was rejected. The same class has the test.
+
+## A late repeat before the end
+
+Another tester (a model) repeated a `prepare` after its id was forgotten, and then ended the id. `abort` and `finish` both denied the stored transaction, because the leader took a recent attempt or a staged part as proof that the id was new.
+Two cases are fixed. A `finish` ignores refused attempts. A `prepare` that is answered `forgotten` ends its staged parts in doubt, at the cost of one record.
+
+The rest stays open: if neither the id nor the `prepare` has a date, the `abort` after the late repeat still gives 0. Parts that are staged again under an undated id mislead `abort` and `finish` in the same way, unless a dated `prepare` follows.
+The ledger cannot tell that from a new request that was refused. Doubting them all was rejected, since the ZODB storage of 0.3.0 aborts each refused vote, and would repeat every such abort until its timeout.
+`anAbortAfterALateUndatedPrepareDoesNotDenyTheCommit` is expected to fail.

@@ -83,6 +83,9 @@ public interface Database {
   /** The same for the versions of one object that can still be read. */
   Api.VersionList listVersions(long id, long before, HistoryId history, long limit);
 
+  /** Refuses an application's request that needs a date and has none, unless it has an outcome. */
+  void checkDated(Api.Transaction transaction);
+
   /** Returns the commit's TID. */
   long commit(Api.Transaction transaction);
 

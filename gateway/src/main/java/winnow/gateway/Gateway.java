@@ -135,6 +135,15 @@ public final class Gateway implements Database {
   }
 
   @Override
+  public void checkDated(Api.Transaction transaction) {
+    refusing(
+        () -> {
+          commits.checkDated(transaction);
+          return transaction;
+        });
+  }
+
+  @Override
   public long commit(Api.Transaction transaction) {
     return refusing(() -> commits.commit(transaction, new Purpose.Commit()));
   }

@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
 import winnow.model.log.Write;
 import winnow.model.message.Api;
-import winnow.model.message.RequestIds;
 
 /** The checks on a request that need no state. */
 public final class RequestChecks {
@@ -96,14 +95,6 @@ public final class RequestChecks {
     for (Api.Check check : transaction.checks()) {
       inRange(check.id(), "id");
       inRange(check.version(), "version");
-    }
-  }
-
-  /** Nothing else stops a copy of such a request that arrives once its id is forgotten. */
-  public static void checkDated(Api.Transaction whole) {
-    if (RequestIds.dateOf(whole) == 0 && whole.writes().isEmpty() && !whole.edits().isEmpty()) {
-      throw invalid(
-          "a request with edits and no writes needs \"after\", so that a late copy of it cannot be made again. Read no ids, and send that reply's tid as \"after\" with every attempt");
     }
   }
 

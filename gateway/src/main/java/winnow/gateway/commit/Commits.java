@@ -98,6 +98,40 @@ public final class Commits {
     }
   }
 
+  public void checkDated(Api.Transaction transaction) {
+    checkDated(
+        transaction,
+        () -> {
+          RequestChecks.checkCommit(transaction);
+          return ContentHash.keyOf(transaction);
+        });
+  }
+
+  /**
+   * Only a date stops a late copy of edits with no write. Release 0.3.0 asks for none, so an
+   * attempt from before the upgrade was finalized may have an outcome, or may still be on its way.
+   */
+  void checkDated(Api.Transaction whole, Supplier<RequestKey> keyOfWhole) {
+    boolean onlyEdits = whole.writes().isEmpty() && !whole.edits().isEmpty();
+    if (!onlyEdits || RequestIds.dateOf(whole) != 0 || !isUpgraded()) {
+      return;
+    }
+    RequestKey key = keyOfWhole.get();
+    // A refusal waits for slow stores, which a renewal must not.
+    if (cluster.askLedger(new CommitCalls.Recall(key)) instanceof CommitCalls.PreparedBefore) {
+      return;
+    }
+    long term = cluster.topology().term();
+    switch (cluster.askLedger(new CommitCalls.Refuse(key, Ground.ID_NOT_GIVEN, term))) {
+      case CommitCalls.Committed _, CommitCalls.PreparedBefore _ -> {}
+      case CommitCalls.NotCommitted open when open.newest().term() == term ->
+          throw new Refusal(
+              Refusal.Code.INVALID,
+              "a request with edits and no writes needs \"after\", so that a late copy of it cannot be made again. Read no ids, and send that reply's tid as \"after\" with every attempt, under a new requestId");
+      case CommitCalls.Verdict other -> throw failureFor(other);
+    }
+  }
+
   static Api.Vote voteFor(CommitCalls.Verdict verdict) {
     return switch (verdict) {
       case CommitCalls.Committed(long tid) -> new Api.Finished(tid);

@@ -72,7 +72,7 @@ public record Parts(Cluster cluster, Commits commits) {
   private Api.Vote prepareWhole(Api.Transaction own, PartCalls.Gather gather, Api.Lease lease) {
     Api.Transaction whole = join(own, gather);
     RequestChecks.checkWrittenOnce(whole);
-    RequestChecks.checkDated(whole);
+    commits.checkDated(whole, gather::request);
     Api.Vote vote =
         commits.submit(whole, new Purpose.Prepare(whole, lease, true), gather.request());
     if (vote instanceof Api.Conflicts) {

@@ -1,7 +1,6 @@
 package winnow.server.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -48,13 +47,6 @@ class ClientOutcomesTest {
     }
     client.commit(EDIT.toBuilder().setAfter(1).build());
     assertThat(commits.getLast().after()).isEqualTo(1);
-  }
-
-  @Test
-  void editsAloneAreRefusedWithoutADate() {
-    assertThatThrownBy(() -> client.commit(EDIT.toBuilder().setRequestId("named").build()))
-        .hasMessageContainingAll("INVALID", "needs \"after\"");
-    assertThat(commits).isEmpty();
   }
 
   @Test

@@ -260,6 +260,9 @@ public final class ScriptedDatabase implements Database, Loop, AutoCloseable {
   }
 
   @Override
+  public void checkDated(Api.Transaction transaction) {}
+
+  @Override
   public long commit(Api.Transaction transaction) {
     commits.add(transaction);
     if (transaction.writes().stream().anyMatch(put -> put.body().length > 0)) {

@@ -31,10 +31,11 @@ public record PreparedOutcomes(
   /** In a fiber. With nothing to finish, a Prepare that is still on its way must be barred. */
   public Verdict finish(RequestKey request, long after) {
     Optional<LedgerRecord.Prepared> prepared = holders.find(request);
+    // An attempt that was refused may have been a late copy, so it tells a finish nothing.
+    admission.horizon().noteEnd(request);
     if (prepared.isEmpty()) {
       return abort(request, after);
     }
-    admission.horizon().noteEnd(request);
     counters.get("transactions_finished").increment();
     return admission.admit(prepared.get().commit());
   }
@@ -81,7 +82,12 @@ public record PreparedOutcomes(
   private Verdict outcomeSoFar(RequestKey request, long after) {
     RecentRequests.Lookup earlier = state.requests().lookUp(request);
     earlier.readRows(loop);
-    if (!admission.isNew(request, earlier) || admission.horizon().hasPassed(after)) {
+    boolean isNew = admission.isNew(request, earlier);
+    if (!isNew || admission.horizon().hasPassed(after)) {
+      if (isNew && state.staged().find(request).isPresent()) {
+        // Its parts are late copies too, and must not pass for a sign that the id is new.
+        bar(request, after);
+      }
       return admission.recall(request, after);
     }
     admission.horizon().noteAttempt(request);

@@ -11,7 +11,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import winnow.gateway.Database;
 import winnow.gateway.Refusal;
-import winnow.gateway.RequestChecks;
 import winnow.model.message.Api;
 import winnow.runtime.Heap;
 import winnow.server.api.Call;
@@ -60,8 +59,11 @@ public final class TransactionCalls {
 
   private CompletableFuture<CommitReply> commitAdmitted(CommitRequest request) {
     Api.Transaction transaction = transactionOf(request);
-    RequestChecks.checkDated(transaction);
-    return lanes.run(database -> committed(database, () -> database.commit(transaction)));
+    return lanes.run(
+        database -> {
+          database.checkDated(transaction);
+          return committed(database, () -> database.commit(transaction));
+        });
   }
 
   private CompletableFuture<HttpResponse> prepare(PrepareRequest request, Call.Exchange exchange) {
@@ -94,11 +96,12 @@ public final class TransactionCalls {
             content,
             () -> {
               Api.Transaction transaction = transactionOf(content);
-              RequestChecks.checkDated(transaction);
               return lanes.run(
-                  database ->
-                      database.named(
-                          () -> database.prepare(transaction, lease), _ -> Long.MAX_VALUE));
+                  database -> {
+                    database.checkDated(transaction);
+                    return database.named(
+                        () -> database.prepare(transaction, lease), _ -> Long.MAX_VALUE);
+                  });
             })
         .thenCompose(vote -> reply(vote.answer(), vote.history().text(), exchange));
   }

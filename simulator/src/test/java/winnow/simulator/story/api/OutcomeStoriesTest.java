@@ -57,6 +57,43 @@ class OutcomeStoriesTest {
   }
 
   @Test
+  void aLateRepeatInPartsLeavesItsAbortInDoubt() {
+    Api.Transaction part = story.transaction(16, draft -> draft.write(folder));
+    Api.Transaction own =
+        new Api.Transaction(part.requestId(), List.of(), List.of())
+            .sentAfter(story.oracle.lastCommit());
+    Function<Database, Api.Vote> prepare =
+        it ->
+            it.prepare(
+                own,
+                new long[] {it.stage(part, LEASE.ms()).part()},
+                LEASE,
+                (_, work) -> work.get());
+    story.fleet.dismissOracle();
+    direct.ask(prepare);
+    direct.ask(it -> it.finish(own.requestId()));
+    story.world.runFor(UNTIL_FORGOTTEN_MS);
+
+    assertThat(answer(prepare)).isEqualTo("FORGOTTEN");
+    assertThat(answer(it -> it.abort(own.requestId()))).isEqualTo("FORGOTTEN");
+  }
+
+  @Test
+  void aFinishAfterALateUndatedPrepareDoesNotDenyTheCommit() {
+    String id = finishedAndPreparedAgainLate();
+
+    assertThat(answer(it -> it.finish(id))).isEqualTo("FORGOTTEN");
+  }
+
+  @Test
+  @ExpectedToFail(value = OPEN, withExceptions = AssertionError.class)
+  void anAbortAfterALateUndatedPrepareDoesNotDenyTheCommit() {
+    String id = finishedAndPreparedAgainLate();
+
+    assertThat(answer(it -> it.abort(id))).isEqualTo("FORGOTTEN");
+  }
+
+  @Test
   void anAbortIsCertainIfItsIdIsDatedOrHasJustBeenTried() {
     Api.Transaction stale = story.transaction(16, draft -> draft.write(folder));
     story.commit(draft -> draft.write(folder));
@@ -216,6 +253,16 @@ class OutcomeStoriesTest {
 
     assertThat(refusal(it -> it.commit(waiter)).ids()).containsExactly(ROOT);
     assertThat(refusal(it -> it.commit(early)).ids()).containsExactly(upload);
+  }
+
+  private String finishedAndPreparedAgainLate() {
+    Api.Transaction bare = story.transaction(16, draft -> draft.write(folder));
+    story.ask(() -> story.client.prepare(bare, LEASE));
+    story.ask(() -> story.client.finish(bare.requestId()));
+    story.world.runFor(UNTIL_FORGOTTEN_MS);
+    story.fleet.dismissOracle();
+    assertThat(answer(it -> it.prepare(bare, LEASE))).isNotEqualTo("no error");
+    return bare.requestId();
   }
 
   private String answer(Function<Database, ?> call) {
