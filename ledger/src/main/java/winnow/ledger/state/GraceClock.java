@@ -78,9 +78,6 @@ public final class GraceClock {
   private long commitBeforeTick;
   private long excusedUntilMs;
 
-  /** When the floor was last inside the window. It is not saved, so a wait may show as too long. */
-  private long floorInWindowAtMs;
-
   /** It replaces nothing and orphans nothing, so nothing waits for its window. */
   private long foundingCommit;
 
@@ -168,14 +165,15 @@ public final class GraceClock {
   /**
    * The same for work that fell due at {@code dueMs}, less the time under holds that stop all
    * reclaiming. A hold takes its own length off a wait, and does not start the wait again. A longer
-   * window does.
+   * window takes off the time that it adds.
    */
   public long waitedMs(long dueMs) {
-    return Math.min(waitedBesideHoldsMs(dueMs), time.elapsedMs() - floorInWindowAtMs);
+    return Math.max(0, overdueMs(dueMs));
   }
 
-  private long waitedBesideHoldsMs(long dueMs) {
-    return Math.min(sinceMs(dueMs), time.elapsedMs() - excusedUntilMs);
+  /** It is negative while a longer window has put the work off into the future. */
+  private long overdueMs(long dueMs) {
+    return Math.min(Math.max(0, sinceMs(dueMs)), time.elapsedMs() - excusedUntilMs);
   }
 
   /**
@@ -277,6 +275,13 @@ public final class GraceClock {
     this.graceMs = graceMs;
   }
 
+  /** Takes time off the wait of the work that fell due at {@code settledMs}, or gives it back. */
+  void putOff(long settledMs, long byMs) {
+    if (byMs != 0) {
+      excusedUntilMs = time.elapsedMs() - overdueMs(settledMs) + byMs;
+    }
+  }
+
   /** {@code settledMs} is when the oldest unsettled candidate fell due. */
   void apply(long tid, Tick tick, long lastCommit, long settledMs) {
     long spacing = Math.min(graceMs / MARKS_PER_WINDOW, MAX_MARK_SPACING_MS);
@@ -290,11 +295,8 @@ public final class GraceClock {
           new Mark(
               last.clockMs(), last.tid(), last.lastCommit(), tick.stoppedMs() + tick.lostMs()));
     }
-    if (time.held() || tick.held()) {
-      excusedUntilMs = tick.elapsedMs() - Math.max(0, waitedBesideHoldsMs(settledMs));
-    }
-    if (floorLeftMs() > 0) {
-      floorInWindowAtMs = tick.elapsedMs();
+    if ((time.held() || tick.held()) && overdueMs(settledMs) >= 0) {
+      excusedUntilMs = tick.elapsedMs() - overdueMs(settledMs);
     }
     lost.tick(time, tick);
     time = tick;

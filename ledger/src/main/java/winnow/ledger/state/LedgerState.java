@@ -268,8 +268,9 @@ public final class LedgerState {
       case LedgerRecord.Ordered order -> orders.add(position, clockMs(), order);
       case Hold hold -> stops.apply(hold);
       case LedgerRecord.ReleaseHold release -> stops.apply(release);
-      case LedgerRecord.ConfiguredGrace setting -> clock.configure(setting.graceMs());
-      case LedgerRecord.SetGrace grace -> clock.setGrace(grace.graceMs());
+      case LedgerRecord.ConfiguredGrace setting ->
+          changeWindow(() -> clock.configure(setting.graceMs()));
+      case LedgerRecord.SetGrace grace -> changeWindow(() -> clock.setGrace(grace.graceMs()));
       case LedgerRecord.SetSweepLimit _,
           LedgerRecord.ApproveOrphans _,
           LedgerRecord.AskApproval _,
@@ -294,6 +295,15 @@ public final class LedgerState {
           lastAudit = new LastAudit(clockMs(), audit.findings(), audit.tid());
         }
       }
+    }
+  }
+
+  /** Below version 5 the lag includes the added time, since every member must derive one state. */
+  private void changeWindow(Runnable change) {
+    long leftMs = clock.floorLeftMs();
+    change.run();
+    if (topology().clusterVersion() >= 5) {
+      clock.putOff(analysed().settledMs(), clock.floorLeftMs() - leftMs);
     }
   }
 

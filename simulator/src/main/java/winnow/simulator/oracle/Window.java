@@ -34,6 +34,7 @@ public final class Window {
   private long tickedAtMs;
   private long elapsedMs;
   private long graceMs;
+  private long putOffUntilMs;
   private final RangeSet<Long> heldSpans = TreeRangeSet.create();
 
   Window(World world) {
@@ -84,11 +85,15 @@ public final class Window {
     committedNanos.put(tid, world.nanos());
   }
 
-  /** After a longer window has been set, nothing is overdue until the floor moves again. */
+  /**
+   * A longer window puts off all that was due by the time that it adds. A shorter one takes back
+   * what has not yet passed of that.
+   */
   void setGrace(long graceMs) {
-    if (graceMs > this.graceMs) {
-      floorClocks.clear();
-    }
+    long leftMs = Math.max(0, putOffUntilMs - elapsedMs);
+    long addedMs = Math.max(graceMs - this.graceMs, -leftMs);
+    floorClocks.replaceAll((_, clockMs) -> clockMs + addedMs);
+    putOffUntilMs = elapsedMs + leftMs + addedMs;
     this.graceMs = graceMs;
   }
 
@@ -130,6 +135,7 @@ public final class Window {
     if (next.floor() > time.floor()) {
       checkStep(next);
       floorClocks.put(next.floor(), elapsedMs);
+      putOffUntilMs = 0;
     }
     if (isHeld() || time.held()) {
       heldSpans.add(Range.closedOpen(beforeMs, elapsedMs));

@@ -63,6 +63,36 @@ class LongerWindowStoriesTest {
     assertThat(story.present(folder)).hasSize(folder.length);
   }
 
+  @Test
+  void theLagLosesOnlyTheTimeThatWasAdded() {
+    long lagMs = fallBehind();
+
+    story.order(new Order.SetGrace(Story.GRACE_MS + 5_000));
+    story.world.runFor(8_000);
+
+    assertThat(story.status().reclaimLagMs()).isBetween(lagMs + 2_000, lagMs + 4_000);
+  }
+
+  @Test
+  void shorteningTheWindowAgainBringsTheLagBack() {
+    long lagMs = fallBehind();
+    story.order(new Order.SetGrace(LONGER_MS));
+    story.world.runFor(5_000);
+
+    story.order(new Order.SetGrace(Story.GRACE_MS));
+
+    assertThat(story.status().reclaimLagMs()).isBetween(lagMs - 1_000, lagMs + 1_000);
+  }
+
+  private long fallBehind() {
+    story.world.wires().drop(message -> message.request() instanceof SweepStep);
+    story.unlink(ROOT, folder[0]);
+    story.world.runFor(Story.GRACE_MS + 25_000);
+    long lagMs = story.status().reclaimLagMs();
+    assertThat(lagMs).isGreaterThan(20_000);
+    return lagMs;
+  }
+
   private long lengthenInAPause() {
     long detach = story.unlink(ROOT, folder[0]);
     story.order(new Order.Pause("accident"));
