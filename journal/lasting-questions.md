@@ -14,7 +14,7 @@
 
 1. A top is withdrawn only if it is reclaimed, has no mark, or has the mark of a later commit. The gate keeps the others out of every set, whatever their marks are, and the question keeps its versions.
 2. A replay pins no folder across an asked commit.
-3. Old garbage goes to the questions whose tops reach it, newest first. An orphan can refer to what a later commit detached, but only an edit of the trash makes the reverse.
+3. Old garbage goes to the questions whose tops reach it, newest first. An orphan can refer to what a later commit detached, but only an edit of the trash makes the reverse. A made-up commit is newer than its orphans, so a question [takes back](bugs/second-rebuild-moved-a-question.md) what it reaches from those with too many, if that makes its count exact.
 4. The ledger's counts show such edits. If one question lacks orphans, every other whose own count is off gives up its marks to the made-up commit, and keeps just its tops. If exactly the lacking number is left over, those are its own.
 5. A question from before the build's base does not shrink when its tops are back, since its rest may be marked as any other old garbage.
 
@@ -26,5 +26,5 @@
 
 ## What is left
 
-An object that a later commit dropped from a waiting subtree hangs from none of its tops. After a rebuild it still waits, but it may be counted for another question, and then goes with that approval.
+An object that a later commit dropped from a waiting subtree hangs from none of its tops. After a rebuild it still waits, but it may be counted for another question, and then [goes with that approval](bugs/another-approval-takes-edited-trash.md).
 The counts of rule 4 can also agree by chance. A made-up commit that outlasts a second rebuild is shown as if it were a real one.

@@ -2,10 +2,12 @@ package winnow.audit;
 
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import winnow.model.IdSet;
 import winnow.model.Ids;
@@ -61,6 +63,7 @@ final class OldGarbage {
         terms.questions().stream().filter(question -> question.commit() <= build.base()).toList();
     List<Question> standing = questions.stream().filter(this::stands).toList();
     takeBelowQuestions(questions);
+    settleCounts(questions);
     long unknown = build.base();
     while (terms.approves(unknown) || terms.question(unknown).isPresent()) {
       unknown--;
@@ -123,6 +126,62 @@ final class OldGarbage {
     questions.reversed().forEach(question -> takeBelow(question.commit(), question.tops()));
   }
 
+  /**
+   * An earlier build's made-up commit is newer than its orphans, so it may have gone too soon. What
+   * one question gets back can make another's count fit, so this goes on until none changes.
+   */
+  private void settleCounts(List<Question> questions) {
+    for (boolean changed = true; changed; ) {
+      changed = false;
+      for (Question question : questions) {
+        changed |= stands(question) && lacks(question) > 0 && takeBack(question, questions);
+      }
+    }
+  }
+
+  /** Takes what it reaches from those that have too many, if that is exactly what it lacks. */
+  private boolean takeBack(Question question, List<Question> questions) {
+    List<Question> takers = questions.stream().filter(other -> lacks(other) < 0).toList();
+    IdSet spare = new IdSet();
+    for (Question taker : takers) {
+      groups.get(taker.commit()).forEach(group -> spare.addAll(group.ids()));
+      spare.removeAll(taker.tops());
+    }
+    long commit = question.commit();
+    IdSet lostTops = question.tops().and(spare);
+    List<Orphans> back = new ArrayList<>();
+    forEachGroup(
+        lostTops,
+        spare,
+        seeds -> back.add(new Orphans(commit, seeds.next(0), takeReached(seeds, spare))));
+    for (Orphans own : groups.get(commit)) {
+      back.add(new Orphans(commit, own.top(), takeReached(own.ids(), spare)));
+    }
+    if (count(back) != lacks(question)) {
+      return false;
+    }
+    for (Question taker : takers) {
+      for (Orphans group : groups.get(taker.commit())) {
+        back.forEach(taken -> group.ids().removeAll(taken.ids()));
+      }
+    }
+    groups.putAll(commit, back);
+    tops.addAll(lostTops);
+    return true;
+  }
+
+  /** The stores mark an object only once, so this walk takes a round trip for each level. */
+  private IdSet takeReached(IdSet seeds, IdSet among) {
+    IdSet reached = seeds.and(among);
+    among.removeAll(reached);
+    for (IdSet front = seeds; !front.isEmpty() && !among.isEmpty(); ) {
+      front = mark.referentsOf(front).and(among);
+      among.removeAll(front);
+      reached.addAll(front);
+    }
+    return reached;
+  }
+
   /** What it has taken would go with its approval, or without any if it does not stand. */
   private boolean mayHaveTakenFromAnother(Question question, List<Question> lacking) {
     boolean anotherLacks = lacking.stream().anyMatch(other -> other.commit() != question.commit());
@@ -172,7 +231,11 @@ final class OldGarbage {
   }
 
   private long found(long commit) {
-    return groups.get(commit).stream().mapToLong(group -> group.ids().size()).sum();
+    return count(groups.get(commit));
+  }
+
+  private static long count(List<Orphans> some) {
+    return some.stream().mapToLong(group -> group.ids().size()).sum();
   }
 
   private void reassign(long from, long to) {
@@ -192,12 +255,17 @@ final class OldGarbage {
   }
 
   private void takeBelow(long commit, IdSet someTops) {
-    IdSet rest = someTops.and(left);
+    forEachGroup(someTops, left, seeds -> takeGroup(commit, seeds));
+  }
+
+  /** It skips the tops that an earlier group has taken out of {@code free}. */
+  private static void forEachGroup(IdSet someTops, IdSet free, Consumer<IdSet> take) {
+    IdSet rest = someTops.and(free);
     int count = Math.clamp(Math.ceilDiv(rest.size(), MOST_GROUPS), 1, Integer.MAX_VALUE);
     while (!rest.isEmpty()) {
-      IdSet seeds = rest.take(count).and(left);
+      IdSet seeds = rest.take(count).and(free);
       if (!seeds.isEmpty()) {
-        takeGroup(commit, seeds);
+        take.accept(seeds);
       }
     }
   }

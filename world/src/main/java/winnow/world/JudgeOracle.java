@@ -180,7 +180,10 @@ public final class JudgeOracle {
     return expected;
   }
 
-  /** Inside a move, a verdict may say that it does not know how many objects were reachable. */
+  /**
+   * Inside a move that an earlier verdict pinned, a verdict may say that it does not know how many
+   * objects were reachable.
+   */
   private List<Size> replay(JudgeRecord.Verdict verdict) {
     long through = verdict.result().through();
     List<Size> found = new ArrayList<>();
@@ -198,7 +201,9 @@ public final class JudgeOracle {
               orphans.forEach((long id) -> trueMarks.put(id, tid.longValue()));
               if (!orphans.isEmpty()) {
                 Size unknown = new Size(tid, orphans.size(), 0);
-                boolean inAMove = pins.stream().anyMatch(pin -> pin.holdsAt(tid - 1));
+                boolean inAMove =
+                    pins.stream()
+                        .anyMatch(pin -> pin.cut() <= judged.through() && pin.holdsAt(tid - 1));
                 found.add(
                     inAMove && verdict.sizes().contains(unknown)
                         ? unknown

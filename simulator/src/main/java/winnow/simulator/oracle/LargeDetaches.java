@@ -96,6 +96,7 @@ final class LargeDetaches {
         .filter(life -> life.orphanedAt > base || isJudged(life.id()))
         .filter(life -> life.orphanedAt <= newBase && waits(life.id()))
         .map(Life::id)
+        .filter(id -> !approvedOrphans.contains(id))
         .forEach(id -> waitedBeforeRebuild.put(id, commitOf(id)));
     graph.orphans().stream()
         .map(Life::id)
@@ -111,9 +112,10 @@ final class LargeDetaches {
     Map<Origin, Boolean> waiting = new HashMap<>();
     for (long id : members) {
       if (graph.find(id) != null
-          && !approvedOrphans.contains(id)
-          && (waiting.computeIfAbsent(
-                  new Origin(isJudged(id), commitOf(id), graph.get(id).orphanedAt), _ -> waits(id))
+          && ((!approvedOrphans.contains(id)
+                  && waiting.computeIfAbsent(
+                      new Origin(isJudged(id), commitOf(id), graph.get(id).orphanedAt),
+                      _ -> waits(id)))
               || waitedBeforeRebuild.containsKey(id))) {
         throw new Violation(
             PAST_THE_LIMIT,
@@ -127,7 +129,12 @@ final class LargeDetaches {
   private boolean isRestWithinLimit(long commit) {
     Size size = sizes.get(commit);
     long left = graph.orphans().stream().filter(life -> life.orphanedAt == commit).count();
-    return size != null && (approved.contains(commit) || !limit.isPassedBy(left, size.reachable()));
+    boolean topsAreBack =
+        topsAway.getOrDefault(commit, Set.of()).stream()
+            .allMatch(top -> graph.get(top).isReclaimed());
+    return size != null
+        && (approved.contains(commit)
+            || !limit.isPassedBy(topsAreBack ? left : size.objects(), size.reachable()));
   }
 
   private boolean isJudged(long id) {

@@ -4,6 +4,7 @@ import static winnow.simulator.oracle.Violation.Kind.PAST_THE_LIMIT;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
@@ -11,11 +12,13 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import winnow.model.SweepLimit;
 import winnow.model.log.JudgeRecord;
 import winnow.model.log.JudgeRecord.Pin;
 import winnow.model.log.JudgeRecord.Size;
 import winnow.model.log.LedgerRecord;
+import winnow.model.message.DetachCalls;
 import winnow.world.JudgeOracle;
 
 /**
@@ -31,8 +34,9 @@ final class Protections {
     }
   }
 
-  /** What was true at a commit. */
-  private record Facts(Set<Long> candidates, long reachableBefore, SweepLimit limit) {}
+  /** What was true at a commit. {@code limitsSet} is how many limits had been set by then. */
+  private record Facts(
+      Set<Long> candidates, long reachableBefore, SweepLimit limit, int limitsSet) {}
 
   private final Graph graph;
   private final JudgeOracle verdicts;
@@ -43,6 +47,7 @@ final class Protections {
   /** For each protected object, the commits whose marks it has had since its question. */
   private final SetMultimap<Long, Long> countedFor = HashMultimap.create();
 
+  private final List<SweepLimit> limits = new ArrayList<>();
   private SweepLimit limit = SweepLimit.DEFAULT;
 
   Protections(Graph graph, JudgeOracle verdicts) {
@@ -51,7 +56,7 @@ final class Protections {
   }
 
   void committed(long tid, Set<Long> candidates, long reachableBefore) {
-    commits.put(tid, new Facts(candidates, reachableBefore, limit));
+    commits.put(tid, new Facts(candidates, reachableBefore, limit, limits.size()));
     questions.values().forEach(given -> given.release(graph::isReachable));
     countedFor.keySet().removeIf(graph::isReachable);
   }
@@ -69,13 +74,28 @@ final class Protections {
               || facts.limit().isPassedBy(size.objects(), size.reachable())
               || !facts.limit().isPassedBy(size.objects(), facts.reachableBefore()),
           size + " is within its limit only because it counts too many as reachable");
+      require(
+          facts == null || size.reachable() > 0 || shareMayMatter(size, facts),
+          size + " needlessly leaves out how many were reachable");
       ask(size);
     }
   }
 
+  /** The judge may have read any limit that has stood since the commit. */
+  private boolean shareMayMatter(Size size, Facts facts) {
+    Given given = questions.get(size.commit());
+    long objects = Math.max(size.objects(), given == null ? 0 : given.size().objects());
+    return objects >= DetachCalls.LEAST_LISTED
+        || Stream.concat(Stream.of(facts.limit()), limits.stream().skip(facts.limitsSet()))
+            .anyMatch(since -> since.isPassedBy(objects, 0));
+  }
+
   void apply(LedgerRecord record) {
     switch (record) {
-      case LedgerRecord.SetSweepLimit set -> limit = set.limit();
+      case LedgerRecord.SetSweepLimit set -> {
+        limit = set.limit();
+        limits.add(limit);
+      }
       case LedgerRecord.ApproveOrphans(long commit) -> approved.add(commit);
       case LedgerRecord.AskApproval ask -> {
         ask(ask.size());
@@ -118,7 +138,8 @@ final class Protections {
 
   /**
    * A rebuild cannot tell whose an object is that has left its question's tops. It counts it for
-   * some question, and the operator may approve that one.
+   * some question, and the operator may approve that one. This excuses an open bug:
+   * journal/bugs/another-approval-takes-edited-trash.md.
    */
   private boolean wasApprovedElsewhere(Given given, long id) {
     return countedFor.get(id).stream().anyMatch(approved::contains)

@@ -23,7 +23,7 @@ final class ProtectionMutants {
           new Told(
               new Mutant("newest_question_first", swap(OLD, "questions.reversed()", "questions")),
               QUESTIONS,
-              "severalQuestionsKeepTheirOrphansAndTheirUndo",
+              "anEditedDetachKeepsWhatAnEarlierOneRefersTo",
               "to contain exactly"),
           new Told(
               new Mutant(

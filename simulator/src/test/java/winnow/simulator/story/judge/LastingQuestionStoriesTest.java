@@ -8,6 +8,8 @@ import static winnow.simulator.story.Story.ROOT;
 import java.util.Arrays;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.model.SweepLimit;
 import winnow.model.log.LedgerRecord;
@@ -82,6 +84,50 @@ class LastingQuestionStoriesTest extends SweepLimitStories {
     assertThat(story.present(second)).hasSize(second.length);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void olderGarbageThatRefersIntoADetachDoesNotTakeItInLaterRebuilds(int referent) {
+    story.order(new Order.SetSweepLimit(10));
+    story.order(new Order.Pause("checking"));
+    long[] folder = story.folder(20, 1);
+    story.link(folder[1], folder[referent]);
+    story.unlink(folder[0], folder[1]);
+    long detach = story.unlink(ROOT, folder[0]);
+    story.world.runFor(LONG_ENOUGH_MS);
+
+    for (int rebuilds = 0; rebuilds < 3; rebuilds++) {
+      rebuild();
+      story.world.runFor(LONG_ENOUGH_MS);
+      assertThat(waiting()).extracting(Status.Sweep::objects).containsExactlyInAnyOrder(20L, 1L);
+    }
+
+    story.order(new Order.Resume(0));
+    approveAllBut(detach);
+    assertThat(story.present(folder)).hasSize(20);
+    story.order(new Order.Approve(detach));
+    story.world.runFor(LONG_ENOUGH_MS);
+    assertThat(story.present(folder)).isEmpty();
+  }
+
+  @Test
+  void anEditedDetachKeepsWhatAnEarlierOneRefersTo() {
+    story.order(new Order.SetSweepLimit(10));
+    long[] first = story.folder(20, 1);
+    long[] second = story.folder(30, 1);
+    story.link(first[1], second[1]);
+    long earlier = story.unlink(ROOT, first[0]);
+    long edited = story.unlink(ROOT, second[0]);
+    story.unlink(second[0], second[2]);
+    story.world.runFor(LONG_ENOUGH_MS);
+
+    rebuild();
+    story.world.runFor(LONG_ENOUGH_MS);
+
+    assertThat(waiting())
+        .extracting(Status.Sweep::id, Status.Sweep::objects)
+        .containsExactly(tuple(earlier, 21L), tuple(edited, 31L));
+  }
+
   @Test
   void anApprovalDoesNotTakeWhatHasLeftTheTopsOfAnotherQuestion() {
     story.order(new Order.SetSweepLimit(10));
@@ -102,19 +148,45 @@ class LastingQuestionStoriesTest extends SweepLimitStories {
 
   @Test
   void whatHasLeftTheTopsWaitsAmongOtherOldGarbage() {
+    long[] folder = story.folder(20, 1);
+
+    detachAndEditAmongOtherOldGarbage(folder);
+
+    assertThat(story.present(folder)).hasSize(folder.length);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/another-approval-takes-edited-trash.md",
+      withExceptions = AssertionError.class)
+  void whatHasLeftTheTopsWaitsForTheApprovalOfItsOwnDetach() {
+    long[] folder = story.folder(20, 1);
+    long detach = detachAndEditAmongOtherOldGarbage(folder);
+
+    approveAllBut(detach);
+
+    assertThat(story.present(folder)).hasSize(folder.length);
+  }
+
+  private void approveAllBut(long detach) {
+    waiting().stream()
+        .filter(question -> question.id() != detach)
+        .forEach(question -> story.order(new Order.Approve(question.id())));
+    story.world.runFor(LONG_ENOUGH_MS);
+  }
+
+  private long detachAndEditAmongOtherOldGarbage(long[] folder) {
     story.order(new Order.SetSweepLimit(10));
     story.order(new Order.Pause("checking"));
-    long[] folder = story.folder(20, 1);
     story.unlink(ROOT, story.child(ROOT));
-    story.unlink(ROOT, folder[0]);
+    long detach = story.unlink(ROOT, folder[0]);
     story.unlink(folder[0], folder[1]);
     story.world.runFor(LONG_ENOUGH_MS);
     rebuild();
 
     story.order(new Order.Resume(0));
     story.world.runFor(LONG_ENOUGH_MS);
-
-    assertThat(story.present(folder)).hasSize(folder.length);
+    return detach;
   }
 
   @Test
