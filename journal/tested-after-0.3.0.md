@@ -1,0 +1,63 @@
+# Independent trials of 0.3.0, and of the first fixes to it
+
+Every tester was a model, and worked on real processes. Three tried 0.3.0 for up to an hour each. The others each read a group of fixes, and tried for 20 to 30 minutes to break it. Each find has its file in [bugs](bugs/README.md).
+
+| part | finds | what held |
+| --- | --- | --- |
+| The core under faults | 4 | Three checked records of about 55,000 commits, at only 15 to 59 a second: five stores, relays, a drain, an absence of 354 s, and failed writes |
+| Clients and ZODB | 4 | 1,779 tracked ZODB commits with forks, blobs and undo, under cuts, kills and freezes. A `prefetch` larger than the cache |
+| Backups and the stores' space | 5 | A reading of the purge, `Region`, `Repack`, `HeaderPage` and `Wipe`. Replacing every node with transactions open |
+| Fixes to the migration | 3 | Plone 6.2.4, moved by the manual |
+| Fixes to undo and the guards | 4 | About 5,700 random plans and undos against a model |
+| Fixes to memory and disks | 4 | `up` on a full disk, a ring with 20 pointers, and 400 large calls at once |
+| Fixes to outcomes, and the upgrade | 4 | A rolling upgrade from 0.3.0, back and forward again. No node stopped, and the audit was clean |
+
+Most finds in the last four rows were caused by the fixes. Three of them showed only around an upgrade from 0.3.0, since every test's cluster is young and starts at the newest version.
+The testers also found that several oracles had been loosened further than their fix needed. The simulator should run the older cluster version too.
+
+## Leads that nobody has followed
+
+Each was read in the code, unless it says seen.
+
+**Nodes**
+
+- Stores that answer probes and apply no log stop the window's clock only after 15 s (`RelinkWatch`, `Lane.servingWith`).
+- A holder in a crash loop that still sends heartbeats is never replaced. A collector whose calls to its peers are cut one way raised the lag to 12.6 s (seen once).
+- `ReplicaLifecycle.locate` may let a forced recovery count a copy that is damaged, has erased early, or is from before an import's end.
+- `preview` has no bound on calls at once. `up` gives up ballast only for the nodes that it starts. `DamageNote` creates a file, which a full disk may refuse.
+- Not run: power cuts, moving a member, open transactions across `rotate`, and faults at 4,000 commits/s.
+
+**Undo and the guards**
+
+- A whole undo that needs the index, during a rebuild that outlasts the window. An undo of links to a busy hub, which any drop of that hub refuses.
+- A ZODB parent after an undo that left out a reclaimed id, which its body still holds.
+- A longer window under a leader of 0.3.0. After going back to 0.3.0 and rebuilding, two commits that awaited approval could not be undone (seen once).
+- After a pause, a hold and a resume, the kept versions go although the orphans stay.
+- `winnow explain` advises `relink` where bodies hold ids, and `winnow resume` says that reclaiming goes on despite holds.
+
+**Clients**
+
+- With a gateway of 0.3.0 and a new leader, the `abort` of a refused `prepare` was `UNAVAILABLE` (seen once). A lease of 4 s ended across a restart of the only gateway (seen on crowded cores).
+- Before finalizing, a late `prepare` with `keepLocks` conflicts with its own commit. `LeasePauses` does not extend staged parts.
+- `attachments.write` returns only an id, so after a forced recovery the commit that links it cannot check that it is whole.
+- `_parts._size` counts a reference as smaller than the cluster does. `Votes` renews one vote at a time, and one renewal may wait 60 s.
+- An upload's keep-alive under the overload brake, or on a full disk. Java pipes a read by its count of ids, and not by its size.
+
+**Backups**
+
+- A hung assistant can claim a gap's scan too. A step of the log is bounded in ids and not in bytes. An export may fail if all three stores restart after its marker.
+- `restore-subtree` can take lost versions after a forced recovery that the backup never saw.
+
+## The record checker's own leads
+
+Its rule about `reachableBefore` broke because the judge counts a folder as reachable between its cut and its paste. Its rule about erasure near a fault searched a store that was down, in the two cases that were looked at.
+
+## Tests that failed once
+
+At a load average of about 200 on 32 cores, three tests failed, and none of the causes was confirmed.
+
+| test | guess |
+| --- | --- |
+| `DiskTroubleTest.aLeaderWithASlowDiskHandsOver` | A leader is compared with its followers, which were then slow too |
+| `ClientTest.anUploadOutlastsTheWindowHoweverSlowItsSourceIs` | The keep-alive had just gained a round trip, which was then taken out again |
+| `ReleaseTest`'s fleet run, which timed out | None; its logs were lost. The same script passed in under four minutes once the load had fallen |
