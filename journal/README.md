@@ -51,6 +51,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [A cheaper index build](cheaper-builds.md)
 - [A build starts at the floor and replays the window](window-replay.md)
 - [The audit compares sums, and marks where the data is](audit-by-sums.md)
+- [A build has one owner](build-owner.md)
 
 ## Stores and disk space
 
@@ -68,6 +69,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [Charging memory in the stores](charging-memory-in-the-stores.md)
 - [Reading cold data off the loop](cold-data.md)
 - [A full disk is `UNAVAILABLE`](full-disk-error.md)
+- [What each step expands into](what-each-step-expands-into.md)
 
 ## The ledger
 
@@ -113,6 +115,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [The Python client speaks HTTP/1.1, with binary messages](python-client.md)
 - [The ZODB storage](zodb-storage.md)
 - [Migrating a ZODB database](zodb-migration.md)
+- [Dated requests](dated-requests.md)
 
 ## Operators' tools
 
@@ -128,6 +131,8 @@ Bugs have [an index of their own](bugs/README.md).
 - [What an import proves before it loads](import-safety.md)
 - [Bases, restores and imports that need not wait for one machine](transfers-on-many-machines.md)
 - [Reading the stores without a ledger](salvage.md)
+- [A question outlasts the index that asked it](lasting-questions.md)
+- [An undo and the work of later commits](undo-and-later-work.md)
 
 ## The runtime and the code
 
@@ -156,6 +161,8 @@ Bugs have [an index of their own](bugs/README.md).
 - [Leads that nobody has followed](open-leads.md)
 - [Limits, libraries and fuzzing before 0.3.0](limits-and-fuzzing.md)
 - [The promises of 0.3.0, checked against a record of calls](promise-check-of-0.3.0.md)
+- [Independent trials of 0.3.0, and of the first fixes to it](tested-after-0.3.0.md)
+- [Rotation, edits, backups and full disks, tried together](tested-where-mechanisms-meet.md)
 
 ## Measurements
 

@@ -59,6 +59,21 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [`restore-subtree` missed a copy that had been moved](subtree-missed-a-moved-copy.md)
 - [A repeated undo said that it had left out objects which it had restored](undo-repeat-called-restored-objects-left-out.md)
 - [An audit of a wide level never ended, and so neither did an import](wide-level-kept-an-import-from-ending.md)
+- [A backup's log had a wide list whole four times a second](backup-log-kept-whole-lists.md)
+- [`restore --check` vouched for files that it had not read](check-vouched-for-unread-files.md)
+- [One object that edits had grown blocked every import](edited-object-blocked-every-import.md)
+- [An assistant that hangs holds up a base](hung-assistant-holds-up-a-base.md)
+- [One lost body kept a backup's full disk full](lost-body-kept-a-backup-disk-full.md)
+- [`backupTid` stood after the backup had found its folder damaged](moved-backup-kept-its-old-tid.md)
+- [An interrupted restore was refused once the backup had gone on](restore-rerun-missed-its-state.md)
+- [`restore --at` installed the window and sweep limit of a later time](restored-moment-got-later-safeguards.md)
+- [`restore --at` lacked orphans that were readable at that moment](restored-moment-lacked-its-orphans.md)
+- [A salvage withdrew the declaration that bodies hold ids](salvage-dropped-the-declaration.md)
+- [`restore-subtree` copied a document again with its folder](subtree-copied-a-member-twice.md)
+- [`restore-subtree` brought back what a restore had rolled back](subtree-from-an-abandoned-history.md)
+- [`restore-subtree` built a wide list anew for each of its edits](subtree-history-rebuilt-every-list.md)
+- [`restore-subtree` took a sibling for an earlier copy](subtree-took-a-sibling-for-its-copy.md)
+- [`restore-subtree` took a stale version of a shared document](subtree-took-a-stale-shared-member.md)
 
 ## Preview, explain, undo and the status page
 
@@ -94,6 +109,26 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [The repeat of a stored relink was refused](repeat-of-a-relink-was-refused.md)
 - [The status page showed things that were false or stale](status-page-showed-stale-things.md)
 - [An undo between a cut and its paste](undo-inside-a-move.md)
+- [A busy folder refused every relink](busy-folder-refused-rescues.md)
+- [A relink was stored, and answered with a conflict](election-ran-a-relink-twice.md)
+- [`explain` gave its advice only if the machine was fast enough](explain-depended-on-luck.md)
+- [A full disk took a detach, and refused every way back](full-disk-refused-every-way-back.md)
+- [Saving one long list blocked every relink](long-list-blocked-every-relink.md)
+- [One reclaimed object kept 5,999 others from being put back](one-reclaimed-object-blocked-an-undo.md)
+- [Rows of `preview` still named a commit after its undo](preview-named-an-undone-commit.md)
+- [A row of the preview had a due time that was too late](preview-row-was-due-too-late.md)
+- [Until an upgrade was finalized, a refused undo or relink was called forgotten](refused-rescue-was-called-forgotten.md)
+- [An undo that was refused was made afterwards](refused-undo-was-made.md)
+- [Undos and relinks queued until their windows had ended](rescues-queued-past-their-windows.md)
+- [A resumed rotation took two steps](resumed-rotation-took-two-steps.md)
+- [The check of a whole undo can outlast the command (open)](undo-check-outlasts-the-command.md)
+- [An undo cut off a subtree that a later commit had left in the parent’s care](undo-cut-off-a-moved-subtree.md)
+- [An undo of a move's links takes back a delete at the new place (open)](undo-of-a-moves-links-takes-back-a-delete.md)
+- [An undo of links took the save of a wide list for a delete](undo-of-links-blamed-a-wide-save.md)
+- [An undo of links gave up the order without need](undo-of-links-gave-up-the-order.md)
+- [An undo of links took back a later delete and a later move](undo-of-links-took-back-a-later-delete.md)
+- [A pause did not keep what the commits of 0.2.0 had replaced](undo-refused-after-an-upgrade.md)
+- [An undo threw away what later commits had put below a created object](undo-took-later-children.md)
 
 ## The sweep limit and the judge
 
@@ -126,6 +161,11 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [A sift joined unrelated detaches, which then waited for an approval that they did not need](sift-joined-unrelated-detaches.md)
 - [An upload under 4 MiB could return an id that was already reclaimed](small-upload-is-not-kept-in-use.md)
 - [A limit that was lowered just before a window ended did not count that detach](stale-limit-settled-a-detach.md)
+- [An order with no ticket took away the guard against emptying the database](late-order-dropped-the-default-guard.md)
+- [A rebuild ended or shrank questions of the sweep limit](rebuild-ended-questions.md)
+- [A rebuild in a pause asked about many small detaches as one](rebuild-in-a-pause-asked-about-small-detaches.md)
+- [A pointer that jumped about a ring ran every collector out of heap](ring-pointer-stopped-the-collectors.md)
+- [A limit that is a share counted a folder that was cut](share-counted-a-cut-folder.md)
 
 ## The window, lags and orders
 
@@ -151,6 +191,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [An order with another order's ticket was answered with success and not carried out](ticket-for-another-order.md)
 - [A window could end in an outage that was not yet noticed](window-ends-in-an-unnoticed-outage.md)
 - [The window ran out while no gateway could reach a store](window-ran-in-an-outage.md)
+- [A longer window did not keep the orphans that were already due](longer-window-lost-the-trash.md)
 
 ## Sweeps, the index and the audit
 
@@ -175,6 +216,9 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [A small orphan waited for the walk of a long live list](small-orphan-waits-for-chain.md)
 - [A sweep that had to lower a long list failed for ever](way-down-never-ends.md)
 - [A quick sweep over many wide objects timed out for ever](wide-rows-time-out.md)
+- [Orphans that fall due wait for the whole build](build-holds-back-due-orphans.md)
+- [One fault made a build of the index begin again, or never end](builds-began-again.md)
+- [One cut link from a collector to the leader stopped all reclaiming](cut-collector-stopped-reclaiming.md)
 
 ## Disk space and erasure
 
@@ -195,6 +239,9 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [Tiny scattered bodies kept their space](specks-keep-their-space.md)
 - [A store with a stalled disk kept dead bodies in the ledger's log, and counted as healthy](stalled-store-keeps-bodies-in-the-log.md)
 - [A ledger member that got no appends kept erased bodies, under an erasure lag of 0](stuck-member-kept-bodies-unreported.md)
+- [Edits overran a full disk](edits-overran-a-full-disk.md)
+- [A returning store replayed the log until its disk had no byte left](returning-store-filled-its-disk.md)
+- [With no free byte, `up` started nothing](up-started-nothing-on-a-full-disk.md)
 
 ## Damage, copies and placement
 
@@ -225,6 +272,8 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [After a power loss, a damaged table could go back unnoticed](table-went-back-after-a-power-loss.md)
 - [Three damaged tables never mended, and one bad row could stop a partition](three-damaged-tables-never-mended.md)
 - [Two drains never ended](two-drains-never-ended.md)
+- [A store whose disk hung was given a lost copy, and never called off](hung-disk-was-given-copies.md)
+- [A catching up that was given up forgot that a file had been short](reverted-catching-up-forgot-a-short-file.md)
 
 ## The ledger and its recovery
 
@@ -292,6 +341,32 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [`transact` failed because an object that it only read had gone](transact-failed-on-what-it-only-read.md)
 - [A legal wide commit was never made, and blocked every store](wide-commit-blocked-the-stores.md)
 - [An append lost a blob's content, once its local copy had been trimmed](zodb-append-lost-a-trimmed-blob.md)
+- [Four calls that the manual allows failed](allowed-calls-failed.md)
+- [Clients kept returning to a gateway that reached no store](clients-returned-to-a-gateway-without-stores.md)
+- [A late repeat was taken for a new request](late-repeat-was-taken-for-new.md)
+- [A lease ended while the stores were away](lease-ended-while-stores-were-away.md)
+- [A running ZODB site did not follow its `trust` file](python-kept-the-old-authority.md)
+- [A refused prepare kept its locks, and a repeated refusal named no object](refused-prepare-kept-its-locks.md)
+- [A request id gave an application an operator’s rights](request-id-made-an-operator.md)
+- [Clients said that a stored commit was not stored](stored-commit-was-called-refused.md)
+
+## ZODB and its migration
+
+- [The blob cache filled its disk, and stayed full](blob-cache-filled-its-disk.md)
+- [An import or a restore resets `_p_mtime` (open)](import-resets-modification-times.md)
+- [The migration checked its copy against the iterator that made it](migration-checked-itself.md)
+- [`--finish` ended the migration while a worker went on committing](migration-ended-beside-a-writer.md)
+- [What only a mounted database referred to was reclaimed after a migration](migration-lost-what-a-mount-used.md)
+- [The migration copied a lagging ZEO replica](migration-read-a-replica.md)
+- [An ordinary pack forced a new migration](pack-ended-the-migration.md)
+- [`relink` was taken between a migration and the site's first start](relink-taken-after-a-migration.md)
+- [The runbook led to an undo of the migration](runbook-undid-the-migration.md)
+- [An exception from a signal broke a ZODB connection](signal-broke-a-zodb-connection.md)
+- [One later edit ended every undo of a deleted Plone folder](undo-tab-promised-too-much.md)
+- [`winnow undo` turned a migrated object's `_p_serial` back](undo-turned-a-serial-back.md)
+- [A `.zexp` export silently left objects out](zodb-export-left-objects-out.md)
+- [Three things that the ZODB storage missed after a forced recovery](zodb-missed-what-a-recovery-lost.md)
+- [Three transactions that FileStorage takes were refused](zodb-refused-what-filestorage-takes.md)
 
 ## Nodes, commands and the rest
 
@@ -323,6 +398,15 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [An upgrade in the middle of a fold left dead rows in the index](upgrade-in-a-fold-left-dead-rows.md)
 - [An upgrade could not go on after two kinds of failure](upgrade-met-a-failure.md)
 - [Open: a rebuild, an audit and a purge wait for the slowest machine](waiting-for-the-slowest-machine.md)
+- [Valid certificates were refused, and useless ones were issued](certificates-were-misjudged.md)
+- [Two failures that no node can see](failures-that-no-node-can-see.md)
+- [A secret that others could read or write was accepted](loose-secret-was-accepted.md)
+- [A volume's `lost+found` inside `data/` stopped a store](lost-and-found-stopped-a-store.md)
+- [Nodes outgrew their memory, and the kernel killed stores](nodes-outgrew-their-memory.md)
+- [A large read was refused at the moment that memory came free for it](reads-were-refused-with-memory-free.md)
+- [Small edits ran every store out of heap, and again at each start](small-edits-killed-every-store.md)
+- [Open: steps that take more than they are charged for](steps-that-are-still-undercharged.md)
+- [A command sent the operator's token to whatever had taken a stopped cluster's port](token-went-to-a-stopped-clusters-port.md)
 
 ## Tests and benchmarks
 
