@@ -27,6 +27,6 @@ In each case it logs why, and the status names the store. The last 64 KiB of a r
 ## A new leader kept no room for prepared edits
 
 This was suspected, and we showed it on a real disk. Twelve edits of wide lists were prepared, the leader was restarted, and uploads filled the disk. After the finishes, the only store waited for room with 13 MiB free.
-The lists' widths are not in the log. A leader that inherits a prepared transaction therefore takes each list to be as wide as a list may be, which is at most 32 MB for the transaction.
+The lists' widths are not in the log. A leader that inherits a prepared transaction therefore takes each list to be as wide as a list may be, which is at most 64 MB for the transaction.
 On a nearly full disk that refuses other commits sooner, until the transaction ends. Logging the widths would be exact, but could not be used during an upgrade.
 `aNewLeaderKeepsRoomForThePreparedEditOfAWideList` failed before.

@@ -92,7 +92,7 @@ public final class CommitCalls {
    * of other ids.
    *
    * @param named all ids that the client wanted added or dropped, also where that changes nothing
-   * @param room how many more references the list could take
+   * @param room how many more references the list could take, both before and after the edit
    */
   public record Premise(long[] named, int room) {}
 

@@ -25,9 +25,14 @@ class MemoryTest {
 
   @Test
   void aVersionAtAnOldSnapshotIsFoundWithoutItsReferences() {
+    long small = 1_000_000;
+    log.holdFloor();
+    log.write(small, stores.body(10), new long[] {FOLDER}).commit();
     long first = reorderOften();
+    log.write(small, stores.body(10), new long[0]).commit();
     var read = new StoreCalls.Read(0, log.position(), first, new long[] {FOLDER}, 0, false);
-    stores.ask(read); // The first call loads classes, which allocates too.
+    // The first call loads classes, which allocates too.
+    stores.ask(new StoreCalls.Read(0, log.position(), first, new long[] {small}, 0, false));
 
     assertThat(allocatedBy(() -> stores.ask(read))).isLessThan(LIST_BYTES);
   }

@@ -128,7 +128,8 @@ final class EditedObjects {
     List<CommitCalls.Premise> premises = new ArrayList<>(edits.size());
     for (int i = 0; i < edits.size(); i++) {
       long[] named = Longs.concat(edits.get(i).add(), edits.get(i).drop());
-      premises.add(new CommitCalls.Premise(named, Api.MAX_REFS - effects.get(i).widthAfter()));
+      int widest = Math.max(effects.get(i).widthBefore(), effects.get(i).widthAfter());
+      premises.add(new CommitCalls.Premise(named, Api.MAX_REFS - widest));
     }
     return premises;
   }

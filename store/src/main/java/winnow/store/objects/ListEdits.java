@@ -48,7 +48,15 @@ public final class ListEdits {
   /** The most that applying an edit to this version takes. */
   public Expansion expansionOf(Header newest) {
     int width = widthOf(newest);
-    return new Expansion(MEMORY_BYTES_A_REF * width, DISK_BYTES_A_REF * width);
+    return new Expansion(MEMORY_BYTES_A_REF * width, mostDiskBytes(width));
+  }
+
+  /**
+   * The room that a store waits for before it edits lists with so many references. The ledger must
+   * keep as much for each edit that it admits.
+   */
+  public static long mostDiskBytes(long refs) {
+    return DISK_BYTES_A_REF * refs;
   }
 
   /** How many references the newest version has. It decodes none. */

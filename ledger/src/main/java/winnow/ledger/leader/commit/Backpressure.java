@@ -39,6 +39,7 @@ public final class Backpressure {
   private final NodeReports roster;
   private final CommitMemory memory = new CommitMemory();
   private final DiskRoom disks = new DiskRoom();
+  private final AwaitedStores awaited = new AwaitedStores();
   private final RequestPace pace = new RequestPace();
   private final StallLog stalls = new StallLog(LOG::warn);
   private SmallestHeap heap = SmallestHeap.UNKNOWN;
@@ -62,7 +63,7 @@ public final class Backpressure {
     if (loop.millis() - rescueRefusedMs > RESCUE_WAITS_MS) {
       refusedRescueBytes = 0;
     }
-    disks.observe(roster.up(), sequencer.newest());
+    disks.observe(awaited.addedTo(roster.up()), sequencer.newest());
     heap = heap.update(roster, role -> role != Role.GATEWAY);
     anyHeap = anyHeap.update(roster, _ -> true);
     memberHeap = memberHeap.update(roster, role -> role == Role.LEDGER);

@@ -7,6 +7,7 @@ import winnow.ledger.CommitCalls.Propose;
 import winnow.model.log.Write;
 import winnow.model.message.Api;
 import winnow.store.ListTuning;
+import winnow.store.objects.ListEdits;
 
 /**
  * The space that edits take beyond their records. A store writes a narrow list whole at each edit,
@@ -20,9 +21,9 @@ final class EditedLists {
   private final Long2ObjectLinkedOpenHashMap<Wide> wide = new Long2ObjectLinkedOpenHashMap<>();
   private long keptBytes;
 
-  /** The size of all the lists that it edits. */
+  /** The room that a store needs for all the lists that it edits. */
   static long wholeBytes(Propose proposal) {
-    return proposal.edits().stream().mapToLong(edit -> (long) Long.BYTES * width(edit)).sum();
+    return proposal.edits().stream().mapToLong(edit -> ListEdits.mostDiskBytes(width(edit))).sum();
   }
 
   long keptBytes() {
@@ -36,7 +37,7 @@ final class EditedLists {
     long shares = 0;
     for (Premise edit : proposal.edits()) {
       long id = writes.get(next++).id();
-      long bytes = (long) Long.BYTES * width(edit);
+      long bytes = ListEdits.mostDiskBytes(width(edit));
       int apart = ListTuning.STANDARD.changesKeptApart(width(edit));
       if (edit.named().length >= apart) {
         shares += bytes;

@@ -3,12 +3,14 @@ package winnow.simulator.story.space;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.Collections;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.model.Role;
 import winnow.model.message.Api;
 import winnow.model.message.Heartbeat;
@@ -65,40 +67,124 @@ class ReplayRoomStoriesTest {
 
   @Test
   void aNewLeaderKeepsRoomForThePreparedEditOfAWideList() {
-    long dropped = story.child(Story.ROOT);
-    long list = story.child(Story.ROOT);
-    story.commit(
-        draft ->
-            Collections.nCopies(150_000, List.of(dropped, list))
-                .forEach(draft.write(list)::addAll));
-    story.world.runFor(5_000);
-    disk.setTotalBytes(20 << 20);
-    disk.fill(9 << 20);
-    story.world.runFor(2_000);
-    var edit = new Api.Edit(list, story.newIds(1), new long[] {dropped});
-    List<Api.Put> writes = story.transaction(1, draft -> draft.create(edit.add())).writes();
-    var edits = new Api.Transaction("edit", writes, List.of(edit), List.of(), new byte[] {1});
-    story.ask(() -> story.client.prepare(edits, new Api.Lease(120_000, false)));
-    story.restart(story.fleet.nodes(Role.LEDGER));
-    story.world.runFor(10_000);
-    assertThatThrownBy(
-            () -> {
-              for (long id : story.newIds(100)) {
-                story.tryOnce(story.transaction(100_000, draft -> draft.create(id)));
-              }
-            })
-        .hasMessageContaining("is full");
-
-    story.ask(() -> story.client.finish(edits.requestId()));
-    story.world.runFor(5_000);
-
-    assertThat(cramped.counter("store_lists_loaded")).as("lists that it has edited").isPositive();
-    assertThat(story.status().blockers()).noneMatch(it -> it.contains("has no room"));
+    prepareEdit(300_000, 2, 20 << 20, 11 << 20);
+    replaceLeader();
+    assertFinishIsAppliedAfterUploads(100);
 
     // The leader counts the widest list until the store has saved, which leaves no room for a
     // relink.
     story.world.runFor(Heartbeat.Progress.MOST_UNSAVED_MS);
     assertThat(story.status().windowStopped()).isEmpty();
+  }
+
+  @Test
+  void theRoomKeptForAPreparedEditIsWhatAStoreWaitsFor() {
+    prepareEdit(700_000, 1, 30 << 20, 25 << 20);
+    assertFinishIsAppliedAfterUploads(300);
+  }
+
+  @Test
+  @ExpectedToFail(value = "It keeps 8 bytes a reference", withExceptions = AssertionError.class)
+  void theRoomKeptForAnInheritedEditIsWhatAStoreWaitsFor() {
+    prepareEdit(700_000, 700_000, 30 << 20, 25 << 20);
+    replaceLeader();
+    assertFinishIsAppliedAfterUploads(300);
+  }
+
+  @Test
+  void fullStoresThatAreAllDownAreSentNoUploads() {
+    assertOutageOverfillsNoStore(FREE_BYTES, 90_000);
+  }
+
+  @Test
+  void aShortOutageOfNearlyFullStoresAdmitsOnlyWhatFits() {
+    assertOutageOverfillsNoStore(3_000_000, 10_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The leader's marks reach back a minute",
+      withExceptions = AssertionError.class)
+  void aLongOutageOfNearlyFullStoresAdmitsOnlyWhatFits() {
+    assertOutageOverfillsNoStore(3_000_000, 280_000);
+  }
+
+  private void assertOutageOverfillsNoStore(long freeBytes, long outageMs) {
+    long[] ids = story.newIds(61);
+    stopAllStoresWith(freeBytes);
+
+    assertUploadsAreRefusedWithin(Arrays.copyOf(ids, 60));
+    story.world.runFor(outageMs);
+    assertUploadsAreRefusedWithin(ids[60]);
+
+    stores.forEach(Node::start);
+    story.world.runFor(10_000);
+    assertThat(story.present(Story.ROOT)).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the old leader knew their disks",
+      withExceptions = AssertionError.class)
+  void aNewLeaderRefusesUploadsWhileFullStoresAreDown() {
+    stopAllStoresWith(FREE_BYTES);
+    replaceLeader();
+    long first = story.ask(() -> story.client.allocate(20));
+
+    assertUploadsAreRefusedWithin(LongStream.range(first, first + 20).toArray());
+  }
+
+  private void stopAllStoresWith(long freeBytes) {
+    for (Node store : stores) {
+      store.machine().disk().setTotalBytes(20 << 20);
+      store.machine().disk().fill(freeBytes);
+    }
+    story.world.runFor(2_000);
+    stores.forEach(it -> it.machine().crash());
+    story.world.runFor(10_000);
+  }
+
+  private void assertUploadsAreRefusedWithin(long... ids) {
+    assertThatThrownBy(
+            () -> {
+              for (long id : ids) {
+                story.tryOnce(story.transaction(100_000, draft -> draft.create(id)));
+              }
+            })
+        .hasMessageContaining("is full");
+  }
+
+  private void prepareEdit(int width, int dropsEvery, long totalBytes, long freeBytes) {
+    long dropped = story.child(Story.ROOT);
+    long list = story.child(Story.ROOT);
+    story.commit(
+        draft ->
+            IntStream.range(0, width)
+                .mapToObj(i -> i % dropsEvery == 0 ? dropped : list)
+                .forEach(draft.write(list)::add));
+    story.world.runFor(5_000);
+    disk.setTotalBytes(totalBytes);
+    disk.fill(freeBytes);
+    story.world.runFor(2_000);
+    var edit = new Api.Edit(list, story.newIds(1), new long[] {dropped});
+    List<Api.Put> writes = story.transaction(1, draft -> draft.create(edit.add())).writes();
+    var edits = new Api.Transaction("edit", writes, List.of(edit), List.of(), new byte[] {1});
+    story.ask(() -> story.client.prepare(edits, new Api.Lease(120_000, false)));
+  }
+
+  private void replaceLeader() {
+    story.restart(story.fleet.nodes(Role.LEDGER));
+    story.world.runFor(10_000);
+  }
+
+  private void assertFinishIsAppliedAfterUploads(int mostUploads) {
+    assertUploadsAreRefusedWithin(story.newIds(mostUploads));
+
+    story.ask(() -> story.client.finish("edit"));
+    story.world.runFor(5_000);
+
+    assertThat(cramped.counter("store_lists_loaded")).as("lists that it has edited").isPositive();
+    assertThat(story.status().blockers()).noneMatch(it -> it.contains("has no room"));
   }
 
   private long[] upload() {
