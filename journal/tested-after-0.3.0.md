@@ -11,8 +11,9 @@ Every tester was a model, and worked on real processes. Three tried 0.3.0 for up
 | Fixes to undo and the guards | 4 | About 5,700 random plans and undos against a model |
 | Fixes to memory and disks | 4 | `up` on a full disk, a ring with 20 pointers, and 400 large calls at once |
 | Fixes to outcomes, and the upgrade | 4 | A rolling upgrade from 0.3.0, back and forward again. No node stopped, and the audit was clean |
+| Fixes to backups and builds | 2 | Twelve wide lists, restored exactly after kills and gaps. Three builds with old and new collectors, though no fault hit their owner |
 
-Most finds in the last four rows were caused by the fixes. Three of them showed only around an upgrade from 0.3.0, since every test's cluster is young and starts at the newest version.
+Most finds in the last five rows were caused by the fixes. Three of them showed only around an upgrade from 0.3.0, since every test's cluster is young and starts at the newest version.
 The testers also found that several oracles had been loosened further than their fix needed. The simulator should run the older cluster version too.
 
 ## Leads that nobody has followed
@@ -25,6 +26,7 @@ Each was read in the code, unless it says seen.
 - A holder in a crash loop that still sends heartbeats is never replaced. A collector whose calls to its peers are cut one way raised the lag to 12.6 s (seen once).
 - `ReplicaLifecycle.locate` may let a forced recovery count a copy that is damaged, has erased early, or is from before an import's end.
 - `preview` has no bound on calls at once. `up` gives up ballast only for the nodes that it starts. `DamageNote` creates a file, which a full disk may refuse.
+- Below cluster version 5, `LostIndexWatch` never fires during a build. `WindowSender.fetch` repeats without end while a store refuses `GetEdits`.
 - Not run: power cuts, moving a member, open transactions across `rotate`, and faults at 4,000 commits/s.
 
 **Undo and the guards**
@@ -46,7 +48,15 @@ Each was read in the code, unless it says seen.
 **Backups**
 
 - A hung assistant can claim a gap's scan too. A step of the log is bounded in ids and not in bytes. An export may fail if all three stores restart after its marker.
+- `Sequels.waiting` holds all of a log file's edits in the heap. `Backup.follow` reads the safeguards before the newest TID, so a change in between is dated too late. Wide lists across an upgrade or an expiry were not run.
 - `restore-subtree` can take lost versions after a forced recovery that the backup never saw.
+
+## Checks that are still looser than they were
+
+- The oracle's `TwoSteps` accepts a longer lease without checking that the gateways were away. `Client.toJudge` excuses "forgotten" for good after one forced recovery. The workload sends no undated edits beside writes.
+- The filter on `takeovers()` in `RebuildScheduler.hear` lost its mutant, `build_successor`.
+- `EditDatesTest` went with the clients' dating of edits under a caller's own id. Bringing that back was built and not taken: a second client's late repeat would get a fresh date, and edit twice.
+- `aNewLeaderKeepsRoomForThePreparedEditOfAWideList` starts with 11 MiB free where it had 9, since an edit's charge doubled. Nobody else has checked that change.
 
 ## The record checker's own leads
 

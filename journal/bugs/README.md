@@ -74,6 +74,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [`restore-subtree` built a wide list anew for each of its edits](subtree-history-rebuilt-every-list.md)
 - [`restore-subtree` took a sibling for an earlier copy](subtree-took-a-sibling-for-its-copy.md)
 - [`restore-subtree` took a stale version of a shared document](subtree-took-a-stale-shared-member.md)
+- [The guard against a second copy is slow, and refuses too much (open)](subtree-guard-is-slow-and-too-wide.md)
 
 ## Preview, explain, undo and the status page
 
@@ -166,6 +167,8 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [A rebuild in a pause asked about many small detaches as one](rebuild-in-a-pause-asked-about-small-detaches.md)
 - [A pointer that jumped about a ring ran every collector out of heap](ring-pointer-stopped-the-collectors.md)
 - [A limit that is a share counted a folder that was cut](share-counted-a-cut-folder.md)
+- [After an edit of the trash and a rebuild, another approval can take a question's orphans (open)](another-approval-takes-edited-trash.md)
+- [A second rebuild gave a question's orphans to a made-up commit](second-rebuild-moved-a-question.md)
 
 ## The window, lags and orders
 
@@ -192,6 +195,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [A window could end in an outage that was not yet noticed](window-ends-in-an-unnoticed-outage.md)
 - [The window ran out while no gateway could reach a store](window-ran-in-an-outage.md)
 - [A longer window did not keep the orphans that were already due](longer-window-lost-the-trash.md)
+- [A longer window put the reclaim lag back to 0](longer-window-reset-the-lag.md)
 
 ## Sweeps, the index and the audit
 
@@ -242,6 +246,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [Edits overran a full disk](edits-overran-a-full-disk.md)
 - [A returning store replayed the log until its disk had no byte left](returning-store-filled-its-disk.md)
 - [With no free byte, `up` started nothing](up-started-nothing-on-a-full-disk.md)
+- [Uploads were taken while full stores were down](uploads-while-full-stores-were-down.md)
 
 ## Damage, copies and placement
 
@@ -349,6 +354,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [A refused prepare kept its locks, and a repeated refusal named no object](refused-prepare-kept-its-locks.md)
 - [A request id gave an application an operator’s rights](request-id-made-an-operator.md)
 - [Clients said that a stored commit was not stored](stored-commit-was-called-refused.md)
+- [In an upgrade, the repeat of a stored edit was called invalid](stored-edit-was-called-invalid-in-an-upgrade.md)
 
 ## ZODB and its migration
 
@@ -367,6 +373,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [A `.zexp` export silently left objects out](zodb-export-left-objects-out.md)
 - [Three things that the ZODB storage missed after a forced recovery](zodb-missed-what-a-recovery-lost.md)
 - [Three transactions that FileStorage takes were refused](zodb-refused-what-filestorage-takes.md)
+- [The keeper hides a deletion that is made before the release](keeper-hides-a-deletion.md)
 
 ## Nodes, commands and the rest
 
@@ -407,6 +414,8 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [Small edits ran every store out of heap, and again at each start](small-edits-killed-every-store.md)
 - [Open: steps that take more than they are charged for](steps-that-are-still-undercharged.md)
 - [A command sent the operator's token to whatever had taken a stopped cluster's port](token-went-to-a-stopped-clusters-port.md)
+- [The migration's final check replaced a good copy with an old state](final-check-rolled-back-a-good-copy.md)
+- [A finished edit on a full disk stopped every store](finished-edit-stopped-every-store.md)
 
 ## Tests and benchmarks
 

@@ -8,7 +8,9 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.provider.MethodSource;
 import winnow.collector.index.CollectorTuning;
 import winnow.gateway.Refusal;
@@ -37,6 +39,12 @@ class ProtectionHistoriesTest {
   @MethodSource("seeds")
   void aProtectionLastsUntilAnOperatorEndsIt(int seed) {
     new History(seed).run();
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/another-approval-takes-edited-trash.md")
+  void soItDoesInTheHistoryThatGoesPastTheLimit() {
+    new History(439).run();
   }
 
   private static final class History {
