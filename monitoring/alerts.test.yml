@@ -49,6 +49,18 @@ tests:
           - { labels: '{alertname="WinnowCopiesLost"}', value: 1 }
           - { labels: '{alertname="WinnowAuditFindings"}', value: 1 }
 
+  - name: a dead node alerts after it has left the status, unlike one that was drained or is back
+    interval: 1m
+    input_series:
+      - { series: 'winnow_node_up{node="dead"}', values: 1x2 0x4 stale }
+      - { series: 'winnow_node_up{node="drained"}', values: 1x2 0 stale }
+      - { series: 'winnow_node_up{node="back"}', values: 1x2 0x4 stale _x10 1x50 }
+    promql_expr_test:
+      - expr: count by (node) (ALERTS{alertname="WinnowNodeDown", alertstate="firing"})
+        eval_time: 60m
+        exp_samples:
+          - { labels: '{node="dead"}', value: 1 }
+
   - name: a filling disk pages while commits are still taken
     interval: 1m
     input_series:

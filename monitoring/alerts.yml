@@ -68,7 +68,7 @@ groups:
         for: 5m
         labels: { severity: page }
         annotations:
-          summary: A ledger member, or a copy of a partition, is down or behind.
+          summary: A ledger member, or a copy of a partition, is down or behind, or a full disk refuses commits.
 
       - alert: WinnowBodiesDamaged
         # A counter appears only with its first count, so a new one has risen too.
@@ -107,8 +107,15 @@ groups:
         annotations:
           summary: The backup could restore something within the last day, and no longer can. See what it prints.
 
+      - record: winnow:node_up_lately
+        expr: max by (job, cluster, node) (max_over_time(winnow_node_up[2m]) and winnow_node_up)
+
       - alert: WinnowNodeDown
-        expr: min by (job, cluster, node) (winnow_node_up) == 0
+        # A dead node leaves the status after 5 minutes, and is then known by its last figures.
+        # A drained one leaves as soon as it stops.
+        expr: |
+          min by (job, cluster, node) (winnow_node_up) == 0
+          or (last_over_time(winnow:node_up_lately[7d]) == 0 unless on (job, cluster, node) winnow_node_up)
         for: 2m
         labels: { severity: ticket }
         annotations:

@@ -130,6 +130,8 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [An undo of links took back a later delete and a later move](undo-of-links-took-back-a-later-delete.md)
 - [A pause did not keep what the commits of 0.2.0 had replaced](undo-refused-after-an-upgrade.md)
 - [An undo threw away what later commits had put below a created object](undo-took-later-children.md)
+- [The page hid failures, and said things that were not true](page-hid-failures.md)
+- [The page's Resume trusted its plan for two minutes](page-trusted-an-old-plan.md)
 
 ## The sweep limit and the judge
 
@@ -355,6 +357,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [A request id gave an application an operator’s rights](request-id-made-an-operator.md)
 - [Clients said that a stored commit was not stored](stored-commit-was-called-refused.md)
 - [In an upgrade, the repeat of a stored edit was called invalid](stored-edit-was-called-invalid-in-an-upgrade.md)
+- [Dead clients kept their connections for an hour](dead-clients-kept-connections.md)
 
 ## ZODB and its migration
 
@@ -416,6 +419,9 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [A command sent the operator's token to whatever had taken a stopped cluster's port](token-went-to-a-stopped-clusters-port.md)
 - [The migration's final check replaced a good copy with an old state](final-check-rolled-back-a-good-copy.md)
 - [A finished edit on a full disk stopped every store](finished-edit-stopped-every-store.md)
+- [Some of an operator's actions leave no record](actions-without-a-record.md)
+- [The health and an alert hid trouble](health-hid-trouble.md)
+- [Maintenance took steps that it should not have](maintenance-began-again.md)
 
 ## Tests and benchmarks
 

@@ -61,6 +61,12 @@ await '"healthy":true' status first first/ca.pem
 rotate 5m
 restart_all
 await '"healthy":true' status first kept/ca.pem
+cp -r kept overlooked
+cp first/gateway.pem overlooked
+restart gateway overlooked
+await '"old_certificate"' status kept kept/ca.pem
+await 'beside it: gateway.' rotate 3s
+restart gateway kept
 rotate 5m
 restart_all
 rotate 5m

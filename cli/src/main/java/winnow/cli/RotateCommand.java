@@ -110,10 +110,7 @@ final class RotateCommand implements Runnable {
       restartThoseBehind(credentials, cluster);
       stepped = true;
     }
-    if (credentials.step() == Step.DROP_OLD) {
-      credentials.advance();
-      say(title(Step.NONE));
-    } else {
+    if (credentials.step() != Step.DROP_OLD) {
       say(forClients(credentials.step()) + "Then run this command again.");
     }
     try {
@@ -121,6 +118,17 @@ final class RotateCommand implements Runnable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    if (credentials.step() == Step.DROP_OLD) {
+      end(credentials);
+    }
+  }
+
+  /**
+   * It says so first. Otherwise a command that seemed interrupted would begin anew when run again.
+   */
+  private void end(CredentialsFolder credentials) {
+    say(title(Step.NONE));
+    credentials.advance();
   }
 
   /** Returns whether any node was behind. */
@@ -149,9 +157,11 @@ final class RotateCommand implements Runnable {
     try (WinnowClient client = connect(urls, secret)) {
       awaitEveryNode(client, secret);
     }
-    credentials.advance();
-    say(title(credentials.step()));
-    if (credentials.step() != Step.NONE) {
+    if (credentials.step() == Step.DROP_OLD) {
+      end(credentials);
+    } else {
+      credentials.advance();
+      say(title(credentials.step()));
       say(
           "Copy secret.json to every node and backup%s. Restart the nodes one at a time. %sThen run this command again."
               .formatted(
@@ -174,7 +184,7 @@ final class RotateCommand implements Runnable {
         throw new SetupFailure(
             behind.isEmpty()
                 ? "the cluster is not healthy. Run this again once 'winnow status' says that it is."
-                : "%d of the nodes are down, or do not run on %s: %s. Give them that file and restart them, and run this again."
+                : "%d of the nodes are down, or do not run on %s and, if they are gateways, the gateway.pem beside it: %s. Give them those files and restart them, and run this again."
                     .formatted(
                         behind.size(),
                         dir.resolve(Secret.FILE),
@@ -190,6 +200,7 @@ final class RotateCommand implements Runnable {
         .filter(
             node ->
                 !node.getUp()
+                    || node.containsCounters(Heartbeat.OLD_CERTIFICATE)
                     || node.getCountersOrDefault(Heartbeat.SECRET_FINGERPRINT, 0) != wanted)
         .map(StatusReply.Node::getName)
         .toList();

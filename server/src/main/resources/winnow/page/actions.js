@@ -2,12 +2,11 @@
 
 import * as api from "./api.js";
 import { propose } from "./dialog.js";
-import { element, objects, timeOfDay, warning } from "./text.js";
+import { element, objects, reason, timeOfDay, warning } from "./text.js";
 import { noteUndone } from "./trash.js";
 
 /** @typedef {import("./dialog.js").Plan} Plan */
 
-const MOST_IDS_A_READ = 10_000;
 const MOST_NAMED = 5;
 /** So many of the objects that an undo wrote are looked up afterwards. */
 const MOST_EXPLAINED = 20;
@@ -15,7 +14,7 @@ const ALREADY_BACK = "all that can be put back is already back.";
 
 /** @param {string[]} ids */
 const named = (ids) =>
-  `${objects(ids.length)} (${ids.slice(0, MOST_NAMED).join(", ")}${ids.length > MOST_NAMED ? ", …" : ""})`;
+  objects(ids.length) + (ids.length ? ` (${ids.slice(0, MOST_NAMED).join(", ")}${ids.length > MOST_NAMED ? ", …" : ""})` : "");
 
 export function pause() {
   const why = Object.assign(document.createElement("input"), { id: "pause-reason", maxLength: 200 });
@@ -39,83 +38,63 @@ export function undo(commit, row) {
     ? `It was made at ${timeOfDay(commit)}, and has ${row.counted ? "" : "at least "}${objects(row.objects)} in the trash.`
     : "";
 
-  /** @param {boolean} linksOnly @param {string} ticket */
-  const act = async (linksOnly, ticket) => outcome(commit, linksOnly, await api.undo(commit, linksOnly, ticket));
-
-  propose(`Undo commit ${commit}`, async () => {
-    const [writes, { bodiesHoldIds }] = await Promise.all([writesOf(commit), api.patiently(api.status)]);
-
-    /** @param {string} obstacle @returns {Plan} */
-    function justLinks(obstacle) {
-      if (bodiesHoldIds) {
-        throw new Error(`${obstacle}. This application's bodies hold ids, so pause, and link the objects through the application.`);
-      }
-      return {
-        effects: [
-          stake,
-          warning(`The whole commit cannot be undone: ${obstacle}.`),
-          "The references that it dropped can still be put back. Every body and every later edit then stays as it is.",
-        ],
-        label: "Put the references back",
-        act: (ticket) => act(true, ticket),
-      };
+  /** @param {unknown} obstacle why the whole undo fails @returns {Promise<Plan>} */
+  async function justLinks(obstacle) {
+    if ((await api.patiently(api.status)).bodiesHoldIds) {
+      throw new Error(`${reason(obstacle)}. This application's bodies hold ids, so pause, and link the objects through the application.`);
     }
-
-    if (writes?.writtenSince.length) return justLinks(`later commits have written ${named(writes.writtenSince)}`);
+    const request = { tid: commit, linksOnly: true };
+    const { written, reclaimed, skipped } = await api.patiently(() => api.planUndo({ ...request, skipConflicts: true }));
+    if (!written.length) throw new Error(ALREADY_BACK);
     return {
       effects: [
         stake,
-        `One new commit restores the earlier body and references of ${writes ? named(writes.rewritten) : "each object that it rewrote"}.`,
-        writes?.created.length ? warning(`What it created goes to the trash, unless something else links it: ${named(writes.created)}.`) : "",
-        writes ? "" : "Whatever it created goes to the trash. Its writes cannot be listed here.",
+        warning(`The whole commit cannot be undone: ${reason(obstacle)}.`),
+        `The references that it dropped can still be put back in ${named(written)}. Every body and every later edit then stays as it is.`,
+        skipped.length ? warning(`Left out, because later commits deleted or moved them: ${named(skipped)}.`) : "",
+        notRestored(reclaimed),
       ],
-      label: "Undo",
-      act: (ticket) =>
-        act(false, ticket).catch((error) => {
-          if (api.is(error, "CONFLICT")) return justLinks(error.message);
-          throw error;
-        }),
+      label: "Put the references back",
+      act: async (ticket) => outcome(commit, true, await api.undo({ ...request, skipConflicts: skipped.length > 0 }, ticket)),
     };
+  }
+
+  /** @param {api.UndoPlan} plan @returns {Plan} */
+  const whole = ({ written, reclaimed, unlinked }) => ({
+    effects: [
+      stake,
+      `One new commit restores the earlier body and references of ${named(written)}.`,
+      unlinked.length ? warning(`What it created or linked again goes to the trash, unless something else links it: ${named(unlinked)}.`) : "",
+      notRestored(reclaimed),
+    ],
+    label: "Undo",
+    act: (ticket) => api.undo({ tid: commit }, ticket).then((undone) => outcome(commit, false, undone), justLinksAfter("CONFLICT")),
   });
+
+  /** @param {string[]} codes @returns {(error: unknown) => Promise<Plan>} */
+  function justLinksAfter(...codes) {
+    return (error) => (codes.some((code) => api.is(error, code)) ? justLinks(error) : Promise.reject(error));
+  }
+
+  propose(`Undo commit ${commit}`, () =>
+    api.patiently(() => api.planUndo({ tid: commit })).then(whole, justLinksAfter("CONFLICT", "TOO_LARGE", "UNAVAILABLE")),
+  );
 }
 
-/**
- * Gives nothing if the commit is very large, or has left the window. It may still be undone then.
- * @param {string} commit
- */
-async function writesOf(commit) {
-  const justBefore = String(BigInt(commit) - 1n);
-  let before, now;
-  try {
-    const [found] = (await api.patiently(() => api.nextCommit(justBefore))).commits;
-    if (found?.tid !== commit || found.written.length > MOST_IDS_A_READ) return undefined;
-    [before, now] = await api.patiently(() => Promise.all([api.versions(found.written, justBefore), api.versions(found.written)]));
-  } catch {
-    return undefined;
-  }
-  /** @param {string} state */
-  const thatWere = (state) => now.objects.filter((each, i) => each.state === "PRESENT" && before.objects[i].state === state);
-  const rewritten = thatWere("PRESENT");
-  if (!rewritten.length) {
-    throw new Error("this commit rewrote no object that still exists. To keep what it created, use winnow relink.");
-  }
-  return {
-    created: thatWere("ABSENT").map(({ id }) => id),
-    rewritten: rewritten.map(({ id }) => id),
-    writtenSince: rewritten.filter(({ version }) => version !== commit).map(({ id }) => id),
-  };
-}
+/** @param {string[]} ids */
+const notRestored = (ids) => (ids.length ? warning(`Not restored, because reclaimed since: ${named(ids)}.`) : "");
 
 /** @param {string} commit @param {boolean} linksOnly @param {api.Undone} undone */
 function outcome(commit, linksOnly, undone) {
   const { tid, written, reclaimed } = undone;
-  if (!written.length) throw new Error(ALREADY_BACK);
+  if (!written.length && !undone.incomplete) throw new Error(ALREADY_BACK);
   noteUndone(commit);
   const lines = [
     linksOnly
       ? `The references are back as of TID ${tid}. No body was restored.`
       : `The commit is undone as of TID ${tid}: ${objects(written.length)} got back the earlier body and references.`,
-    reclaimed.length ? warning(`Not restored, because reclaimed since: ${named(reclaimed)}.`) : "",
+    notRestored(reclaimed),
+    undone.incomplete ? warning("The first answer was lost, so these figures may be too low.") : "",
   ];
   // An undo needs no collector, but this check does, so the outcome does not wait for it.
   const doubt = stillDetached(commit, undone).catch(

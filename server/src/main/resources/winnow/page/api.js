@@ -20,12 +20,16 @@
  *   counted: boolean, bytesCounted: boolean, awaitsApproval: boolean}} Subtree
  * @typedef {{subtrees: Subtree[], totalObjects: string, totalBytes: string, complete: boolean,
  *   nextPage: string, judgedTid: string}} Preview
- * @typedef {{tid: string, written: string[], reclaimed: string[]}} Undone
+ * @typedef {{tid: string, written: string[], reclaimed: string[], incomplete: boolean}} Undone
+ * @typedef {{tid: string, linksOnly?: boolean, skipConflicts?: boolean}} Undo
+ * @typedef {{written: string[], reclaimed: string[], unlinked: string[], skipped: string[]}} UndoPlan
  */
 
 const PATIENCE_MS = 8000;
 const LONG_PATIENCE_MS = 60_000;
 const REPEAT_FOR_MS = 25_000;
+/** The first cluster version whose ledger takes `ifNext`. */
+const KNOWS_IF_NEXT = 5;
 
 /** A call that failed. `code` is the API's name for the error. */
 export class Failure extends Error {
@@ -61,16 +65,10 @@ export const token = () => sessionStorage.getItem("token");
 export const status = () => call("status", {}, PATIENCE_MS);
 
 /** @param {string} id @returns {Promise<Explanation>} */
-export const explain = (id) => call("explain", { id }, PATIENCE_MS);
+export const explain = (id) => call("explain", { id });
 
 /** @param {{commits?: number, page?: string, lastMs?: string, candidates?: number}} request @returns {Promise<Preview>} */
 export const preview = (request) => call("preview", request);
-
-/** @param {string} after @returns {Promise<{commits: {tid: string, written: string[]}[]}>} */
-export const nextCommit = (after) => call("changes", { after, limit: 1 });
-
-/** @param {string[]} ids @param {string} [at] @returns {Promise<{objects: {id: string, state: string, version: string}[]}>} */
-export const versions = (ids, at) => call("versions", { ids, at });
 
 /** @returns {Promise<{ticket: string}>} */
 export const ticket = () => call("ticket", {});
@@ -78,14 +76,20 @@ export const ticket = () => call("ticket", {});
 /** @param {string} reason @param {string} ticket */
 export const pause = (reason, ticket) => call("pause", { reason, ticket });
 
-/** @param {string} pause @param {string} ticket */
-export const resume = (pause, ticket) => call("resume", { pause, ticket });
+/** @param {Status} status */
+const ifNext = ({ clusterVersion }) => (clusterVersion >= KNOWS_IF_NEXT ? { ifNext: true } : {});
 
-/** @param {string} sweep @param {string} ticket */
-export const approve = (sweep, ticket) => call("approve-sweep", { sweep, ticket });
+/** @param {string} pause @param {string} ticket @param {Status} status */
+export const resume = (pause, ticket, status) => call("resume", { pause, ticket, ...ifNext(status) });
 
-/** @param {string} tid @param {boolean} linksOnly @param {string} ticket @returns {Promise<Undone>} */
-export const undo = (tid, linksOnly, ticket) => call("undo", { tid, linksOnly, ticket });
+/** @param {string} sweep @param {string} ticket @param {Status} status */
+export const approve = (sweep, ticket, status) => call("approve-sweep", { sweep, ticket, ...ifNext(status) });
+
+/** @param {Undo} request @returns {Promise<UndoPlan>} */
+export const planUndo = (request) => call("plan-undo", request);
+
+/** @param {Undo} request @param {string} ticket @returns {Promise<Undone>} */
+export const undo = (request, ticket) => call("undo", { ...request, ticket });
 
 /** @param {string} name @param {object} request */
 async function call(name, request, patienceMs = LONG_PATIENCE_MS) {

@@ -32,7 +32,7 @@ export function resume(id) {
         return protectsAsShown(shown.status, now.status) && isDueAsShown(shown, now);
       },
       async act(ticket) {
-        await api.resume(id, ticket);
+        await api.resume(id, ticket, shown.status);
         return { lines: ["That pause has ended."] };
       },
     };
@@ -63,7 +63,7 @@ export function approve(id) {
         return (!leftMs || Number(now.dueInMs) > 0) && protectsAsShown(shown, status);
       },
       async act(ticket) {
-        await api.approve(id, ticket);
+        await api.approve(id, ticket, shown);
         return { lines: ["The sweep is approved."] };
       },
     };

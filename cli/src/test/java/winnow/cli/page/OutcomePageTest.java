@@ -1,12 +1,18 @@
 package winnow.cli.page;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
+import winnow.cli.SharedCluster;
+import winnow.client.WinnowException;
+import winnow.v1.Failure;
+import winnow.v1.ReadRequest;
 
 /** On the page, an action that has failed never looks like one that has worked. */
 class OutcomePageTest extends OperatorsPage {
@@ -54,6 +60,27 @@ class OutcomePageTest extends OperatorsPage {
 
     awaitDialog("Nothing was changed", "The references are back");
     assertThat(page.textOf("dialog")).contains("Nothing was changed", "already back");
+  }
+
+  @Test
+  void pastItsWindowAnUndoPromisesNothing() {
+    long folder = folder(0, 5);
+    long commit = detach(0, folder);
+    page.awaitText("trash", Long.toString(commit));
+    cluster.local().kill("collector-1");
+    client.operator().setGrace(Duration.ofSeconds(1));
+    SharedCluster.await("the window has ended", () -> hasExpired(commit - 1));
+
+    ask("undo", commit);
+
+    awaitDialog("Nothing was changed", "It was made at");
+    assertThat(page.textOf("dialog")).doesNotContain("restores the earlier body");
+  }
+
+  private boolean hasExpired(long tid) {
+    ReadRequest root = ReadRequest.newBuilder().addIds(0).setAt(tid).build();
+    return catchThrowable(() -> client.read(root)) instanceof WinnowException refusal
+        && refusal.failure().getError() == Failure.Error.SNAPSHOT_TOO_OLD;
   }
 
   private void undoAndCloseDuring(String call, long commit) {

@@ -34,6 +34,22 @@ class ReclaimingPageTest extends OperatorsPage {
   }
 
   @Test
+  void aResumeThatAnotherOvertakesOnItsWayIsRefused() {
+    long other = client.operator().pause("another's");
+    long mine = client.operator().pause("my own");
+    page.beforeFetch(
+        "if (url.endsWith('resume') && !window.send) await new Promise(go => window.send = go);");
+    askToResume(mine);
+    page.click("#confirm");
+    page.awaitScript("return !!window.send");
+
+    client.operator().resume(other);
+    page.driver.executeScript("window.send()");
+
+    awaitNewQuestion(mine);
+  }
+
+  @Test
   void aResumeAsksAgainIfWhatItDidNotNameHasFallenDue() {
     long folder = folder(0, 200);
     long pause = client.operator().pause("checking");

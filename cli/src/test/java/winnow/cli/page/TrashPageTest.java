@@ -67,18 +67,34 @@ class TrashPageTest extends OperatorsPage {
     ask("undo", commit);
     page.awaitText("effects", "5 objects in the trash");
     assertThat(page.textOf("effects"))
-        .contains("references of 1 object (0)", "What it created goes to the trash");
+        .contains(
+            "references of 1 object (0)", "What it created or linked again goes to the trash");
     page.click("#close");
     assertThat(client.read(0).getVersion()).isEqualTo(commit);
 
     page.whenFetched(
-        "if (url.endsWith('undo') && !window.lost) throw window.lost = new TypeError();");
+        "if (url.endsWith('/undo') && !window.lost) throw window.lost = new TypeError();");
     ask("undo", commit);
     page.click("#confirm");
     page.awaitText("problem", "not known whether this was done");
     confirm("The commit is undone");
     assertThat(client.read(0).getRefsList()).containsExactly(folder);
     assertThat(page.textOf("effects")).contains("TID " + client.read(0).getVersion());
+  }
+
+  @Test
+  void thePlanNamesWhatAnUndoWouldCutOff() {
+    long parent = folder(0, 1);
+    long lost = folder(parent, 5);
+    long moved = folder(0, 3);
+    long commit = client.update(it -> it.write(parent, List.of(moved), ByteString.EMPTY));
+    detach(0, moved);
+
+    ask("undo", commit);
+    page.awaitText("effects", "It would leave detached");
+    assertThat(page.textOf("effects")).contains(Long.toString(moved));
+    confirm("The references are back");
+    assertThat(client.read(parent).getRefsList()).containsExactly(lost, moved);
   }
 
   @Test
@@ -99,7 +115,7 @@ class TrashPageTest extends OperatorsPage {
     long later = detach(0, parent);
     page.awaitText("trash", Long.toString(later));
     ask("undo", commit);
-    page.awaitText("effects", "later commits have written 1 object (" + parent + ")");
+    page.awaitText("effects", "have been written again: " + parent);
     page.photograph("undo-360");
     page.assertFits();
     confirm("The references are back");

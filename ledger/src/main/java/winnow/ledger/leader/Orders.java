@@ -15,6 +15,7 @@ import winnow.ledger.state.LedgerState;
 import winnow.model.SweepLimit;
 import winnow.model.Topology;
 import winnow.model.codec.Codec;
+import winnow.model.codec.Since;
 import winnow.model.log.LedgerRecord;
 import winnow.model.log.LedgerRecord.Ordered;
 import winnow.model.message.Order;
@@ -105,7 +106,7 @@ final class Orders {
   private Answer carryOutOnce(Order.Give request) {
     Order.Ticket ticket = request.ticket();
     require(ticket.position() <= state.position(), "the order's ticket is not of this database");
-    long content = Hashing.murmur3_128().hashBytes(ORDERS.encode(request.order())).asLong();
+    long content = Hashing.murmur3_128().hashBytes(encode(request.order())).asLong();
     List<Ordered> since =
         state
             .orders()
@@ -144,6 +145,12 @@ final class Orders {
     timekeeper.endTurn(
         sequencer.append(new Ordered(ticket.nonce(), tid, change.effect(), content)));
     return new Order.CarriedOut(tid);
+  }
+
+  /** Every release must give an order the same bytes, so each is written in its first schema. */
+  private static byte[] encode(Order order) {
+    Since since = order.getClass().getAnnotation(Since.class);
+    return since == null ? ORDERS.encode(order) : ORDERS.encodeVersioned(order, since.value());
   }
 
   private Change check(Order.Ticket ticket, Order order) {

@@ -3,6 +3,7 @@ package winnow.model.message;
 import java.util.List;
 import winnow.model.Member;
 import winnow.model.Position;
+import winnow.model.Role;
 
 /**
  * A node's report to the ledger. Each replaces all that the node said before.
@@ -60,6 +61,9 @@ public record Heartbeat(
 
   /** The counter that tells which secret the node started with. */
   public static final String SECRET_FINGERPRINT = "secret_fingerprint";
+
+  /** The counter that is 1 on a gateway whose certificate the rotation's last step would end. */
+  public static final String OLD_CERTIFICATE = "old_certificate";
 
   /** The counter of the copies that a store holds back, because they would fill its disk. */
   public static final String COPIES_WITHOUT_ROOM = "replicas_without_room";
@@ -125,6 +129,11 @@ public record Heartbeat(
 
   public boolean full() {
     return space == Space.FULL;
+  }
+
+  /** Whether every commit needs room on this node's disk. */
+  public boolean storesCommits() {
+    return (member.role() == Role.STORE || member.role() == Role.LEDGER) && !replicas.isEmpty();
   }
 
   /**

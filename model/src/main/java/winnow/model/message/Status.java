@@ -14,7 +14,8 @@ import winnow.model.SweepLimit;
  * @param purgeLagMs how long the oldest reclaimed object or expired version has waited to be freed
  * @param erasureLagMs how long the body of one of those has been left in a file of a running node
  * @param lostBodies how many bodies are damaged in every copy
- * @param healthy every ledger member and every copy of every partition is up and caught up
+ * @param healthy every ledger member and every copy of every partition is up and caught up, the
+ *     window's clock runs, and no full disk refuses commits
  * @param pauses oldest first; reclaiming is paused while there is one
  * @param windowStopped why the window's clock stands still, or nothing
  * @param windowDelayMs how much longer than the window the oldest orphans and replaced versions

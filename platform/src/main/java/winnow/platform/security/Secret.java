@@ -193,6 +193,11 @@ public record Secret(
     return accepted().stream().map(keys -> Certificates.parse(keys.authority)).toList();
   }
 
+  /** Whether the certificate is from the authority that this rotation replaces. */
+  public boolean isRetiring(KeyedCertificate certificate) {
+    return previous != null && certificate.chain().contains(Certificates.parse(previous.authority));
+  }
+
   /** Present in format 1. */
   Optional<Authority> ownAuthority() {
     return Optional.ofNullable(authorityKey).map(key -> new Authority(authority, key));

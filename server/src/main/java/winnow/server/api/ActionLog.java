@@ -42,9 +42,16 @@ final class ActionLog {
                   call.name());
       LOG.info("{} {{}}", action, argumentsOf(request));
       return CompletableFuture.completedFuture(request)
+          .thenAccept(ActionLog::requireLogged)
           .thenCompose(_ -> call.handler().answer(request, exchange))
           .handle((reply, thrown) -> thrown == null ? done(action, reply) : failed(action, thrown));
     };
+  }
+
+  private static void requireLogged(Message request) {
+    if (request.getSerializedSize() > Budget.BULKY_BYTES) {
+      throw Rejection.tooLarge("an operator's request of this size cannot be logged");
+    }
   }
 
   /** A request takes many times its size while it is printed, and nothing charges for that. */

@@ -4,6 +4,8 @@ import com.google.common.base.Throwables;
 import com.linecorp.armeria.common.SessionProtocol;
 import com.linecorp.armeria.server.Server;
 import com.linecorp.armeria.server.ServerBuilder;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.epoll.EpollChannelOption;
 import java.io.UncheckedIOException;
 import java.net.BindException;
 import java.net.InetSocketAddress;
@@ -123,6 +125,12 @@ public final class ApiServer implements AutoCloseable {
             .requestAutoAbortDelayMillis(-1)
             .requestTimeout(Duration.ofMinutes(2))
             .idleTimeout(Duration.ofHours(1))
+            // A machine that has lost power gives up its connections after two minutes. HTTP/2's
+            // pings would also cut off a client that is only frozen.
+            .childChannelOption(ChannelOption.SO_KEEPALIVE, true)
+            .childChannelOption(EpollChannelOption.TCP_KEEPIDLE, 60)
+            .childChannelOption(EpollChannelOption.TCP_KEEPINTVL, 10)
+            .childChannelOption(EpollChannelOption.TCP_USER_TIMEOUT, 120_000)
             .bossGroupFactory(
                 name ->
                     new AcceptingThread(name, budget.maxConnections(), budget.connectionDrain()))

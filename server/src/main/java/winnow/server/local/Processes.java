@@ -52,10 +52,10 @@ final class Processes {
   }
 
   /** Every node's process. Throws if one has stopped. */
-  Map<Layout.Slot, ProcessHandle> requireRunning(Layout layout) {
+  Map<Layout.Slot, ProcessHandle> requireRunning(Layout layout, List<Layout.Slot> slots) {
     Map<String, ProcessHandle> running = running(layout);
     return Maps.toMap(
-        layout.slots(),
+        slots,
         slot -> Optional.ofNullable(running.get(slot.name())).orElseThrow(() -> lastWords(slot)));
   }
 

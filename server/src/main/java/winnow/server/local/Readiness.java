@@ -75,6 +75,15 @@ final class Readiness {
     return status.path("leader").asText();
   }
 
+  /** Whether the last status lacks the node, or has it drained of every copy. */
+  boolean hasLeft(String name) {
+    return status
+        .path("nodes")
+        .valueStream()
+        .filter(node -> node.path("name").asText().equals(name))
+        .allMatch(node -> node.path("draining").asBoolean() && node.path("copies").asInt() == 0);
+  }
+
   /** From the last status; 0 from a release that has none. */
   int clusterVersion() {
     return status.path("clusterVersion").asInt();

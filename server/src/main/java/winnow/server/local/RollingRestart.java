@@ -56,7 +56,8 @@ public final class RollingRestart {
   }
 
   /**
-   * Starts the nodes that are not running, and then restarts those others whose names are wanted.
+   * Starts the nodes that are not running, unless they have left the cluster, and then restarts
+   * those others whose names are wanted.
    */
   public void restart(Predicate<String> wanted) {
     FileLocks.alone(
@@ -73,22 +74,10 @@ public final class RollingRestart {
       throw new SetupFailure(
           "none of the cluster's gateways is running. Start it with 'winnow up'.");
     }
-    List<Layout.Slot> waiting = new ArrayList<>();
-    List<Layout.Slot> perhapsOld = new ArrayList<>();
-    for (Layout.Slot slot : layout.slots()) {
-      if (running.contains(slot.name())) {
-        waiting.add(slot);
-      } else if (NodeFolder.isVersioned(cluster.folder(slot.name()))) {
-        // The cluster may give no status until it runs.
-        start(slot);
-      } else {
-        perhapsOld.add(slot);
-      }
-    }
-    requireCompatible();
-    perhapsOld.forEach(this::start);
-    waiting.removeIf(slot -> !wanted.test(slot.name()));
-    String leader = awaitHealthy(layout);
+    List<Layout.Slot> members = startMissing(layout, running);
+    List<Layout.Slot> waiting = new ArrayList<>(members);
+    waiting.removeIf(slot -> !running.contains(slot.name()) || !wanted.test(slot.name()));
+    String leader = awaitHealthy(members);
     while (!waiting.isEmpty()) {
       Layout.Slot slot = next(waiting, leader);
       waiting.remove(slot);
@@ -99,8 +88,39 @@ public final class RollingRestart {
       notes.accept(
           "Restarting " + slot.name() + (alone ? ". It is the only one, so commits wait." : "."));
       restartOne(slot);
-      leader = awaitHealthy(layout);
+      leader = awaitHealthy(members);
     }
+  }
+
+  /** Returns all the nodes that run afterwards. */
+  private List<Layout.Slot> startMissing(Layout layout, Set<String> running) {
+    List<Layout.Slot> later = new ArrayList<>();
+    for (Layout.Slot slot : layout.slots()) {
+      if (running.contains(slot.name())) {
+        continue;
+      }
+      if (!mayBeDrained(slot) && NodeFolder.isVersioned(cluster.folder(slot.name()))) {
+        // The cluster may give no status until it runs.
+        start(slot);
+      } else {
+        later.add(slot);
+      }
+    }
+    Readiness status = requireCompatible();
+    List<Layout.Slot> members = new ArrayList<>(layout.slots());
+    for (Layout.Slot slot : later) {
+      if (mayBeDrained(slot) && status.hasLeft(slot.name())) {
+        notes.accept("Not starting " + slot.name() + ", which has left the cluster.");
+        members.remove(slot);
+      } else {
+        start(slot);
+      }
+    }
+    return members;
+  }
+
+  private static boolean mayBeDrained(Layout.Slot slot) {
+    return slot.role() == Role.STORE || slot.role() == Role.COLLECTOR;
   }
 
   /** Leaves a note meanwhile, in case this command is killed. */
@@ -151,7 +171,7 @@ public final class RollingRestart {
             .thenComparing(slot -> slot.name().equals(leader)));
   }
 
-  private void requireCompatible() {
+  private Readiness requireCompatible() {
     Readiness gateways = cluster.readiness();
     if (!Processes.within(ANSWER_LIMIT, gateways::givesStatus)) {
       throw new SetupFailure("no node was restarted, because " + gateways.obstacle());
@@ -164,17 +184,19 @@ public final class RollingRestart {
       throw new SetupFailure(
           new ClusterVersion.ProgramTooOld(gateways.clusterVersion()).getMessage() + ".");
     }
+    return gateways;
   }
 
   /** Returns the leader's name. */
-  private String awaitHealthy(Layout layout) {
+  private String awaitHealthy(List<Layout.Slot> members) {
     Readiness gateways = cluster.readiness();
-    Map<Layout.Slot, ProcessHandle> nodes = processes.requireRunning(layout);
+    Map<Layout.Slot, ProcessHandle> nodes =
+        processes.requireRunning(Layout.read(cluster.dir()), members);
     BooleanSupplier healthy =
         () ->
             processes.haveStarted(nodes)
                 && gateways.takesCommits()
-                && gateways.healthy(layout.slots().size());
+                && gateways.healthy(members.size());
     BooleanSupplier staysHealthy =
         () -> healthy.getAsBoolean() && !Processes.within(SETTLING, () -> !healthy.getAsBoolean());
     if (!Processes.within(HEALTH_LIMIT, staysHealthy)) {

@@ -239,13 +239,17 @@ public final class NodeProcess {
   }
 
   private void startGateway(Host host, Peers peers) {
+    Optional<KeyedCertificate> certificate = certificateForClients();
+    if (certificate.filter(secret::isRetiring).isPresent()) {
+      host.counters().get(Heartbeat.OLD_CERTIFICATE).add(1);
+    }
     ApiServer api =
         ApiServer.start(
             new ApiServer.Settings(
                 node.http().host(),
                 node.http().port(),
                 secret.tokens(),
-                certificateForClients().map(own -> new ApiServer.Tls(own.keys())).orElse(null)),
+                certificate.map(own -> new ApiServer.Tls(own.keys())).orElse(null)),
             Roles.startGateway(host, peers));
     Runtime.getRuntime().addShutdownHook(new Thread(() -> api.drain(LAST_CALLS)));
   }

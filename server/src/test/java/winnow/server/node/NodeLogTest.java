@@ -1,6 +1,7 @@
 package winnow.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 
 import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.util.ContextInitializer;
@@ -16,6 +17,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,6 +44,24 @@ class NodeLogTest {
 
     try (Stream<Path> files = Files.list(folder.resolve("100% (full)"))) {
       assertThat(files).hasSize(2).allMatch(file -> file.toFile().length() < 9 << 20);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/actions-without-a-record.md",
+      withExceptions = AssertionError.class)
+  void aFloodKeepsTheOperatorsActions() throws IOException {
+    NodeLog.writeTo(folder.resolve("node.log"));
+    LoggerFactory.getLogger("winnow.server.api.ActionLog").info("Operator's action");
+
+    for (int line = 0; line < 20; line++) {
+      LOG.info("x".repeat(1 << 20));
+      NodeLog.flush(60);
+    }
+
+    try (Stream<Path> files = Files.list(folder)) {
+      assertThat(files).anyMatch(file -> contentOf(file.toFile()).contains("Operator's action"));
     }
   }
 

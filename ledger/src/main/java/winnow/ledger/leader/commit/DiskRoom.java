@@ -7,7 +7,6 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import winnow.ledger.CommitCalls.Propose;
-import winnow.model.Role;
 import winnow.model.log.Commit;
 import winnow.model.log.RequestKey;
 import winnow.model.log.Write;
@@ -80,8 +79,7 @@ final class DiskRoom {
     fullNode = "";
     everywhere = admitted;
     for (Heartbeat node : up) {
-      Role role = node.member().role();
-      if ((role == Role.STORE || role == Role.LEDGER) && !node.replicas().isEmpty()) {
+      if (node.storesCommits()) {
         note(node);
       }
     }

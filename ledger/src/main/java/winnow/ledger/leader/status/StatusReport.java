@@ -83,7 +83,8 @@ public final class StatusReport {
       List<String> unconfirmed, Lags lags, Optional<String> windowStopped, Status.Backup backup) {
     findUnhealthy();
     note("nodes that have just stopped or restarted", unconfirmed.stream());
-    boolean healthy = blockers.isEmpty() && windowStopped.isEmpty();
+    boolean hasRoom = roster.up().stream().noneMatch(node -> node.storesCommits() && node.full());
+    boolean healthy = blockers.isEmpty() && windowStopped.isEmpty() && hasRoom;
     findWhatHoldsBackReclaiming();
     note(
         "detached objects that commits have kept using for over two windows",

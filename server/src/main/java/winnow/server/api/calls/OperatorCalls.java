@@ -71,7 +71,10 @@ public final class OperatorCalls {
         order(OperatorGrpc.getPauseMethod(), pause -> new Order.Pause(pause.getReason())),
         order(
             OperatorGrpc.getResumeMethod(),
-            resume -> new Order.Resume(inRange(resume.getPause(), "pause"))),
+            resume -> {
+              long pause = inRange(resume.getPause(), "pause");
+              return resume.getIfNext() ? new Order.ResumeIfNext(pause) : new Order.Resume(pause);
+            }),
         order(
             OperatorGrpc.getFinalizeUpgradeMethod(),
             upgrade -> new Order.FinalizeUpgrade(upgrade.getClusterVersion())),
@@ -93,7 +96,10 @@ public final class OperatorCalls {
             limit -> new Order.SetSweepLimit(sweepLimit(limit))),
         order(
             OperatorGrpc.getApproveSweepMethod(),
-            approval -> new Order.Approve(approval.getSweep())),
+            approval ->
+                approval.getIfNext()
+                    ? new Order.ApproveIfNext(approval.getSweep())
+                    : new Order.Approve(approval.getSweep())),
         order(OperatorGrpc.getDrainMethod(), drain -> new Order.Drain(drain.getNode())));
   }
 

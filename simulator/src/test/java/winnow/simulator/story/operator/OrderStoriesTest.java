@@ -106,6 +106,26 @@ class OrderStoriesTest {
             Refusal.class, refusal -> assertThat(refusal.code()).isEqualTo(Refusal.Code.CONFLICT));
   }
 
+  @Test
+  void aResumeThatCountedOnAnotherPauseIsRefusedOnceThatHasEnded() {
+    long x = story.child(ROOT);
+    long mine = give(ticket(), new Order.Pause("mine"));
+    long other = give(ticket(), new Order.Pause("other"));
+    story.unlink(ROOT, x);
+    Order.Ticket ticket = ticket();
+    story.order(new Order.Resume(other));
+
+    assertThatThrownBy(() -> give(ticket, new Order.ResumeIfNext(mine)))
+        .hasMessageContaining("another order ended the pause 'other'");
+    story.world.runFor(60_000);
+    assertThat(story.present(x)).containsExactly(x);
+
+    Order.Ticket fresh = ticket();
+    long done = give(fresh, new Order.ResumeIfNext(mine));
+    story.order(new Order.Pause("later"));
+    assertThat(give(fresh, new Order.ResumeIfNext(mine))).as("a repeat").isEqualTo(done);
+  }
+
   static Stream<Arguments> ordersThatTakeProtectionAway() {
     return lateAndNewerOrders().filter(pair -> !(pair.get()[1] instanceof Order.ReleaseHold));
   }

@@ -62,6 +62,7 @@ class SpaceStoriesTest {
     long more = story.newId();
     assertNoSpace(draft -> draft.create(more).link(ROOT, more));
     assertNoSpace(draft -> draft.write(folder[1]));
+    assertThat(story.status().healthy()).as("healthy while commits are refused").isFalse();
     story.commit(0, draft -> draft.write(folder[1]));
 
     story.unlink(ROOT, folder[0]);
