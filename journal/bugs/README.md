@@ -431,3 +431,4 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [The manual contradicted itself in seventeen places](manual-contradicted-itself.md)
 - [The server's tests logged a leaked buffer](tests-leaked-buffers.md)
 - [Tests could skip in silence in CI](tests-skipped-in-silence.md)
+- [A Python test lost its ports while its cluster was down](python-test-lost-its-ports.md)

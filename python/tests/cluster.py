@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import signal
+import socket
 import subprocess
 import time
 from collections.abc import Callable, Iterator
@@ -17,6 +18,8 @@ import winnow
 
 CHECKOUT = Path(__file__).parents[2]
 GRACE_SECONDS = 600
+# They lie below the ports that `FreePorts` gives to the Java tests.
+_BLOCKS = range(8200, 9000, 32)
 
 
 def run(*command: object, **options: Any) -> str:
@@ -40,13 +43,29 @@ def needs(present: object, what: str) -> None:
         pytest.skip(f"needs {what}")
 
 
+def _reserve_ports() -> socket.socket:
+    """Listens on the first port of a free block, which keeps the others for this process.
+
+    `up --port=0` keeps its ports only until it exits, so they look free while a node is down.
+    """
+    for first in _BLOCKS:
+        with contextlib.suppress(OSError), contextlib.ExitStack() as unless_free:
+            guard = unless_free.enter_context(socket.create_server(("127.0.0.1", first)))
+            for port in range(first + 1, first + _BLOCKS.step):
+                socket.create_server(("127.0.0.1", port)).close()
+            unless_free.pop_all()
+            return guard
+    raise AssertionError("no block of ports is free")
+
+
 class Cluster:
     def __init__(self, folder: Path, offset: int = 0, copies: int = 1) -> None:
         """It takes free ports, or those from $WINNOW_TEST_PORT plus the offset."""
         self.folder = folder
         self._copies = copies
         first = os.environ.get("WINNOW_TEST_PORT")
-        self._port = int(first) + offset if first else 0
+        self._guard = _reserve_ports()
+        self._port = int(first) + offset if first else self._guard.getsockname()[1] + 1
 
     def __enter__(self) -> "Cluster":
         copies = f"--ledgers={self._copies}", f"--stores={self._copies}"
@@ -59,7 +78,8 @@ class Cluster:
         return self
 
     def __exit__(self, *_: object) -> None:
-        self.command("down")
+        with self._guard:
+            self.command("down")
 
     def command(self, *words: object) -> str:
         return run(CHECKOUT / "winnow", *words, "--dir", self.folder)
