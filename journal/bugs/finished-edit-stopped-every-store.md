@@ -15,6 +15,9 @@
 - **Test.** `ReplayRoomStoriesTest.theRoomKeptForAPreparedEditIsWhatAStoreWaitsFor` failed before with an edit that empties the list.
 - **Wrong guess.** We expected the story to fail also for one dropped id under the same leader. It passed without the fix, and we did not find out why.
 
-## Still open
+## After an election
 
-For a prepared transaction that a new leader inherits, `DiskRoom.reserve` keeps 8 bytes for each reference that the lists may have. That is too little for lists of over 500,000. `theRoomKeptForAnInheritedEditIsWhatAStoreWaitsFor` is expected to fail.
+For a prepared transaction that a new leader inherits, `DiskRoom.reserve` still kept 8 bytes for each reference that the lists may have. It takes the figure from `ListEdits` too.
+`theRoomKeptForAnInheritedEditIsWhatAStoreWaitsFor` failed before.
+
+Each inherited transaction with edits therefore keeps 16 to 64 MB until it ends. Logging the true width with the prepare would be exact, but could not be used during an upgrade.

@@ -13,8 +13,21 @@
 - **Cost.** Space that is added to a stopped store counts only once the store is back.
 - **Test.** The story of an outage in `ReplayRoomStoriesTest` failed before, with full disks and with nearly full ones.
 
-## Still open
+## Elections and long outages
 
-The reports are only in the leader's memory. A leader that is elected while the stores are down knows nothing of their disks. `aNewLeaderRefusesUploadsWhileFullStoresAreDown` is expected to fail.
+That fix left three gaps, each of which let in more than the disks held.
 
-`DiskRoom` takes what it admitted over a minute ago to be durable. So in a longer outage, stores that were nearly full are sent more than fits. `aLongOutageOfNearlyFullStoresAdmitsOnlyWhatFits` is expected to fail.
+- A leader that was elected while the stores were down knew nothing of their disks.
+- `DiskRoom` took what it had admitted over a minute ago to be durable.
+- Every new leader admitted commits of any size for its first quarter of a second. We found this one by reading.
+
+All three took "not known" for "there is room". A commit is now refused if it writes a partition of which no store has reported a copy that the leader's count reaches back to. That count covers a minute, and only this term.
+
+| option | verdict |
+| --- | --- |
+| Log the disks' room | It would not work during an upgrade, and the count of admitted bytes would have to be logged too |
+| Keep the count for the whole outage | It charges every commit to every store, so one partition's outage would in time refuse all commits |
+| Every commit waits for the first reports | Tried. `readsAndCommitsGoOnAsSoonAsThereIsANewLeader` failed. So the first 128 KiB of a term need no report, if the log says that a store is up |
+
+- **Cost.** Uploads to a partition whose stores are all down are refused after a minute or an election, however much room the disks have. After an election, commits beyond the first 128 KiB wait for a store's next heartbeat.
+- **Tests.** `aNewLeaderRefusesUploadsWhileFullStoresAreDown`, `aLongOutageOfNearlyFullStoresAdmitsOnlyWhatFits` and `aNewLeaderTakesNoUploadBeforeItHasHeardOfTheDisks` failed before.

@@ -177,7 +177,7 @@ public final class Admission {
    * @param dropped must be empty at the end, and may grow meanwhile
    */
   private Verdict decide(Propose proposal, @Nullable Prepare prepare, IdSet dropped) {
-    String delay = backpressure.awaitTurn();
+    String delay = backpressure.awaitTurn(proposal);
     if (!delay.isEmpty()) {
       return new CommitCalls.Overloaded(delay);
     }

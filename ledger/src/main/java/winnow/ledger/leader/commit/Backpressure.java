@@ -33,6 +33,9 @@ public final class Backpressure {
   /** After a rescue has found no room, its operator has so long to make some, or to pause. */
   private static final long RESCUE_WAITS_MS = 600_000;
 
+  private static final long FIRST_REPORTS_MS = 4 * Heartbeat.INTERVAL_MS;
+  private static final long LOOK_AGAIN_MS = 20;
+
   private final Loop loop;
   private final Sequencer sequencer;
   private final LedgerState state;
@@ -45,6 +48,8 @@ public final class Backpressure {
   private SmallestHeap heap = SmallestHeap.UNKNOWN;
   private SmallestHeap memberHeap = SmallestHeap.UNKNOWN;
   private SmallestHeap anyHeap = SmallestHeap.UNKNOWN;
+  private long reportsDueMs = Long.MAX_VALUE;
+  private long nextLookMs = Long.MIN_VALUE;
   private long storeLagMs;
   private long refusedRescueBytes;
   private long rescueRefusedMs;
@@ -63,11 +68,29 @@ public final class Backpressure {
     if (loop.millis() - rescueRefusedMs > RESCUE_WAITS_MS) {
       refusedRescueBytes = 0;
     }
-    disks.observe(awaited.addedTo(roster.up()), sequencer.newest());
+    observeDisks();
     heap = heap.update(roster, role -> role != Role.GATEWAY);
     anyHeap = anyHeap.update(roster, _ -> true);
     memberHeap = memberHeap.update(roster, role -> role == Role.LEDGER);
     stalls.look(loop.millis(), obstacle());
+  }
+
+  private void observeDisks() {
+    disks.observe(awaited.addedTo(roster.up()), state, sequencer.newest());
+    nextLookMs = loop.millis() + LOOK_AGAIN_MS;
+    reportsDueMs = Math.min(reportsDueMs, loop.millis() + FIRST_REPORTS_MS);
+  }
+
+  /** In a fiber. A new leader's first commits may arrive before the stores' reports do. */
+  private void awaitFirstReports(Propose proposal) {
+    while (loop.millis() < reportsDueMs
+        && (!disks.hasObserved() || disks.doubtAbout(proposal).isPresent())) {
+      if (loop.millis() >= nextLookMs) {
+        observeDisks();
+      } else {
+        loop.sleep(LOOK_AGAIN_MS);
+      }
+    }
   }
 
   private Optional<String> obstacle() {
@@ -134,6 +157,12 @@ public final class Backpressure {
     return disks.hasRoomForRescue(refusedRescueBytes);
   }
 
+  /** Like {@link #awaitTurn()}, for a request that needs room on the stores. */
+  String awaitTurn(Propose proposal) {
+    awaitFirstReports(proposal);
+    return awaitTurn();
+  }
+
   /** In a fiber: delays one commit. Returns why it must be refused instead, or nothing. */
   String awaitTurn() {
     if (refusesAll()) {
@@ -159,7 +188,9 @@ public final class Backpressure {
       refusedRescueBytes = Math.max(refusedRescueBytes, DiskRoom.mostBytes(proposal));
       rescueRefusedMs = loop.millis();
     }
-    return noRoom.orElse(sequencer.overloaded() ? "the ledger's queue is full" : "");
+    return noRoom
+        .or(() -> disks.doubtAbout(proposal))
+        .orElse(sequencer.overloaded() ? "the ledger's queue is full" : "");
   }
 
   /** Other commits must leave this one's space on the disks, until {@link #releaseRoom}. */

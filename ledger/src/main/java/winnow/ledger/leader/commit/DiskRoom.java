@@ -1,5 +1,6 @@
 package winnow.ledger.leader.commit;
 
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -7,12 +8,16 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import winnow.ledger.CommitCalls.Propose;
+import winnow.ledger.state.LedgerState;
+import winnow.model.Role;
+import winnow.model.Topology;
 import winnow.model.log.Commit;
 import winnow.model.log.RequestKey;
 import winnow.model.log.Write;
 import winnow.model.message.Api;
 import winnow.model.message.Heartbeat;
 import winnow.store.objects.HeaderPage;
+import winnow.store.objects.ListEdits;
 
 /**
  * Keeps commits from using up the disk of a store or a ledger member.
@@ -21,10 +26,16 @@ import winnow.store.objects.HeaderPage;
  * replace stays for a window. So each kind of commit must leave a part of the reserve, and may take
  * only half of what is above that: large commits stop long before small ones do. What has been
  * admitted counts against a node until it reports that as durable.
+ *
+ * <p>That count reaches back a minute, and no further than the start of the term. Nobody knows what
+ * an older copy has yet to write, so a partition takes commits only while it has a newer one.
  */
 final class DiskRoom {
   /** A minute of heartbeats. */
   private static final int MOST_MARKS = 240;
+
+  /** So much is admitted before the stores that were up have reported to a new leader. */
+  private static final long FIRST_BYTES_OF_A_TERM = 128 << 10;
 
   /** A commit's kind says how much of the reserve it must leave. */
   private enum Kind {
@@ -59,6 +70,10 @@ final class DiskRoom {
   /** The size of the lists that each prepared transaction edits. It is not in the log. */
   private final Map<RequestKey, Long> preparedLists = new HashMap<>();
 
+  /** The partitions of which no store's copy is new enough for its room to be known. */
+  private final BitSet uncounted = new BitSet();
+
+  private Topology topology = Topology.unplaced(0, 0);
   private long admitted;
 
   /** How much of {@link #admitted} every node has reported as durable. */
@@ -70,7 +85,14 @@ final class DiskRoom {
   private String fullNode = "";
 
   /** Takes the heartbeats of the nodes that are up, and the newest TID given. */
-  void observe(List<Heartbeat> up, long newest) {
+  void observe(List<Heartbeat> up, LedgerState state, long newest) {
+    if (marks.isEmpty()) {
+      marks.put(state.newest().lastCommit(), admitted);
+    }
+    topology = state.topology();
+    for (int partition = 0; partition < topology.partitions(); partition++) {
+      uncounted.set(partition, topology.placement(Role.STORE).get(partition).length > 0);
+    }
     marks.put(newest, admitted);
     if (marks.size() > MOST_MARKS) {
       marks.pollFirstEntry();
@@ -84,6 +106,10 @@ final class DiskRoom {
       }
     }
     lists.durableBefore(everywhere);
+  }
+
+  boolean hasObserved() {
+    return !marks.isEmpty();
   }
 
   void admitted(Commit commit) {
@@ -108,7 +134,8 @@ final class DiskRoom {
   void reserve(Commit commit) {
     long edits = commit.writes().stream().filter(Write::isEdit).count();
     reserved += bytesOnDisk(commit);
-    keepForLists(commit, Long.BYTES * Math.min(edits * Api.MAX_REFS, Api.MAX_REPLACED_REFS));
+    keepForLists(
+        commit, ListEdits.mostDiskBytes(Math.min(edits * Api.MAX_REFS, Api.MAX_REPLACED_REFS)));
   }
 
   private void keepForLists(Commit commit, long bytes) {
@@ -130,6 +157,24 @@ final class DiskRoom {
               + " is full; only commits that detach, re-link or empty objects are taken until space is reclaimed or added");
     }
     return objectionTo(Kind.of(proposal), mostBytes(proposal));
+  }
+
+  /** Names a partition that the commit writes, if its room is not known. */
+  Optional<String> doubtAbout(Propose proposal) {
+    if (uncounted.isEmpty()) {
+      return Optional.empty();
+    }
+    boolean isSmall = admitted + lists.keptBytes() + mostBytes(proposal) <= FIRST_BYTES_OF_A_TERM;
+    return proposal.commit().writes().stream()
+        .map(write -> topology.partitionOf(write.id()))
+        .filter(uncounted::get)
+        .filter(
+            it -> !isSmall || topology.copies(Role.STORE, it).stream().noneMatch(Topology.Node::up))
+        .findFirst()
+        .map(
+            partition ->
+                "the stores of partition %d are down or behind, so it is not known whether a disk is full"
+                    .formatted(partition));
   }
 
   /** Whether an operator's undo or relink of this size fits. None is smaller than a page. */
@@ -171,6 +216,13 @@ final class DiskRoom {
     String name = node.member().name();
     fullNode = fullNode.isEmpty() && node.full() ? name : fullNode;
     long reserve = node.counter(Heartbeat.DISK_RESERVE_BYTES);
+    for (Heartbeat.Progress copy : node.replicas()) {
+      if (node.member().role() == Role.STORE
+          && copy.serving()
+          && (reserve == 0 || copy.position() >= marks.firstKey())) {
+        uncounted.clear(copy.partition());
+      }
+    }
     if (reserve == 0) {
       return;
     }
@@ -183,8 +235,9 @@ final class DiskRoom {
     Map.Entry<Long, Long> mark = marks.floorEntry(durable);
     long onDisk = (mark == null ? marks.firstEntry() : mark).getValue();
     everywhere = Math.min(everywhere, onDisk);
+    long free = node.freeBytes() - (mark == null ? node.counter(Heartbeat.UNSAVED_BYTES) : 0);
     for (Kind kind : Kind.values()) {
-      Limit limit = new Limit(name, onDisk + node.freeBytes() - reserve / kind.parts);
+      Limit limit = new Limit(name, onDisk + free - reserve / kind.parts);
       limits.merge(kind, limit, (one, other) -> one.until() <= other.until() ? one : other);
     }
   }

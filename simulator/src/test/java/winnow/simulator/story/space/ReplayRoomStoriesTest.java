@@ -10,8 +10,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.model.Role;
+import winnow.model.log.Notice;
 import winnow.model.message.Api;
 import winnow.model.message.Heartbeat;
 import winnow.simulator.cluster.Node;
@@ -84,7 +84,6 @@ class ReplayRoomStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "It keeps 8 bytes a reference", withExceptions = AssertionError.class)
   void theRoomKeptForAnInheritedEditIsWhatAStoreWaitsFor() {
     prepareEdit(700_000, 700_000, 30 << 20, 25 << 20);
     replaceLeader();
@@ -102,9 +101,6 @@ class ReplayRoomStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The leader's marks reach back a minute",
-      withExceptions = AssertionError.class)
   void aLongOutageOfNearlyFullStoresAdmitsOnlyWhatFits() {
     assertOutageOverfillsNoStore(3_000_000, 280_000);
   }
@@ -123,9 +119,6 @@ class ReplayRoomStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only the old leader knew their disks",
-      withExceptions = AssertionError.class)
   void aNewLeaderRefusesUploadsWhileFullStoresAreDown() {
     stopAllStoresWith(FREE_BYTES);
     replaceLeader();
@@ -134,12 +127,27 @@ class ReplayRoomStoriesTest {
     assertUploadsAreRefusedWithin(LongStream.range(first, first + 20).toArray());
   }
 
-  private void stopAllStoresWith(long freeBytes) {
+  @Test
+  void aNewLeaderTakesNoUploadBeforeItHasHeardOfTheDisks() {
+    long id = story.newId();
+    fillAllStoresTo(FREE_BYTES);
+    story.restart(story.fleet.nodes(Role.LEDGER));
+    story.runUntil(record -> record instanceof Notice.NewLeader);
+    assertThatThrownBy(() -> story.tryOnce(story.transaction(1_000_000, it -> it.create(id))))
+        .hasMessageContaining("is full");
+    assertThat(story.present(Story.ROOT)).hasSize(1);
+  }
+
+  private void fillAllStoresTo(long freeBytes) {
     for (Node store : stores) {
       store.machine().disk().setTotalBytes(20 << 20);
       store.machine().disk().fill(freeBytes);
     }
     story.world.runFor(2_000);
+  }
+
+  private void stopAllStoresWith(long freeBytes) {
+    fillAllStoresTo(freeBytes);
     stores.forEach(it -> it.machine().crash());
     story.world.runFor(10_000);
   }
