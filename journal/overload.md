@@ -43,3 +43,7 @@ That limit has not yet bound in any run.
 
 One run was slowed, for the judge, while a test run shared its four cores. Within 15 s the limit fell to 1,579, and commits from 1,470 a second to about 350. The limit then rose evenly to 7,900 over 100 s.
 The reclaim lag was about 16 s at worst, and 523 attempts of 900 clients were turned away. The cut was deeper than needed: a stage that shares its cores with commits manages far more once they slow.
+
+## Since then
+
+Only the analysis still slows commits. [The other stages could not tell an overload from one slow machine](bugs/commits-slowed-without-overload.md#the-brake-was-removed-from-four-stages).

@@ -162,7 +162,7 @@ groups:
         for: 2m
         labels: { severity: ticket }
         annotations:
-          summary: Commits are slowed, since their garbage cannot be collected as fast. 'winnow status' says what is behind.
+          summary: Commits are slowed, since the collectors cannot analyse them as fast. 'winnow status' gives the limit.
 
       - alert: WinnowLeftSuspended
         expr: max by (job, cluster) (winnow_paused) > 0 or max by (job, cluster) (winnow_holds) > 0

@@ -1,7 +1,10 @@
-# Open: a sudden large overload takes the reclaim lag past a minute
+# Open: commits that outrun the judge take the reclaim lag past a minute
 
-Commits are slowed only once a stage has lost its patience, and the limit then falls by at most 20% a second. All that was admitted meanwhile must still be done.
+In `SlowedCommitsStoriesTest` the judge can follow about a tenth of the commits. The test wants a lag under a minute, and is expected to fail.
+While commits were still slowed for the judge, the lag reached 130 s in its 150 s, since all that was admitted before the limit bound had to be done.
 
-In `SlowedCommitsStoriesTest` the judge can follow about a tenth of the commits. The lag reaches 130 s within the 150 s that the test runs. At a third it stays under a minute.
+**Tried.** We gave the judge 2 s of patience instead of 8, let one slow move of 100 ms count, and let the limit fall at once, to as little as a hundredth.
+The lag still passed a minute. That brake also held back 418 commits in `aSpikeOfCommits`, and 196 in `aBurstOfManyDetaches`.
 
-**Not tried:** less patience, or a limit that falls at once. Both would slow commits for spikes that do no harm.
+**Why no brake can do it.** At ten times the judge's rate, a minute of its work is admitted in under 7 s. A burst of deletions that lasts 7 s looks the same until it ends, and must not stall commits.
+So commits are [not slowed for the judge at all](commits-slowed-without-overload.md#the-brake-was-removed-from-four-stages). The lag grows for as long as such a load lasts, and the status reports it. Only a faster judge would help.

@@ -122,9 +122,7 @@ final class IndexPartition implements PartitionState<Share> {
 
   @Override
   public Waits waits() {
-    return replica.leads()
-        ? new Waits(sweeper.quickWaitMs(), purger.waitMs(), judge.isOnALongWalk())
-        : Waits.NONE;
+    return new Waits(0, 0, replica.leads() && judge.isOnALongWalk());
   }
 
   @Override

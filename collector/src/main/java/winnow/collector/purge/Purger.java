@@ -77,15 +77,6 @@ public final class Purger {
         .orElse(nowMs);
   }
 
-  /** How long ago the oldest set was reclaimed, if it is small and waits only for its round. */
-  public long waitMs() {
-    return index.dead().batches().stream()
-        .findFirst()
-        .filter(batch -> isSmall(batch) && isReady(batch))
-        .map(batch -> replica.time().clockMs() - batch.clockMs())
-        .orElse(0L);
-  }
-
   private boolean isSmall(DeadRows.Batch batch) {
     return batch.size() <= index.limits().sweepCandidates();
   }

@@ -38,12 +38,7 @@ final class Backlog {
   }
 
   /** A job and the ticket that waits for it. */
-  record Task(Job job, Ticket ticket) {
-    /** Whether nothing but other sweeps of its kind can have made it wait. */
-    boolean isFirstTry() {
-      return job.failures() == 0 && !ticket.hasAwaited;
-    }
-  }
+  record Task(Job job, Ticket ticket) {}
 
   /** All that fell due after one position and through another is settled. */
   record Stretch(long after, long through) {}

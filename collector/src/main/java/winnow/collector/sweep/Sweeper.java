@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import winnow.collector.index.CandidateQueue;
 import winnow.collector.index.CollectorTuning;
 import winnow.collector.index.Index;
@@ -124,14 +123,6 @@ public final class Sweeper {
   /** Whether due candidates have been waiting for a sweep to take them. */
   public boolean isBehind() {
     return maySweep() && backlog.isBehind(replica.time().clockMs() - 2 * gatherMs);
-  }
-
-  /** How long the oldest candidates have been listed that wait only for a quick sweep. */
-  public long quickWaitMs() {
-    return Stream.concat(quick.running.stream(), quick.waiting.stream())
-        .filter(Backlog.Task::isFirstTry)
-        .mapToLong(task -> replica.time().clockMs() - task.ticket().listedMs)
-        .reduce(0, Math::max);
   }
 
   /** A new index serves during its audit, and has marks only after that. */

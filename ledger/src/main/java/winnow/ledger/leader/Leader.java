@@ -31,6 +31,7 @@ import winnow.ledger.leader.status.StatusTurns;
 import winnow.ledger.leader.window.RelinkWatch;
 import winnow.ledger.leader.window.TimeAnswers;
 import winnow.ledger.leader.window.Timekeeper;
+import winnow.ledger.overload.OverloadTuning;
 import winnow.ledger.overload.Throttle;
 import winnow.ledger.placement.LogPatience;
 import winnow.ledger.placement.NodeReports;
@@ -209,7 +210,13 @@ public final class Leader {
     timekeeper = new Timekeeper(loop, sequencer, state, relinks, unledMs);
     Throttle throttle =
         new Throttle(
-            loop, state, roster, host.counters(), backpressure::heapBytes, sequencer::append);
+            loop,
+            state,
+            roster,
+            host.tuning(OverloadTuning.STANDARD),
+            host.counters(),
+            backpressure::heapBytes,
+            sequencer::append);
     admission =
         new Admission(
             loop,

@@ -4,7 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Optional;
 
 /**
- * Follows one stage's front: the time at which its oldest ordinary work came to it.
+ * Follows the front of the analysis: the time on the log's clock that it has reached.
  *
  * <p>A front that stands still is waiting for something, and one that outruns the clock is catching
  * up. Fewer commits would help neither. Only a front that moves again and again, each time by less
@@ -14,7 +14,7 @@ final class Front {
   /** A front has moved once it has come so far. It is looked at about once a second. */
   private static final long MOVE_MS = 750;
 
-  /** However long each takes, fewer slow moves than this do not use up a stage's patience. */
+  /** However long each takes, fewer slow moves than this do not use up its patience. */
   private static final int SLOW_MOVES = 3;
 
   /** The front went from one time to another, which took {@code tookMs}. */
@@ -78,12 +78,7 @@ final class Front {
     return present.lagMs();
   }
 
-  /** Its lag, in units of its patience. */
-  double lateness() {
-    return (double) lagMs() / patienceMs;
-  }
-
-  /** Its last moves, over about the stage's patience. Empty if it has stood still for that long. */
+  /** Its last moves, over about its patience. Empty if it has stood still for that long. */
   Optional<Advance> lately() {
     if (moves.size() < 2 || present.clockMs() - moves.getLast().clockMs() > patienceMs) {
       return Optional.empty();

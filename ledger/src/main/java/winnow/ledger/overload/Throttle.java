@@ -36,6 +36,7 @@ public final class Throttle {
       Loop loop,
       LedgerState state,
       NodeReports roster,
+      OverloadTuning tuning,
       Counters counters,
       LongSupplier heapBytes,
       Consumer<Slowdown> log) {
@@ -43,15 +44,16 @@ public final class Throttle {
     this.counters = counters;
     this.heapBytes = heapBytes;
     this.log = log;
-    control = new OverloadControl(state, roster);
+    control = new OverloadControl(state, roster, tuning);
     beganMs = state.clockMs();
-    slowdown = state.slowdown();
+    slowdown = OverloadControl.inForce(state);
     pace = new WritePace(loop);
     pace.setLimit((double) slowdown.limit());
   }
 
   public static Status.Slowed describe(LedgerState state) {
-    return OverloadControl.describe(state.slowdown());
+    long limit = OverloadControl.inForce(state).limit();
+    return limit == 0 ? Status.Slowed.NONE : new Status.Slowed(limit, "analysis");
   }
 
   /** Once every {@link #STEP_MS}. A new leader first waits to hear from the nodes. */
@@ -80,7 +82,7 @@ public final class Throttle {
     if (paced && !pace.tryPass(objects) && !awaitTurn(objects, weight.getAsLong())) {
       counters.get("commits_turned_away").increment();
       return new CommitCalls.Overloaded(
-          "commits come faster than their garbage can be collected, and too many wait already");
+          "commits come faster than the collectors can analyse them, and too many wait already");
     }
     Verdict verdict = decision.get();
     if (verdict instanceof CommitCalls.Committed || verdict instanceof CommitCalls.Leased) {

@@ -6,7 +6,7 @@ import java.util.TreeMap;
 
 /** A count of objects over the last hour of the log's clock, as far as this leader has seen it. */
 final class Traffic {
-  private static final long KEPT_MS = 3_600_000;
+  static final long KEPT_MS = 3_600_000;
 
   private final NavigableMap<Long, Long> totals = new TreeMap<>();
 

@@ -252,7 +252,7 @@ public sealed interface LedgerRecord extends LogRecord {
   record BodiesHoldIds() implements LedgerRecord {}
 
   /**
-   * Commits are slowed from here on, because their garbage cannot be collected as fast.
+   * Commits are slowed from here on, because the collectors cannot follow them.
    *
    * @param limit how many objects they may write a second, or 0 once they are no longer slowed
    * @param before how many they wrote a second when the slowing began, at {@code sinceMs}

@@ -1,11 +1,11 @@
 package winnow.model.message;
 
 /**
- * What an index partition's leading copy says of its ordinary work, by which the ledger tells
- * overload from other delays. Large sets, long searches and questions are left out.
+ * What an index partition's leading copy says of its work, by which the ledger tells overload from
+ * other delays.
  *
- * @param candidatesMs how long due candidates have waited for their first quick sweep to end
- * @param deadRowsMs how long reclaimed objects have waited for their references to be released
+ * @param candidatesMs 0, so that a leader of 0.3.0 slows no commits for sweeps
+ * @param deadRowsMs the same, for releases
  * @param longWalk whether it judges, and has spent over a second on one commit
  */
 public record Waits(long candidatesMs, long deadRowsMs, boolean longWalk) {

@@ -141,10 +141,14 @@ public final class SteadyLoad {
 
   /** Lets time pass, and returns the reclaim lag of each second. */
   public LongSummaryStatistics lagsOver(int seconds) {
+    return lagsOver(seconds, Status::reclaimLagMs);
+  }
+
+  public LongSummaryStatistics lagsOver(int seconds, ToLongFunction<Status> lag) {
     LongSummaryStatistics lags = new LongSummaryStatistics();
     for (int second = 0; second < seconds; second++) {
       story.world.runFor(1_000);
-      lags.accept(status().reclaimLagMs());
+      lags.accept(lag.applyAsLong(status()));
     }
     return lags;
   }

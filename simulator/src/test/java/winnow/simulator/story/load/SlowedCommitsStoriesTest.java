@@ -3,45 +3,77 @@ package winnow.simulator.story.load;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.gateway.Database;
 import winnow.gateway.Rescues;
+import winnow.ledger.overload.OverloadTuning;
+import winnow.model.Role;
 import winnow.model.message.Api;
 import winnow.model.message.Order;
+import winnow.model.message.Status;
+import winnow.replica.ReplicaTuning;
+import winnow.replica.stream.StreamCalls;
 import winnow.simulator.story.SteadyLoad;
 import winnow.simulator.story.SteadyLoad.Bottleneck;
 import winnow.simulator.story.Story;
+import winnow.world.Wires;
 
-/** Commits come three times as fast as a stage of collecting can follow. */
+/** Commits come three times as fast as the collectors can analyse them. */
 class SlowedCommitsStoriesTest {
+  /** It spares a story the two minutes before the slowing begins. */
+  private static final OverloadTuning PROMPT = new OverloadTuning(0);
+
+  private static final int BYTES_A_PARTITION_AND_SECOND = 1_500;
+
   private final SteadyLoad load = new SteadyLoad();
   private final Story story = load.story;
 
-  @ParameterizedTest
-  @EnumSource
-  void theLagStaysUnderAMinuteAndCommitsComeEvenly(Bottleneck bottleneck) {
-    story.world.wires().delay(bottleneck);
+  @Test
+  void commitsAreSlowedOnlyOnceTheAnalysisIsTwoMinutesBehind() {
+    slowTheAnalysis(OverloadTuning.STANDARD, "collector", 1);
     load.start();
-    assertThat(load.lagsOver(50).getMax()).isLessThan(60_000);
+    while (limit() == 0) {
+      assertThat(worstAnalysisLagMs(2)).isLessThan(150_000);
+      assertThat(story.world.millis()).isLessThan(400_000);
+    }
+    assertThat(load.status().analysisLagMs()).isGreaterThan(120_000);
+  }
+
+  @Test
+  void oneCollectorThatCannotFollowTheLogSlowsNoCommit() {
+    slowTheAnalysis(PROMPT, "collector-2", 1);
+    load.start();
+    story.world.runFor(50_000);
+    assertThat(story.counted("commits_slowed")).isZero();
+    assertThat(load.status().healthy()).isFalse();
+  }
+
+  @Test
+  void theLagStaysUnderAMinuteAndCommitsComeEvenly() {
+    slowTheAnalysis(PROMPT, "collector", 1);
+    load.start();
+    assertThat(worstAnalysisLagMs(50)).isLessThan(60_000);
 
     long[] commits = new long[25];
     for (int period = 0; period < commits.length; period++) {
       long before = load.status().commits();
-      assertThat(load.lagsOver(4).getMax()).isLessThan(60_000);
+      assertThat(worstAnalysisLagMs(4)).isLessThan(60_000);
       commits[period] = load.status().commits() - before;
       assertThat(commits[period])
           .isGreaterThan(40)
           .isCloseTo(commits[Math.max(0, period - 1)], withinPercentage(30));
     }
 
-    assertThat(load.status().reclaimLagMs()).isLessThan(30_000);
-    assertThat(load.status().slowed().stages()).containsIgnoringCase(bottleneck.name());
+    while (load.status().objectsReclaimed() < 2_000) {
+      assertThat(worstAnalysisLagMs(10)).isLessThan(30_000);
+      assertThat(story.world.millis()).as("ms until reclaiming goes on").isLessThan(600_000);
+    }
+    assertThat(load.status().slowed().stages()).isEqualTo("analysis");
     assertThat(load.status().blockers()).anyMatch(it -> it.startsWith("commits are slowed to"));
     assertThat(story.counted("commits_turned_away")).isZero();
     load.stopAndSettle();
@@ -60,12 +92,12 @@ class SlowedCommitsStoriesTest {
 
   @Test
   void aNewLeaderGoesOnWithTheLimit() {
-    overloadSweeps();
+    overload();
     for (int election = 0; election < 3; election++) {
       long before = limit();
       story.restart(List.of(story.fleet.node(story.fleet.quorum().leader().orElseThrow())));
       assertThat(limit()).isCloseTo(before, withinPercentage(20));
-      assertThat(load.lagsOver(15).getMax()).isLessThan(60_000);
+      assertThat(worstAnalysisLagMs(15)).isLessThan(60_000);
       assertThat(limit()).isCloseTo(before, withinPercentage(40));
       assertThat(story.fleet.node(load.status().leader()).counter("commits_slowed"))
           .isGreaterThan(100);
@@ -76,7 +108,7 @@ class SlowedCommitsStoriesTest {
   void aRelinkAnUndoAndAFinishDoNotWait() {
     long parent = load.newHomeOf(1, 1);
     long other = load.newHome();
-    overloadSweeps();
+    overload();
     load.setPauseMs(2);
     story.world.runFor(1_000);
     var vote = load.transaction(List.of(load.put(other)));
@@ -98,24 +130,24 @@ class SlowedCommitsStoriesTest {
   }
 
   @Test
-  void aPauseEndsTheSlowing() {
-    overloadSweeps();
-    load.order(new Order.Pause("looking"));
+  void aRebuildEndsTheSlowing() {
+    overload();
+    load.order(new Order.Rebuild());
     story.world.runFor(2_000);
     assertThat(limit()).isZero();
   }
 
   @Test
   void theSlowingEndsOnceTheCollectorCanFollow() {
-    overloadSweeps();
+    overload();
     story.world.wires().heal();
     story.world.runFor(90_000);
     assertThat(limit()).isZero();
   }
 
   @Test
-  void aLowLimitEndsSoonAfterItsStageHasCaughtUp() {
-    story.world.wires().delay(message -> 4 * Bottleneck.JUDGE.applyAsLong(message));
+  void aLowLimitEndsSoonAfterTheAnalysisHasCaughtUp() {
+    slowTheAnalysis(PROMPT, "collector", 4);
     load.start();
     story.world.runFor(70_000);
     assertThat(limit()).isBetween(1L, 120L);
@@ -124,24 +156,38 @@ class SlowedCommitsStoriesTest {
     assertThat(limit()).isZero();
   }
 
-  @Test
-  void oneCollectorThatNeverFollowsSlowsCommitsBeforeThePromiseBreaks() {
-    load.slowTheSweepsOfOneCollector();
-    load.setPauseMs(500);
-    load.start();
-    while (limit() == 0) {
-      assertThat(load.lagsOver(5).getMax()).isLessThan(300_000);
-      assertThat(story.world.millis()).isLessThan(900_000);
-    }
-    assertThat(load.status().slowed().stages()).isEqualTo("sweeps");
-    assertThat(load.status().reclaimLagMs()).isGreaterThan(120_000);
+  /**
+   * The log comes to the collectors with such names in short pulls, each as slow as it is large.
+   */
+  private void slowTheAnalysis(OverloadTuning tuning, String names, long times) {
+    ReplicaTuning usual = ReplicaTuning.STANDARD;
+    var shortPulls = new ReplicaTuning.Following(200, 5_000, 2_000);
+    story.world.tune(
+        new ReplicaTuning(usual.scans(), usual.hedging(), shortPulls, usual.folding()));
+    story.world.tune(tuning);
+    story.restart(story.fleet.nodes(Role.LEDGER));
+    story.world.wires().delay(it -> it.to().startsWith(names) ? times * analysingMs(it) : 0);
   }
 
-  private void overloadSweeps() {
-    story.world.wires().delay(Bottleneck.SWEEPS);
+  private static long analysingMs(Wires.Message message) {
+    return message.request() instanceof StreamCalls.Pull pull
+            && message.reply() instanceof StreamCalls.Records records
+        ? 1_000
+            * Arrays.stream(pull.partitions()).mapToLong(records::bytesFor).sum()
+            / pull.partitions().length
+            / BYTES_A_PARTITION_AND_SECOND
+        : 0;
+  }
+
+  private void overload() {
+    slowTheAnalysis(PROMPT, "collector", 1);
     load.start();
     story.world.runFor(50_000);
     assertThat(limit()).isPositive();
+  }
+
+  private long worstAnalysisLagMs(int seconds) {
+    return load.lagsOver(seconds, Status::analysisLagMs).getMax();
   }
 
   private long limit() {

@@ -2,11 +2,8 @@ package winnow.simulator.story.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -21,8 +18,8 @@ import winnow.simulator.story.Story;
 import winnow.world.RequestNames;
 
 /**
- * Reclaiming falls far behind for other reasons than the rate of commits, and no commit is held
- * back. The editors use about two thirds of what the collector can do, so it catches up slowly.
+ * Reclaiming falls far behind, the status says so, and no commit is held back. At their usual pace
+ * the editors use about two thirds of what the collector can do, so it catches up slowly.
  */
 class UnslowedCommitsStoriesTest {
   private static final long USUAL_PAUSE_MS = 1_200;
@@ -30,17 +27,6 @@ class UnslowedCommitsStoriesTest {
 
   private final SteadyLoad load = new SteadyLoad();
   private final Story story = load.story;
-  private final List<LedgerRecord.Slowdown> slowdowns = new ArrayList<>();
-
-  @BeforeEach
-  void watchTheLog() {
-    story.oracle.watch(
-        entry -> {
-          if (entry.record() instanceof LedgerRecord.Slowdown slowdown) {
-            slowdowns.add(slowdown);
-          }
-        });
-  }
 
   @Test
   void aBurstFromOneCommit() {
@@ -157,6 +143,35 @@ class UnslowedCommitsStoriesTest {
     assertALagAndNoSlowing();
   }
 
+  @Test
+  void oneCollectorThatNeverFollows() {
+    load.slowTheSweepsOfOneCollector();
+    load.setPauseMs(500);
+    load.start();
+    while (load.lagsOver(5).getMax() < 140_000) {
+      assertNoSlowing();
+      assertThat(story.world.millis()).isLessThan(900_000);
+    }
+    assertNoSlowing();
+  }
+
+  @Test
+  void oneSlowCollectorThatJudges() {
+    String slow = story.judge().name();
+    story.world.wires().delay(it -> it.from().equals(slow) ? Bottleneck.JUDGE.applyAsLong(it) : 0);
+    load.start();
+    assertALagAndNoSlowing();
+  }
+
+  /** From the ledger, this looks just like one machine for which all the others wait. */
+  @ParameterizedTest
+  @EnumSource(names = {"SWEEPS", "RELEASES"})
+  void aStageAfterTheAnalysisThatCannotFollow(Bottleneck bottleneck) {
+    story.world.wires().delay(bottleneck);
+    load.start();
+    assertALagAndNoSlowing();
+  }
+
   /** The searchers, witnesses and stores that work on a large set take the judge's machines. */
   @Test
   void aJudgeThatIsSlowAfterABurst() {
@@ -178,10 +193,14 @@ class UnslowedCommitsStoriesTest {
     assertThat(load.lagsOver(15).getMax()).isLessThan(8_000);
   }
 
+  private void assertNoSlowing() {
+    assertThat(load.status().slowed().writeLimit()).isZero();
+    assertThat(story.counted("commits_slowed") + story.counted("commits_turned_away")).isZero();
+  }
+
   private void assertALagAndNoSlowing() {
     long worstLagMs = load.lagsOver(50).getMax();
-    assertThat(slowdowns).isEmpty();
-    assertThat(story.counted("commits_slowed") + story.counted("commits_turned_away")).isZero();
+    assertNoSlowing();
     assertThat(worstLagMs).isGreaterThan(12_000);
     load.stopAndSettle();
   }
