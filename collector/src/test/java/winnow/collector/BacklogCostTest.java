@@ -6,7 +6,6 @@ import static winnow.model.Ids.ROOT;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.collector.index.CollectorTuning;
 
 /** A judge that is far behind still takes many commits in each batch. */
@@ -45,9 +44,6 @@ class BacklogCostTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/ring-pointer-stopped-the-collectors.md",
-      withExceptions = AssertionError.class)
   void aPointerThatJumpedAboutALargeRingCostsAFewWalksOfIt() {
     long[] ring = LongStream.generate(scene::nearId).limit(10_000).toArray();
     Scene.Edit creation = scene.edit().link(ROOT, ring[0]);

@@ -11,6 +11,7 @@ import winnow.collector.index.CollectorTuning;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.Lineage;
+import winnow.model.codec.Codec;
 import winnow.model.log.Notice;
 import winnow.world.Weather;
 
@@ -47,7 +48,11 @@ class RandomHistoryTest {
 
     Story(long seed) {
       random = new SplittableRandom(seed);
-      scene = new Scene(seed, seed % 5 == 0 ? CollectorTuning.STANDARD : tinyLimits());
+      scene =
+          new Scene(
+              seed,
+              seed % 5 == 0 ? CollectorTuning.STANDARD : tinyLimits(),
+              seed % 4 == 3 ? Codec.BASE_SCHEMA : Codec.SCHEMA);
       scene.ledger.early = random.nextInt(4) > 0;
     }
 

@@ -22,6 +22,7 @@ import winnow.model.Member;
 import winnow.model.ReferenceDiff;
 import winnow.model.Role;
 import winnow.model.Topology;
+import winnow.model.codec.Codec;
 import winnow.model.log.LogRecord;
 import winnow.model.log.Notice;
 import winnow.model.log.Write;
@@ -85,6 +86,7 @@ final class Scene {
   final SmallLedger ledger;
   final Graph graph;
   private final CollectorTuning limits;
+  private final int clusterVersion;
   private final Set<String> down = new TreeSet<>();
   private final List<Counters> counters = new ArrayList<>();
   private final Map<String, Map<Integer, Replica>> replicas = new TreeMap<>();
@@ -96,6 +98,11 @@ final class Scene {
   }
 
   Scene(long seed, CollectorTuning limits) {
+    this(seed, limits, Codec.SCHEMA);
+  }
+
+  Scene(long seed, CollectorTuning limits, int clusterVersion) {
+    this.clusterVersion = clusterVersion;
     this.limits = limits;
     world = new World(seed);
     ledger = new SmallLedger(world, topology());
@@ -263,7 +270,8 @@ final class Scene {
         IntStream.range(0, PARTITIONS)
             .mapToObj(at -> new int[] {at % 3, (at + 1) % 3, (at + 2) % 3})
             .toList();
-    return new Topology(1, ++topologies, PARTITIONS, nodes, List.of(), placement);
+    return new Topology(1, ++topologies, PARTITIONS, nodes, List.of(), placement)
+        .withClusterVersion(clusterVersion);
   }
 
   private static Member member(String node) {

@@ -30,6 +30,7 @@ public final class JudgeOracle {
   private final NavigableMap<Long, List<Write>> commits = new TreeMap<>();
   private final List<JudgeRecord.Piece> pieces = new ArrayList<>();
   private final Set<Pin> pins = new HashSet<>();
+  private final Set<Pin> proven = new HashSet<>();
   private final IdSet reclaimed = new IdSet();
 
   // These are as of the last judged commit.
@@ -101,6 +102,7 @@ public final class JudgeOracle {
     List.of(graph, trueMarks, loggedMarks, sizes).forEach(Map::clear);
     pieces.clear();
     pins.clear();
+    proven.clear();
   }
 
   /** Returns whether the record counts. */
@@ -121,7 +123,9 @@ public final class JudgeOracle {
     require(through >= judged.through(), "a verdict goes back to " + through);
     pieces.removeIf(piece -> piece.attempt() != verdict.attempt());
     if (through > judged.through()) {
-      pins.addAll(verdict.result().pins());
+      // A proven pin must make no difference, so the truth is found without it.
+      pins.addAll(verdict.result().moves());
+      verdict.result().pins().stream().filter(pin -> !pin.isMove()).forEach(proven::add);
 
       follow(verdict);
       List<Size> expected = awaitsOldGarbage ? markOldGarbage(verdict) : replay(verdict);
@@ -219,6 +223,10 @@ public final class JudgeOracle {
     for (Pin pin : pins) {
       require(pin.cut() != tid || orphanedNothing, pin + " is only a part of what was cut");
       require(pin.paste() != tid || reach(tid, List.of()).contains(pin.id()), pin + " is no paste");
+    }
+    proven.removeIf(pin -> pin.paste() < tid);
+    for (Pin pin : proven) {
+      require(reach(tid, List.of()).contains(pin.id()), pin + " is not true of commit " + tid);
     }
   }
 

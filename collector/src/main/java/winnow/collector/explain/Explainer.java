@@ -141,7 +141,7 @@ final class Explainer {
     return judged() >= lastCommit
         && row != null
         && index.marks().of(row).isNone()
-        && index.marks().judged().pins().isEmpty();
+        && index.marks().judged().moves().isEmpty();
   }
 
   private Explanation marked(

@@ -63,6 +63,7 @@ public final class Judge {
   private final Approvals approvals;
   private final OrdinaryCommits ordinary;
   private final BatchSpan batchSpan;
+  private final Lookahead lookahead = new Lookahead();
   private @Nullable LargeCommit large;
   private long largeSinceMs;
 
@@ -123,11 +124,15 @@ public final class Judge {
     LedgerCalls.Newest newest = replica.cluster().askLedger(new LedgerCalls.GetNewest());
     replica.awaitPosition(newest.lastCommit());
     Verdicts verdicts = new Verdicts(replica, index.marks());
+    long beganMs = replica.loop().millis();
     try {
       while (!newest.rebuilding()
           && replica.leads()
           && verdicts.last().through() < newest.lastCommit()) {
         judgeNext(verdicts, newest.lastCommit());
+      }
+      if (largeSinceMs < beganMs) {
+        lookahead.keptUp();
       }
     } catch (Unavailable e) {
       LOG.debug("the judge will try again: {}", e.getMessage());
@@ -170,7 +175,9 @@ public final class Judge {
       ordinary.note(after, verdict, batch.orphansInUse());
     }
     if (batch.large() != 0) {
-      judgeLarge(verdicts, batch.large());
+      if (!pinAhead(verdicts, batch.large(), lastCommit)) {
+        judgeLarge(verdicts, batch.large());
+      }
     } else if (verdict.result().through() == lastCommit) {
       batchSpan.caughtUp(end - after, batch.fullness());
     } else {
@@ -207,13 +214,13 @@ public final class Judge {
   }
 
   private boolean misleads(Verdicts verdicts, JudgeRecord.Verdict verdict) {
-    return !verdict.result().pins().isEmpty()
+    return !verdict.result().moves().isEmpty()
         && new Moves(verdicts.last(), approvals.fetch()).mislead(verdict);
   }
 
   private void add(Verdicts verdicts, JudgeRecord.Verdict verdict) {
     verdicts.add(
-        verdicts.last().standingPins().isEmpty()
+        verdicts.last().standingPins().stream().noneMatch(JudgeRecord.Pin::isMove)
             ? verdict
             : new Moves(verdicts.last(), approvals.fetch()).withoutFalseShares(verdict));
   }
@@ -246,15 +253,45 @@ public final class Judge {
     return context.with(context.view().through(Lens.PRESENT));
   }
 
+  /** Returns whether it has logged new pins, with which the large commit may be a small one. */
+  private boolean pinAhead(Verdicts verdicts, long tid, long lastCommit) {
+    if (tid == lastCommit
+        || !lookahead.isWorthTrying()
+        || replica.cluster().topology().clusterVersion() < 5) {
+      return false;
+    }
+    long dueMs = replica.time().clockMs();
+    LargeCommit commit = begin(verdicts, tid, dueMs);
+    List<JudgeRecord.Pin> pins =
+        lookahead.pins(
+            context(verdicts, Lookahead.end(tid, lastCommit), true, dueMs),
+            tid,
+            commit.unseatedByTheCommit(),
+            verdicts.last().standingPins());
+    large = null;
+    if (!pins.isEmpty()) {
+      verdicts.addPins(pins);
+      replica.counters().get("pins_proven").add(pins.size());
+    }
+    return !pins.isEmpty();
+  }
+
+  /** From here on, small commits may overtake. */
+  private LargeCommit begin(Verdicts verdicts, long tid, long dueMs) {
+    LargeCommit commit = new LargeCommit(context(verdicts, tid, true, dueMs), verdicts);
+    large = commit;
+    largeSinceMs = replica.loop().millis();
+    return commit;
+  }
+
   private void judgeLarge(Verdicts verdicts, long tid) {
     long beganMs = replica.loop().millis();
     long leftMs =
         replica.cluster().askLedger(new LedgerCalls.GetWindows(new long[] {tid})).leftMs()[0];
     long dueMs = replica.time().clockMs() + Math.min(leftMs, LONGEST_PATIENCE_MS);
-    LargeCommit commit = new LargeCommit(context(verdicts, tid, true, dueMs), verdicts);
-    large = commit;
-    largeSinceMs = beganMs;
+    LargeCommit commit = begin(verdicts, tid, dueMs);
     JudgeRecord.Verdict verdict = commit.judge();
+    lookahead.noteNewRanks(commit.newRanks());
     add(verdicts, verdict);
     large = null;
     replica.counters().get("commits_judged_alone").increment();

@@ -7,6 +7,7 @@ import winnow.collector.index.past.PastLinks;
 import winnow.collector.reading.Viewpoint;
 import winnow.model.IdSet;
 import winnow.model.Rank;
+import winnow.model.codec.Since;
 import winnow.model.message.Request;
 import winnow.model.message.RequestId;
 
@@ -86,6 +87,21 @@ final class JudgeCalls {
   @RequestId(0x4fa8ff8a0e98d806L)
   record GetLinks(int partition, Viewpoint view, long id, boolean ofReferrers, long from, int limit)
       implements Request<PastLinks.Page> {}
+
+  /**
+   * Asks what referred to the objects, and when, from the commit {@code first} through the lens's.
+   * The reply has at least one of them, and may have others.
+   */
+  @Since(5)
+  @RequestId(0x7c52e9b1a40d63f8L)
+  record GetSpans(int partition, Viewpoint view, long first, IdSet ids) implements Request<Spans> {}
+
+  record Spans(List<Referred> rows, long changesRead) {}
+
+  record Referred(long id, List<Span> spans) {}
+
+  /** The reference was there at each TID from one until just before another. */
+  record Span(long referrer, long from, long until) {}
 
   /** Asks what one large commit did. */
   @RequestId(0x5f3edd61a542fe21L)

@@ -51,6 +51,8 @@ public final class JudgeService {
     network.serve(JudgeCalls.GetEvents.class, partition, ask -> service.new EventScan(ask).run());
     network.serve(JudgeCalls.GetRows.class, partition, service::rowsAndSketches);
     network.serve(JudgeCalls.GetLinks.class, partition, service::links);
+    network.serve(
+        JudgeCalls.GetSpans.class, partition, ask -> new ReferrerSpans(replica, index, ask).read());
     network.serve(JudgeCalls.GetTouched.class, partition, service::touched);
     network.serve(JudgeCalls.GetSupports.class, partition, service::supports);
     network.serve(JudgeCalls.FindFallen.class, partition, service::fallen);
@@ -212,10 +214,15 @@ public final class JudgeService {
             rows.add(dated(row, after, reading.lastUse(row)));
           }
         });
+    requireUnjudged(index, after);
+    return rows;
+  }
+
+  /** A verdict removes the dates of its commits, so what was read since may lack some. */
+  static void requireUnjudged(Index index, long after) {
     if (index.marks().judged().through() > after) {
       throw new Unavailable("the commits after " + after + " have been judged meanwhile");
     }
-    return rows;
   }
 
   private JudgeCalls.DatedRow dated(Row row, long after, long lastUse) {

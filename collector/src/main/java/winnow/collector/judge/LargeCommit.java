@@ -46,6 +46,7 @@ final class LargeCommit {
   private final IdSet lost = new IdSet();
   private IdSet tops = new IdSet();
   private boolean hasPieces;
+  private long newRanks;
   private @Nullable Search searching;
 
   /** The context's lens is at the commit, and every commit before it has been judged. */
@@ -54,7 +55,30 @@ final class LargeCommit {
     replica = context.replica();
     tid = context.view().lens().asOf();
     attempt = verdicts.newName();
-    base = context.loggingTo((_, lines) -> verdicts.addLines(attempt, lines));
+    base =
+        context.loggingTo(
+            (_, lines) -> {
+              verdicts.addLines(attempt, lines);
+              newRanks += lines.size();
+            });
+  }
+
+  /** How many living objects it has given a new rank or support. */
+  long newRanks() {
+    return newRanks;
+  }
+
+  /** In a fiber: the objects that a search would begin from. It logs nothing. */
+  IdSet unseatedByTheCommit() {
+    return unseatedBy(touched());
+  }
+
+  private IdSet unseatedBy(JudgeCalls.Touched touched) {
+    IdSet doubtful = touched.doubtful();
+    verdicts.last().pins().stream()
+        .filter(pin -> pin.paste() == tid)
+        .forEach(pin -> doubtful.add(pin.id()));
+    return unseated(doubtful);
   }
 
   long tid() {
@@ -76,9 +100,7 @@ final class LargeCommit {
     verdicts.addLines(attempt, List.of());
     Judged before = verdicts.last();
     JudgeCalls.Touched touched = touched();
-    IdSet doubtful = touched.doubtful();
-    before.pins().stream().filter(pin -> pin.paste() == tid).forEach(pin -> doubtful.add(pin.id()));
-    IdSet unseated = unseated(doubtful);
+    IdSet unseated = unseatedBy(touched);
     tops = unseated.copy().take(MOST_TOPS);
     for (IdSet group : lowestFirst(unseated)) {
       settle(group);

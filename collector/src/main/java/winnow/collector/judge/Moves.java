@@ -58,7 +58,8 @@ record Moves(Judged before, Terms terms) {
   }
 
   private boolean distorts(Pin pin, Size size) {
-    return spans(pin, size.commit())
+    return pin.isMove()
+        && spans(pin, size.commit())
         && (size.objects() >= DetachCalls.LEAST_LISTED
             || terms.limit().isPassedBy(size.objects(), 0));
   }

@@ -1,6 +1,7 @@
 package winnow.collector.judge;
 
 import java.util.List;
+import java.util.stream.Stream;
 import winnow.collector.index.Marks;
 import winnow.model.IdSet;
 import winnow.model.log.CollectorRecord;
@@ -49,7 +50,16 @@ final class Verdicts {
 
   /** In a fiber: logs lines, and judges no further commit. It drops other attempts' pieces. */
   void addLines(long attempt, List<CollectorRecord.Lowered> lines) {
-    Judged same = last.advanced(newName(), last.through(), last.reachable());
+    addWithoutCommits(last.advanced(newName(), last.through(), last.reachable()), attempt, lines);
+  }
+
+  /** In a fiber: logs pins, and judges no further commit. It drops all pieces. */
+  void addPins(List<JudgeRecord.Pin> pins) {
+    var all = Stream.concat(last.standingPins().stream(), pins.stream()).toList();
+    addWithoutCommits(new Judged(newName(), last.through(), last.reachable(), all), 0, List.of());
+  }
+
+  private void addWithoutCommits(Judged same, long attempt, List<CollectorRecord.Lowered> lines) {
     add(
         new JudgeRecord.Verdict(
             last.name(), same, attempt, List.of(), List.of(), new IdSet(), lines));

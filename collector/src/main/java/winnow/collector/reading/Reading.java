@@ -10,6 +10,7 @@ import winnow.collector.index.Index;
 import winnow.collector.index.LinkChunks;
 import winnow.collector.index.Links;
 import winnow.collector.index.Row;
+import winnow.collector.index.past.Dates;
 import winnow.collector.index.past.PastLinks;
 import winnow.model.IdSet;
 import winnow.model.log.JudgeRecord;
@@ -129,6 +130,10 @@ public final class Reading {
     readAhead(ofReferrers, id, from, limit);
     readForLens(id);
     return past(id).page(ofReferrers, from, limit);
+  }
+
+  /** What one of its uses did to the object. Throws {@link Unavailable} if that has been judged. */
+  public Dates.@Nullable Change change(long id, long use) { spend(1); return index.dates().find(use, id);
   }
 
   /** Throws {@link Unavailable} if the judge has passed the lens's commit. */

@@ -62,7 +62,7 @@ public final class VerdictHistory {
   public void add(long after, JudgeRecord.Verdict verdict) {
     RangeSet<Long> exact = TreeRangeSet.create();
     exact.add(Range.openClosed(after, Math.max(after, verdict.result().through())));
-    for (JudgeRecord.Pin pin : verdict.result().pins()) {
+    for (JudgeRecord.Pin pin : verdict.result().moves()) {
       exact.remove(Range.openClosed(pin.cut() - 1, pin.paste() - 1));
     }
     IdSet detaching = new IdSet();

@@ -85,6 +85,11 @@ public sealed interface JudgeRecord extends CollectorRecord {
       return new Judged(verdict, tid, reachableThen, standingPins());
     }
 
+    /** The pins under which an object may count as reachable although it is not. */
+    public List<Pin> moves() {
+      return pins.stream().filter(Pin::isMove).toList();
+    }
+
     public List<Pin> standingPins() {
       return pins.stream().filter(pin -> pin.paste() > through).toList();
     }
@@ -111,8 +116,22 @@ public sealed interface JudgeRecord extends CollectorRecord {
   /**
    * One commit cut the object off and a later one pasted it, which counts as a move. From the cut
    * until the paste, the judge takes the root to refer to it.
+   *
+   * @param cut 0 if the pin is {@link #proven}
    */
   record Pin(long id, long cut, long paste) {
+    /**
+     * For an object that the root reaches after every unjudged commit through a TID, so that the
+     * pin hides nothing. It needs cluster version 5.
+     */
+    public static Pin proven(long id, long through) {
+      return new Pin(id, 0, through);
+    }
+
+    public boolean isMove() {
+      return cut != 0;
+    }
+
     public boolean holdsAt(long tid) {
       return cut <= tid && tid < paste;
     }

@@ -198,7 +198,8 @@ public final class Dates {
     openCreated = 0;
   }
 
-  @Nullable Change find(long tid, long id) {
+  /** What a commit did to the object, or null if it did not use it or has been judged. */
+  public @Nullable Change find(long tid, long id) {
     Page page = lastRead;
     if (page == null || page.tid() != tid || !covers(page, id)) {
       byte[] last = stored.get(Keys.of(KIND, tid, LAST));
