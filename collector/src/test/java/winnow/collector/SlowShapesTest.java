@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.collector.index.CollectorTuning;
 import winnow.model.IdSet;
+import winnow.model.message.LedgerCalls;
 
 /**
  * Shapes that must go in far fewer round trips than they have links, or a large one misses the ten
@@ -219,6 +220,63 @@ class SlowShapesTest {
     }
 
     assertThat(scene.graph.reclaimed()).isEqualTo(IdSet.of(orphan));
+  }
+
+  /** What the dead leave behind hangs from all along the live part of the main line. */
+  @Test
+  void theSurvivorsOfAHistoryShareTheirRecords() {
+    begin(new CollectorTuning(64, 256, 256, 512, 50_000, 32_768, 131_072, 16_384, 2 << 20));
+    long[] documents = scene.plant(holder, 3_000, 3_000, false);
+    long[] links = chain(3_000, 1);
+    Scene.Edit edit = scene.edit();
+    for (int i = 1; i < documents.length; i++) {
+      edit.link(links[random.nextInt(links.length)], documents[i]);
+    }
+    edit.commit();
+
+    assertGoneInRoundTrips(links.length, documents[0]);
+  }
+
+  /** Half of the ring needs new ranks, and the commit's orphan waits for that. */
+  @Test
+  void aPointerThatJumpsAcrossARing() {
+    long orphan = scene.plant(holder, 1, 1, false)[0];
+    long[] links = chain(20_000, 1);
+    scene.edit().link(links[links.length - 1], links[0]).commit();
+    scene.settle();
+    delayRequests();
+
+    scene.edit().unlink(holder, orphan, links[0]).link(holder, links[links.length / 2]).commit();
+
+    assertNoneLeftAfterRoundTrips(links.length / 4);
+  }
+
+  /** Each folder also leaves a picture to its other referrer. */
+  @Test
+  void manySmallTopsShareTheirWaitsForTheLog() {
+    Scene.Edit edit = scene.edit();
+    long[] pictures = LongStream.generate(() -> create(edit)).limit(250).toArray();
+    long[] folders = LongStream.of(pictures).map(picture -> create(edit, picture)).toArray();
+    for (long folder : folders) {
+      edit.link(folder, LongStream.generate(() -> create(edit)).limit(12).toArray());
+    }
+    edit.link(holder, folders).commit();
+    scene.edit().link(scene.plant(ROOT, 1, 1, false)[0], pictures).commit();
+    scene.settle();
+    long recordMs = 100;
+    scene
+        .world
+        .wires()
+        .delay(
+            message ->
+                message.request() instanceof LedgerCalls.Submit && message.reply() == null
+                    ? recordMs
+                    : 0);
+
+    scene.edit().unlink(holder, folders).commit();
+    scene.world.runFor(SmallLedger.GRACE_MS + folders.length / 4 * recordMs);
+
+    assertThat(scene.graph.garbage().size()).as("orphans that are left").isZero();
   }
 
   /** With so few candidates a sweep, a sift gives up after 8,192 rows. */

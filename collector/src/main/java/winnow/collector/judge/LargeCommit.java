@@ -1,10 +1,11 @@
 package winnow.collector.judge;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -35,18 +36,26 @@ final class LargeCommit {
   private static final int MOST_TOPS = 256;
 
   private static final int FEW_GROUPS = 4;
-  private static final int PIECES_AT_ONCE = 8;
-  private static final int TRIES_A_PIECE = 6;
+  private static final long NO_TOP = -1;
+
+  /**
+   * Objects that are searched from together.
+   *
+   * @param doubtful those whose supports have yet to be checked
+   * @param found the orphans of its last search, until they are logged
+   */
+  private record Group(long top, IdSet doubtful, IdSet found) {}
 
   private final SearchContext base;
   private final Replica replica;
   private final Verdicts verdicts;
   private final long tid;
   private final long attempt;
+  private final LineLog ranks;
+  private final PieceLog pieces;
   private final IdSet lost = new IdSet();
   private IdSet tops = new IdSet();
-  private boolean hasPieces;
-  private long newRanks;
+
   private @Nullable Search searching;
 
   /** The context's lens is at the commit, and every commit before it has been judged. */
@@ -55,17 +64,14 @@ final class LargeCommit {
     replica = context.replica();
     tid = context.view().lens().asOf();
     attempt = verdicts.newName();
-    base =
-        context.loggingTo(
-            (_, lines) -> {
-              verdicts.addLines(attempt, lines);
-              newRanks += lines.size();
-            });
+    ranks = new LineLog(verdicts, attempt);
+    base = context.loggingTo(ranks);
+    pieces = new PieceLog(base);
   }
 
   /** How many living objects it has given a new rank or support. */
   long newRanks() {
-    return newRanks;
+    return ranks.logged();
   }
 
   /** In a fiber: the objects that a search would begin from. It logs nothing. */
@@ -102,9 +108,7 @@ final class LargeCommit {
     JudgeCalls.Touched touched = touched();
     IdSet unseated = unseatedBy(touched);
     tops = unseated.copy().take(MOST_TOPS);
-    for (IdSet group : lowestFirst(unseated)) {
-      settle(group);
-    }
+    settleEach(lowestFirst(unseated));
     long everLost = lost.size();
     IdSet revived = revive(lost.isEmpty() ? touched.linkers() : touched().linkers());
     settle(revived);
@@ -129,7 +133,7 @@ final class LargeCommit {
       return Search.byRank(living(), ids).stream().map(IdSet::of).toList();
     }
     List<IdSet> groups = new ArrayList<>();
-    // Each group costs several round trips and a record, one after another.
+    // Each group costs several round trips, one after another.
     int each =
         (int)
             Math.max(
@@ -141,25 +145,53 @@ final class LargeCommit {
     return groups;
   }
 
-  /** Marks those of the objects that are orphans, with all that falls with them. */
   private void settle(IdSet ids) {
-    long top = -1;
-    for (IdSet doubtful = unseated(ids); !doubtful.isEmpty(); doubtful = unseated(doubtful)) {
-      Search search = new Search(living());
-      searching = search;
-      IdSet from = doubtful;
-      if (!run(search, () -> search.decide(from))) {
-        throw new Unavailable("the search of commit " + tid + " met an object with no index row");
-      }
-      IdSet found = search.members();
-      top = top < 0 ? found.and(doubtful).next(0) : top;
-      searching = null;
-      lost.addAll(found);
-      doubtful.addAll(search.border());
-      doubtful.removeAll(found);
-      long named = top;
-      log(found, piece -> piece(named, piece, new IdSet()));
+    settleEach(List.of(ids));
+  }
+
+  /** Marks those of the objects that are orphans, with all that falls with them. */
+  private void settleEach(List<IdSet> groups) {
+    Deque<Group> waiting = new ArrayDeque<>();
+    groups.forEach(ids -> waiting.add(new Group(NO_TOP, ids, new IdSet())));
+    while (!waiting.isEmpty()) {
+      List<Group> searched = searchSome(waiting);
+      ranks.flush();
+      searched.forEach(
+          group -> pieces.add(group.found(), ids -> piece(group.top(), ids, new IdSet())));
+      pieces.flush();
+      searched.reversed().forEach(waiting::addFirst);
     }
+  }
+
+  /** A wait for the log takes far longer than a small search, so small groups share one. */
+  private List<Group> searchSome(Deque<Group> waiting) {
+    List<Group> searched = new ArrayList<>();
+    IdSet unlogged = new IdSet();
+    for (long held = 0; !waiting.isEmpty() && held < base.limits().quickRows(); ) {
+      Group next = waiting.remove();
+      IdSet doubtful = unseated(next.doubtful().without(unlogged));
+      if (!doubtful.isEmpty()) {
+        Group group = search(next.top(), doubtful, unlogged);
+        searched.add(group);
+        held += group.found().size() + group.doubtful().size();
+        unlogged.addAll(group.found());
+      }
+    }
+    return searched;
+  }
+
+  private Group search(long top, IdSet doubtful, IdSet unlogged) {
+    Search search = new Search(living(), unlogged);
+    searching = search;
+    if (!run(search, () -> search.decide(doubtful))) {
+      throw new Unavailable("the search of commit " + tid + " met an object with no index row");
+    }
+    IdSet found = search.members().without(unlogged);
+    long named = top == NO_TOP ? found.and(doubtful).next(0) : top;
+    searching = null;
+    lost.addAll(found);
+    doubtful.addAll(search.border());
+    return new Group(named, doubtful.without(found), found);
   }
 
   /** Unmarks all that the unmarked ones among the new referrers of marked objects reach. */
@@ -171,7 +203,8 @@ final class LargeCommit {
     IdSet entries = new Descent(living()).referentsOf(sources);
     Search search = new Search(context(Lens.Side.TRASH));
     IdSet revived = run(search, () -> search.reach(entries));
-    log(revived.copy(), piece -> piece(0, new IdSet(), piece));
+    pieces.add(revived.copy(), piece -> piece(0, new IdSet(), piece));
+    pieces.flush();
     return revived;
   }
 
@@ -269,41 +302,13 @@ final class LargeCommit {
         attempt, new JudgeRecord.Orphans(tid, top, orphans), revived, base.copies().asked());
   }
 
-  /** Empties the set, and returns once this copy has applied its pieces. */
-  private void log(IdSet ids, Function<IdSet, JudgeRecord.Piece> toPiece) {
-    while (!ids.isEmpty()) {
-      base.checkStillWanted();
-      hasPieces = true;
-      List<Promise<Long>> logged = new ArrayList<>();
-      while (!ids.isEmpty() && logged.size() < PIECES_AT_ONCE) {
-        JudgeRecord.Piece piece = toPiece.apply(ids.take(base.limits().condemnIds()));
-        logged.add(replica.loop().fork(() -> insistOn(piece)));
-      }
-      Promise.awaitAll(logged).forEach(replica::awaitPosition);
-    }
-  }
-
-  /** Giving up would waste the whole walk, and an election in a large cluster can take a while. */
-  private long insistOn(JudgeRecord.Piece piece) {
-    for (int tries = 1; ; tries++) {
-      try {
-        return replica.cluster().submit(piece);
-      } catch (Unavailable e) {
-        if (tries == TRIES_A_PIECE) {
-          throw e;
-        }
-        base.checkStillWanted();
-      }
-    }
-  }
-
   private SearchContext living() {
     return context(Lens.Side.LIVING);
   }
 
   /** Until it has pieces, every attempt has the same lens, and can take over another's walk. */
   private SearchContext context(Lens.Side side) {
-    Lens lens = new Lens(side, tid, hasPieces ? attempt : 0);
+    Lens lens = new Lens(side, tid, pieces.isEmpty() ? 0 : attempt);
     return base.with(base.view().at(replica.position()).through(lens));
   }
 }

@@ -62,8 +62,10 @@ final class Lookahead {
       if (isWorthTrying()) {
         ReachabilityProof proof = new ReachabilityProof(context, commit);
         // One that fails forfeits all, so that the judge never depends on a proof.
-long stake = credit; credit = 0;
-long through = proof.reachableThrough(id, stake); credit = stake - proof.work();
+        long stake = credit;
+        credit = 0;
+        long through = proof.reachableThrough(id, stake);
+        credit = stake - proof.work();
         if (through > commit) {
           pins.add(Pin.proven(id, through));
         }

@@ -75,7 +75,8 @@ final class ReferrerSpans {
     long use = reading.lastUse(row);
     Long2LongMap ends = referrersAtTheEnd(row);
     List<Span> spans = new ArrayList<>();
-    for (Dates.Change change; use >= request.first() && (change = reading.change(id, use)) != null; ) {
+    for (Dates.Change change;
+        use >= request.first() && (change = reading.change(id, use)) != null; ) {
       if (++changesRead + spans.size() + ends.size() > index.limits().followLinks()) {
         return List.of();
       }
@@ -88,8 +89,8 @@ final class ReferrerSpans {
       use = change.previous();
     }
     // A use that has no date created the object.
-long from = Math.max(use, request.first());
-ends.forEach((referrer, end) -> spans.add(new Span(referrer, from, end)));
+    long from = Math.max(use, request.first());
+    ends.forEach((referrer, end) -> spans.add(new Span(referrer, from, end)));
     return spans;
   }
 

@@ -132,8 +132,10 @@ public final class Reading {
     return past(id).page(ofReferrers, from, limit);
   }
 
-  /** What one of its uses did to the object. Throws {@link Unavailable} if that has been judged. */
-  public Dates.@Nullable Change change(long id, long use) { spend(1); return index.dates().find(use, id);
+  /** What one of its uses did to the object; null if it created it, or has been judged. */
+  public Dates.@Nullable Change change(long id, long use) {
+    spend(1);
+    return index.dates().find(use, id);
   }
 
   /** Throws {@link Unavailable} if the judge has passed the lens's commit. */

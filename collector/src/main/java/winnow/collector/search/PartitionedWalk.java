@@ -27,6 +27,12 @@ final class PartitionedWalk {
     @Nullable IdSet onward(SearchCalls.Followed reply);
   }
 
+  /** Finds the way from a flood's keeper to its start, though the flood has jumped. */
+  interface GapFiller {
+    /** In a fiber. Returns false if the flood must be made again without jumps. */
+    boolean fill(long keeper, IdSet met);
+  }
+
   private record Arrival(int partition, long depth, Promise<SearchCalls.Followed> reply) {}
 
   private final SearchContext context;
@@ -42,6 +48,7 @@ final class PartitionedWalk {
   private final IdSet seen = new IdSet();
 
   private Promise<Boolean> arrived = new Promise<>();
+  private GapFiller gapFiller = (_, _) -> false;
   private long rowsVisited;
   private long depth;
 
@@ -59,6 +66,11 @@ final class PartitionedWalk {
   /** Before it runs: lets each partition follow its own edges among these ids. */
   void fence(IdSet ids) {
     byPartition(ids).forEach((partition, share) -> inbox(partition).fence(share));
+  }
+
+  /** Before it runs. */
+  void leaveGapsTo(GapFiller filler) {
+    gapFiller = filler;
   }
 
   /** What the partitions have accepted, as opposed to merely looked at. */
@@ -161,7 +173,11 @@ final class PartitionedWalk {
     IntStream.range(0, context.replica().partitions()).forEach(findings.claimedIn::add);
     SearchCalls.Followed all = flood.run(objects -> findings.walked = objects);
     if (all.halt().keeps() && flood.mayHaveJumped()) {
-      return spread(seeds, course, false);
+      IdSet met = all.visited().copy();
+      met.addAll(flood.jumps());
+      if (!gapFiller.fill(all.keeper(), met)) {
+        return spread(seeds, course, false);
+      }
     }
     depth += flood.depth();
     findings.scan.count(flood.depth());

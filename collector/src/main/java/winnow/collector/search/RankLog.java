@@ -5,7 +5,7 @@ import winnow.model.log.CollectorRecord;
 
 /** Where a search puts the new ranks and supports by which it keeps objects. */
 public interface RankLog {
-  /** In a fiber: returns once the lines are durable. */
+  /** In a fiber. Lines become durable in their order, and a sweep's before this returns. */
   void submit(SearchContext context, List<CollectorRecord.Lowered> lines);
 
   /** A sweep's lines, which change only the trash that is older than its horizon. */

@@ -32,6 +32,12 @@ public final class Search {
     this.context = context;
   }
 
+  /** Begins with the members of earlier searches, whose referents have been seen to. */
+  public Search(SearchContext context, IdSet dead) {
+    this(context);
+    findings.members.addAll(dead);
+  }
+
   /** The dead set: nothing outside it refers to a member, and none was used after the horizon. */
   public IdSet members() {
     return findings.members;
@@ -163,8 +169,28 @@ public final class Search {
           && extend(limits.quickRows())
           && !hasLeftOut();
     }
-    IdSet undecided = confirmInBatches(candidates);
-    return extend(Extend.UNBOUNDED) && exhaust(undecided).isEmpty();
+    for (IdSet rest = candidates.copy(); !rest.isEmpty(); ) {
+      if (!climbFrom(confirmInBatches(rest.take(limits.sweepCandidates())))) {
+        return false;
+      }
+    }
+    return extend(Extend.UNBOUNDED);
+  }
+
+  /**
+   * Deep candidates mostly hang from the same long path. Once a climb has lowered that, the others
+   * lie just below it, and can be confirmed together. So it climbs from one, then from two of those
+   * that are left, and so on.
+   */
+  private boolean climbFrom(IdSet candidates) {
+    IdSet undecided = candidates;
+    for (int climbs = 1; !undecided.isEmpty(); climbs *= 2) {
+      if (!extend(Extend.UNBOUNDED) || !exhaust(undecided.take(climbs)).isEmpty()) {
+        return false;
+      }
+      undecided = confirmInBatches(undecided);
+    }
+    return true;
   }
 
   /**

@@ -1,5 +1,6 @@
 package winnow.collector.search;
 
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.LongSummaryStatistics;
 import org.jspecify.annotations.Nullable;
 import winnow.collector.search.SearchCalls.Halt;
@@ -48,6 +49,9 @@ final class UnboundedConfirm {
   private boolean wasCut;
   private boolean mayGiveUp;
   private boolean gaveUp;
+
+  /** From the keeper down to the object, if the last flood was along a chain and it was found. */
+  private LongList path = LongList.of();
 
   private long keeper;
   private Rank keeperRank = Rank.TOP;
@@ -150,14 +154,31 @@ final class UnboundedConfirm {
   private boolean flood(SearchCalls.Along along, PartitionedWalk.Course course) {
     PartitionedWalk flood = new PartitionedWalk(context.below(goal), along, findings);
     visited = flood.visited();
-    return flood.run(
-        IdSet.of(id),
-        reply -> {
-          IdSet next = course.onward(reply);
-          gaveUp =
-              next != null && SharedReferentSearch.isOnAChain(flood, context.limits()) && mayGiveUp;
-          return gaveUp ? null : next;
-        });
+    path = LongList.of();
+    flood.leaveGapsTo(this::findPath);
+    boolean ranOut =
+        flood.run(
+            IdSet.of(id),
+            reply -> {
+              IdSet next = course.onward(reply);
+              gaveUp =
+                  next != null
+                      && SharedReferentSearch.isOnAChain(flood, context.limits())
+                      && mayGiveUp;
+              return gaveUp ? null : next;
+            });
+    if (halt.keeps()
+        && path.isEmpty()
+        && SharedReferentSearch.isOnAChain(flood, context.limits())) {
+      findPath(keeper, visited);
+    }
+    visited.addAll(IdSet.of(path.toLongArray()));
+    return ranOut;
+  }
+
+  private boolean findPath(long top, IdSet met) {
+    path = context.view().judges() ? BulkPathFinder.find(context, top, id, met) : LongList.of();
+    return !path.isEmpty();
   }
 
   private @Nullable IdSet onward(SearchCalls.Followed reply) {
@@ -178,10 +199,29 @@ final class UnboundedConfirm {
         halt == Halt.ROOT || halt == Halt.LOWER
             ? Slots.above(keeperRank, ceiling)
             : Slots.below(ceiling);
+    if (!path.isEmpty()) {
+      lowerFoundPath(slots);
+      return;
+    }
     PathReranker way = new PathReranker(context, slots, visited, id);
     if (halt == Halt.ROOT || halt == Halt.USED) {
       way.include(keeper, halt == Halt.ROOT ? Ids.ROOT : CollectorRecord.Lowered.NO_SUPPORT);
     }
     wasCut = !way.lowerFrom(keeper);
+  }
+
+  /** The judge's keeper either ranks low enough, or hangs from the root and is lowered too. */
+  private void lowerFoundPath(Slots slots) {
+    if (halt == Halt.ROOT) {
+      path.addFirst(Ids.ROOT);
+    }
+    Lowering lowering = new Lowering(context);
+    for (int depth = 1; depth < path.size(); depth++) {
+      lowering.lower(path.getLong(depth), slots.at(depth), path.getLong(depth - 1));
+      if (depth % context.limits().paging().recordIds() == 0) {
+        lowering.send();
+      }
+    }
+    lowering.send();
   }
 }

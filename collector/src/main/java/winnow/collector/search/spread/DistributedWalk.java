@@ -62,6 +62,8 @@ public final class DistributedWalk {
   /** The partitions that have left a slow node. Once is enough: their rows may be the cause. */
   private final BitSet moved = new BitSet();
 
+  private final IdSet jumps = new IdSet();
+
   private boolean surveys;
   private Plan plan;
   private boolean planConfirmed;
@@ -129,6 +131,11 @@ public final class DistributedWalk {
   /** How many messages followed one another, at most. */
   public long depth() {
     return depth;
+  }
+
+  /** The links that it has jumped to. If it ended early, it may not have visited them all. */
+  public IdSet jumps() {
+    return jumps;
   }
 
   /** Whether what it visited may have gaps, if it ended early. */
@@ -272,6 +279,7 @@ public final class DistributedWalk {
     }
     for (Report report : reports) {
       IdSet ahead = joiner.add(report.news().pieces(), report.news().visited());
+      jumps.addAll(ahead);
       seeds.add(new IdSet(), ahead, new IdSet());
     }
   }
