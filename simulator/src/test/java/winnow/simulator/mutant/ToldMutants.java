@@ -44,7 +44,9 @@ final class ToldMutants {
               "WRONG_VERDICT"),
           new Told(
               new Mutant(
-                  "chain_gaps", never("collector/search/PartitionedWalk", "flood.mayHaveJumped()")),
+                  "chain_gaps",
+                  never("collector/search/PartitionedWalk", "flood.mayHaveJumped()"),
+                  never("collector/search/UnboundedConfirm", "context.view().judges()")),
               "sweep.ChainStoriesTest",
               "aListThatIsHeldAtItsFarEndIsSettledAtTheFirstTry",
               "searches tried again"),
