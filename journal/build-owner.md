@@ -28,8 +28,8 @@ A build whose work is lost with its owner and deputy is first tried once more un
 
 ## What is left
 
-- Below cluster version 5 the log names no owner. A build then keeps its first deputy, and one that nobody speaks for gets a new marker. Written copies that are all lost are noticed only when the audit has failed for ten minutes.
+- Below cluster version 5 the log names no owner. A build then keeps its first deputy, and one that nobody speaks for gets a new marker. The leader takes the copies for written once it has seen one pass the marker.
 - An audit that does nothing but fail for ten minutes still ends the attempt. So does a store partition with no answering copy for three minutes.
 - A copy still gives up a session after 20 s of silence, and a successor sorts the window again.
 - A silent collector costs a minute in each phase that meets it. A [slow one](bugs/waiting-for-the-slowest-machine.md) is waited for.
-- Earlier takeovers count among the three owners that may try to find room for the window.
+- Two failed audits [start every window again](bugs/failed-build-restarted-windows.md).

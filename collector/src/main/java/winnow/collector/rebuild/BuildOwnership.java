@@ -32,8 +32,8 @@ final class BuildOwnership {
     ENDED,
     /** The work is known to be lost, so this collector asks for a new marker. */
     LOST,
-    /** The same, and the next attempt must do without the window's commits. */
-    LOST_BY_THE_WINDOW
+    /** The same, because the audit has found a fault. */
+    WRONG
   }
 
   private static final long RETRY_MS = 1_000;

@@ -55,9 +55,6 @@ public final class IndexRebuild {
   /** Each owner waits this much longer than the last, in case every disk is slow. */
   private static final long DISK_PATIENCE_MS = 30_000;
 
-  /** If so many owners have had no room for the window, it is too large for any. */
-  private static final int OWNERS_FOR_THE_WINDOW = 3;
-
   private final Loop loop;
   private final Network network;
   private final Cluster cluster;
@@ -81,7 +78,7 @@ public final class IndexRebuild {
   private boolean begun;
   private boolean written;
   private boolean released;
-  private boolean windowFailed;
+  private boolean failedItsAudit;
 
   /** Runs on every collector; the first that is up acts. Call on {@code loop}. */
   public static void watch(
@@ -150,7 +147,7 @@ public final class IndexRebuild {
       if (ownership.isOwned()) {
         room.after(marker);
       }
-      ownership.end(windowFailed || table.ranOutOfRoom() ? State.LOST_BY_THE_WINDOW : State.LOST);
+      ownership.end(failedItsAudit ? State.WRONG : State.LOST);
     }
   }
 
@@ -171,9 +168,9 @@ public final class IndexRebuild {
       Promise<Result> audited = loop.fork(() -> insist(audit::check));
       Promise<Boolean> flooded = loop.fork(() -> setHints(audited::isDone));
       if (audited.await() != Result.KEEP) {
-        windowFailed = audited.await() == Result.BUILD_WITHOUT_WINDOW;
+        failedItsAudit = audited.await() == Result.BUILD_WITHOUT_WINDOW;
         throw new Unavailable(
-            windowFailed ? "its audit found a fault" : "the stores have lost its checkpoints");
+            failedItsAudit ? "its audit found a fault" : "the stores have lost its checkpoints");
       }
       flooded.await();
       insist(
@@ -185,9 +182,7 @@ public final class IndexRebuild {
           });
     } catch (Unavailable e) {
       // An owner that was only away must not release the checkpoints that its successor reads.
-      if (ownership.confirm() && table.ranOutOfRoom() && takeovers < OWNERS_FOR_THE_WINDOW) {
-        ownership.handOver(this::progress);
-      }
+      ownership.confirm();
       throw e;
     } finally {
       released = true;
@@ -304,9 +299,8 @@ public final class IndexRebuild {
     if (next[source] == Slices.END || !build.replaysCommits()) {
       return;
     }
-    window.gather(next[source], this::isSending);
     while (next[source] != Slices.END && isSending()) {
-      WindowSender.Slice slice = window.slice(next[source]);
+      WindowSender.Slice slice = window.slice(next[source], this::isSending);
       List<Receiver> failed = fanout.deliver(receivers, source, slice.next(), slice.parts());
       noteSent(source, slice.next(), slice.sums(), failed);
     }

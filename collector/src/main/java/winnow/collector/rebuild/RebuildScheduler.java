@@ -2,8 +2,10 @@ package winnow.collector.rebuild;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import winnow.collector.rebuild.BuildOwnership.State;
 import winnow.model.Member;
@@ -37,6 +39,9 @@ final class RebuildScheduler {
   private static final long ASK_MS = 2_000;
   private static final int CANVASSES_UNTIL_ABANDONED = 10;
 
+  /** One wrong index may be a machine's fault. Two suggest that the window's old versions are. */
+  private static final int WRONG_UNTIL_WITHOUT_WINDOW = 2;
+
   /** Keeps the deputy up to date. */
   @RequestId(0xa2bdaa0721612e80L)
   record Report(Progress progress) implements Request<Heard> {}
@@ -54,6 +59,7 @@ final class RebuildScheduler {
   private final Network network;
   private final Cluster cluster;
   private final Member self;
+  private final Set<Long> wrongMarkers = new HashSet<>();
   private @Nullable Progress reported;
   private long reportedAtMs;
 
@@ -84,19 +90,25 @@ final class RebuildScheduler {
     long marker = attempt == null ? 0 : attempt.marker();
     own = ownOf(marker).orElse(null);
     reported = reportOf(marker).orElse(null);
+    if (marker == 0) {
+      wrongMarkers.clear();
+    }
     if (attempt == null) {
       return Optional.empty();
     }
     if (reported != null) {
       return takeOverIfSilent(attempt);
     }
-    if (own != null && (own.state() == State.LOST || own.state() == State.LOST_BY_THE_WINDOW)) {
-      return start(marker, own.state() == State.LOST_BY_THE_WINDOW);
+    if (own != null && own.state() == State.WRONG) {
+      wrongMarkers.add(marker);
+    }
+    if (own != null && (own.state() == State.LOST || own.state() == State.WRONG)) {
+      return start(marker);
     }
     if (!first) {
       return Optional.empty();
     }
-    return marker == 0 ? start(0, false) : takeUpIfAbandoned(attempt, unansweredBefore);
+    return marker == 0 ? start(0) : takeUpIfAbandoned(attempt, unansweredBefore);
   }
 
   /** The other collectors that are up, from the one after this, so that a build moves round. */
@@ -113,7 +125,8 @@ final class RebuildScheduler {
     return node.member().name().equals(self.name());
   }
 
-  private Optional<BuildOwnership> start(long replaces, boolean withoutWindow) {
+  private Optional<BuildOwnership> start(long replaces) {
+    boolean withoutWindow = wrongMarkers.size() >= WRONG_UNTIL_WITHOUT_WINDOW;
     var notice = new Notice.Rebuild(withoutWindow, BuildOwnership.isLogged(cluster) ? replaces : 0);
     return Optional.of(claimFromItsStart(new Attempt(cluster.submit(notice), Owner.NONE)));
   }
@@ -146,7 +159,7 @@ final class RebuildScheduler {
     unanswered = 0;
     return BuildOwnership.isLogged(cluster)
         ? Optional.of(claimFromItsStart(attempt))
-        : start(attempt.marker(), false);
+        : start(attempt.marker());
   }
 
   /** This collector stands by meanwhile, so a claim that fails is made again. */

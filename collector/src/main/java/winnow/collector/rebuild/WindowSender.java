@@ -3,6 +3,7 @@ package winnow.collector.rebuild;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -34,12 +35,16 @@ import winnow.runtime.Unavailable;
  * <p>The log is long cut, but each store has its own objects' writes among its old versions. They
  * are sorted by TID in a scratch table, so that the analyser sees each commit whole, just as it did
  * in the log. The new copies get its shares, and apply them in a {@link WindowReplay}.
+ *
+ * <p>A window that is too large for the table is taken in stretches, and the stores read it for
+ * each.
  */
 final class WindowSender {
   private static final char EDIT = 'e';
   private static final Codec<Edit> EDITS = Codec.of(Edit.class);
   private static final RequestKey NO_REQUEST = new RequestKey(0, 0, 0);
   private static final int LINKS_AN_EDIT = 4;
+  private static final int TRIES_TO_FETCH = 4;
 
   /**
    * The shares of some whole commits.
@@ -56,6 +61,12 @@ final class WindowSender {
   private final int partitions;
   private final CollectorTuning limits;
 
+  /** The table has the commits before this TID. */
+  private long end;
+
+  /** How many TIDs the next stretch tries to take. */
+  private long span;
+
   WindowSender(
       Fanout fanout,
       Cluster cluster,
@@ -68,59 +79,87 @@ final class WindowSender {
     this.build = build;
     this.limits = limits;
     partitions = cluster.topology().partitions();
+    span = build.marker() - build.base();
   }
 
   static long weight(Edit edit) {
     return (long) LINKS_AN_EDIT + edit.diff().added().length + edit.diff().dropped().length;
   }
 
-  /**
-   * In a fiber: fetches the writes of the commits from a TID on, for as long as they are wanted.
-   */
-  void gather(long from, BooleanSupplier wanted) {
-    fanout.forEach(
-        IntStream.range(0, partitions).boxed().toList(),
-        partition -> {
-          for (Place next = Place.START; !next.equals(Place.END); ) {
-            if (!wanted.getAsBoolean()) {
-              throw new Unavailable("the build has ended");
-            }
-            Edits some = fetch(partition, next);
-            List<Edit> edits = some.edits().stream().filter(edit -> edit.tid() >= from).toList();
-            if (!edits.isEmpty()) {
-              table.use(sorted -> save(edits, sorted));
-            }
-            next = some.next();
-          }
-        });
-  }
-
-  /**
-   * A busy store can keep the call waiting for memory. Nothing is lost while it has the checkpoint.
-   */
-  private Edits fetch(int partition, Place from) {
-    var request = new GraphSender.GetEdits(partition, build.marker(), build.base(), from);
-    try {
-      return cluster.askCopy(Role.STORE, request, IndexRebuild.SLICE_TIMEOUT_MS);
-    } catch (Unavailable e) {
-      cluster.askCopy(Role.STORE, new Checkpoints.Keep(partition, build.marker()));
-      return new Edits(List.of(), from);
+  /** In a fiber. It fetches what the table lacks, for as long as that is wanted. */
+  Slice slice(long from, BooleanSupplier wanted) {
+    long start = Math.max(from, build.base() + 1);
+    while (start >= end) {
+      table.clear();
+      Stretch stretch = new Stretch(start, start + span, wanted);
+      fanout.forEach(IntStream.range(0, partitions).boxed().toList(), stretch::gather);
+      if (stretch.fits) {
+        end = start + span;
+        span = Math.min(2 * span, build.marker() - build.base());
+      } else {
+        span = Math.ceilDiv(span, 2);
+      }
     }
-  }
-
-  /** In a fiber, after {@link #gather}. */
-  Slice slice(long from) {
     return table.use(sorted -> analyse(sorted, from));
   }
 
-  private static boolean save(List<Edit> edits, KeyValues sorted) {
-    sorted.write(
-        edits.stream()
-            .map(
-                edit ->
-                    new KeyValues.Change(Keys.of(EDIT, edit.tid(), edit.id()), EDITS.encode(edit)))
-            .toList());
-    return true;
+  /** One try at bringing some commits' writes into the table. A single commit always fits. */
+  private final class Stretch {
+    private final long from;
+    private final long until;
+    private final BooleanSupplier wanted;
+    private final LongSummaryStatistics saved = new LongSummaryStatistics();
+    boolean fits = true;
+
+    Stretch(long from, long until, BooleanSupplier wanted) {
+      this.from = from;
+      this.until = until;
+      this.wanted = wanted;
+    }
+
+    void gather(int partition) {
+      for (Place next = Place.START; fits && !next.equals(Place.END); ) {
+        if (!wanted.getAsBoolean()) {
+          throw new Unavailable("the build has ended");
+        }
+        Edits some = fetch(partition, next);
+        List<Edit> edits =
+            some.edits().stream().filter(edit -> edit.tid() >= from && edit.tid() < until).toList();
+        if (!edits.isEmpty()) {
+          save(edits);
+        }
+        next = some.next();
+      }
+    }
+
+    private void save(List<Edit> edits) {
+      fits &= table.hasRoom() || saved.getMin() >= saved.getMax();
+      if (fits) {
+        table.write(edits.stream().map(WindowSender::toRow).toList());
+        edits.forEach(edit -> saved.accept(edit.tid()));
+      }
+    }
+  }
+
+  /**
+   * A busy store can keep the call waiting for memory, so one with the checkpoint is asked again.
+   */
+  private Edits fetch(int partition, Place from) {
+    var request = new GraphSender.GetEdits(partition, build.marker(), build.base(), from);
+    for (int tries = 1; ; tries++) {
+      try {
+        return cluster.askCopy(Role.STORE, request, IndexRebuild.SLICE_TIMEOUT_MS);
+      } catch (Unavailable e) {
+        if (tries == TRIES_TO_FETCH) {
+          throw e;
+        }
+        cluster.askCopy(Role.STORE, new Checkpoints.Keep(partition, build.marker()));
+      }
+    }
+  }
+
+  private static KeyValues.Change toRow(Edit edit) {
+    return new KeyValues.Change(Keys.of(EDIT, edit.tid(), edit.id()), EDITS.encode(edit));
   }
 
   private Slice analyse(KeyValues sorted, long from) {
@@ -143,9 +182,10 @@ final class WindowSender {
                     .computeIfAbsent(partition, _ -> new BuildPart.Packer(limits))
                     .addCommit(WindowReplay.Step.of(tid, share)));
       }
-      next = edit == null ? Slices.END : edit.tid();
+      next = edit == null ? end : edit.tid();
     }
-    var slice = new Slice(next, new HashMap<>(), new long[partitions]);
+    var slice =
+        new Slice(next > build.marker() ? Slices.END : next, new HashMap<>(), new long[partitions]);
     steps.forEach(
         (partition, part) -> {
           slice.sums()[partition] = part.sum();

@@ -1,5 +1,8 @@
 package winnow.collector.rebuild;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -12,11 +15,15 @@ import winnow.runtime.Unavailable;
 
 /**
  * The scratch table of a {@link WindowSender}, which is all that a build needs of its coordinator's
- * disk. If that disk stalls, the build can leave, and the table is deleted once the disk returns.
+ * disk. If that disk stalls or is full, the build can leave, and the table is deleted once the disk
+ * returns.
  */
 final class WindowTable {
   private static final String NAME = "rebuild-window";
   private static final long POLL_MS = 100;
+
+  /** A full disk gets this much less patience than a stalled one. */
+  private static final int FULL_DISK_HASTE = 30;
 
   /** The table's place on a collector's disk, which one build uses at a time. */
   static final class Place {
@@ -41,7 +48,7 @@ final class WindowTable {
   private @Nullable Promise<KeyValues> opened;
   private int running;
   private boolean closed;
-  private boolean ranOutOfRoom;
+  private long bytes;
 
   /** {@code leaves} is asked, in a fiber, each time that one step has taken {@code patienceMs}. */
   WindowTable(Place place, long patienceMs, BooleanSupplier leaves) {
@@ -56,10 +63,6 @@ final class WindowTable {
   /** In a fiber: does blocking work on another thread. */
   <T> T use(Function<KeyValues, T> work) {
     await(earlierDeleted);
-    if (disk.isFull()) {
-      ranOutOfRoom = true;
-      throw new Unavailable("this collector's disk has no room to sort the window's commits");
-    }
     if (opened == null) {
       opened = counted(loop.offload(() -> disk.openKeyValues(NAME)));
     }
@@ -67,8 +70,43 @@ final class WindowTable {
     return await(counted(loop.offload(() -> work.apply(table))));
   }
 
-  boolean ranOutOfRoom() {
-    return ranOutOfRoom;
+  /** Whether it may grow. It must leave room for its own rewriting, and for the new copies. */
+  boolean hasRoom() {
+    return !disk.isFull() && disk.hasRoomToRewrite(bytes);
+  }
+
+  /** In a fiber. While the disk is full, it waits, unless the build can leave. */
+  void write(List<KeyValues.Change> rows) {
+    await(earlierDeleted);
+    while (disk.isFull() && !closed) {
+      loop.sleep(patienceMs / FULL_DISK_HASTE);
+      if (leaves.getAsBoolean()) {
+        throw new Unavailable("this collector's disk has no room to sort the window's commits");
+      }
+    }
+    bytes +=
+        rows.stream().mapToLong(row -> row.key().length + requireNonNull(row.value()).length).sum();
+    use(
+        table -> {
+          table.write(rows);
+          return true;
+        });
+  }
+
+  /** In a fiber, while no other uses it. */
+  void clear() {
+    if (opened != null) {
+      KeyValues table = await(opened);
+      opened = null;
+      bytes = 0;
+      await(
+          counted(
+              loop.startOffloaded(
+                  () -> {
+                    table.close();
+                    disk.delete(NAME);
+                  })));
+    }
   }
 
   /** Deletes the table in the background. */

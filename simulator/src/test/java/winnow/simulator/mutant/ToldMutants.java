@@ -76,6 +76,15 @@ final class ToldMutants {
               "who began the copies again"),
           new Told(
               new Mutant(
+                  "build_successor",
+                  drop(
+                      "collector/rebuild/RebuildScheduler",
+                      ".filter(turn -> turn.from().takeovers() >= progress.takeovers())")),
+              "index.BuildFaultStoriesTest",
+              "aFormerOwnerThatBecomesTheDeputyLetsItsSuccessorFinish",
+              "who finished the build"),
+          new Told(
+              new Mutant(
                   "build_replaces",
                   drop(
                       "ledger/leader/Submissions",

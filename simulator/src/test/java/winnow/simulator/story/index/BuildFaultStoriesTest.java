@@ -139,6 +139,32 @@ class BuildFaultStoriesTest {
   }
 
   @Test
+  void aWindowThatTheStoresNeverGiveIsAskedForUnderANewMarker() {
+    Build build = new Build(1);
+    build.wires.drop(
+        it -> build.attempts.size() < 2 && RequestNames.is("GraphSender$GetEdits", it.request()));
+    build.order();
+    build.story.world.runUntil(() -> build.built, 1_200_000);
+
+    assertThat(build.attempts).as("builds begun").hasSize(2);
+    assertThat(build.built).isTrue();
+  }
+
+  @Test
+  void aFormerOwnerThatBecomesTheDeputyLetsItsSuccessorFinish() {
+    Build build = new Build(Story.PARTITIONS, 2);
+    build.orderASlowOne();
+    build.pause(build.collector(Victim.COORDINATOR), 12_000);
+    List<String> finishers = build.watchSenders(Moment.FINISHING);
+    build.story.world.runUntil(() -> build.built, Build.PATIENCE_MS);
+
+    assertThat(finishers)
+        .as("who finished the build")
+        .containsOnly(build.collector(Victim.DEPUTY).name());
+    build.assertEndsUnderItsFirstMarker();
+  }
+
+  @Test
   void aDeadDeputyIsReplaced() {
     Build build = new Build(Story.PARTITIONS);
     build.orderASlowOne();
@@ -233,7 +259,7 @@ class BuildFaultStoriesTest {
     build.assertEndsUnderItsFirstMarker();
   }
 
-  /** Four collectors, and a detach that is inside its window, so that the build must replay it. */
+  /** A cluster with a detach that is inside its window, so that the build must replay it. */
   private static final class Build {
     private static final long PATIENCE_MS = 240_000;
 
@@ -245,8 +271,12 @@ class BuildFaultStoriesTest {
     private boolean built;
 
     Build(int partitions) {
+      this(partitions, 4);
+    }
+
+    Build(int partitions, int collectors) {
       CollectorTuning tuning = WideBuildStoriesTest.fourCallsAtOnce();
-      story = new Story(1, new Layout(3, 0, 3, 4, 1, partitions, Story.GRACE_MS, tuning));
+      story = new Story(1, new Layout(3, 0, 3, collectors, 1, partitions, Story.GRACE_MS, tuning));
       wires = story.world.wires();
       kept = story.folder(4 * partitions, 0);
       orphan = story.child(ROOT);

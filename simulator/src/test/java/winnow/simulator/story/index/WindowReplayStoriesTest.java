@@ -31,6 +31,7 @@ import winnow.world.Wires;
 /** A build starts at the floor and replays the window. The oracle checks each of its verdicts. */
 class WindowReplayStoriesTest {
   private static final long GRACE_MS = 60_000;
+  private static final long SMALL_DISK_BYTES = 1 << 20;
 
   private final Story story =
       new Story(1, new Layout(3, 0, 3, 3, 2, Story.PARTITIONS, GRACE_MS, CollectorTuning.STANDARD));
@@ -343,8 +344,7 @@ class WindowReplayStoriesTest {
   private void rebuildWithAFullCoordinator() {
     story.unlink(ROOT, folder[0]);
     story.world.runFor(GRACE_MS - 20_000);
-    Member first = story.oracle.topology().orElseThrow().nodes(Role.COLLECTOR).getFirst().member();
-    MemoryDisk disk = story.fleet.node(first.name()).machine().disk();
+    MemoryDisk disk = coordinatorsDisk();
     disk.fill(1 << 20);
     rebuild();
     disk.relent();
@@ -353,22 +353,49 @@ class WindowReplayStoriesTest {
   }
 
   @Test
-  void withNoDeputyEitherEveryWindowStartsAgainAndTheStatusSaysSo() {
+  void withNoDeputyEitherTheBuildWaitsForRoomAndTheStatusSaysSo() {
     story
         .world
         .wires()
         .drop(message -> RequestNames.is("RebuildScheduler$Report", message.request()));
-    rebuildWithAFullCoordinator();
+    story.unlink(ROOT, folder[0]);
+    story.world.runFor(GRACE_MS - 20_000);
+    coordinatorsDisk().fill(1 << 20);
+    story.order(new Order.Rebuild());
+    story.world.runFor(30_000);
+    assertThat(story.status().blockers()).anyMatch(blocker -> blocker.contains("disk is full"));
 
-    assertThat(story.present(folder)).hasSize(folder.length);
-    assertThat(story.status().healthy()).isTrue();
-    assertThat(story.status().windowsRestarted()).isTrue();
-    assertThat(story.status().blockers()).anyMatch(blocker -> blocker.contains("window again"));
+    coordinatorsDisk().relent();
+    story.runUntil(LedgerRecord.Rebuilt.class::isInstance);
+    story.world.runFor(5_000);
 
-    story.world.runFor(GRACE_MS / 2 + 10_000);
     assertThat(story.present(folder)).isEmpty();
     assertThat(story.status().windowsRestarted()).isFalse();
-    assertThat(story.status().blockers()).isEmpty();
+  }
+
+  @Test
+  void aWindowThatFitsNoDiskIsSortedInParts() {
+    long[] documents = story.folder(500, 1);
+    story.runUntilFloorPasses(story.oracle.lastCommit());
+    story.unlink(ROOT, folder[0]);
+    for (int save = 0; save < 60; save++) {
+      story.commit(1, draft -> Arrays.stream(documents).forEach(draft::write));
+    }
+    story.world.runFor(GRACE_MS / 2);
+    collectors.forEach(node -> node.machine().disk().setTotalBytes(SMALL_DISK_BYTES));
+    List<Long> attempts = story.watchBuildAttempts();
+
+    rebuild();
+    story.world.runFor(GRACE_MS / 2 + 5_000);
+
+    assertThat(attempts).as("builds begun").hasSize(1);
+    assertThat(story.present(folder)).isEmpty();
+    story.settle();
+  }
+
+  private MemoryDisk coordinatorsDisk() {
+    Member first = story.oracle.topology().orElseThrow().nodes(Role.COLLECTOR).getFirst().member();
+    return story.fleet.node(first.name()).machine().disk();
   }
 
   private void rebuild() {

@@ -19,6 +19,7 @@ import winnow.model.log.LedgerRecord;
 import winnow.model.log.LogRecord;
 import winnow.model.log.Notice;
 import winnow.model.log.SweepRecord;
+import winnow.model.message.BuildCalls;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.Order;
 import winnow.model.message.Status;
@@ -115,17 +116,7 @@ class WrongIndexStoriesTest {
 
   @Test
   void aBuildThatFailsItsAuditIsMadeAgainAndNeverCountsAsBuilt() {
-    story.fleet.dismissOracle();
-    story
-        .world
-        .wires()
-        .delay(message -> message.request() instanceof RefillCalls.Finish ? 1_000 : 0);
-    story.order(new Order.Rebuild());
-    long first = awaitAttemptAfter(0);
-    var lost = new CollectorRecord.Released(child, IdSet.of(parent));
-    story.forge(new LedgerCalls.Submit(new CollectorRecord.Release(List.of(lost), new long[0])));
-
-    awaitAttemptAfter(first);
+    spoil(beginASlowBuild());
     assertThatThrownBy(() -> story.order(new Order.Resume()))
         .hasMessageContaining("3 index mismatches");
     story.world.runFor(10_000);
@@ -134,6 +125,34 @@ class WrongIndexStoriesTest {
     assertThat(status.healthy()).isTrue();
     assertThat(status.pauseReason() + status.indexFault() + status.auditFindings()).isEmpty();
     assertThat(story.ask(story.client::unjudgedAudit).indexMismatches()).isZero();
+  }
+
+  @Test
+  void onlyASecondFailedAuditGivesUpTheWindow() {
+    story.order(new Order.Hold("so that each build has commits to replay", 600_000));
+    story.child(ROOT);
+
+    long second = spoil(beginASlowBuild());
+    assertThat(story.forge(new BuildCalls.GetBuild(second)).replaysCommits()).isTrue();
+    long third = spoil(second);
+    assertThat(story.forge(new BuildCalls.GetBuild(third)).replaysCommits()).isFalse();
+  }
+
+  private long beginASlowBuild() {
+    story.fleet.dismissOracle();
+    story
+        .world
+        .wires()
+        .delay(message -> message.request() instanceof RefillCalls.Finish ? 1_000 : 0);
+    story.order(new Order.Rebuild());
+    return awaitAttemptAfter(0);
+  }
+
+  /** Makes the attempt fail its audit, and returns the next one's marker. */
+  private long spoil(long attempt) {
+    var lost = new CollectorRecord.Released(child, IdSet.of(parent));
+    story.forge(new LedgerCalls.Submit(new CollectorRecord.Release(List.of(lost), new long[0])));
+    return awaitAttemptAfter(attempt);
   }
 
   @Test

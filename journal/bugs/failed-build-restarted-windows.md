@@ -1,0 +1,24 @@
+# A failed build started every window again
+
+- **Found by** an independent tester (a model), who saw that the design contradicted the changelog. A second tester read the two smaller faults below in the code.
+- **How it showed.** After a new index had failed its audit, or three owners had lacked room for the window's commits, the next attempt started from the present. Every orphan then waited a whole window more.
+- **Cause.** One fallback served three different failures, and only one of them needs it.
+
+| failure | fix | test, which failed before |
+| --- | --- | --- |
+| One wrong index, which may be a machine's fault | The next attempt replays the window too | `onlyASecondFailedAuditGivesUpTheWindow` |
+| The owner's disk is full | It hands the build over, however many have done so. With no deputy it waits for room | `withNoDeputyEitherTheBuildWaitsForRoomAndTheStatusSaysSo` |
+| The window fits no disk | It is sorted in stretches of TIDs. A stretch is halved when it outgrows a third of the free space, and the next is twice as long | `aWindowThatFitsNoDiskIsSortedInParts` |
+
+**What stays.** After two attempts that failed their audits, or found a reference dangling at the floor, the third starts from the present. The window's own old versions are then the likely fault,
+and each further replay would fail for as long as they are inside the window, which under a hold is for ever. Nothing else knows when the orphans were last used, so only a new window is safe. The status says so.
+The count is in the owner's memory, so a takeover can cost another attempt.
+
+**Cost.** Such a lasting fault costs one more build. The stores read their window once for each stretch, and once more for each that proves too long.
+
+**Options not built.** Sorting in memory needs no disk, but thousands of passes for a window of days. Waiting for room in every case would never end for a window that is larger than the disks.
+
+## Two smaller faults
+
+- The owner asked for the window without end, if stores kept their checkpoint and never answered. It gives up after twelve minutes, and asks for a new marker (`aWindowThatTheStoresNeverGiveIsAskedForUnderANewMarker`).
+- Below cluster version 5 no owner logs that the copies are written, so the leader never noticed their loss. It takes them for written once a heartbeat shows one past the marker.
