@@ -15,5 +15,5 @@
 | A fixed file for the largest logs | An eighth of `memory-mib` on every node, nearly always for nothing |
 
 - **Cost.** 30 MiB on each node, and under load up to about an eighth of `memory-mib` more. A ledger member that starts on a full disk is then up, and so commits are refused for its sake, as for a full store.
-- **Limits.** If something goes on taking every free byte, a store or member stops at its next write, and the fourth such start fails. A member that has more to catch up with than fits stops again.
+- **Limits.** If something goes on taking every free byte, a store or member stops at its next write, and the fourth such start fails. A member that has more to catch up with than fits stops again. [Both were taken up later](nodes-stopped-at-zero-bytes.md).
 - **Tests.** In `FileSystemsTest`, on a real file system: `aNodeStartsAndServesOnADiskWithNoByteLeftMoreThanOnce`, for each role, and `aTableWithALargeWriteAheadLogOpensOnADiskWithNoByteLeft`.

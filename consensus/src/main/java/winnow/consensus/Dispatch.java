@@ -15,6 +15,8 @@ final class Dispatch implements Events {
   private final Loop loop;
   private final Consensus.Listener listener;
   private final Promise<Boolean> ended = new Promise<>();
+  private final LogRoom room;
+  private volatile boolean outOfSpace;
   private LongPredicate leads = _ -> false;
   private long delivered;
   private long electedTerm;
@@ -24,7 +26,8 @@ final class Dispatch implements Events {
   /**
    * @param delivered the newest index that the listener has; a reopened log repeats some
    */
-  Dispatch(Loop loop, Consensus.Listener listener, long delivered) {
+  Dispatch(Loop loop, Consensus.Listener listener, long delivered, LogRoom room) {
+    this.room = room;
     this.loop = loop;
     this.listener = listener;
     this.delivered = delivered;
@@ -52,6 +55,14 @@ final class Dispatch implements Events {
   /** In a fiber. */
   boolean endsWithin(long millis) {
     return ended.doneWithin(millis);
+  }
+
+  /** Once true it stays so, since the log may have failed meanwhile. Any thread may call. */
+  boolean ranOutOfSpace() {
+    if (room.isExhausted()) {
+      outOfSpace = true;
+    }
+    return outOfSpace;
   }
 
   boolean hasEnded() {
@@ -127,9 +138,16 @@ final class Dispatch implements Events {
     loop.execute(this::end);
   }
 
-  /** After a failed fsync nobody knows what the file holds, so it is never tried again. */
+  /**
+   * After a failed fsync nobody knows what the file holds, so it is never tried again. Only opening
+   * the log anew makes it known.
+   */
   @Override
   public void diskFailed(Throwable cause) {
+    if (ranOutOfSpace()) {
+      loop.execute(this::end);
+      return;
+    }
     loop.execute(
         () -> {
           throw new UncheckedIOException(

@@ -154,12 +154,18 @@ public final class RatisConsensus implements Consensus, Closeable {
     loop.spawn(
         () -> {
           long delivered = from.index();
+          LogRoom room = Blocking.await(loop, () -> new LogRoom(settings.folder()));
+          boolean lacksRoom = room.isExhausted();
           while (!closed) {
-            Dispatch run = new Dispatch(loop, listener, delivered);
+            if (lacksRoom) {
+              room.awaitEnoughToOpen(loop);
+            }
+            Dispatch run = new Dispatch(loop, listener, delivered, room);
             dispatch = run;
             runLog(run);
             delivered = closed ? delivered : recover(run, listener);
             Blocking.await(loop, this::closeLog);
+            lacksRoom = !closed && run.ranOutOfSpace();
           }
         });
   }
@@ -181,7 +187,7 @@ public final class RatisConsensus implements Consensus, Closeable {
               run.attach(open);
               loop.spawn(() -> handOverWhenSlow(open, run));
               boolean tidied = false;
-              while (!run.endsWithin(UPKEEP_MS) && open.isAlive()) {
+              while (!run.endsWithin(UPKEEP_MS) && open.isAlive() && !run.ranOutOfSpace()) {
                 open.redialSilentFollowers();
                 if (!tidied && proven()) {
                   tidied = Blocking.await(loop, folder::deleteSetAside);
@@ -217,8 +223,13 @@ public final class RatisConsensus implements Consensus, Closeable {
   /** Does what the end of the run calls for, and returns the index that the listener is then at. */
   private long recover(Dispatch run, Listener listener) {
     RaftPeerId source = run.copySource();
-    if (source == null) {
-      LOG.error("the ledger's log in {} could not be read; opening it anew", settings.folder());
+    if (source == null || run.ranOutOfSpace()) {
+      LOG.error(
+          "the ledger's log in {} {}",
+          settings.folder(),
+          run.ranOutOfSpace()
+              ? "has no space left; this member waits until there is some"
+              : "could not be read; opening it anew");
       rule.forget();
       return run.delivered();
     }

@@ -50,7 +50,23 @@ public interface Disk {
 
   /** The space that is kept for the records and work that free space. */
   default long reserveBytes() {
-    return Math.min(totalBytes() / 20, 4L << 30);
+    return reserveOf(totalBytes());
+  }
+
+  static long reserveOf(long totalBytes) {
+    return Math.min(totalBytes / 20, 4L << 30);
+  }
+
+  /**
+   * Whether the last bytes have gone, which no work of Winnow's takes. A write would stop the node,
+   * so saves wait.
+   */
+  default boolean isExhausted() {
+    return isExhausted(freeBytes(), reserveBytes());
+  }
+
+  static boolean isExhausted(long freeBytes, long reserveBytes) {
+    return freeBytes < Math.min(reserveBytes / 64, 1 << 20);
   }
 
   default Heartbeat.Space space() {

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -50,11 +51,7 @@ class FileSystemsTest {
   @ValueSource(strings = {"store-1", "collector-1", "ledger-1"})
   void aNodeStartsAndServesOnADiskWithNoByteLeftMoreThanOnce(String node) throws IOException {
     try (Volume volume = new Volume(scratch)) {
-      Path dir = Files.createDirectory(scratch.resolve("cluster"));
-      Files.createSymbolicLink(dir.resolve(node), volume.folder());
-      var options =
-          new LocalCluster.Options().port(0).ledgers(1).stores(1).collectors(1).gateways(1);
-      LocalCluster cluster = LocalCluster.up(dir, options);
+      LocalCluster cluster = upWithOneNodeOn(volume, node);
       try (var client = WinnowClient.connect(cluster.file().gateways(), cluster.file().token())) {
         client.update(tx -> tx.link(0, tx.create(List.of(), ByteString.EMPTY)));
         for (int start = 0; start < 2; start++) {
@@ -91,6 +88,43 @@ class FileSystemsTest {
         cluster.down();
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"store-1", "ledger-1"})
+  void aRunningNodeOutlastsWhateverTookItsLastByte(String node) throws IOException {
+    try (Volume volume = new Volume(scratch)) {
+      LocalCluster cluster = upWithOneNodeOn(volume, node);
+      try (var client = WinnowClient.connect(cluster.file().gateways(), cluster.file().token())) {
+        ProcessHandle process = cluster.process(node).orElseThrow();
+        Path ballast = FolderDisk.dataFolder(volume.folder()).resolve("ballast");
+        long whole = 30 << 20;
+        Time.await(
+            Duration.ofMinutes(2),
+            () -> "a ballast",
+            () -> Folders.allocatedBytes(ballast) >= whole);
+        volume.exhaust();
+        Time.await(
+            Duration.ofMinutes(2),
+            () -> "room from the ballast",
+            () -> Folders.allocatedBytes(ballast) < whole || !process.isAlive());
+        assertThat(process.isAlive()).isTrue();
+        assertThat(client.read(0).getRefsList()).isEmpty();
+
+        volume.free();
+        client.update(tx -> tx.link(0, tx.create(List.of(), ByteString.EMPTY)));
+        assertThat(process.isAlive()).isTrue();
+      } finally {
+        cluster.down();
+      }
+    }
+  }
+
+  private LocalCluster upWithOneNodeOn(Volume volume, String node) throws IOException {
+    Path dir = Files.createDirectory(scratch.resolve("cluster"));
+    Files.createSymbolicLink(dir.resolve(node), volume.folder());
+    return LocalCluster.up(
+        dir, new LocalCluster.Options().port(0).ledgers(1).stores(1).collectors(1).gateways(1));
   }
 
   @Test

@@ -76,7 +76,7 @@ public final class LedgerFolder implements History {
     KeyValues rows = disk.openKeyValues(target);
     Head head;
     try {
-      head = copies.fetch(address, rows);
+      head = copies.fetch(address, changes -> writeIfItFits(rows, changes));
     } catch (Unavailable e) {
       discard(rows, target);
       throw e;
@@ -85,6 +85,16 @@ public final class LedgerFolder implements History {
     table = new LedgerTable(consensus, rows, head, feedTuning);
     path = target;
     LOG.info("copied the ledger's state at TID {} from {}", head.state().position(), address);
+  }
+
+  /** In a fiber. */
+  private void writeIfItFits(KeyValues rows, List<KeyValues.Change> changes) {
+    long bytes = changes.stream().mapToLong(it -> it.value() == null ? 0 : it.value().length).sum();
+    if (Disk.isExhausted(
+        disk.freeBytes() - disk.unflushedBytes() - 2 * bytes, disk.reserveBytes())) {
+      throw new Unavailable("this member's disk has no room for it; free some space");
+    }
+    loop.awaitOffloaded(() -> rows.write(changes));
   }
 
   @Override
@@ -98,6 +108,9 @@ public final class LedgerFolder implements History {
   }
 
   private void save() {
+    if (disk.isExhausted()) {
+      return;
+    }
     LedgerTable saving = table;
     try {
       if (!copies.pinsLog()) {

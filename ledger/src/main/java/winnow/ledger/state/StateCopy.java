@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import winnow.ledger.state.LedgerTable.Head;
 import winnow.model.log.Batch;
@@ -62,15 +63,15 @@ final class StateCopy {
     return !copies.isEmpty();
   }
 
-  /** In a fiber: fills the empty {@code table} from the member at {@code address}, head last. */
-  Head fetch(String address, KeyValues table) {
+  /** In a fiber: fills an empty table from the member at {@code address}, head last. */
+  Head fetch(String address, Consumer<List<KeyValues.Change>> table) {
     long copy = loop.random().nextLong();
     Head head = null;
     byte[] from = {};
     do {
       RowPage page = ask(address, new GetRows(copy, from));
       head = page.get(LedgerTable.HEAD_KEY).map(Head::decode).orElse(head);
-      loop.awaitOffloaded(() -> table.write(page.changesExcept(LedgerTable.HEAD_KEY)));
+      table.accept(page.changesExcept(LedgerTable.HEAD_KEY));
       from = page.next();
     } while (from.length > 0);
     if (head == null) {
@@ -80,11 +81,11 @@ final class StateCopy {
     long after = Math.max(head.log().marks().getFirst().tid(), Math.min(cut.stores(), cut.index()));
     while (after < head.state().position()) {
       RetainedLog.Page page = ask(address, new GetLog(copy, after));
-      loop.awaitOffloaded(() -> table.write(List.of(page.toRow())));
+      table.accept(List.of(page.toRow()));
       after = page.last();
     }
     Head own = Head.at(head.place(), head.state(), head.log().archivedAfter(), after);
-    loop.awaitOffloaded(() -> table.write(List.of(own.toRow())));
+    table.accept(List.of(own.toRow()));
     return own;
   }
 

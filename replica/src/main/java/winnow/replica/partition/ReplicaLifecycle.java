@@ -133,6 +133,10 @@ final class ReplicaLifecycle<S> {
       Stop reason = follow(opened);
       copyRoom.release();
       reportNotServing(0);
+      // Whatever comes next opens a table, which writes to it.
+      while (disk.isExhausted()) {
+        loop.sleep(RETRY_MS);
+      }
       if (reason == Stop.GIVEN_UP) {
         giveUp(opened);
         loop.sleep(RETRY_MS);

@@ -12,6 +12,7 @@ import winnow.replica.pacing.IndexRoom;
 import winnow.replica.partition.generation.AppliedPosition;
 import winnow.replica.partition.rows.Overlay;
 import winnow.runtime.Counters;
+import winnow.runtime.Disk;
 import winnow.runtime.KeyValues;
 import winnow.runtime.Loop;
 import winnow.runtime.Promise;
@@ -46,6 +47,8 @@ public final class Saver {
 
     /** Where each save must claim its space, unless the ledger keeps room for this copy. */
     Optional<IndexRoom> indexRoom();
+
+    Disk disk();
   }
 
   private record Save(
@@ -232,6 +235,9 @@ public final class Saver {
     Save save = queue.getFirst();
     IndexRoom room = source.indexRoom().orElse(null);
     if (room == null) {
+      while (source.disk().isExhausted()) {
+        loop.sleep(ROOM_POLL_MS);
+      }
       loop.awaitOffloaded(() -> write(save));
     } else {
       long bytes = save.rows().bytes();

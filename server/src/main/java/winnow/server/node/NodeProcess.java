@@ -61,6 +61,7 @@ public final class NodeProcess {
 
   private final NodeSettings node;
   private final Secret secret;
+  private boolean gaveUpBallast;
 
   private NodeProcess(NodeSettings node, Secret secret) {
     this.node = node;
@@ -192,8 +193,16 @@ public final class NodeProcess {
     loop.repeat(BALLAST_CHECK_MS, () -> loop.awaitOffloaded(() -> adjustBallast(host.disk())));
   }
 
+  /** An exhausted disk is given room only once, since whatever took its space may go on. */
   private void adjustBallast(Disk disk) {
     try {
+      if (disk.isExhausted() && !gaveUpBallast) {
+        gaveUpBallast = true;
+        LOG.warn("The disk has no byte left, so this node gives up some of its ballast");
+        Ballast.makeRoom(node.dir(), 0);
+      } else if (!disk.isFull()) {
+        gaveUpBallast = false;
+      }
       Ballast.adjust(node.dir(), disk);
     } catch (IOException e) {
       LOG.warn("The space for a start on a full disk could not be adjusted: {}", e.toString());

@@ -16,6 +16,7 @@ import winnow.model.log.RequestKey;
 import winnow.model.log.Write;
 import winnow.model.message.Api;
 import winnow.model.message.Heartbeat;
+import winnow.runtime.Disk;
 import winnow.store.objects.HeaderPage;
 import winnow.store.objects.ListEdits;
 
@@ -98,13 +99,16 @@ final class DiskRoom {
       marks.pollFirstEntry();
     }
     limits.clear();
-    fullNode = "";
     everywhere = admitted;
-    for (Heartbeat node : up) {
-      if (node.storesCommits()) {
-        note(node);
-      }
-    }
+    List<Heartbeat> holders = up.stream().filter(Heartbeat::storesCommits).toList();
+    fullNode =
+        holders.stream()
+            .filter(Heartbeat::full)
+            .map(it -> it.member().name())
+            .findFirst()
+            .orElse("");
+    holders.stream().filter(node -> !isExhausted(node)).forEach(this::note);
+    holders.stream().filter(node -> isExhausted(node) && isNeeded(node)).forEach(this::note);
     lists.durableBefore(everywhere);
   }
 
@@ -212,9 +216,18 @@ final class DiskRoom {
     return commit.bytes() + HeaderPage.mostBytesRewrittenBy(commit.writes());
   }
 
+  /** Such a node waits for space, and the others go on without it if they can. */
+  private static boolean isExhausted(Heartbeat node) {
+    return Disk.isExhausted(node.freeBytes(), node.counter(Heartbeat.DISK_RESERVE_BYTES));
+  }
+
+  private boolean isNeeded(Heartbeat node) {
+    return node.member().role() == Role.STORE
+        && node.replicas().stream().anyMatch(copy -> uncounted.get(copy.partition()));
+  }
+
   private void note(Heartbeat node) {
     String name = node.member().name();
-    fullNode = fullNode.isEmpty() && node.full() ? name : fullNode;
     long reserve = node.counter(Heartbeat.DISK_RESERVE_BYTES);
     for (Heartbeat.Progress copy : node.replicas()) {
       if (node.member().role() == Role.STORE

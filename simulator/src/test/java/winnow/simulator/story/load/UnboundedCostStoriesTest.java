@@ -22,30 +22,6 @@ class UnboundedCostStoriesTest {
       new Story(1, new Layout(3, 0, 3, 1, 1, 1, 600_000, CollectorTuning.STANDARD));
 
   @Test
-  @ExpectedToFail(value = "A store's saves ask for no room", withExceptions = AssertionError.class)
-  void aStoreWhoseDiskStaysAtZeroWaits() {
-    assertOutlastsADiskAtZero(Role.STORE);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A member's writes ask for no room",
-      withExceptions = AssertionError.class)
-  void aLedgerMemberWhoseDiskStaysAtZeroWaits() {
-    assertOutlastsADiskAtZero(Role.LEDGER);
-  }
-
-  private void assertOutlastsADiskAtZero(Role role) {
-    Node node = story.fleet.nodes(role).getLast();
-    for (int second = 0; second < 60 && node.machine().isUp(); second++) {
-      node.machine().disk().fill(0);
-      story.world.runFor(1_000);
-    }
-
-    assertThat(node.machine().isUp()).isTrue();
-  }
-
-  @Test
   @ExpectedToFail(
       value = "A copy's size leaves out its references",
       withExceptions = AssertionError.class)

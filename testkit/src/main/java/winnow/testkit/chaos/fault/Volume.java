@@ -79,7 +79,7 @@ public final class Volume implements AutoCloseable {
     }
   }
 
-  void free() {
+  public void free() {
     Command.run("rm", filler.toString());
   }
 

@@ -1,0 +1,19 @@
+# A store or ledger member stopped when something else took its last byte
+
+- **Found by** reading the code, after [an independent tester (a model) found](nodes-could-not-start-at-zero-bytes.md) that such a node could not start.
+- **How it showed.** The node stopped at its next save, within five seconds. Each start spent a third of its ballast, and the fourth failed.
+- **Cause.** Saving a position asked for no room, and neither did a member's table, its log, or its copy of a peer's state.
+- **Fix.** `Disk.isExhausted` says that less is free than Winnow's own work ever leaves. A store's saves then wait, while it goes on applying ticks and answering reads. A member skips its saves, and closes its log until there has been room for two seconds.
+  A write to the log that fails on such a disk closes it too. The member then proves itself again, as after a restart. The node also gives up one start's share of its ballast, once.
+- **That alone would have been worse.** A dead node does not count for the leader, but a waiting one would have refused every detach. So `DiskRoom` leaves it out, unless it is a partition's last store.
+
+| option | verdict |
+| --- | --- |
+| Every write of `Disk` waits | The simulator would no longer notice a step that overfills its disk, and a table could not be closed |
+| The leader keeps its log open and holds back its appends | Reads would go on with every member at zero. But it could not hand over, since that writes a term |
+| Open the log again as soon as there is room | Tried. With all nodes on one disk, the ballast's space was taken again in mid-opening, and a member stopped |
+
+- **Cost.** One `statvfs` for each save, and ten a second on a member. One of the three starts may be spent while the node runs.
+- **Limits.** A table's or a body's write that is under way at the very moment still stops the node. Nothing can be read while most members wait.
+- **Tests.** `ExhaustedDiskStoriesTest` failed before. `FileSystemsTest.aRunningNodeOutlastsWhateverTookItsLastByte` uses a real file system.
+  On real processes under load, a program took every free byte for 20 s, twice: from a store, from a member, and from a whole cluster. No node stopped, and no commit was lost.

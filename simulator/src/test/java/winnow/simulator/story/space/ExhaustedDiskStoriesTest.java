@@ -1,0 +1,54 @@
+package winnow.simulator.story.space;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import winnow.model.Role;
+import winnow.simulator.cluster.Node;
+import winnow.simulator.story.Story;
+
+/** Something else takes every byte of a disk, again and again. */
+class ExhaustedDiskStoriesTest {
+  private final Story story = new Story();
+  private final long child = story.child(Story.ROOT);
+
+  @ParameterizedTest
+  @EnumSource(names = {"STORE", "LEDGER"})
+  void oneNodeWaitsWhileTheOthersTakeDetaches(Role role) {
+    List<Node> last = List.of(story.fleet.nodes(role).getLast());
+    assertOutlastDisksAtZero(last);
+    story.unlink(Story.ROOT, child);
+    assertOutlastDisksAtZero(last);
+    assertHealthyOnceThereIsRoom(last);
+  }
+
+  @Test
+  void storesThatAllWaitGoOnAnsweringReads() {
+    List<Node> stores = story.fleet.nodes(Role.STORE);
+    story.world.runFor(100);
+    assertOutlastDisksAtZero(stores);
+    var detach = story.transaction(1, draft -> draft.unlink(Story.ROOT, child));
+    assertThatThrownBy(() -> story.tryOnce(detach)).hasMessageContaining("is full");
+    assertThat(story.present(Story.ROOT, child)).hasSize(2);
+    assertThat(story.status().windowStopped()).contains("full");
+    assertHealthyOnceThereIsRoom(stores);
+  }
+
+  private void assertOutlastDisksAtZero(List<Node> nodes) {
+    for (int second = 0; second < 60; second++) {
+      nodes.forEach(node -> node.machine().disk().fill(0));
+      story.world.runFor(1_000);
+      assertThat(nodes).allMatch(node -> node.machine().isUp());
+    }
+  }
+
+  private void assertHealthyOnceThereIsRoom(List<Node> nodes) {
+    nodes.forEach(node -> node.machine().disk().relent());
+    story.rest.await("health", () -> story.client.status().healthy());
+    story.settle();
+  }
+}
