@@ -24,7 +24,8 @@ import winnow.model.message.Status;
 
 /**
  * Carries out operators' orders. An order may arrive twice, or long after its sender gave up. So
- * each acts once, and is turned away if it would undo something that was done after it was made.
+ * each acts once, and is turned away if it would undo something that was done after it was made. A
+ * refusal is logged too, so that no copy of a refused order acts later.
  */
 final class Orders {
   private static final Codec<Order> ORDERS = Codec.of(Order.class);
@@ -112,7 +113,8 @@ final class Orders {
             .orders()
             .after(ticket.position())
             .orElseThrow(() -> outdated("it is too old to tell what has been ordered since"));
-    for (Ordered earlier : since) {
+    List<Ordered> carriedOut = since.stream().filter(order -> order.tid() != 0).toList();
+    for (Ordered earlier : carriedOut) {
       if (earlier.nonce() == ticket.nonce()) {
         require(
             earlier.content() == 0 || earlier.content() == content,
@@ -126,7 +128,30 @@ final class Orders {
     if (state.topology().doubts(ticket.position())) {
       throw outdated("the ledger was restored from an older copy after it was made");
     }
-    Change change = check(ticket, request.order());
+    // Its content is inverted, so that a leader of 0.3.0 takes the ticket for another order's.
+    Ordered refusal = new Ordered(ticket.nonce(), 0, "was refused", ~content);
+    Change change;
+    try {
+      change = checkAgainst(carriedOut, request);
+    } catch (Objection e) {
+      if (!since.contains(refusal)) {
+        timekeeper.endTurn(sequencer.append(refusal));
+      }
+      throw e;
+    }
+    if (since.contains(refusal)) {
+      throw outdated("an earlier attempt with its ticket was refused");
+    }
+    change.action().run();
+    long tid = sequencer.newest();
+    timekeeper.endTurn(
+        sequencer.append(new Ordered(ticket.nonce(), tid, change.effect(), content)));
+    return new Order.CarriedOut(tid);
+  }
+
+  /** {@code since} are the orders that have been carried out after this one was made. */
+  private Change checkAgainst(List<Ordered> since, Order.Give request) {
+    Change change = check(request.ticket(), request.order());
     for (Ordered newer : since) {
       boolean mayBeARepeat = !request.ownTicket() && newer.effect().equals(change.effect());
       if (request.order() instanceof Order.IfNext
@@ -140,11 +165,7 @@ final class Orders {
         request.ownTicket() || !change.unprotects(),
         "an order that takes protection away needs a ticket, so that a late copy of it cannot end"
             + " a newer protection. Get one from /v1/ticket, and send it as 'ticket'");
-    change.action().run();
-    long tid = sequencer.newest();
-    timekeeper.endTurn(
-        sequencer.append(new Ordered(ticket.nonce(), tid, change.effect(), content)));
-    return new Order.CarriedOut(tid);
+    return change;
   }
 
   /** Every release must give an order the same bytes, so each is written in its first schema. */

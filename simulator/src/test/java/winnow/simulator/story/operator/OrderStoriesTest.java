@@ -85,6 +85,30 @@ class OrderStoriesTest {
     assertThat(story.status().pauses()).isEmpty();
   }
 
+  @Test
+  void aCopyOfARefusedOrderDoesNotActOnceTheObjectionHasGone() {
+    story.order(new Order.Pause("a colleague's"));
+    long own = give(ticket(), new Order.Pause("own"));
+    Order.Ticket ticket = ticket();
+    assertThatThrownBy(() -> give(ticket, new Order.Resume())).hasMessageContaining("several");
+    story.order(new Order.Resume(own));
+    story.restart(story.fleet.nodes(Role.LEDGER));
+
+    assertThatThrownBy(() -> give(ticket, new Order.Resume())).hasMessageContaining("was refused");
+    assertThat(story.status().pauses()).hasSize(1);
+  }
+
+  @Test
+  void aRefusalOutdatesNoOtherOrder() {
+    long pause = give(ticket(), new Order.Pause("job"));
+    Order.Ticket ticket = ticket();
+    assertThatThrownBy(() -> give(ticket, new Order.Approve(pause))).isInstanceOf(Refusal.class);
+
+    give(ticket, new Order.ResumeIfNext(pause));
+
+    assertThat(story.status().pauses()).isEmpty();
+  }
+
   static Stream<Arguments> lateAndNewerOrders() {
     return Stream.of(
         arguments(new Order.Resume(), new Order.Pause("newer")),
