@@ -215,6 +215,20 @@ public final class NodeReports {
     return clocks;
   }
 
+  /** The clock that the best copy of the worst partition has reported. */
+  public long leastAppliedMs(Topology topology, Role role) {
+    long leastMs = Long.MAX_VALUE;
+    for (int partition = 0; partition < topology.partitions(); partition++) {
+      long bestMs = 0;
+      for (int holder : topology.placement(role).get(partition)) {
+        Progress progress = servingCopy(heardFrom(topology, holder), partition);
+        bestMs = Math.max(bestMs, progress == null ? 0 : progress.clockMs());
+      }
+      leastMs = Math.min(leastMs, bestMs);
+    }
+    return leastMs;
+  }
+
   private boolean isServed(Topology topology, Role role, int partition, long now) {
     for (int holder : topology.placement(role).get(partition)) {
       Heard heard = heardFrom(topology, holder);

@@ -81,8 +81,9 @@ public final class Lags {
   long reclaimMs() {
     LedgerRecord.Analysed analysed = state.analysed();
     long reportAgeMs = sinceMs(analysed.clockMs());
-    boolean fresh = reportAgeMs <= REPORT_AGE_MS;
-    return Math.max(0, state.clock().waitedMs(analysed.settledMs()) - (fresh ? reportAgeMs : 0));
+    // Under a hold the wait stands still, so it has not grown since the report.
+    boolean hasAged = reportAgeMs <= REPORT_AGE_MS && !state.held();
+    return Math.max(0, state.clock().waitedMs(analysed.settledMs()) - (hasAged ? reportAgeMs : 0));
   }
 
   /** The log's clock up to which the stores and the ledger's members have erased. */

@@ -24,8 +24,14 @@ public final class RelinkWatch {
   /** To try more often than once a second, all gateways together may make 500 calls in one. */
   private static final long MS_A_PROBE = 2;
 
-  /** Tries are quick for so long after a stall, or a short good spell would confirm nothing. */
+  /**
+   * Tries are quick for so long after a stall or an election, or a short good spell would confirm
+   * nothing.
+   */
   private static final long QUICK_TRIES_MS = 3_000;
+
+  /** A partition whose stores apply nothing for so long could not validate a re-link. */
+  private static final long LONGEST_STANDSTILL_MS = 3_000;
 
   private final LedgerState state;
   private final NodeReports roster;
@@ -36,11 +42,28 @@ public final class RelinkWatch {
 
   private long quickUntilMs;
 
+  /** Some store of every partition has applied the log through this reading of its clock. */
+  private long appliedMs;
+
+  /** The log's clock when that last changed. */
+  private long advancedAtMs;
+
   public RelinkWatch(LedgerState state, NodeReports roster, Backpressure backpressure) {
     this.state = state;
     this.roster = roster;
     this.backpressure = backpressure;
     confirmedMs = state.clockMs();
+    advancedAtMs = confirmedMs;
+    quickUntilMs = confirmedMs + QUICK_TRIES_MS;
+  }
+
+  /** For each tick. A store that is cut off from the log may still answer the gateways. */
+  void observeStores() {
+    long slowestMs = roster.leastAppliedMs(state.topology(), Role.STORE);
+    if (slowestMs != appliedMs) {
+      appliedMs = slowestMs;
+      advancedAtMs = state.clockMs();
+    }
   }
 
   public ReachCalls.Reading hear(ReachCalls.Report report) {
@@ -68,7 +91,11 @@ public final class RelinkWatch {
   }
 
   /** How much of the log's clock has passed since a re-link is last known to have been possible. */
-  long unconfirmedMs() {
+  long doubtMs() {
+    return Math.max(unconfirmedMs(), state.clockMs() - advancedAtMs - 2 * Heartbeat.INTERVAL_MS);
+  }
+
+  private long unconfirmedMs() {
     return state.clockMs() - confirmedMs;
   }
 
@@ -96,6 +123,9 @@ public final class RelinkWatch {
     if (withLedger.stream().allMatch(it -> it.counter(ReachCalls.PARTITIONS_UNREACHED) > 0)
         || unconfirmedMs() > LONGEST_UNCONFIRMED_MS) {
       return Optional.of("no gateway reaches a store of every partition");
+    }
+    if (state.clockMs() - advancedAtMs > LONGEST_STANDSTILL_MS) {
+      return Optional.of("no store of some partition follows the log");
     }
     if (!backpressure.hasRoomForRescues()) {
       return Optional.of("a disk is full, and would refuse an undo or a relink");

@@ -56,6 +56,7 @@ public final class Timekeeper {
     awaitTurn();
     long now = loop.millis();
     long step = Math.min(now - lastTickMs, MAX_STEP_MS);
+    relinks.observeStores();
     boolean runs = relinks.obstacle().isEmpty();
     boolean counts = runs && ranAtLastTick;
     long doubtMs = state.clock().time().doubtMs();
@@ -64,7 +65,7 @@ public final class Timekeeper {
             step,
             unledMs + now - lastTickMs - step,
             counts ? step : -doubtMs,
-            counts ? Math.min(doubtMs, relinks.unconfirmedMs()) + step : 0,
+            counts ? Math.min(doubtMs, relinks.doubtMs()) + step : 0,
             loop.wallMicros() / 1_000);
     unledMs = 0;
     lastTickMs = now;

@@ -51,7 +51,6 @@ class ReclaimingGoesOnStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(value = LEADS, withExceptions = AssertionError.class)
   void aWindowGoesOnThoughThereIsAnElectionEverySecond() {
     long detach = story.unlink(ROOT, folder[0]);
     for (int second = 0; second < 120; second++) {

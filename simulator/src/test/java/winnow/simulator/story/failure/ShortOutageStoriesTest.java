@@ -9,6 +9,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import winnow.model.Role;
 import winnow.model.message.Order;
+import winnow.replica.stream.StreamCalls;
 import winnow.simulator.cluster.Node;
 import winnow.simulator.story.Story;
 
@@ -68,6 +69,25 @@ class ShortOutageStoriesTest {
 
     cutOffTheStoresFor(8_000);
     story.world.runFor(700);
+
+    assertThat(story.present(x)).containsExactly(x);
+  }
+
+  @Test
+  void norWhileTheStoresAnswerButGetNoLog() {
+    long x = orphanFor(20_000);
+    story.world.runFor(18_000);
+
+    story
+        .world
+        .wires()
+        .drop(
+            message ->
+                message.request() instanceof StreamCalls.Pull pull
+                    && pull.audience() == Role.STORE);
+    story.world.runFor(10_000);
+    story.world.wires().heal();
+    story.world.runFor(1_000);
 
     assertThat(story.present(x)).containsExactly(x);
   }
