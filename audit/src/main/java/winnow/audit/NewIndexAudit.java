@@ -66,7 +66,7 @@ final class NewIndexAudit implements BuildAudit {
 
   @Override
   public void logOldGarbage() {
-    search.await().orElseThrow().log(cluster, loop.random(), tuning);
+    search.await().orElseThrow().log(cluster, loop, tuning);
   }
 
   /** It is empty if no longer wanted, or if no store of some partition keeps the checkpoint. */
@@ -76,7 +76,7 @@ final class NewIndexAudit implements BuildAudit {
         LimitCalls.Terms terms = cluster.askLedger(new LimitCalls.GetTerms(-1));
         Mark mark = audit.markOfStores(build.marker(), build.base(), takeovers);
         tries = 0;
-        return Optional.of(new OldGarbage(build, terms, mark));
+        return Optional.of(new OldGarbage(cluster, build, terms, mark));
       } catch (Unavailable e) {
         LOG.info("the search for old garbage will be tried again: {}", e.getMessage());
         loop.sleep(RETRY_MS);

@@ -1,5 +1,8 @@
 package winnow.audit;
 
+import static winnow.audit.FormerMarks.MOST_GROUPS;
+
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import java.util.ArrayList;
@@ -8,11 +11,11 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.random.RandomGenerator;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.log.CollectorRecord;
 import winnow.model.log.JudgeRecord;
+import winnow.model.log.JudgeRecord.OfBuild;
 import winnow.model.log.JudgeRecord.Orphans;
 import winnow.model.log.JudgeRecord.Size;
 import winnow.model.log.LedgerRecord;
@@ -20,24 +23,28 @@ import winnow.model.message.BuildCalls;
 import winnow.model.message.LimitCalls;
 import winnow.model.message.LimitCalls.Question;
 import winnow.replica.Cluster;
+import winnow.runtime.Loop;
+import winnow.runtime.Promise;
 
 /**
  * The objects that were already unreachable at a build's base. The judge starts from their marks.
  *
- * <p>Nobody knows which commits detached them, so they count as one, at the base. They may be all
- * that is left of a much larger detach, so they are given the size which that could have had, and
- * wait under the sweep limit just as it would.
+ * <p>They keep their {@link FormerMarks}. Those that have none count as one made-up commit, at the
+ * base. They may be all that is left of a much larger detach, so they are given the size which that
+ * could have had, and wait under the sweep limit just as it would.
  *
- * <p>What hangs from a question's tops keeps that commit, unless it may include orphans that wait
- * for another approval. The ledger's counts show that: the other question then lacks some.
+ * <p>The ledger has only the tops and the count of a question from before cluster version 5. What
+ * hangs from those tops keeps that commit, unless it may include orphans that wait for another
+ * approval. The counts show that: the other question then lacks some.
  */
 final class OldGarbage {
-  /** Each group of tops costs a walk of its own. Past so many, one top stands for several. */
-  private static final int MOST_GROUPS = 128;
+  private static final int COMMITS_AT_ONCE = 16;
 
   private final BuildCalls.Build build;
   private final Mark mark;
   private final LimitCalls.Terms terms;
+  private final FormerMarks former;
+  private final IdSet madeUp = new IdSet();
   private final long reachable;
   private final long all;
   private final IdSet left;
@@ -52,22 +59,27 @@ final class OldGarbage {
   private final Optional<Size> clearance;
 
   /** In a fiber: finds them with a new mark, which must read the stores as of the base. */
-  OldGarbage(BuildCalls.Build build, LimitCalls.Terms terms, Mark mark) {
+  OldGarbage(Cluster cluster, BuildCalls.Build build, LimitCalls.Terms terms, Mark mark) {
     this.build = build;
     this.terms = terms;
     this.mark = mark;
     reachable = mark.from(IdSet.of(Ids.ROOT));
     left = mark.unmarked();
     all = reachable + left.size();
+    former = new FormerMarks(cluster, build, terms, left);
+    former.detaches().forEach(this::keep);
     List<Question> questions =
-        terms.questions().stream().filter(question -> question.commit() <= build.base()).toList();
+        terms.questions().stream()
+            .filter(it -> it.commit() <= build.base() && !former.has(it.commit()))
+            .toList();
     List<Question> standing = questions.stream().filter(this::stands).toList();
     takeBelowQuestions(questions);
     settleCounts(questions);
     long unknown = build.base();
-    while (terms.approves(unknown) || terms.question(unknown).isPresent()) {
+    while (terms.approves(unknown) || terms.question(unknown).isPresent() || former.has(unknown)) {
       unknown--;
     }
+    madeUp.add(unknown);
     takeTheRest(unknown);
 
     List<Question> lacking = standing.stream().filter(this::mayHaveLostSome).toList();
@@ -95,15 +107,15 @@ final class OldGarbage {
   }
 
   /** In a fiber: marks and queues them. Only the first such verdict for a build counts. */
-  void log(Cluster cluster, RandomGenerator random, AuditTuning tuning) {
-    long attempt = random.nextLong(1, Long.MAX_VALUE);
-    for (Orphans group : groups.values()) {
-      for (IdSet rest = group.ids().copy(); !rest.isEmpty(); ) {
-        var some =
-            new Orphans(group.commit(), group.top(), Mark.takePiece(rest, Integer.MAX_VALUE));
-        cluster.submit(new JudgeRecord.Piece(attempt, some, new IdSet(), List.of()));
-      }
+  void log(Cluster cluster, Loop loop, AuditTuning tuning) {
+    long attempt = loop.random().nextLong(1, Long.MAX_VALUE);
+    for (List<Long> commits : Iterables.partition(sizes.keySet(), COMMITS_AT_ONCE)) {
+      Promise.awaitAll(
+          commits.stream()
+              .map(commit -> loop.fork(() -> logPieces(commit, attempt, cluster)))
+              .toList());
     }
+    former.questionsInMoves().forEach(ask -> cluster.askLedger(new LimitCalls.Ask(ask)));
     var judged = new JudgeRecord.Judged(attempt, build.base(), reachable, List.of());
     cluster.submit(
         new JudgeRecord.Verdict(
@@ -113,11 +125,34 @@ final class OldGarbage {
             List.copyOf(sizes.values()),
             List.of(),
             new IdSet(),
-            List.of()));
+            List.of(),
+            former.hasHistory() ? new OfBuild(madeUp, former.formerParents()) : OfBuild.NONE));
     clearance.ifPresent(
         size -> cluster.submit(new LedgerRecord.Recount(size.commit(), size.objects(), true)));
     for (IdSet rest = tops.copy(); !rest.isEmpty(); ) {
       cluster.submit(new CollectorRecord.Suspect(rest.take(tuning.suspectIds())));
+    }
+  }
+
+  private boolean logPieces(long commit, long attempt, Cluster cluster) {
+    for (Orphans group : groups.get(commit)) {
+      for (IdSet rest = group.ids().copy(); !rest.isEmpty(); ) {
+        var some = new Orphans(commit, group.top(), Mark.takePiece(rest, Integer.MAX_VALUE));
+        cluster.submit(new JudgeRecord.Piece(attempt, some, new IdSet(), List.of()));
+      }
+    }
+    return true;
+  }
+
+  private void keep(FormerMarks.Detach detach) {
+    long commit = detach.size().commit();
+    groups.putAll(commit, detach.groups());
+    detach.groups().stream()
+        .filter(group -> group.ids().contains(group.top()))
+        .forEach(group -> tops.add(group.top()));
+    note(terms.question(commit).map(this::sizeOf).orElse(detach.size()));
+    if (detach.isMadeUp()) {
+      madeUp.add(commit);
     }
   }
 
@@ -274,7 +309,11 @@ final class OldGarbage {
     IdSet ids = mark.listFrom(seeds);
     left.removeAll(ids);
     tops.addAll(seeds);
-    groups.put(commit, new Orphans(commit, seeds.next(0), ids));
+    ids.removeAll(former.kept());
+    if (!ids.isEmpty()) {
+      long top = (seeds.intersects(ids) ? seeds.and(ids) : ids).next(0);
+      groups.put(commit, new Orphans(commit, top, ids));
+    }
   }
 
   private void note(Size least) {

@@ -15,6 +15,7 @@ import winnow.ledger.leader.window.VersionKeeper;
 import winnow.ledger.state.LedgerTable;
 import winnow.model.IdSet;
 import winnow.model.log.Keeping;
+import winnow.model.message.MarkCalls;
 import winnow.model.message.Request;
 import winnow.model.message.UndoCalls;
 import winnow.runtime.Addressing;
@@ -24,8 +25,8 @@ import winnow.runtime.Network;
 import winnow.runtime.Unavailable;
 
 /**
- * Answers the {@link UndoCalls}, relinks, reads of parts and {@link CommitLists}, which need a
- * member's table.
+ * Answers the {@link UndoCalls}, relinks, reads of parts and of marks, and {@link CommitLists},
+ * which need a member's table.
  */
 final class UndoAnswers {
   private final Loop loop;
@@ -48,6 +49,10 @@ final class UndoAnswers {
         UndoCalls.GetDrops.class,
         UndoCalls.GetDrops::need,
         (table, request) -> table.drops().answer(request, loop));
+    router.serve(
+        MarkCalls.GetMarks.class,
+        MarkCalls.GetMarks::need,
+        (table, request) -> table.state().marks().answer(request, table.drops(), loop));
     router.serve(
         CommitCalls.Relink.class,
         _ -> 0,

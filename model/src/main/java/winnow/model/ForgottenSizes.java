@@ -1,40 +1,51 @@
 package winnow.model;
 
 import java.util.Optional;
+import winnow.model.codec.Since;
 import winnow.model.log.JudgeRecord.Size;
 
 /**
- * A build forgets the sizes of the commits through its base. If the sweep limit has been set since
+ * A build may forget the sizes of commits through its base. If the sweep limit has been set since
  * they were last looked at, their orphans count as the largest commit before that setting.
  *
  * @param through the last build's base
  * @param largest no judged commit had more objects, or a greater share
  * @param inDoubt the same for the commits that may not have been compared with the present limit
  * @param reviewed whether the present index's commits have been
+ * @param madeUp the commits that stand for those which that build forgot. If there are none, it has
+ *     forgotten all
  */
-public record ForgottenSizes(long through, Size largest, Size inDoubt, boolean reviewed) {
+public record ForgottenSizes(
+    long through, Size largest, Size inDoubt, boolean reviewed, @Since(5) IdSet madeUp) {
   private static final Size NOTHING = new Size(0, 0, 0);
-  public static final ForgottenSizes NONE = new ForgottenSizes(0, NOTHING, NOTHING, true);
+  public static final ForgottenSizes NONE =
+      new ForgottenSizes(0, NOTHING, NOTHING, true, new IdSet());
 
   public ForgottenSizes judged(Size size) {
-    return new ForgottenSizes(through, covering(size, largest), inDoubt, reviewed);
+    return new ForgottenSizes(through, covering(size, largest), inDoubt, reviewed, madeUp);
   }
 
   public ForgottenSizes limitSet() {
-    return new ForgottenSizes(through, largest, largest, largest.objects() == 0);
+    return new ForgottenSizes(through, largest, largest, largest.objects() == 0, madeUp);
   }
 
   public ForgottenSizes limitReviewed() {
-    return new ForgottenSizes(through, largest, inDoubt, true);
+    return new ForgottenSizes(through, largest, inDoubt, true, madeUp);
   }
 
   public ForgottenSizes builtFrom(long base) {
-    return new ForgottenSizes(base, largest, reviewed ? NOTHING : inDoubt, reviewed);
+    return new ForgottenSizes(base, largest, reviewed ? NOTHING : inDoubt, reviewed, new IdSet());
+  }
+
+  public ForgottenSizes onlyOf(IdSet commits) {
+    return new ForgottenSizes(through, largest, inDoubt, reviewed, commits);
   }
 
   /** What a mark's size counts as, under the limit. */
   public Size atWorst(Size size) {
-    return size.commit() <= through ? covering(size, inDoubt) : size;
+    boolean isForgotten =
+        madeUp.isEmpty() ? size.commit() <= through : madeUp.contains(size.commit());
+    return isForgotten ? covering(size, inDoubt) : size;
   }
 
   /**

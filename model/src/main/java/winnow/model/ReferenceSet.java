@@ -13,6 +13,8 @@ import java.util.stream.IntStream;
  * @param parents one for each id. If there are none, the set has every reference to the objects
  */
 public record ReferenceSet(long[] ids, long[] parents) {
+  public static final ReferenceSet NONE = new Builder().build();
+
   /** Collects references in any order. */
   public static final class Builder {
     private final LongArrayList ids = new LongArrayList();
@@ -40,6 +42,17 @@ public record ReferenceSet(long[] ids, long[] parents) {
     return new ReferenceSet(
         Arrays.copyOfRange(ids, from, to),
         parents.length == 0 ? parents : Arrays.copyOfRange(parents, from, to));
+  }
+
+  /** Only for a set that names parents. */
+  public ReferenceSet onlyTo(LongPredicate isWanted) {
+    Builder some = new Builder();
+    for (int at = 0; at < ids.length; at++) {
+      if (isWanted.test(ids[at])) {
+        some.add(parents[at], ids[at]);
+      }
+    }
+    return some.build();
   }
 
   /** The places in this set of the references to an object. */

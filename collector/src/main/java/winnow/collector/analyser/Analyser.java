@@ -102,7 +102,8 @@ public final class Analyser {
                   ownSizes,
                   own,
                   revived.getOrDefault(partition, new IdSet()),
-                  lines.getOrDefault(partition, List.of()))));
+                  lines.getOrDefault(partition, List.of()),
+                  verdict.ofBuild().shareOf(partition, partitions))));
     }
   }
 

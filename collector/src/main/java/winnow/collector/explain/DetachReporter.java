@@ -112,7 +112,7 @@ final class DetachReporter {
   private Optional<Large> describe(Size size, List<Share> shares) {
     List<Share> own = shares.stream().filter(share -> share.commit() == size.commit()).toList();
     long objects = own.stream().mapToLong(Share::objects).sum();
-    boolean old = size.commit() == index.marks().base();
+    boolean old = index.marks().knownCommit(size.commit()) == 0;
     return own.stream()
         .max(Comparator.comparingLong(Share::objects))
         .map(most -> new Large(size.commit(), most.first(), objects, size.reachable(), true, old));

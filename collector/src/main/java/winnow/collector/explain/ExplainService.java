@@ -111,7 +111,8 @@ public final class ExplainService {
     }
     Mark mark = index.marks().of(row);
     Optional<Detach> detach =
-        mark.commit() > index.marks().base() && (mark.top() == id || row.lost() >= mark.commit())
+        index.marks().knownCommit(mark.commit()) != 0
+                && (mark.top() == id || row.lost() >= mark.commit())
             ? detaches.computeIfAbsent(mark.commit(), index.marks().trash()::find)
             : Optional.empty();
     long[] parents = detach.map(it -> it.formerParents(id)).orElse(new long[0]);

@@ -143,8 +143,9 @@ final class Previewer {
           Optional.ofNullable(tops.get(share.first()))
               .filter(row -> row.mark().commit() == share.commit());
       long commit = index.marks().knownCommit(share.commit());
-      // A rebuild notes just one top for each group of old garbage, however many it has.
-      long knownTops = share.commit() <= index.marks().base() ? 0 : share.tops();
+      // A rebuild knows all the tops of old garbage only where it knows their former parents.
+      boolean hasParents = top.filter(row -> row.formerParents().length > 0).isPresent();
+      long knownTops = hasParents || share.commit() > index.marks().base() ? share.tops() : 0;
       // Linking one top of several, or a lesser one that is left, would not bring back the row.
       boolean isOnlyTop = share.hasTop() && knownTops == 1;
       Detachment how =

@@ -15,6 +15,7 @@ import winnow.collector.index.trash.Mark;
 import winnow.collector.index.trash.RowTotals;
 import winnow.collector.index.trash.Trash;
 import winnow.model.IdSet;
+import winnow.model.ReferenceSet;
 import winnow.model.codec.Codec;
 import winnow.model.log.CollectorRecord;
 import winnow.model.log.JudgeRecord;
@@ -34,10 +35,15 @@ import winnow.runtime.Unavailable;
  */
 public final class Marks {
   private static final byte[] KEY = Keys.of('k');
+  private static final byte[] MADE_UP_KEY = Keys.of('k', 0);
+  private static final Codec<MadeUp> MADE_UP = Codec.of(MadeUp.class);
   private static final Codec<Saved> CODEC = Codec.of(Saved.class);
 
   /** The marker and the base of the build that made this index are 0 if none did. */
   private record Saved(long builtAt, long base, Judged judged) {}
+
+  /** The marks that stand for no real commit. Below cluster version 5 it is just the base. */
+  private record MadeUp(IdSet commits) {}
 
   /** One commit's new orphans in this partition. */
   private record Found(Trash.Entry entry, IdSet ids, List<Detach.Group> groups, boolean isLarge) {}
@@ -63,6 +69,7 @@ public final class Marks {
   private long allInDoubtThrough;
 
   private Judged judged;
+  private IdSet madeUp;
 
   Marks(
       Replica replica,
@@ -87,6 +94,8 @@ public final class Marks {
     builtAt = saved.builtAt();
     base = saved.base();
     judged = saved.judged();
+    byte[] listed = stored.get(MADE_UP_KEY);
+    madeUp = listed == null ? IdSet.of(base) : MADE_UP.decode(listed).commits();
   }
 
   /** For a new index, whose old garbage has yet to be marked. */
@@ -150,7 +159,7 @@ public final class Marks {
 
   /** A mark's commit, or 0 if that only stands for whatever came before the index's build. */
   public long knownCommit(long commit) {
-    return commit == base ? 0 : commit;
+    return madeUp.contains(commit) ? 0 : commit;
   }
 
   public Mark of(Row row) {
@@ -244,10 +253,24 @@ public final class Marks {
           }
           dates.remove(page);
         });
+    inherit(verdict.ofBuild(), found);
     found.values().forEach(this::list);
     changedSinceUse.values().removeIf((long used) -> used <= through);
     judged = verdict.result();
     stored.put(KEY, CODEC.encode(new Saved(builtAt, base, judged)));
+  }
+
+  private void inherit(JudgeRecord.OfBuild build, Map<Long, Found> found) {
+    if (build.madeUp().isEmpty()) {
+      return;
+    }
+    madeUp = build.madeUp();
+    stored.put(MADE_UP_KEY, MADE_UP.encode(new MadeUp(madeUp)));
+    ReferenceSet parents = build.formerParents();
+    IdSet tops = IdSet.of(parents.ids());
+    for (Found orphans : found.values()) {
+      tops.and(orphans.ids()).forEach(top -> orphans.entry().addTop(top, parents.parentsOf(top)));
+    }
   }
 
   private void revive(IdSet ids) {

@@ -60,6 +60,7 @@ public final class QuestionReview {
   private final Marks marks;
   private final IndexClient copies;
   private final Approvals approvals;
+  private final DetachCensus census;
   private final int pieceIds;
 
   /** The last setting of the limit for which older commits have been looked at. */
@@ -73,6 +74,7 @@ public final class QuestionReview {
     this.copies = copies;
     this.approvals = approvals;
     this.pieceIds = pieceIds;
+    census = new DetachCensus(replica, marks, copies);
     replica.network().serve(GetRemains.class, replica.partition(), this::remains);
     replica.network().serve(FindPast.class, replica.partition(), this::past);
   }
@@ -80,6 +82,7 @@ public final class QuestionReview {
   /** For the copies of one partition. The one that leads does the work. */
   public void start() {
     replica.loop().repeat(LimitCalls.POLL_MS, this::run);
+    census.start();
   }
 
   private void run() {

@@ -68,6 +68,7 @@ final class Submissions {
               LedgerRecord.Audited _,
               LedgerRecord.WithdrawQuestion _,
               LedgerRecord.Recount _,
+              LedgerRecord.DetachesLeft _,
               LedgerRecord.LimitReviewed _,
               LedgerRecord.ClaimBuild _,
               LedgerRecord.Rebuilt _ ->

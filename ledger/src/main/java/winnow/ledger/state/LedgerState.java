@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import winnow.gate.OpenSet;
 import winnow.gate.OpenSets;
+import winnow.ledger.feed.MarkHistory;
 import winnow.model.IdLine;
 import winnow.model.Topology;
 import winnow.model.codec.Since;
@@ -51,6 +52,7 @@ public final class LedgerState {
   private final PreparedRecords prepared;
   private final CommitMetadata metadata;
   private final StagedParts staged;
+  private final MarkHistory marks;
   private final GraceClock clock;
   private final Questions questions;
   private final Handovers handovers;
@@ -82,7 +84,9 @@ public final class LedgerState {
       OpenSets openSets,
       PreparedRecords prepared,
       CommitMetadata metadata,
-      StagedParts staged) {
+      StagedParts staged,
+      MarkHistory marks) {
+    this.marks = marks;
     this.staged = staged;
     this.metadata = metadata;
     this.prepared = prepared;
@@ -162,6 +166,9 @@ public final class LedgerState {
     for (Entry entry : batch.entries()) {
       position = entry.tid();
       questions.apply(entry, clockMs());
+      if (topology().clusterVersion() >= 5) {
+        marks.apply(position, entry.record(), judged());
+      }
       handovers.apply(position, entry.record(), openSets);
       switch (entry.record()) {
         case Commit commit -> {
@@ -275,6 +282,7 @@ public final class LedgerState {
           LedgerRecord.ApproveOrphans _,
           LedgerRecord.AskApproval _,
           LedgerRecord.Recount _,
+          LedgerRecord.DetachesLeft _,
           LedgerRecord.LimitReviewed _,
           LedgerRecord.WithdrawQuestion _ -> {}
       case Analysed next ->
@@ -378,6 +386,10 @@ public final class LedgerState {
 
   public StagedParts staged() {
     return staged;
+  }
+
+  public MarkHistory marks() {
+    return marks;
   }
 
   public CommitMetadata metadata() {

@@ -10,6 +10,7 @@ import winnow.gate.OpenSets;
 import winnow.ledger.feed.ChangeHistory;
 import winnow.ledger.feed.DropHistory;
 import winnow.ledger.feed.FeedTuning;
+import winnow.ledger.feed.MarkHistory;
 import winnow.ledger.feed.VerdictHistory;
 import winnow.model.codec.Codec;
 import winnow.model.codec.Since;
@@ -87,7 +88,8 @@ public final class LedgerTable {
             OpenSets.load(table),
             new PreparedRecords(table),
             new CommitMetadata(table),
-            new StagedParts(table));
+            new StagedParts(table),
+            new MarkHistory(table));
     changes =
         new ChangeHistory(table, head.state().position(), head.state().lastCommit(), feedTuning);
     drops = new DropHistory(table);
@@ -174,6 +176,7 @@ public final class LedgerTable {
     state.metadata().save(expiredMetadata, state.clockMs(), rows::add);
     changes.save(rows::add);
     drops.save(rows::add);
+    Runnable saveMarks = state.marks().save(rows::add);
     Runnable saveVerdicts = verdicts.save(rows::add);
     long kept = state.history().at(state.clockMs() - changes.leastKeptMs()).position();
     long expired = Math.min(kept, state.clock().time().floor());
@@ -189,6 +192,7 @@ public final class LedgerTable {
         () -> {
           changes.dropThrough(expired, rows::add);
           drops.dropThrough(dropsExpired, asked, rows::add);
+          saveMarks.run();
           saveVerdicts.run();
           verdicts.dropThrough(dropsExpired, rows::add);
           rows.add(head.toRow());
@@ -196,6 +200,7 @@ public final class LedgerTable {
         });
     state.metadata().madeDurable();
     state.staged().madeDurable();
+    state.marks().madeDurable();
     RetainedLog.Mark first = head.log().marks().getFirst();
     consensus.release(head.place(), first.index() - 1);
     if (!first.equals(released.peekLast())) {

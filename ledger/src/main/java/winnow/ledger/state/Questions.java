@@ -80,6 +80,9 @@ public final class Questions {
 
   /** For a verdict that counts. */
   void judged(long tid, JudgeRecord.Verdict verdict, long clockMs) {
+    if (!verdict.ofBuild().madeUp().isEmpty()) {
+      forgotten = forgotten.onlyOf(verdict.ofBuild().madeUp());
+    }
     for (JudgeRecord.Size size : verdict.sizes()) {
       forgotten = forgotten.judged(size);
       if (!questions.containsKey(size.commit())) {

@@ -2,6 +2,9 @@ package winnow.model.log;
 
 import java.util.List;
 import winnow.model.IdSet;
+import winnow.model.Ids;
+import winnow.model.ReferenceSet;
+import winnow.model.codec.Since;
 import winnow.model.codec.Tag;
 
 /**
@@ -36,8 +39,20 @@ public sealed interface JudgeRecord extends CollectorRecord {
       List<Size> sizes,
       List<Orphans> orphans,
       IdSet revived,
-      List<Lowered> lines)
+      List<Lowered> lines,
+      @Since(5) OfBuild ofBuild)
       implements JudgeRecord {
+    public Verdict(
+        long after,
+        Judged result,
+        long attempt,
+        List<Size> sizes,
+        List<Orphans> orphans,
+        IdSet revived,
+        List<Lowered> lines) {
+      this(after, result, attempt, sizes, orphans, revived, lines, OfBuild.NONE);
+    }
+
     /** About how many objects and commits it names. */
     public long entries() {
       return sizes.size()
@@ -45,6 +60,23 @@ public sealed interface JudgeRecord extends CollectorRecord {
           + revived.size()
           + lines.size()
           + orphans.stream().mapToLong(each -> each.ids().size()).sum();
+    }
+  }
+
+  /**
+   * What only the first verdict of a built index says.
+   *
+   * @param madeUp the TIDs that stand for no real commit. It has at least one
+   * @param formerParents references that the other commits took from their tops
+   */
+  record OfBuild(IdSet madeUp, ReferenceSet formerParents) {
+    public static final OfBuild NONE = new OfBuild(new IdSet(), ReferenceSet.NONE);
+
+    public OfBuild shareOf(int partition, int partitions) {
+      return madeUp.isEmpty()
+          ? this
+          : new OfBuild(
+              madeUp, formerParents.onlyTo(id -> Ids.partition(id, partitions) == partition));
     }
   }
 

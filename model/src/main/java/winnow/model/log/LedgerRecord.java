@@ -108,7 +108,7 @@ public sealed interface LedgerRecord extends LogRecord {
    * An operator's order was carried out, by records in the same batch.
    *
    * @param nonce from the order's ticket
-   * @param tid what the operator is told
+   * @param tid what the operator is told, or 0 if the order was refused
    * @param effect names what it did, so that an older order does not undo it
    * @param content a hash of the order, or 0 if an earlier release carried it out
    */
@@ -168,6 +168,16 @@ public sealed interface LedgerRecord extends LogRecord {
   /** Every pending commit that is past the limit which was set at this TID has been asked about. */
   @Tag(52)
   record LimitReviewed(long limitSetAt) implements LedgerRecord {}
+
+  /**
+   * Of the commits after one TID and through another, only these still have orphans.
+   *
+   * @param builtAt the marker of the build whose index says so, or 0
+   */
+  @Since(5)
+  @Tag(53)
+  record DetachesLeft(long builtAt, long after, long through, IdSet commits)
+      implements LedgerRecord {}
 
   /** These tops of a question are reachable again, or reclaimed. */
   @Tag(78)

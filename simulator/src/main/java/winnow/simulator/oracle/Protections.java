@@ -2,8 +2,6 @@ package winnow.simulator.oracle;
 
 import static winnow.simulator.oracle.Violation.Kind.PAST_THE_LIMIT;
 
-import com.google.common.collect.HashMultimap;
-import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -44,9 +42,6 @@ final class Protections {
   private final NavigableMap<Long, Given> questions = new TreeMap<>();
   private final Set<Long> approved = new HashSet<>();
 
-  /** For each protected object, the commits whose marks it has had since its question. */
-  private final SetMultimap<Long, Long> countedFor = HashMultimap.create();
-
   private final List<SweepLimit> limits = new ArrayList<>();
   private SweepLimit limit = SweepLimit.DEFAULT;
 
@@ -58,15 +53,11 @@ final class Protections {
   void committed(long tid, Set<Long> candidates, long reachableBefore) {
     commits.put(tid, new Facts(candidates, reachableBefore, limit, limits.size()));
     questions.values().forEach(given -> given.release(graph::isReachable));
-    countedFor.keySet().removeIf(graph::isReachable);
   }
 
   /** For a verdict that counts, once it has been checked. */
   void judged(JudgeRecord.Verdict verdict) {
     verdict.result().pins().forEach(this::moved);
-    for (Given given : questions.headMap(verdict.result().through(), true).values()) {
-      given.members().forEach(id -> countedFor.put(id, verdicts.markOf(id)));
-    }
     for (Size size : verdict.sizes()) {
       Facts facts = commits.get(size.commit());
       require(
@@ -128,22 +119,12 @@ final class Protections {
       if (stands(given)) {
         for (long id : ids) {
           require(
-              !given.members().contains(id) || wasApprovedElsewhere(given, id),
+              !given.members().contains(id),
               id + " is reclaimed, though it awaits the approval of " + given.size());
         }
       }
       given.release(ids::contains);
     }
-  }
-
-  /**
-   * A rebuild cannot tell whose an object is that has left its question's tops. It counts it for
-   * some question, and the operator may approve that one. This excuses an open bug:
-   * journal/bugs/another-approval-takes-edited-trash.md.
-   */
-  private boolean wasApprovedElsewhere(Given given, long id) {
-    return countedFor.get(id).stream().anyMatch(approved::contains)
-        && !graph.reach(given.loggedTops()).contains(id);
   }
 
   private void ask(Size size) {

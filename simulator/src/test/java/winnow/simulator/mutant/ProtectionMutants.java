@@ -1,5 +1,6 @@
 package winnow.simulator.mutant;
 
+import static winnow.simulator.mutant.Edits.drop;
 import static winnow.simulator.mutant.Edits.never;
 import static winnow.simulator.mutant.Edits.swap;
 
@@ -8,7 +9,7 @@ import winnow.simulator.mutant.ToldMutants.Told;
 
 /** The rules by which a question outlasts rebuilds and moves. */
 final class ProtectionMutants {
-  private static final String OLD = "audit/OldGarbage";
+  private static final String FORMER = "audit/FormerMarks";
   private static final String QUESTIONS = "judge.LastingQuestionStoriesTest";
 
   static final List<Told> TOLD =
@@ -21,20 +22,15 @@ final class ProtectionMutants {
               "aPauseKeepsADetachThatAMoveHides",
               "the undo fails"),
           new Told(
-              new Mutant("newest_question_first", swap(OLD, "questions.reversed()", "questions")),
+              new Mutant("former_marks", drop(FORMER, "read(build.base(), 1, this::take);")),
               QUESTIONS,
-              "anEditedDetachKeepsWhatAnEarlierOneRefersTo",
-              "to contain exactly"),
+              "whatHasLeftTheTopsWaitsForTheApprovalOfItsOwnDetach",
+              "PAST_THE_LIMIT"),
           new Told(
               new Mutant(
-                  "one_question", swap(OLD, "|| mayHaveTakenFromAnother(question, lacking)", "")),
+                  "questions_in_moves", swap(FORMER, "return inMoves;", "return List.of();")),
               QUESTIONS,
-              "anApprovalDoesNotTakeWhatHasLeftTheTopsOfAnotherQuestion",
-              "kept"),
-          new Told(
-              new Mutant("old_questions", swap(OLD, "asked.objects()", "0")),
-              QUESTIONS,
-              "whatHasLeftTheTopsWaitsAmongOtherOldGarbage",
+              "soDoesWhatHasLeftItsTops",
               "PAST_THE_LIMIT"),
           new Told(
               new Mutant(

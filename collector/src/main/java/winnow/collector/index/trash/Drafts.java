@@ -19,11 +19,9 @@ public final class Drafts {
   private static final char KIND = 'z';
   private static final Codec<JudgeRecord.Piece> CODEC = Codec.of(JudgeRecord.Piece.class);
 
-  private record Origin(long commit, long top) {}
-
   /** What one attempt has found so far. */
   public static final class Draft {
-    private final Map<Origin, IdSet> byTop = new LinkedHashMap<>();
+    private final Map<Long, Map<Long, IdSet>> byCommitAndTop = new HashMap<>();
     private final IdSet orphans = new IdSet();
     private final IdSet revived = new IdSet();
     private final Set<String> searched = new TreeSet<>();
@@ -45,9 +43,8 @@ public final class Drafts {
 
     /** Its orphans that are not revived. Only a build's draft has those of several commits. */
     public List<Detach.Group> groups(long commit) {
-      return byTop.entrySet().stream()
-          .filter(group -> group.getKey().commit() == commit)
-          .map(group -> new Detach.Group(group.getKey().top(), group.getValue().without(revived)))
+      return byCommitAndTop.getOrDefault(commit, Map.of()).entrySet().stream()
+          .map(group -> new Detach.Group(group.getKey(), group.getValue().without(revived)))
           .filter(group -> !group.ids().isEmpty())
           .toList();
     }
@@ -95,8 +92,11 @@ public final class Drafts {
   private void hold(byte[] key, JudgeRecord.Piece piece) {
     Draft draft = byAttempt.computeIfAbsent(piece.attempt(), _ -> new Draft());
     IdSet fresh = piece.orphans().ids().without(draft.orphans);
-    Origin origin = new Origin(piece.orphans().commit(), piece.orphans().top());
-    draft.byTop.computeIfAbsent(origin, _ -> new IdSet()).addAll(fresh);
+    draft
+        .byCommitAndTop
+        .computeIfAbsent(piece.orphans().commit(), _ -> new LinkedHashMap<>())
+        .computeIfAbsent(piece.orphans().top(), _ -> new IdSet())
+        .addAll(fresh);
     draft.orphans.addAll(fresh);
     draft.revived.addAll(piece.revived());
     piece.searched().forEach(copy -> draft.searched.add(copy.address()));

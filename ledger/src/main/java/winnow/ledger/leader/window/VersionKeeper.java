@@ -45,8 +45,12 @@ public final class VersionKeeper {
 
   /**
    * Any commit through this TID that needs approval has been asked about, before a build or since.
+   * A new limit may yet ask about any commit, until it has been reviewed.
    */
   private long decidedThrough(long oldestSnapshot) {
+    if (!state.sweepTerms().forgotten().reviewed()) {
+      return 0;
+    }
     long judged = Math.max(state.judged().through(), state.rebuild().judgedThrough());
     return Math.min(oldestSnapshot, judged);
   }
@@ -79,9 +83,9 @@ public final class VersionKeeper {
                 + String.join(", ", which));
   }
 
-  /** A longer window keeps those that were due, just as a pause does. */
+  /** A hold and a longer window keep those that were due, just as a pause does. */
   private static boolean keepsAllOrphans(LedgerState state) {
-    return !state.pauses().isEmpty() || state.clock().floorLeftMs() > 0;
+    return !state.pauses().isEmpty() || state.held() || state.clock().floorLeftMs() > 0;
   }
 
   /** The orphans of an approved commit still wait for a pause. */

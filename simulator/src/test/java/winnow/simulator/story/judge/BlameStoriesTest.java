@@ -6,7 +6,6 @@ import static winnow.simulator.story.Story.ROOT;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.model.message.ExplainCalls.Cause;
 import winnow.model.message.ExplainCalls.Detachment;
 import winnow.model.message.ExplainCalls.Subtree;
@@ -15,9 +14,6 @@ import winnow.simulator.story.Story;
 
 /** Which commit the operator is told to blame for an orphan. */
 class BlameStoriesTest extends SweepLimitStories {
-  private static final String OPEN =
-      "journal/bugs/rebuild-in-a-pause-asked-about-small-detaches.md";
-
   @Test
   void aSharedObjectThatIsReclaimedNamesTheCommitThatCutItOff() {
     long[] tops = folders(2, 3);
@@ -72,15 +68,19 @@ class BlameStoriesTest extends SweepLimitStories {
   }
 
   @Test
-  @ExpectedToFail(value = OPEN, withExceptions = AssertionError.class)
   void aDetachThatFellDueInAPauseKeepsItsCommitThroughARebuild() {
     story.order(new Order.Pause("checking"));
-    long detach = story.unlink(ROOT, story.folder(5, 1)[0]);
+    long[] project = project(1, 5);
+    long detach = story.unlink(project[0], project[1]);
     story.world.runFor(LONG_ENOUGH_MS);
 
-    rebuild();
+    for (int rebuilds = 0; rebuilds < 2; rebuilds++) {
+      rebuild();
 
-    assertThat(rows()).extracting(row -> row.detachment().commit()).containsExactly(detach);
+      assertThat(rows())
+          .extracting(Subtree::detachment)
+          .containsExactly(new Detachment(Cause.CUT_OFF, project[1], project[0], detach));
+    }
   }
 
   private List<Subtree> rows() {

@@ -98,7 +98,7 @@ class LastingQuestionStoriesTest extends SweepLimitStories {
     for (int rebuilds = 0; rebuilds < 3; rebuilds++) {
       rebuild();
       story.world.runFor(LONG_ENOUGH_MS);
-      assertThat(waiting()).extracting(Status.Sweep::objects).containsExactlyInAnyOrder(20L, 1L);
+      assertThat(waiting()).extracting(Status.Sweep::objects).containsExactly(20L);
     }
 
     story.order(new Order.Resume(0));
@@ -156,9 +156,6 @@ class LastingQuestionStoriesTest extends SweepLimitStories {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/another-approval-takes-edited-trash.md",
-      withExceptions = AssertionError.class)
   void whatHasLeftTheTopsWaitsForTheApprovalOfItsOwnDetach() {
     long[] folder = story.folder(20, 1);
     long detach = detachAndEditAmongOtherOldGarbage(folder);
@@ -210,6 +207,24 @@ class LastingQuestionStoriesTest extends SweepLimitStories {
   }
 
   @Test
+  void soDoesWhatHasLeftItsTops() {
+    story.order(new Order.SetGrace(10_000));
+    long moved = story.folder(2, 1)[0];
+    long[] folder = story.folder(10, 1);
+    story.commit(draft -> draft.unlink(ROOT, folder[0]).link(moved, folder[0]));
+    long dropped = duringAMoveOf(moved, () -> story.unlink(moved, folder[0]));
+    story.order(new Order.SetSweepLimit(8));
+    story.unlink(folder[0], folder[1]);
+    story.world.runFor(3_000);
+
+    rebuild();
+    story.world.runFor(LONG_ENOUGH_MS);
+    approveAllBut(dropped);
+
+    assertThat(story.present(folder)).hasSize(folder.length);
+  }
+
+  @Test
   void aPauseKeepsADetachThatAMoveHides() {
     story.order(new Order.Pause("accident"));
     long[] folder = story.folder(3, 1);
@@ -218,7 +233,44 @@ class LastingQuestionStoriesTest extends SweepLimitStories {
     long hidden = duringAMoveOf(folder[0], () -> story.unlink(page, folder[1]));
     story.world.runFor(2 * LONG_ENOUGH_MS);
 
-    var undo = story.client.undo(story.ask(story.client::newTicket), hidden, false);
+    assertUndone(hidden);
+  }
+
+  @Test
+  void aLimitThatIsSetJustBeforeAResumeKeepsWhatThePauseKept() {
+    long detach = detachThatFellDueInAPause();
+    Machine judge = story.judge().machine();
+    judge.pause();
+
+    story.order(new Order.SetSweepLimit(10));
+    story.order(new Order.Resume(0));
+    story.world.runFor(2_500);
+    judge.resume();
+
+    assertWaiting(detach, 21);
+    assertUndone(detach);
+  }
+
+  @Test
+  void soDoesAHold() {
+    long detach = detachThatFellDueInAPause();
+
+    story.order(new Order.Hold("inquiry", 600_000));
+    story.order(new Order.Resume(0));
+    story.world.runFor(LONG_ENOUGH_MS);
+
+    assertUndone(detach);
+  }
+
+  private long detachThatFellDueInAPause() {
+    story.order(new Order.Pause("accident"));
+    long detach = story.unlink(ROOT, story.folder(20, 1)[0]);
+    story.world.runFor(LONG_ENOUGH_MS);
+    return detach;
+  }
+
+  private void assertUndone(long commit) {
+    var undo = story.client.undo(story.ask(story.client::newTicket), commit, false);
 
     assertThatCode(() -> story.ask(undo)).as("the undo fails").doesNotThrowAnyException();
   }
@@ -254,6 +306,31 @@ class LastingQuestionStoriesTest extends SweepLimitStories {
     story.world.runFor(LONG_ENOUGH_MS);
 
     assertThat(story.status().objectsReclaimed()).isEqualTo(30);
+  }
+
+  @Test
+  void norDoTheyBesideAnotherQuestion() {
+    story.order(new Order.SetSweepLimit(10));
+    long large = story.unlink(ROOT, story.folder(20, 1)[0]);
+    detachInAPauseAndRebuild();
+
+    story.order(new Order.Resume(0));
+    story.world.runFor(LONG_ENOUGH_MS);
+
+    assertThat(story.status().objectsReclaimed()).isEqualTo(30);
+    assertThat(waiting()).extracting(Status.Sweep::id).containsExactly(large);
+  }
+
+  @Test
+  void norUnderALaterLimitThatOnlyAnEarlierDetachWasPast() {
+    story.unlink(ROOT, story.folder(20, 1)[0]);
+    story.world.runFor(LONG_ENOUGH_MS);
+    detachInAPauseAndRebuild();
+
+    story.order(new Order.SetSweepLimit(10));
+    story.world.runFor(LONG_ENOUGH_MS);
+
+    assertThat(waiting()).isEmpty();
   }
 
   @Test

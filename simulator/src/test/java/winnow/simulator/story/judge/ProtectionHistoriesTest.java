@@ -11,7 +11,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.collector.index.CollectorTuning;
 import winnow.gateway.Refusal;
 import winnow.model.SweepLimit;
@@ -42,8 +41,7 @@ class ProtectionHistoriesTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/another-approval-takes-edited-trash.md")
-  void soItDoesInTheHistoryThatGoesPastTheLimit() {
+  void soItDoesInAHistoryThatEditsTheTrashBeforeARebuild() {
     new History(439).run();
   }
 
