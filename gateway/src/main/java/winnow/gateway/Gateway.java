@@ -60,7 +60,8 @@ public final class Gateway implements Database {
     reads = new SnapshotReads(loop, cluster, newestPosition, sightings, tuning);
     fetches = new Fetches(loop, cluster, newestPosition, reads);
     StallWatch stalls = new StallWatch(loop);
-    commits = new Commits(loop, cluster, newestPosition, sightings, replacedRefs, stalls, tuning);
+    commits =
+        new Commits(loop, cluster, newestPosition, sightings, replacedRefs, stalls, reads, tuning);
 
     parts = new Parts(cluster, commits);
     feed = new ChangeFeed(loop, cluster, newestPosition::ask, feedTuning);

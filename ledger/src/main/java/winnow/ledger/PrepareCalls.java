@@ -54,7 +54,20 @@ public final class PrepareCalls {
    */
   @RequestId(0x04efc33744073e9eL)
   public record Renew(RequestKey request, long leaseMs, @Since(5) long after)
-      implements Request<Verdict> {}
+      implements Request<Verdict> {
+    /**
+     * Renews nothing, but tells the leader that the request's id did not commit before this TID.
+     * The answer is {@code TOO_OLD} if that leaves a doubt. The TID takes the content's place, so
+     * that this can be sent before an upgrade is finalized, and does nothing in release 0.3.0.
+     */
+    public static Renew vouching(RequestKey request, long date) {
+      return new Renew(request.withContent(date), 0, 0);
+    }
+
+    public boolean onlyVouches() {
+      return leaseMs == 0;
+    }
+  }
 
   /** Commits what is prepared under the request's id. If nothing is, it acts as an abort. */
   @RequestId(0xc384fdb3514bdd4dL)

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import winnow.gateway.GatewayTuning;
@@ -13,6 +14,7 @@ import winnow.gateway.RecentReadCache;
 import winnow.gateway.Refusal;
 import winnow.gateway.RequestChecks;
 import winnow.gateway.StallWatch;
+import winnow.gateway.read.SnapshotReads;
 import winnow.ledger.CommitCalls;
 import winnow.ledger.CommitCalls.Ground;
 import winnow.ledger.CommitMemory;
@@ -38,6 +40,10 @@ public final class Commits {
    */
   private static final long LONGEST_HOLD_MS = 300_000;
 
+  /** These leave the outcome open, or come from a ledger that knows the request id. */
+  private static final Set<Refusal.Code> NEED_NO_PROOF =
+      Set.of(Refusal.Code.UNAVAILABLE, Refusal.Code.FORGOTTEN, Refusal.Code.EXPIRED);
+
   private final Loop loop;
   private final Cluster cluster;
   private final NewestPosition newestPosition;
@@ -45,6 +51,7 @@ public final class Commits {
   private final ReplacedRefs replacedRefs;
   private final GatewayTuning tuning;
   private final StallWatch stalls;
+  private final LateCopyCheck lateCopies;
 
   /** The leader last said that it cannot tell whether a lower id is unused. */
   private long idsKnownFrom;
@@ -56,6 +63,7 @@ public final class Commits {
       RecentReadCache sightings,
       ReplacedRefs replacedRefs,
       StallWatch stalls,
+      SnapshotReads reads,
       GatewayTuning tuning) {
     this.replacedRefs = replacedRefs;
     this.loop = loop;
@@ -64,6 +72,11 @@ public final class Commits {
     this.sightings = sightings;
     this.tuning = tuning;
     this.stalls = stalls;
+    lateCopies = new LateCopyCheck(cluster, newestPosition, reads);
+  }
+
+  LateCopyCheck lateCopies() {
+    return lateCopies;
   }
 
   public long commit(Api.Transaction transaction, Purpose purpose) {
@@ -91,10 +104,20 @@ public final class Commits {
       var earlier = verdict(new PrepareCalls.Renew(key, lease.ms(), sendable(after)), key);
       return earlier instanceof CommitCalls.NotCommitted ? ifNew.get() : voteFor(earlier);
     } catch (Refusal refusal) {
-      if (lease.keepLocks() && isUpgraded()) {
-        cluster.askLedger(new PrepareCalls.Unlock(key));
+      if (lease.keepLocks()) {
+        unlock(key, lease.ms());
       }
       throw refusal;
+    }
+  }
+
+  private void unlock(RequestKey key, long leaseMs) {
+    if (isUpgraded()) {
+      cluster.askLedger(new PrepareCalls.Unlock(key));
+    } else {
+      // A request that claims other locks gives up those that it has kept.
+      var plain = new Api.Lease(leaseMs, false);
+      cluster.askLedger(PrepareCalls.Prepare.locksOnly("", plain, key, new long[0], 0, 0));
     }
   }
 
@@ -141,7 +164,8 @@ public final class Commits {
   }
 
   public long finish(String requestId) {
-    return end(new PrepareCalls.Finish(keyOf(requestId), sendable(RequestIds.dateOf(requestId))))
+    RequestKey key = keyOf(requestId);
+    return end(new PrepareCalls.Finish(key, dateOfEnd(key, RequestIds.dateOf(requestId))))
         .orElseThrow(Refusal::expired);
   }
 
@@ -150,7 +174,16 @@ public final class Commits {
   }
 
   public OptionalLong abort(String requestId, long after) {
-    return end(new PrepareCalls.Abort(keyOf(requestId), sendable(after)));
+    RequestKey key = keyOf(requestId);
+    return end(new PrepareCalls.Abort(key, dateOfEnd(key, after)));
+  }
+
+  /** The date for a finish or an abort to carry. If that cannot carry one yet, it is sent ahead. */
+  private long dateOfEnd(RequestKey key, long after) {
+    if (!isUpgraded() && after != 0 && after >= cluster.topology().epoch()) {
+      lateCopies.vouch(key, after);
+    }
+    return sendable(after);
   }
 
   /** A ledger of release 0.3.0 takes a request's date only with a proposal. */
@@ -179,6 +212,22 @@ public final class Commits {
   }
 
   private Api.Vote submit(Api.Transaction sent, Purpose purpose, RequestKey key, long sentMs) {
+    Api.Vote vote;
+    try {
+      vote = decide(sent, purpose, key, sentMs);
+    } catch (Refusal refusal) {
+      if (!NEED_NO_PROOF.contains(refusal.code())) {
+        lateCopies.requireNew(sent, key);
+      }
+      throw refusal;
+    }
+    if (vote instanceof Api.Conflicts) {
+      lateCopies.requireNew(sent, key);
+    }
+    return vote;
+  }
+
+  private Api.Vote decide(Api.Transaction sent, Purpose purpose, RequestKey key, long sentMs) {
     Api.Transaction transaction = sent.sentAfter(RequestIds.dateOf(sent));
     long deadline = loop.millis() + tuning.commitMs();
     Newest fresh = null;
@@ -429,6 +478,6 @@ public final class Commits {
   /** For a question about the request id, whatever its content. */
   private static RequestKey keyOf(String requestId) {
     RequestChecks.checkRequestId(requestId);
-    return ContentHash.keyOf(new Api.Transaction(requestId, List.of(), List.of()));
+    return ContentHash.keyOf(new Api.Transaction(requestId, List.of(), List.of())).withoutContent();
   }
 }

@@ -42,10 +42,20 @@ public record Parts(Cluster cluster, Commits commits) {
             CONTENT.encodeVersioned(new Content(part.writes(), part.checks())),
             leaseMs,
             commits.sendable(RequestIds.dateOf(part)));
+    vouchFor(part, hashes);
     return switch (cluster.askLedger(call)) {
       case CommitCalls.Leased(long remainingMs) -> new Api.Staged(name, remainingMs);
       case CommitCalls.Verdict other -> throw Commits.failureFor(other);
     };
+  }
+
+  /** A part that shows its request id to be new makes an abort, or the lease's end, certain. */
+  private void vouchFor(Api.Transaction part, RequestKey key) {
+    if (RequestIds.dateOf(part) != 0) {
+      commits.lateCopies().requireNew(part, key);
+    } else if (!part.writes().isEmpty()) {
+      commits.lateCopies().vouchByContent(part, key);
+    }
   }
 
   /** See {@link Database#prepare(Api.Transaction, long[], Api.Lease, Database.PartsMemory)}. */
@@ -60,13 +70,17 @@ public record Parts(Cluster cluster, Commits commits) {
         key,
         RequestIds.dateOf(own),
         lease,
-        () ->
-            switch (cluster.askLedger(gather)) {
-              case PartCalls.Decided(CommitCalls.Verdict verdict) ->
-                  Commits.voteFor(commits.madeFinal(verdict, key));
-              case PartCalls.Ready(Amount total) ->
-                  room.within(total, () -> prepareWhole(own, gather, lease));
-            });
+        () -> {
+          if (RequestIds.dateOf(own) != 0) {
+            commits.lateCopies().requireNew(own, key);
+          }
+          return switch (cluster.askLedger(gather)) {
+            case PartCalls.Decided(CommitCalls.Verdict verdict) ->
+                Commits.voteFor(commits.madeFinal(verdict, key));
+            case PartCalls.Ready(Amount total) ->
+                room.within(total, () -> prepareWhole(own, gather, lease));
+          };
+        });
   }
 
   private Api.Vote prepareWhole(Api.Transaction own, PartCalls.Gather gather, Api.Lease lease) {

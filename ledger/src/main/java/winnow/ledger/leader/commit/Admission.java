@@ -203,9 +203,7 @@ public final class Admission {
     if (horizon.hasPassed(proposal.after())) {
       return refusing(key, Ground.TOO_OLD, new CommitCalls.RefusedBefore(Ground.TOO_OLD));
     }
-    if (prepare != null) {
-      horizon.noteAttempt(key);
-    }
+    horizon.noteAttempt(key);
     if (!dropped.isEmpty()) {
       return new CommitCalls.DroppedSince(dropped.copy());
     }
@@ -227,6 +225,9 @@ public final class Admission {
         locks.keepIfAsked(clockMs.getAsLong());
       }
       return recall(key, earlier);
+    }
+    if (prepare != null) {
+      horizon.noteValid(key);
     }
     String excess = backpressure.excess(proposal);
     if (!excess.isEmpty()) {
@@ -289,8 +290,9 @@ public final class Admission {
   }
 
   /** Appends an abort, for a request id that {@link #isUnused}. */
-  void abort(RequestKey key) {
-    appendInFlight(key, new LedgerRecord.Aborted(key));
+  void abort(RequestKey key, long after) {
+    boolean certain = horizon.hasNeverCommitted(key, after);
+    appendInFlight(key, new LedgerRecord.Aborted(certain ? key : key.inDoubt()));
     holders.end(key);
   }
 
@@ -340,6 +342,7 @@ public final class Admission {
   public Verdict recall(RequestKey key) {
     // A request that has gone out of date does not come back for its locks.
     waitingRoom.giveUpPlace(key);
+    horizon.noteAttempt(key);
     RecentRequests.Lookup earlier = state.requests().lookUp(key);
     earlier.readRows(loop);
     return recall(key, earlier);
@@ -348,6 +351,10 @@ public final class Admission {
   /** The same for a request that was first sent after this TID. */
   public Verdict recall(RequestKey key, long after) {
     Verdict verdict = recall(key);
+    if (verdict instanceof CommitCalls.RefusedBefore && horizon.remembersAllSince(after)) {
+      // The id was barred in doubt only for want of this date.
+      return new CommitCalls.Aborted();
+    }
     return verdict instanceof CommitCalls.NotCommitted && horizon.hasPassed(after)
         ? new CommitCalls.RefusedBefore(Ground.TOO_OLD)
         : verdict;

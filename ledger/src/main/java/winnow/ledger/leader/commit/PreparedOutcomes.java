@@ -31,8 +31,6 @@ public record PreparedOutcomes(
   /** In a fiber. With nothing to finish, a Prepare that is still on its way must be barred. */
   public Verdict finish(RequestKey request, long after) {
     Optional<LedgerRecord.Prepared> prepared = holders.find(request);
-    // An attempt that was refused may have been a late copy, so it tells a finish nothing.
-    admission.horizon().noteEnd(request);
     if (prepared.isEmpty()) {
       return abort(request, after);
     }
@@ -55,14 +53,17 @@ public record PreparedOutcomes(
     }
     if (admission.isUnused(request, earlier)) {
       counters.get("transactions_aborted").increment();
-      bar(request, after);
+      admission.abort(request, after);
     }
-    return admission.recall(request);
+    return admission.recall(request, after);
   }
 
   /** In a fiber. */
   public Verdict renew(PrepareCalls.Renew renewal) {
     RequestKey request = renewal.request();
+    if (renewal.onlyVouches()) {
+      return vouch(request);
+    }
     if (holders.find(request).filter(it -> it.commit().request().equals(request)).isEmpty()) {
       return outcomeSoFar(request, renewal.after());
     }
@@ -82,22 +83,20 @@ public record PreparedOutcomes(
   private Verdict outcomeSoFar(RequestKey request, long after) {
     RecentRequests.Lookup earlier = state.requests().lookUp(request);
     earlier.readRows(loop);
-    boolean isNew = admission.isNew(request, earlier);
-    if (!isNew || admission.horizon().hasPassed(after)) {
-      if (isNew && state.staged().find(request).isPresent()) {
-        // Its parts are late copies too, and must not pass for a sign that the id is new.
-        bar(request, after);
-      }
+    if (!admission.isNew(request, earlier) || admission.horizon().doubts(request, after)) {
       return admission.recall(request, after);
     }
-    admission.horizon().noteAttempt(request);
     return new CommitCalls.NotCommitted(state.newest(), state.nextId());
   }
 
-  private void bar(RequestKey request, long after) {
-    RequestHorizon horizon = admission.horizon();
-    admission.abort(horizon.hasNeverCommitted(request, after) ? request : request.inDoubt());
-    horizon.noteEnd(request);
+  /** In a fiber. */
+  private Verdict vouch(RequestKey request) {
+    RecentRequests.Lookup earlier = state.requests().lookUp(request);
+    earlier.readRows(loop);
+    return admission.isNew(request, earlier)
+            && admission.horizon().doubts(request, request.content())
+        ? new CommitCalls.RefusedBefore(CommitCalls.Ground.TOO_OLD)
+        : new CommitCalls.NotCommitted(state.newest(), state.nextId());
   }
 
   /** Ends the transactions whose lease is over. Call it about ten times a second. */
@@ -105,7 +104,7 @@ public record PreparedOutcomes(
     for (RequestKey request : holders.expiredAt(state.clockMs())) {
       counters.get("leases_expired").increment();
       if (holders.find(request).isPresent()) {
-        bar(request, 0);
+        admission.abort(request, 0);
       } else {
         holders.end(request);
       }

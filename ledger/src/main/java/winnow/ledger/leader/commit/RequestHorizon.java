@@ -1,6 +1,5 @@
 package winnow.ledger.leader.commit;
 
-import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
 import java.util.List;
 import winnow.ledger.leader.Sequencer;
 import winnow.ledger.state.LedgerState;
@@ -12,23 +11,25 @@ import winnow.model.message.Api;
  * Decides whether a request id that the ledger does not know is really new. It may instead be over
  * ten minutes old, from before a restore, or from a part of the log that a recovery has lost.
  *
- * <p>A request's date is a TID from before its first attempt, or 0 if it has none.
+ * <p>A request's date is a TID before which it has not committed, or 0 if it has none. A finish or
+ * an abort has only the date in its id, so the leader notes which ids a date has lately shown to be
+ * new. An attempt or a staged part shows nothing by itself, since it may be a late copy.
  */
 public final class RequestHorizon {
   private static final int MOST_OVERDUE_IDS = 10_000;
-  private static final int MOST_ATTEMPTS = 16_384;
 
   private final Sequencer sequencer;
   private final LedgerState state;
+  private final NotedRequests knownNew;
 
-  /** When this leader last saw an attempt to prepare each open request id. Oldest first. */
-  private final Object2LongLinkedOpenHashMap<RequestKey> attempts =
-      new Object2LongLinkedOpenHashMap<>();
+  /** A gateway of release 0.3.0 sends no dates, and aborts what it has just been refused. */
+  private final NotedRequests triedInUpgrade;
 
   RequestHorizon(Sequencer sequencer, LedgerState state) {
     this.sequencer = sequencer;
     this.state = state;
-    attempts.defaultReturnValue(Long.MIN_VALUE);
+    knownNew = new NotedRequests(state::clockMs);
+    triedInUpgrade = new NotedRequests(state::clockMs);
   }
 
   /**
@@ -42,33 +43,55 @@ public final class RequestHorizon {
             || date > sequencer.newest());
   }
 
+  /** Whether nothing after this date is forgotten, nor may have been lost by a forced recovery. */
+  boolean remembersAllSince(long date) {
+    return date != 0 && !hasPassed(date) && date >= state.topology().epoch();
+  }
+
   /** Whether a request id that has no outcome in the log has certainly never committed. */
   boolean hasNeverCommitted(RequestKey request, long date) {
-    long recovery = state.topology().epoch();
     var prepared = state.prepared().find(request);
     if (prepared.isPresent()) {
-      return prepared.get().tid() > recovery;
+      return prepared.get().tid() > state.topology().epoch();
     }
     if (hasPassed(date)) {
       return false;
     }
-    boolean inUse =
-        state.staged().find(request).isPresent()
-            || attempts.getLong(request.withoutContent()) > state.clockMs() - Api.MAX_LEASE_MS;
-    boolean knowsAll = state.requests().newestForgotten() == 0 && state.lastImport().tid() == 0;
-    return inUse || (date >= recovery && (date != 0 || knowsAll));
-  }
-
-  /** A client aborts what was refused, and needs no date to be told that this has worked. */
-  void noteAttempt(RequestKey request) {
-    attempts.putAndMoveToLast(request.withoutContent(), state.clockMs());
-    if (attempts.size() > MOST_ATTEMPTS) {
-      attempts.removeFirstLong();
+    // Only a gateway of release 0.3.0 gives a finish or an abort a content.
+    if (knownNew.has(request) || (request.content() != 0 && triedInUpgrade.has(request))) {
+      return true;
     }
+    return remembersAllSince(date == 0 ? state.topology().founded() : date);
   }
 
-  void noteEnd(RequestKey request) {
-    attempts.removeLong(request.withoutContent());
+  /**
+   * Whether a request id that has no outcome in the log may have had one since this date. If not,
+   * and there is a date, it is noted as new.
+   */
+  boolean doubts(RequestKey request, long date) {
+    if (hasPassed(date)) {
+      return true;
+    }
+    if (date != 0) {
+      knownNew.add(request);
+    }
+    return false;
+  }
+
+  /** Whether a request id that has no outcome in the log may have committed in this history. */
+  boolean mayHaveForgotten(RequestKey request) {
+    return !knownNew.has(request) && hasPassed(state.topology().founded());
+  }
+
+  /** For a request whose versions are current, which they would not be had it committed. */
+  void noteValid(RequestKey request) {
+    knownNew.add(request);
+  }
+
+  void noteAttempt(RequestKey request) {
+    if (state.topology().clusterVersion() < 5) {
+      triedInUpgrade.add(request);
+    }
   }
 
   /**

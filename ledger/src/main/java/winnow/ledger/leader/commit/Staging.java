@@ -75,7 +75,8 @@ public final class Staging {
           if (!delay.isEmpty()) {
             return new CommitCalls.Overloaded(delay);
           }
-          return awaitUndecided(call.request()) && !admission.horizon().hasPassed(call.after())
+          return awaitUndecided(call.request())
+                  && !admission.horizon().doubts(call.request(), call.after())
               ? add(call)
               : admission.recall(call.request(), call.after());
         });
@@ -97,9 +98,11 @@ public final class Staging {
             .flatMap(Optional::stream)
             .toList();
     if (parts.size() < call.parts().length) {
+      // The parts of a transaction that has committed are gone too.
+      Ground ground =
+          admission.horizon().mayHaveForgotten(key) ? Ground.TOO_OLD : Ground.PART_MISSING;
       return new PartCalls.Decided(
-          admission.refusing(
-              key, Ground.PART_MISSING, new CommitCalls.RefusedBefore(Ground.PART_MISSING)));
+          admission.refusing(key, ground, new CommitCalls.RefusedBefore(ground)));
     }
     Amount total = sum(parts, call.own());
     Optional<String> excess = backpressure.excess(total);
@@ -133,7 +136,7 @@ public final class Staging {
           && !inFlight.contains(request)
           && !admission.isBeingDecided(request)) {
         counters.get("leases_expired").increment();
-        admission.abort(request);
+        admission.abort(request, 0);
       }
     }
   }
@@ -150,6 +153,7 @@ public final class Staging {
       }
     } while (earlier.readRows(loop));
     admission.refuseWhileImporting();
+    admission.horizon().noteAttempt(key);
     return admission.isNew(key, earlier);
   }
 

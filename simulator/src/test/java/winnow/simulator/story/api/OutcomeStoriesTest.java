@@ -1,35 +1,31 @@
 package winnow.simulator.story.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static winnow.simulator.story.Story.ROOT;
 
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.gateway.Database;
-import winnow.gateway.Refusal;
 import winnow.model.Role;
 import winnow.model.message.Api;
 import winnow.simulator.cluster.Node;
-import winnow.simulator.story.Rewind;
 import winnow.simulator.story.Story;
 
 /** A request takes effect at most once, and is called refused only when that is certain. */
-class OutcomeStoriesTest {
+class OutcomeStoriesTest extends OutcomeStories {
   private static final String OPEN = "journal/bugs/late-repeat-was-taken-for-new.md";
   private static final long[] NONE = {};
-  private static final long UNTIL_FORGOTTEN_MS = 11 * 60_000;
-  private static final Api.Lease LEASE = new Api.Lease(10_000, false);
-  private static final Api.Lease KEEPING_LOCKS = new Api.Lease(Api.MAX_LEASE_MS, true);
 
-  private final Story story = new Story();
-  private final Rewind direct = new Rewind(story);
-  private final long folder = story.child(ROOT);
+  OutcomeStoriesTest() {
+    super(new Story());
+  }
 
   @Test
   void whatCommittedIsNotDeniedOnceItsIdIsForgotten() {
@@ -86,7 +82,6 @@ class OutcomeStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(value = OPEN, withExceptions = AssertionError.class)
   void anAbortAfterALateUndatedPrepareDoesNotDenyTheCommit() {
     String id = finishedAndPreparedAgainLate();
 
@@ -96,8 +91,8 @@ class OutcomeStoriesTest {
   @Test
   void anAbortIsCertainIfItsIdIsDatedOrHasJustBeenTried() {
     Api.Transaction stale = story.transaction(16, draft -> draft.write(folder));
-    story.commit(draft -> draft.write(folder));
     story.world.runFor(UNTIL_FORGOTTEN_MS);
+    story.commit(draft -> draft.write(folder));
     Api.Transaction unsent = dated(story.transaction(16, draft -> draft.write(folder)));
 
     assertThat(answer(it -> it.prepare(stale, LEASE))).isEqualTo("CONFLICT");
@@ -163,13 +158,71 @@ class OutcomeStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(value = OPEN, withExceptions = AssertionError.class)
-  void aLateCopyOfAnUndatedWriteIsNotCalledAConflict() {
-    Api.Transaction bare = story.transaction(16, draft -> draft.write(folder));
-    story.tryOnce(bare);
+  void aLateUndatedCopyIsNotRefusedAndANewConflictIs() {
+    long overwritten = story.child(ROOT);
+    long contested = story.child(ROOT);
+    long created = story.newId();
+    List<Api.Transaction> late =
+        List.of(
+            story.transaction(16, draft -> draft.write(folder)),
+            story.transaction(16, draft -> draft.write(overwritten)),
+            story.transaction(16, draft -> draft.create(created)));
+    Api.Transaction halfStale =
+        story.transaction(16, draft -> List.of(folder, ROOT).forEach(draft::write));
+    late.forEach(story::tryOnce);
     story.world.runFor(UNTIL_FORGOTTEN_MS);
+    Api.Transaction loser = story.transaction(16, draft -> draft.write(contested));
+    for (int i = 0; i < 3; i++) {
+      story.commit(draft -> List.of(overwritten, contested).forEach(draft::write));
+    }
 
-    assertThat(answer(it -> it.commit(bare))).isNotEqualTo("CONFLICT");
+    assertThat(answer(it -> it.commit(loser))).isEqualTo("CONFLICT");
+    assertThat(answer(it -> it.commit(halfStale))).isEqualTo("CONFLICT");
+    for (Api.Transaction copy : late) {
+      assertThat(answer(it -> it.commit(copy))).isEqualTo("FORGOTTEN");
+      assertThat(answer(it -> it.prepare(copy, KEEPING_LOCKS))).isEqualTo("FORGOTTEN");
+    }
+    assertThat(story.status().prepared().oldest()).as("those that hold locks").isEmpty();
+  }
+
+  @Test
+  void lateCopiesOfUndatedPartsDoNotDenyTheirCommit() {
+    List<Api.Transaction> parts =
+        LongStream.of(folder, story.child(ROOT), story.child(ROOT))
+            .mapToObj(id -> story.transaction(16, draft -> draft.write(id)))
+            .toList();
+    story.fleet.dismissOracle();
+    List<Function<Database, Api.Vote>> prepares = new ArrayList<>();
+    for (Api.Transaction part : parts) {
+      var own = new Api.Transaction(part.requestId(), List.of(), List.of());
+      long[] names = {direct.ask(it -> it.stage(part, LEASE.ms())).part()};
+      prepares.add(it -> it.prepare(own, names, LEASE, (_, work) -> work.get()));
+      direct.ask(prepares.getLast());
+      direct.ask(it -> it.finish(part.requestId()));
+    }
+    story.world.runFor(UNTIL_FORGOTTEN_MS);
+    Api.Transaction fresh = story.transaction(16, draft -> draft.write(ROOT));
+    for (Api.Transaction part : List.of(parts.get(0), parts.get(1), fresh)) {
+      direct.ask(it -> it.stage(part, LEASE.ms()));
+    }
+
+    assertThat(answer(it -> it.abort(parts.get(0).requestId()))).isEqualTo("FORGOTTEN");
+    assertThat(answer(prepares.get(2))).as("without its parts").isEqualTo("FORGOTTEN");
+    story.world.runFor(2 * LEASE.ms());
+    assertThat(answer(it -> it.finish(parts.get(1).requestId()))).isEqualTo("FORGOTTEN");
+    assertThat(answer(it -> it.finish(fresh.requestId()))).isEqualTo("EXPIRED");
+  }
+
+  @Test
+  @ExpectedToFail(value = OPEN, withExceptions = AssertionError.class)
+  void aLateCopyOfAnAbortedUndatedWriteDoesNotCommit() {
+    Api.Transaction bare = story.transaction(16, draft -> draft.write(folder));
+    story.ask(() -> story.client.abort(bare.requestId()));
+    story.commit(draft -> draft.write(ROOT));
+    story.world.runFor(UNTIL_FORGOTTEN_MS);
+    story.fleet.dismissOracle();
+
+    assertThat(answer(it -> it.commit(bare))).isNotEqualTo("no error");
   }
 
   @Test
@@ -263,20 +316,6 @@ class OutcomeStoriesTest {
     story.fleet.dismissOracle();
     assertThat(answer(it -> it.prepare(bare, LEASE))).isNotEqualTo("no error");
     return bare.requestId();
-  }
-
-  private String answer(Function<Database, ?> call) {
-    Refusal refusal = refusal(call);
-    return refusal == null ? "no error" : refusal.code().name();
-  }
-
-  private Refusal refusal(Function<Database, ?> call) {
-    return catchThrowableOfType(Refusal.class, () -> direct.ask(call));
-  }
-
-  private Api.Transaction dated(Api.Transaction bare) {
-    String id = "after/" + story.oracle.lastCommit() + "/" + bare.requestId();
-    return new Api.Transaction(id, bare.writes(), bare.checks());
   }
 
   private Api.Transaction adding(long id) {
