@@ -1,5 +1,6 @@
 package winnow.collector;
 
+import winnow.model.log.Notice;
 import static org.assertj.core.api.Assertions.assertThat;
 import static winnow.model.Ids.ROOT;
 
@@ -43,9 +44,60 @@ class BacklogCostTest {
     assertThat(scene.counter("judge_rounds")).isBetween(1L, COMMITS / 20L);
   }
 
-  @Test
-  void aPointerThatJumpedAboutALargeRingCostsAFewWalksOfIt() {
-    long[] ring = LongStream.generate(scene::nearId).limit(10_000).toArray();
+  /** Each cut is too large for a batch, which finds that out only by walking it. */
+@Test
+void longChainsThatWereCutAgainAndAgain() {
+long[] links = LongStream.generate(scene::nearId).limit(25_000).toArray();
+Scene.Edit creation = scene.edit().link(ROOT, links[0]);
+for (int i = 1; i < links.length; i++) { creation.link(links[i - 1], links[i]).link(links[i]); }
+creation.commit();
+scene.settle();
+
+for (int at = links.length - 2_500; at > 0; at -= 2_500) {
+scene.edit().unlink(links[at - 1], links[at]).commit();
+}
+scene.settle();
+
+assertThat(scene.counter("judge_rounds")).isLessThan(400);
+}
+
+@Test
+void smallDetachesAmongLargeOnesAreNotListedAgainForEachOfThose() {
+long[] folders = LongStream.generate(() -> scene.plant(ROOT, 2_200, 2_200, false)[0]).limit(12).toArray();
+long[] parents = scene.plant(ROOT, 600, 600, false);
+long[] documents = LongStream.of(parents).map(id -> scene.plant(id, 1, 1, false)[0]).toArray();
+scene.settle();
+Scene.NODES.forEach(scene::crash);
+
+for (int i = 0; i < documents.length; i++) {
+if (i < folders.length) { scene.edit().unlink(ROOT, folders[i]).commit(); }
+scene.edit().unlink(parents[i], documents[i]).commit();
+scene.world.runFor(20);
+}
+scene.ledger.append(new Notice.Pause("only the judge's rows are counted"));
+long before = scene.counter("index_rows_read");
+Scene.NODES.forEach(scene::restart);
+scene.world.runFor(20_000);
+
+assertThat(scene.counter("commits_judged_alone")).isEqualTo(folders.length);
+assertThat(scene.counter("index_rows_read") - before).isLessThan(35_000);
+}
+
+@Test void aPointerThatJumpedAboutALargeRingCostsAFewWalksOfIt() {
+jumpAboutARing(10_000, 40);
+
+assertThat(scene.counter("index_rows_read")).isLessThan(10L * 10_000);
+}
+
+/** Its rows fit a batch, where the walks cost only processor time. */
+@Test
+void aSmallRingIsPinnedToo() {
+jumpAboutARing(400, 500);
+
+assertThat(scene.counter("pins_proven")).isPositive();
+}
+
+private void jumpAboutARing(int size, int jumps) { long[] ring = LongStream.generate(scene::nearId).limit(size).toArray();
     Scene.Edit creation = scene.edit().link(ROOT, ring[0]);
     for (int i = 0; i < ring.length; i++) {
       creation.link(ring[i], ring[(i + 1) % ring.length]);
@@ -53,11 +105,9 @@ class BacklogCostTest {
     creation.commit();
     scene.settle();
 
-    for (int entry : new Random(1).ints(40, 0, ring.length).toArray()) {
+    for (int entry : new Random(1).ints(jumps, 0, ring.length).toArray()) {
       scene.edit().unlink(ROOT, ring).link(ROOT, ring[entry]).commit();
     }
     scene.settle();
-
-    assertThat(scene.counter("index_rows_read")).isLessThan(10L * ring.length);
   }
 }

@@ -1,5 +1,7 @@
 package winnow.collector.judge;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongCollection;
 import java.util.ArrayList;
@@ -30,7 +32,9 @@ final class BatchRows {
   /** Ids are handed out in order, so however many partitions there are, about so many are busy. */
   private static final int BUSY_PARTITIONS = 16;
 
-  private record PageName(long id, boolean ofReferrers, long tid, long from, int limit) {}
+  private static final int MOST_CHAINS = 32;
+
+private record PageName(long id, boolean ofReferrers, long tid, long from, int limit) {}
 
   private final Replica replica;
   private final IndexClient copies;
@@ -40,7 +44,13 @@ final class BatchRows {
   private final Long2ObjectOpenHashMap<Optional<DatedRow>> rows = new Long2ObjectOpenHashMap<>();
   private final Map<PageName, Promise<PastLinks.Page>> pages = new HashMap<>();
   private final Long2ObjectOpenHashMap<JudgeCalls.Sketch> sketches = new Long2ObjectOpenHashMap<>();
-  private IdSet wanted = new IdSet();
+  private final long mostAhead;
+
+/** Rows that came ahead along a chain, and that no search has asked for. */
+private final IdSet unasked = new IdSet();
+
+private Set<JudgeCalls.Chain> chains = new LinkedHashSet<>();
+private IdSet wanted = new IdSet();
   private IdSet glanced = new IdSet();
   private Promise<Boolean> nextRound = new Promise<>();
   private boolean fetching;
@@ -53,6 +63,7 @@ final class BatchRows {
     view = context.view();
     this.after = after;
     judgedEvents = context.limits().sweeping().judgedEvents();
+mostAhead = replica.cluster().topology().clusterVersion() < 5 ? 0 : context.limits().quickRows() / 2;
   }
 
   /**
@@ -84,8 +95,11 @@ final class BatchRows {
     return weight;
   }
 
-  private void hold(JudgeCalls.DatedRows reply) {
-    hold(reply.rows());
+  private void hold(JudgeCalls.DatedRows reply, IdSet asked) {
+// A search may have relied on what is there already.
+List<DatedRow> fresh = reply.rows().stream().filter(row -> asked.contains(row.id()) || !hasOrSketches(row.id())).toList();
+fresh.stream().filter(row -> !asked.contains(row.id())).forEach(row -> unasked.add(row.id()));
+hold(fresh);
     reply.sketches().forEach(sketch -> sketches.put(sketch.id(), sketch));
     weight += reply.sketches().size();
     replica.counters().get("judge_sketches").add(reply.sketches().size());
@@ -116,7 +130,17 @@ final class BatchRows {
     return rows.get(id);
   }
 
-  /** In a fiber. Returns whether it had to wait. */
+  /** Whether the search that asks for this row now is the first, and so must count it. */
+boolean isFirstToAsk(long id) {
+return unasked.remove(id) || !hasOrSketches(id);
+}
+
+/** Has the next round bring the rows beyond this one too, if it brings this one. */
+void expect(JudgeCalls.Chain chain) {
+if (!hasOrSketches(chain.id()) && unasked.size() < mostAhead && chains.size() < MOST_CHAINS) { chains.add(chain); }
+}
+
+/** In a fiber. Returns whether it had to wait. */
   boolean fetch(LongCollection ids, boolean sketchesDo) {
     boolean lacking = false;
     for (var each = ids.iterator(); each.hasNext(); ) {
@@ -166,16 +190,15 @@ final class BatchRows {
             }
           });
       Promise<Boolean> round = nextRound;
-      wanted = new IdSet();
-      nextRound = new Promise<>();
+      Set<JudgeCalls.Chain> ahead = chains; chains = new LinkedHashSet<>(); wanted = new IdSet(); nextRound = new Promise<>();
       try {
         List<Request<JudgeCalls.DatedRows>> requests = new ArrayList<>();
         ids.byPartition(replica.partitions())
             .forEach(
                 (to, share) ->
                     requests.add(
-                        new JudgeCalls.GetRows(to, view, after, share, share.and(onlyGlanced))));
-        HedgedRound.ask(replica, copies, view, requests).forEach(this::hold);
+                        new JudgeCalls.GetRows(to, view, after, share, share.and(onlyGlanced), ahead.stream().filter(it -> share.contains(it.id())).toList())));
+        HedgedRound.ask(replica, copies, view, requests).forEach(reply -> hold(reply, ids));
         ids.forEach(
             id -> {
               if (!(onlyGlanced.contains(id) && sketches.containsKey(id))) {

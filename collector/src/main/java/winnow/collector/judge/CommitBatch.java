@@ -25,7 +25,10 @@ final class CommitBatch {
   private static final int COMMITS_A_TURN = 64;
   private static final int LOOKS_A_TURN = 4_096;
 
-  private final SearchContext context;
+  /** A commit that gives so many objects yet another rank has walked a long way again. */
+private static final int LONG_WAY = 32;
+
+private final SearchContext context;
   private final Loop loop;
   private final Judged before;
   private final BatchRows rows;
@@ -35,7 +38,7 @@ final class CommitBatch {
   private final boolean mayPin;
   private final Pass real;
   private final List<JudgeRecord.Size> sizes = new ArrayList<>();
-  private long reachable;
+  private long reachable; private boolean repeatsItself;
 
   /** In a fiber. The context's lens is at the last commit that the batch may take. */
   CommitBatch(SearchContext context, Judged before, boolean mayPin) {
@@ -71,7 +74,10 @@ final class CommitBatch {
     return holdsMoreThan(1) && agenda.commitsThrough(agenda.through()).size() > COMMITS_A_TURN;
   }
 
-  boolean orphansInUse() {
+  /** How many of its decisions about objects a later commit of the batch has overturned. */
+long overturned() { return real.changedAgain(); }
+
+boolean orphansInUse() {
     return agenda.orphansInUse();
   }
 
@@ -117,8 +123,11 @@ final class CommitBatch {
   }
 
   private void judgeNext(long tid) {
-    try {
-      SmallCommit commit = real.judgeNext();
+    if (repeatsItself) {
+// Only a large commit gets a Lookahead.
+agenda.endBeforeLarge(tid); return; }
+try { long earlier = overturned(); SmallCommit commit = real.judgeNext();
+repeatsItself = overturned() - earlier >= LONG_WAY && overturned() > context.limits().quickRows();
       if (!commit.isConsistent()) {
         throw new Inconsistent(tid);
       }

@@ -38,7 +38,10 @@ final class GraphAt {
   /** A commit that is judged by itself costs several records, and ends its batch. */
   private static final int WAITS_A_QUICK_SEARCH = 4;
 
-  private final long tid;
+  private static final int SHALLOW_WAITS = 12;
+private static final int NARROW_IDS = 8;
+
+private final long tid;
   private final BatchRows rows;
   private final Long2ObjectMap<Standing> before;
   private final List<JudgeRecord.Pin> pins;
@@ -47,7 +50,7 @@ final class GraphAt {
   private Long2ObjectMap<Standing> changed = new Long2ObjectLinkedOpenHashMap<>(4);
   private long rowsLeft;
   private long looksLeft;
-  private int waitsLeft;
+  private int waitsLeft; private int waits;
 
   /**
    * @param before the objects that earlier commits of the batch have changed
@@ -97,17 +100,27 @@ final class GraphAt {
     fetch(ids, true);
   }
 
-  private void fetch(LongCollection ids, boolean sketchesDo) {
+  /** Like {@link #glanceAt}, for the next level of a walk. One that is deep and narrow reads ahead. */
+void stepTo(LongCollection ids, boolean upward) {
+// Most climbs are given up at a certain depth, and would not use more rows.
+int deep = SHALLOW_WAITS + (upward ? limits.searching().confirmRounds() : 0);
+if (waits >= deep && ids.size() <= NARROW_IDS) {
+ids.forEach(id -> rows.expect(new JudgeCalls.Chain(id, upward)));
+}
+glanceAt(ids);
+}
+
+private void fetch(LongCollection ids, boolean sketchesDo) {
     looksLeft -= ids.size();
     long unread = 0;
     for (var each = ids.iterator(); each.hasNext(); ) {
-      unread += rows.hasOrSketches(each.nextLong()) ? 0 : 1;
+      unread += rows.isFirstToAsk(each.nextLong()) ? 1 : 0;
     }
     rowsLeft -= unread;
     requireShare();
     memory.take(ids.size() + unread * SearchMemory.NEW_ROW);
     if (rows.fetch(ids, sketchesDo)) {
-      waitsLeft--;
+      waitsLeft--; waits++;
     }
   }
 
@@ -257,7 +270,7 @@ final class GraphAt {
         pairs.add(referents.getLong(i));
       }
     }
-    glanceAt(referents);
+    stepTo(referents, false);
     return pairs;
   }
 

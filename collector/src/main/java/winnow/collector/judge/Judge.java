@@ -174,7 +174,7 @@ public final class Judge {
       add(verdicts, verdict);
       ordinary.note(after, verdict, batch.orphansInUse());
     }
-    if (batch.large() != 0) {
+    if (batch.large() != 0) { batchSpan.metLarge(batch.large() - after); lookahead.noteNewRanks(batch.overturned());
       if (!pinAhead(verdicts, batch.large(), lastCommit)) {
         judgeLarge(verdicts, batch.large());
       }

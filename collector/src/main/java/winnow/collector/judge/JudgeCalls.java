@@ -51,10 +51,13 @@ final class JudgeCalls {
    * Rows of reclaimed objects that have been purged are left out.
    *
    * @param glanced those of the ids for which a sketch will do
+   * @param chains those of the ids beyond which it may send more of its rows
    */
   @RequestId(0xf59177105642b875L)
-  record GetRows(int partition, Viewpoint view, long after, IdSet ids, IdSet glanced)
-      implements Request<DatedRows> {}
+  record GetRows(int partition, Viewpoint view, long after, IdSet ids, IdSet glanced, @Since(5) List<Chain> chains) implements Request<DatedRows> {}
+
+/** A search has come to this object along a chain, and is likely to go on the same way. */
+record Chain(long id, boolean upward) {}
 
   record DatedRows(List<DatedRow> rows, List<Sketch> sketches) {}
 

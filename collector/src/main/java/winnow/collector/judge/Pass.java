@@ -26,7 +26,7 @@ final class Pass {
   private final SearchMemory.Share memory;
   private final boolean mayPin;
   private final Long2ObjectMap<Standing> changed = new Long2ObjectLinkedOpenHashMap<>(4);
-  private List<Pin> pins;
+  private List<Pin> pins; private long changedAgain;
 
   Pass(
       SearchContext context,
@@ -47,7 +47,10 @@ final class Pass {
     return changed;
   }
 
-  List<Pin> pins() {
+  /** How often a commit has changed an object that an earlier one of this pass had changed. */
+long changedAgain() { return changedAgain; }
+
+List<Pin> pins() {
     return pins;
   }
 
@@ -65,7 +68,7 @@ final class Pass {
     Optional<SmallCommit> move = mayPin ? asAMove(tid, touched) : Optional.empty();
     SmallCommit commit = move.orElseGet(() -> judge(tid, touched, pins));
     GraphAt graph = commit.graph();
-    changed.putAll(graph.changed());
+    changedAgain += graph.changed().keySet().longStream().filter(changed::containsKey).count(); changed.putAll(graph.changed());
     graph.changed().forEach((id, standing) -> followUp(graph, id, standing));
     return commit;
   }

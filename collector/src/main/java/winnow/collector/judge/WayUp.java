@@ -189,7 +189,7 @@ final class WayUp {
   private List<Step> visit(List<Step> asked) {
     LongList ids = new LongArrayList(asked.size());
     asked.forEach(step -> ids.add(step.id));
-    graph.glanceAt(ids);
+    graph.stepTo(ids, true);
     List<Step> front = new ArrayList<>();
     for (Step step : asked) {
       if (!visited.containsKey(step.id) && !ignored.test(step.id)) {
