@@ -225,9 +225,9 @@ class SlowShapesTest {
   /** What the dead leave behind hangs from all along the live part of the main line. */
   @Test
   void theSurvivorsOfAHistoryShareTheirRecords() {
-    begin(new CollectorTuning(64, 256, 1_024, 512, 50_000, 32_768, 131_072, 16_384, 2 << 20));
+    begin(new CollectorTuning(64, 256, 128, 512, 50_000, 32_768, 131_072, 16_384, 2 << 20));
     long[] documents = scene.plant(holder, 3_000, 3_000, false);
-    long[] links = chain(3_000, 1);
+    long[] links = chain(6_000, 1);
     Scene.Edit edit = scene.edit();
     for (int i = 1; i < documents.length; i++) {
       edit.link(links[random.nextInt(links.length)], documents[i]);

@@ -181,6 +181,42 @@ final class JudgeMutants {
               "aDeposedJudgesLateVerdictChangesNothing",
               "UNCLEAN_AUDIT"),
           new Told(
+              new Mutant(
+                  "lines_adopt_no_pieces",
+                  swap(MARKS, "advances ? verdict.attempt() : 0", "verdict.attempt()")),
+              STORIES,
+              "anAttemptThatEndsBeforeItsVerdictUnmarksNothing",
+              "WRONG_VERDICT"),
+          new Told(
+              new Mutant(
+                  "rows_before_verdict",
+                  never(SERVICE, "index.marks().judged().through() > after")),
+              STORIES,
+              "aBatchGetsNoRowsOnceItsCommitsAreJudged",
+              "a late request"),
+          new Told(
+              new Mutant(
+                  "lens_before_verdict",
+                  never(READING, "index.marks().judged().through() > view.lens().asOf()")),
+              STORIES,
+              "norDoesAWalkOnceALaterCommitIs",
+              "a late request"),
+          new Told(
+              new Mutant("overtake_unused", never(OVERTAKER, "row.used() > tid")),
+              STORIES,
+              "anOrphanThatIsInUseDoesNotOvertake",
+              "condemned in vain"),
+          new Told(
+              new Mutant(
+                  "spread_acknowledged",
+                  swap(
+                      "collector/search/spread/Worker",
+                      "!hasWork() && outbox.isIdle()",
+                      "!hasWork()")),
+              "sweep.SpreadSearchStoriesTest",
+              "aSearchDoesNotEndWhileABatchIsOnItsWay",
+              "WRONG_VERDICT"),
+          new Told(
               new Mutant("all_or_no_pins", never(PASS, "commit.orphans() > 0")),
               STORIES,
               "aPasteOfTheLargerPartDoesNotLetTheSmallerGo",

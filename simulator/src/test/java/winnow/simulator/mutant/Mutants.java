@@ -235,10 +235,6 @@ final class Mutants {
                   "collector/search/spread/WorkerResults",
                   "changes.orElse(page.changes()) != page.changes()")),
           new Mutant(
-              "spread_acknowledged",
-              swap(
-                  "collector/search/spread/Worker", "!hasWork() && outbox.isIdle()", "!hasWork()")),
-          new Mutant(
               "spread_presumed", never(SPREAD_FLOOD, "!all.presumed.without(dead).isEmpty()")));
 
   /** Ranks, by which a live candidate is kept. */

@@ -1,6 +1,7 @@
 package winnow.simulator.story.judge;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.simulator.story.Story.ROOT;
 
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ import winnow.simulator.cluster.Node;
 import winnow.simulator.story.Story;
 import winnow.simulator.workload.Draft;
 import winnow.world.RequestNames;
+import winnow.world.Wires;
 
 /** Pastes, overtaking, deposed judges, and limits that are shares. */
 class JudgeStoriesTest extends SweepLimitStories {
@@ -311,6 +313,96 @@ class JudgeStoriesTest extends SweepLimitStories {
     story.settle();
     assertThat(story.present(folder)).hasSize(folder.length);
     assertThat(story.counted("safety_alarms")).as("alarms").isZero();
+  }
+
+  /** The ranks of what it links again are logged after the pieces that unmark it. */
+  @Test
+  void anAttemptThatEndsBeforeItsVerdictUnmarksNothing() {
+    story.order(new Order.Pause("so that the folder can be linked again"));
+    long folder = story.folder(LARGE, 1)[0];
+    long shelf = story.child(ROOT);
+    story.unlink(ROOT, folder);
+    awaitVerdicts();
+    long before = judged();
+    Node first = story.judge();
+    boolean[] dropped = {false};
+    story
+        .world
+        .wires()
+        .drop(
+            message -> {
+              boolean isLast =
+                  message.request() instanceof LedgerCalls.Submit submit
+                      && submit.record() instanceof JudgeRecord.Verdict verdict
+                      && verdict.attempt() != 0
+                      && verdict.result().through() >= story.oracle.lastCommit()
+                      && story.oracle.lastCommit() > before;
+              dropped[0] |= isLast;
+              return isLast;
+            });
+
+    story.link(shelf, folder);
+    story.world.runUntil(() -> dropped[0]);
+    story.restart(List.of(first));
+    story.world.wires().heal();
+    awaitVerdicts();
+
+    assertThat(story.oracle.verdicts().judged().reachable()).isEqualTo(LARGE + 3);
+  }
+
+  @Test
+  void aBatchGetsNoRowsOnceItsCommitsAreJudged() {
+    long folder = story.folder(2, 1)[0];
+
+    assertLateCopyIsRefused("GetRows", () -> story.unlink(ROOT, folder));
+  }
+
+  @Test
+  void norDoesAWalkOnceALaterCommitIs() {
+    long folder = story.folder(LARGE, 1)[0];
+
+    assertLateCopyIsRefused(
+        "GetSupports",
+        () -> {
+          story.unlink(ROOT, folder);
+          story.child(ROOT);
+        });
+  }
+
+  /** The dates are gone, so an answer would show the present as if it were the past. */
+  private void assertLateCopyIsRefused(String name, Runnable commits) {
+    story.order(new Order.Pause("so that the rows stay"));
+    awaitVerdicts();
+    List<Wires.Message> sent = new ArrayList<>();
+    story
+        .world
+        .wires()
+        .watch(
+            message -> {
+              if (message.reply() == null && is(name, message.request())) {
+                sent.add(message);
+              }
+            });
+    commits.run();
+    awaitVerdicts();
+    story.world.runFor(1_000);
+
+    Wires.Message late = sent.getFirst();
+    assertThatThrownBy(() -> story.forge(late.to(), late.request()), "a late request")
+        .hasMessageContaining("judged meanwhile");
+  }
+
+  @Test
+  void anOrphanThatIsInUseDoesNotOvertake() {
+    long note = story.child(ROOT);
+    long cut = beginLongWalk(ROOT, story.folder(LARGE, 1)[0]);
+
+    story.unlink(ROOT, note);
+    story.world.runFor(Story.GRACE_MS / 2);
+    story.commit(draft -> draft.write(note));
+    runWhileItWalks(cut);
+
+    assertThat(story.counted("objects_spared")).as("condemned in vain").isZero();
   }
 
   /** The line would give the ring's only candidate a support, so that no sweep looks further. */

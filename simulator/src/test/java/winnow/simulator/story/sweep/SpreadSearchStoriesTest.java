@@ -29,6 +29,20 @@ class SpreadSearchStoriesTest extends SpreadSearchStories {
     assertThat(story.present(chain)).hasSize(LINKS);
   }
 
+  /** Its sender has no more work, and its receiver has none yet. */
+  @Test
+  void aSearchDoesNotEndWhileABatchIsOnItsWay() {
+    story.link(story.child(ROOT), chain[LINKS - 1]);
+    detachAndSearchMostOfIt();
+    story.world.wires().delay(message -> isRequest(message, "Deliver") ? 1_000 : 0);
+    story.world.runFor(3_000);
+    story.world.wires().heal();
+    story.world.runFor(LONG_ENOUGH_MS);
+
+    assertThat(story.counted("searches_spread")).isPositive();
+    assertThat(story.present(chain)).hasSize(LINKS);
+  }
+
   @Test
   void marksThatWereTakenOverKeepNoCandidate() {
     long[] list = story.newIds(2 * LINKS);
