@@ -1,6 +1,5 @@
 package winnow.collector;
 
-import winnow.model.log.Notice;
 import static org.assertj.core.api.Assertions.assertThat;
 import static winnow.model.Ids.ROOT;
 
@@ -8,6 +7,7 @@ import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import winnow.collector.index.CollectorTuning;
+import winnow.model.log.Notice;
 
 /** A judge that is far behind still takes many commits in each batch. */
 class BacklogCostTest {
@@ -45,59 +45,66 @@ class BacklogCostTest {
   }
 
   /** Each cut is too large for a batch, which finds that out only by walking it. */
-@Test
-void longChainsThatWereCutAgainAndAgain() {
-long[] links = LongStream.generate(scene::nearId).limit(25_000).toArray();
-Scene.Edit creation = scene.edit().link(ROOT, links[0]);
-for (int i = 1; i < links.length; i++) { creation.link(links[i - 1], links[i]).link(links[i]); }
-creation.commit();
-scene.settle();
+  @Test
+  void longChainsThatWereCutAgainAndAgain() {
+    long[] links = LongStream.generate(scene::nearId).limit(25_000).toArray();
+    Scene.Edit creation = scene.edit().link(ROOT, links[0]);
+    for (int i = 1; i < links.length; i++) {
+      creation.link(links[i - 1], links[i]).link(links[i]);
+    }
+    creation.commit();
+    scene.settle();
 
-for (int at = links.length - 2_500; at > 0; at -= 2_500) {
-scene.edit().unlink(links[at - 1], links[at]).commit();
-}
-scene.settle();
+    for (int at = links.length - 2_500; at > 0; at -= 2_500) {
+      scene.edit().unlink(links[at - 1], links[at]).commit();
+    }
+    scene.settle();
 
-assertThat(scene.counter("judge_rounds")).isLessThan(400);
-}
+    assertThat(scene.counter("judge_rounds")).isLessThan(400);
+  }
 
-@Test
-void smallDetachesAmongLargeOnesAreNotListedAgainForEachOfThose() {
-long[] folders = LongStream.generate(() -> scene.plant(ROOT, 2_200, 2_200, false)[0]).limit(12).toArray();
-long[] parents = scene.plant(ROOT, 600, 600, false);
-long[] documents = LongStream.of(parents).map(id -> scene.plant(id, 1, 1, false)[0]).toArray();
-scene.settle();
-Scene.NODES.forEach(scene::crash);
+  @Test
+  void smallDetachesAmongLargeOnesAreNotListedAgainForEachOfThose() {
+    long[] folders =
+        LongStream.generate(() -> scene.plant(ROOT, 2_200, 2_200, false)[0]).limit(12).toArray();
+    long[] parents = scene.plant(ROOT, 600, 600, false);
+    long[] documents = LongStream.of(parents).map(id -> scene.plant(id, 1, 1, false)[0]).toArray();
+    scene.settle();
+    Scene.NODES.forEach(scene::crash);
 
-for (int i = 0; i < documents.length; i++) {
-if (i < folders.length) { scene.edit().unlink(ROOT, folders[i]).commit(); }
-scene.edit().unlink(parents[i], documents[i]).commit();
-scene.world.runFor(20);
-}
-scene.ledger.append(new Notice.Pause("only the judge's rows are counted"));
-long before = scene.counter("index_rows_read");
-Scene.NODES.forEach(scene::restart);
-scene.world.runFor(20_000);
+    for (int i = 0; i < documents.length; i++) {
+      if (i < folders.length) {
+        scene.edit().unlink(ROOT, folders[i]).commit();
+      }
+      scene.edit().unlink(parents[i], documents[i]).commit();
+      scene.world.runFor(20);
+    }
+    scene.ledger.append(new Notice.Pause("only the judge's rows are counted"));
+    long before = scene.counter("index_rows_read");
+    Scene.NODES.forEach(scene::restart);
+    scene.world.runFor(20_000);
 
-assertThat(scene.counter("commits_judged_alone")).isEqualTo(folders.length);
-assertThat(scene.counter("index_rows_read") - before).isLessThan(35_000);
-}
+    assertThat(scene.counter("commits_judged_alone")).isEqualTo(folders.length);
+    assertThat(scene.counter("index_rows_read") - before).isLessThan(35_000);
+  }
 
-@Test void aPointerThatJumpedAboutALargeRingCostsAFewWalksOfIt() {
-jumpAboutARing(10_000, 40);
+  @Test
+  void aPointerThatJumpedAboutALargeRingCostsAFewWalksOfIt() {
+    jumpAboutARing(10_000, 40);
 
-assertThat(scene.counter("index_rows_read")).isLessThan(10L * 10_000);
-}
+    assertThat(scene.counter("index_rows_read")).isLessThan(10L * 10_000);
+  }
 
-/** Its rows fit a batch, where the walks cost only processor time. */
-@Test
-void aSmallRingIsPinnedToo() {
-jumpAboutARing(400, 500);
+  /** Its rows fit a batch, where the walks cost only processor time. */
+  @Test
+  void aSmallRingIsPinnedToo() {
+    jumpAboutARing(400, 500);
 
-assertThat(scene.counter("pins_proven")).isPositive();
-}
+    assertThat(scene.counter("pins_proven")).isPositive();
+  }
 
-private void jumpAboutARing(int size, int jumps) { long[] ring = LongStream.generate(scene::nearId).limit(size).toArray();
+  private void jumpAboutARing(int size, int jumps) {
+    long[] ring = LongStream.generate(scene::nearId).limit(size).toArray();
     Scene.Edit creation = scene.edit().link(ROOT, ring[0]);
     for (int i = 0; i < ring.length; i++) {
       creation.link(ring[i], ring[(i + 1) % ring.length]);

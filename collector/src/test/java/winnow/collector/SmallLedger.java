@@ -99,6 +99,7 @@ final class SmallLedger implements GateLog {
 
           network.serve(DetachCalls.Report.class, _ -> new Request.Done());
           network.serve(LimitCalls.GetTerms.class, _ -> terms());
+          network.serve(LedgerCalls.CountKeepers.class, _ -> new LedgerCalls.Keepers(0));
           network.serve(
               LedgerCalls.GetWindows.class,
               call -> new LedgerCalls.Windows(new long[] {dueMs(call.tids()[0]) - world.millis()}));

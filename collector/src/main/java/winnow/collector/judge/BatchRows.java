@@ -1,14 +1,14 @@
 package winnow.collector.judge;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongCollection;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import winnow.collector.index.past.PastLinks;
 import winnow.collector.judge.JudgeCalls.DatedRow;
@@ -34,7 +34,7 @@ final class BatchRows {
 
   private static final int MOST_CHAINS = 32;
 
-private record PageName(long id, boolean ofReferrers, long tid, long from, int limit) {}
+  private record PageName(long id, boolean ofReferrers, long tid, long from, int limit) {}
 
   private final Replica replica;
   private final IndexClient copies;
@@ -46,11 +46,11 @@ private record PageName(long id, boolean ofReferrers, long tid, long from, int l
   private final Long2ObjectOpenHashMap<JudgeCalls.Sketch> sketches = new Long2ObjectOpenHashMap<>();
   private final long mostAhead;
 
-/** Rows that came ahead along a chain, and that no search has asked for. */
-private final IdSet unasked = new IdSet();
+  /** Rows that came ahead along a chain, and that no search has asked for. */
+  private final IdSet unasked = new IdSet();
 
-private Set<JudgeCalls.Chain> chains = new LinkedHashSet<>();
-private IdSet wanted = new IdSet();
+  private Set<JudgeCalls.Chain> chains = new LinkedHashSet<>();
+  private IdSet wanted = new IdSet();
   private IdSet glanced = new IdSet();
   private Promise<Boolean> nextRound = new Promise<>();
   private boolean fetching;
@@ -63,7 +63,8 @@ private IdSet wanted = new IdSet();
     view = context.view();
     this.after = after;
     judgedEvents = context.limits().sweeping().judgedEvents();
-mostAhead = replica.cluster().topology().clusterVersion() < 5 ? 0 : context.limits().quickRows() / 2;
+    mostAhead =
+        replica.cluster().topology().clusterVersion() < 5 ? 0 : context.limits().quickRows() / 2;
   }
 
   /**
@@ -96,10 +97,13 @@ mostAhead = replica.cluster().topology().clusterVersion() < 5 ? 0 : context.limi
   }
 
   private void hold(JudgeCalls.DatedRows reply, IdSet asked) {
-// A search may have relied on what is there already.
-List<DatedRow> fresh = reply.rows().stream().filter(row -> asked.contains(row.id()) || !hasOrSketches(row.id())).toList();
-fresh.stream().filter(row -> !asked.contains(row.id())).forEach(row -> unasked.add(row.id()));
-hold(fresh);
+    // A search may have relied on what is there already.
+    List<DatedRow> fresh =
+        reply.rows().stream()
+            .filter(row -> asked.contains(row.id()) || !hasOrSketches(row.id()))
+            .toList();
+    fresh.stream().filter(row -> !asked.contains(row.id())).forEach(row -> unasked.add(row.id()));
+    hold(fresh);
     reply.sketches().forEach(sketch -> sketches.put(sketch.id(), sketch));
     weight += reply.sketches().size();
     replica.counters().get("judge_sketches").add(reply.sketches().size());
@@ -131,16 +135,18 @@ hold(fresh);
   }
 
   /** Whether the search that asks for this row now is the first, and so must count it. */
-boolean isFirstToAsk(long id) {
-return unasked.remove(id) || !hasOrSketches(id);
-}
+  boolean isFirstToAsk(long id) {
+    return unasked.remove(id) || !hasOrSketches(id);
+  }
 
-/** Has the next round bring the rows beyond this one too, if it brings this one. */
-void expect(JudgeCalls.Chain chain) {
-if (!hasOrSketches(chain.id()) && unasked.size() < mostAhead && chains.size() < MOST_CHAINS) { chains.add(chain); }
-}
+  /** Has the next round bring the rows beyond this one too, if it brings this one. */
+  void expect(JudgeCalls.Chain chain) {
+    if (!hasOrSketches(chain.id()) && unasked.size() < mostAhead && chains.size() < MOST_CHAINS) {
+      chains.add(chain);
+    }
+  }
 
-/** In a fiber. Returns whether it had to wait. */
+  /** In a fiber. Returns whether it had to wait. */
   boolean fetch(LongCollection ids, boolean sketchesDo) {
     boolean lacking = false;
     for (var each = ids.iterator(); each.hasNext(); ) {
@@ -190,14 +196,23 @@ if (!hasOrSketches(chain.id()) && unasked.size() < mostAhead && chains.size() < 
             }
           });
       Promise<Boolean> round = nextRound;
-      Set<JudgeCalls.Chain> ahead = chains; chains = new LinkedHashSet<>(); wanted = new IdSet(); nextRound = new Promise<>();
+      Set<JudgeCalls.Chain> ahead = chains;
+      chains = new LinkedHashSet<>();
+      wanted = new IdSet();
+      nextRound = new Promise<>();
       try {
         List<Request<JudgeCalls.DatedRows>> requests = new ArrayList<>();
         ids.byPartition(replica.partitions())
             .forEach(
                 (to, share) ->
                     requests.add(
-                        new JudgeCalls.GetRows(to, view, after, share, share.and(onlyGlanced), ahead.stream().filter(it -> share.contains(it.id())).toList())));
+                        new JudgeCalls.GetRows(
+                            to,
+                            view,
+                            after,
+                            share,
+                            share.and(onlyGlanced),
+                            ahead.stream().filter(it -> share.contains(it.id())).toList())));
         HedgedRound.ask(replica, copies, view, requests).forEach(reply -> hold(reply, ids));
         ids.forEach(
             id -> {

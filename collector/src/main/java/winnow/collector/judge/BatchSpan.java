@@ -21,7 +21,7 @@ final class BatchSpan {
 
   private static final double AFTER_LARGE = 250_000;
 
-private final boolean few;
+  private final boolean few;
   private double tids;
   private double growth = GROWTH;
   private long tried;
@@ -50,15 +50,15 @@ private final boolean few;
   }
 
   /**
-* The batch ended at a large commit, so what it listed and rehearsed beyond that was wasted. Large
-* commits often come in runs.
-*/
-void metLarge(long span) {
-tids = Math.min(tids, Math.max(GROWTH_AFTER_FAILURE * span, AFTER_LARGE));
-growth = GROWTH_AFTER_FAILURE;
-}
+   * The batch ended at a large commit, so what it listed and rehearsed beyond that was wasted.
+   * Large commits often come in runs.
+   */
+  void metLarge(long span) {
+    tids = Math.min(tids, Math.max(GROWTH_AFTER_FAILURE * span, AFTER_LARGE));
+    growth = GROWTH_AFTER_FAILURE;
+  }
 
-/** The batch may have been too long to be answered in time. */
+  /** The batch may have been too long to be answered in time. */
   void failed() {
     tids = Math.clamp(tried / 2.0, LEAST_AFTER_FAILURE, few ? Double.MAX_VALUE : SHORT_GUESS);
     growth = GROWTH_AFTER_FAILURE;

@@ -26,9 +26,9 @@ final class CommitBatch {
   private static final int LOOKS_A_TURN = 4_096;
 
   /** A commit that gives so many objects yet another rank has walked a long way again. */
-private static final int LONG_WAY = 32;
+  private static final int LONG_WAY = 32;
 
-private final SearchContext context;
+  private final SearchContext context;
   private final Loop loop;
   private final Judged before;
   private final BatchRows rows;
@@ -38,7 +38,8 @@ private final SearchContext context;
   private final boolean mayPin;
   private final Pass real;
   private final List<JudgeRecord.Size> sizes = new ArrayList<>();
-  private long reachable; private boolean repeatsItself;
+  private long reachable;
+  private boolean repeatsItself;
 
   /** In a fiber. The context's lens is at the last commit that the batch may take. */
   CommitBatch(SearchContext context, Judged before, boolean mayPin) {
@@ -75,9 +76,11 @@ private final SearchContext context;
   }
 
   /** How many of its decisions about objects a later commit of the batch has overturned. */
-long overturned() { return real.changedAgain(); }
+  long overturned() {
+    return real.changedAgain();
+  }
 
-boolean orphansInUse() {
+  boolean orphansInUse() {
     return agenda.orphansInUse();
   }
 
@@ -124,10 +127,15 @@ boolean orphansInUse() {
 
   private void judgeNext(long tid) {
     if (repeatsItself) {
-// Only a large commit gets a Lookahead.
-agenda.endBeforeLarge(tid); return; }
-try { long earlier = overturned(); SmallCommit commit = real.judgeNext();
-repeatsItself = overturned() - earlier >= LONG_WAY && overturned() > context.limits().quickRows();
+      // Only a large commit gets a Lookahead.
+      agenda.endBeforeLarge(tid);
+      return;
+    }
+    try {
+      long earlier = overturned();
+      SmallCommit commit = real.judgeNext();
+      repeatsItself =
+          overturned() - earlier >= LONG_WAY && overturned() > context.limits().quickRows();
       if (!commit.isConsistent()) {
         throw new Inconsistent(tid);
       }

@@ -39,9 +39,9 @@ final class GraphAt {
   private static final int WAITS_A_QUICK_SEARCH = 4;
 
   private static final int SHALLOW_WAITS = 12;
-private static final int NARROW_IDS = 8;
+  private static final int NARROW_IDS = 8;
 
-private final long tid;
+  private final long tid;
   private final BatchRows rows;
   private final Long2ObjectMap<Standing> before;
   private final List<JudgeRecord.Pin> pins;
@@ -50,7 +50,8 @@ private final long tid;
   private Long2ObjectMap<Standing> changed = new Long2ObjectLinkedOpenHashMap<>(4);
   private long rowsLeft;
   private long looksLeft;
-  private int waitsLeft; private int waits;
+  private int waitsLeft;
+  private int waits;
 
   /**
    * @param before the objects that earlier commits of the batch have changed
@@ -100,17 +101,19 @@ private final long tid;
     fetch(ids, true);
   }
 
-  /** Like {@link #glanceAt}, for the next level of a walk. One that is deep and narrow reads ahead. */
-void stepTo(LongCollection ids, boolean upward) {
-// Most climbs are given up at a certain depth, and would not use more rows.
-int deep = SHALLOW_WAITS + (upward ? limits.searching().confirmRounds() : 0);
-if (waits >= deep && ids.size() <= NARROW_IDS) {
-ids.forEach(id -> rows.expect(new JudgeCalls.Chain(id, upward)));
-}
-glanceAt(ids);
-}
+  /**
+   * Like {@link #glanceAt}, for the next level of a walk. One that is deep and narrow reads ahead.
+   */
+  void stepTo(LongCollection ids, boolean upward) {
+    // Most climbs are given up at a certain depth, and would not use more rows.
+    int deep = SHALLOW_WAITS + (upward ? limits.searching().confirmRounds() : 0);
+    if (waits >= deep && ids.size() <= NARROW_IDS) {
+      ids.forEach(id -> rows.expect(new JudgeCalls.Chain(id, upward)));
+    }
+    glanceAt(ids);
+  }
 
-private void fetch(LongCollection ids, boolean sketchesDo) {
+  private void fetch(LongCollection ids, boolean sketchesDo) {
     looksLeft -= ids.size();
     long unread = 0;
     for (var each = ids.iterator(); each.hasNext(); ) {
@@ -120,7 +123,8 @@ private void fetch(LongCollection ids, boolean sketchesDo) {
     requireShare();
     memory.take(ids.size() + unread * SearchMemory.NEW_ROW);
     if (rows.fetch(ids, sketchesDo)) {
-      waitsLeft--; waits++;
+      waitsLeft--;
+      waits++;
     }
   }
 

@@ -174,7 +174,9 @@ public final class Judge {
       add(verdicts, verdict);
       ordinary.note(after, verdict, batch.orphansInUse());
     }
-    if (batch.large() != 0) { batchSpan.metLarge(batch.large() - after); lookahead.noteNewRanks(batch.overturned());
+    if (batch.large() != 0) {
+      batchSpan.metLarge(batch.large() - after);
+      lookahead.noteNewRanks(batch.overturned());
       if (!pinAhead(verdicts, batch.large(), lastCommit)) {
         judgeLarge(verdicts, batch.large());
       }

@@ -54,10 +54,17 @@ final class JudgeCalls {
    * @param chains those of the ids beyond which it may send more of its rows
    */
   @RequestId(0xf59177105642b875L)
-  record GetRows(int partition, Viewpoint view, long after, IdSet ids, IdSet glanced, @Since(5) List<Chain> chains) implements Request<DatedRows> {}
+  record GetRows(
+      int partition,
+      Viewpoint view,
+      long after,
+      IdSet ids,
+      IdSet glanced,
+      @Since(5) List<Chain> chains)
+      implements Request<DatedRows> {}
 
-/** A search has come to this object along a chain, and is likely to go on the same way. */
-record Chain(long id, boolean upward) {}
+  /** A search has come to this object along a chain, and is likely to go on the same way. */
+  record Chain(long id, boolean upward) {}
 
   record DatedRows(List<DatedRow> rows, List<Sketch> sketches) {}
 

@@ -32,11 +32,9 @@ public final class JudgeService {
   private static final int PAGES_AN_EVENT = 4;
 
   /** How many rows are sent ahead along a chain. */
-private static final int ROWS_AHEAD = 256;
+  private static final int ROWS_AHEAD = 256;
 
-
-
-/** About three seconds. */
+  /** About three seconds. */
   private static final long FAR_AHEAD_TIDS = 3_000_000;
 
   private final Replica replica;
@@ -199,25 +197,31 @@ private static final int ROWS_AHEAD = 256;
       }
     }
     request.chains().forEach(chain -> whole.addAll(along(chain, request, reading, read)));
-return new JudgeCalls.DatedRows(rows(whole, request.view(), request.after(), read), sketches); }
+    return new JudgeCalls.DatedRows(rows(whole, request.view(), request.after(), read), sketches);
+  }
 
-/** The next objects along a chain, as far as it stays in this partition. It reads their rows. */
-private IdSet along(JudgeCalls.Chain chain, JudgeCalls.GetRows request, Reading reading, Long2ObjectMap<Row> read) {
-IdSet found = new IdSet();
-LongArrayList ids = LongArrayList.of(chain.id());
-for (int at = 0; at < ids.size() && found.size() < ROWS_AHEAD; at++) {
-long id = ids.getLong(at);
-boolean isLocal = id != Ids.ROOT && Ids.partition(id, replica.partitions()) == replica.partition();
-Row stored = isLocal && !found.contains(id) ? reading.stored(id) : null;
-if (stored != null && !isDear(stored, request)) {
-found.add(id);
-read.put(id, stored);
-Row row = reading.throughLens(stored);
-ids.addElements(ids.size(), (chain.upward() ? row.referrers() : row.referents()).inline());
-}
-}
-return found;
-}
+  /** The next objects along a chain, as far as it stays in this partition. It reads their rows. */
+  private IdSet along(
+      JudgeCalls.Chain chain,
+      JudgeCalls.GetRows request,
+      Reading reading,
+      Long2ObjectMap<Row> read) {
+    IdSet found = new IdSet();
+    LongArrayList ids = LongArrayList.of(chain.id());
+    for (int at = 0; at < ids.size() && found.size() < ROWS_AHEAD; at++) {
+      long id = ids.getLong(at);
+      boolean isLocal =
+          id != Ids.ROOT && Ids.partition(id, replica.partitions()) == replica.partition();
+      Row stored = isLocal && !found.contains(id) ? reading.stored(id) : null;
+      if (stored != null && !isDear(stored, request)) {
+        found.add(id);
+        read.put(id, stored);
+        Row row = reading.throughLens(stored);
+        ids.addElements(ids.size(), (chain.upward() ? row.referrers() : row.referents()).inline());
+      }
+    }
+    return found;
+  }
 
   /** Whether it may have many dates to undo. */
   private static boolean isDear(Row row, JudgeCalls.GetRows request) {

@@ -26,7 +26,8 @@ final class Pass {
   private final SearchMemory.Share memory;
   private final boolean mayPin;
   private final Long2ObjectMap<Standing> changed = new Long2ObjectLinkedOpenHashMap<>(4);
-  private List<Pin> pins; private long changedAgain;
+  private List<Pin> pins;
+  private long changedAgain;
 
   Pass(
       SearchContext context,
@@ -48,9 +49,11 @@ final class Pass {
   }
 
   /** How often a commit has changed an object that an earlier one of this pass had changed. */
-long changedAgain() { return changedAgain; }
+  long changedAgain() {
+    return changedAgain;
+  }
 
-List<Pin> pins() {
+  List<Pin> pins() {
     return pins;
   }
 
@@ -68,7 +71,8 @@ List<Pin> pins() {
     Optional<SmallCommit> move = mayPin ? asAMove(tid, touched) : Optional.empty();
     SmallCommit commit = move.orElseGet(() -> judge(tid, touched, pins));
     GraphAt graph = commit.graph();
-    changedAgain += graph.changed().keySet().longStream().filter(changed::containsKey).count(); changed.putAll(graph.changed());
+    changedAgain += graph.changed().keySet().longStream().filter(changed::containsKey).count();
+    changed.putAll(graph.changed());
     graph.changed().forEach((id, standing) -> followUp(graph, id, standing));
     return commit;
   }

@@ -15,6 +15,7 @@ import winnow.model.IdSet;
  *     not decide
  * @param whole the commit whose large group hangs from its one candidate, and is to be proposed as
  *     it was marked; or 0, as in every job that follows from it
+ * @param sparedFrom the sweep from whose large set they were spared, or 0
  */
 record Job(
     IdSet candidates,
@@ -23,22 +24,23 @@ record Job(
     long awaited,
     long earlyDue,
     boolean tangled,
-    long whole) {
+    long whole,
+    long sparedFrom) {
   private static final int SPLIT_WAYS = 8;
   private static final long FIRST_RETRY_MS = 100;
   private static final int MOST_DOUBLINGS = 4;
 
   static Job due(IdSet candidates) {
-    return new Job(candidates, false, 0, 0, 0, false, 0);
+    return new Job(candidates, false, 0, 0, 0, false, 0, 0);
   }
 
   static Job early(IdSet candidates, long due) {
-    return new Job(candidates, true, 0, 0, due, false, 0);
+    return new Job(candidates, true, 0, 0, due, false, 0, 0);
   }
 
   Job whole(long commit) {
     return new Job(
-        candidates, thorough || commit != 0, failures, awaited, earlyDue, tangled, commit);
+        candidates, thorough || commit != 0, failures, awaited, earlyDue, tangled, commit, 0);
   }
 
   boolean isEarly() {
@@ -46,15 +48,19 @@ record Job(
   }
 
   Job thoroughly(IdSet ids) {
-    return new Job(ids, true, 0, 0, earlyDue, false, 0);
+    return new Job(ids, true, 0, 0, earlyDue, false, 0, 0);
   }
 
   Job asTangled() {
-    return new Job(candidates, thorough, failures, awaited, earlyDue, true, 0);
+    return new Job(candidates, thorough, failures, awaited, earlyDue, true, 0, 0);
   }
 
   Job later(IdSet ids) {
-    return new Job(ids, thorough, failures + 1, 0, earlyDue, tangled, 0);
+    return new Job(ids, thorough, failures + 1, 0, earlyDue, tangled, 0, 0);
+  }
+
+  Job spared(IdSet ids, long sweep) {
+    return new Job(ids, thorough, failures + 1, 0, earlyDue, tangled, 0, sweep);
   }
 
   /** Smaller jobs, so that whichever candidate is the trouble holds up fewer of the others. */
@@ -68,11 +74,11 @@ record Job(
   }
 
   Job only(IdSet ids) {
-    return new Job(ids, thorough, failures, 0, earlyDue, tangled, 0);
+    return new Job(ids, thorough, failures, 0, earlyDue, tangled, 0, 0);
   }
 
   Job awaiting(long commit, IdSet ids) {
-    return new Job(ids, thorough, 0, commit, earlyDue, tangled, 0);
+    return new Job(ids, thorough, 0, commit, earlyDue, tangled, 0, 0);
   }
 
   long delayMs() {

@@ -58,7 +58,8 @@ final class Sweep {
       // A candidate that was spared, or whose set is still open, is swept again.
       IdSet unsettled = condemned.without(context.replica().reclaimed().among(condemned));
       if (!unsettled.isEmpty() && !job.isEarly()) {
-        leftOver.add(job.later(unsettled));
+        boolean isLarge = search.members().size() >= context.limits().early().objects();
+        leftOver.add(isLarge ? job.spared(unsettled, context.sweep()) : job.later(unsettled));
       }
       Map<Long, IdSet> waiting = new TreeMap<>();
       search

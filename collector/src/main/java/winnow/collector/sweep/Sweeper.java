@@ -183,7 +183,15 @@ public final class Sweeper {
   }
 
   private void schedule(Backlog.Task task) {
-    if (task.job().awaited() == 0) {
+    if (task.job().sparedFrom() != 0) {
+      replica
+          .loop()
+          .spawn(
+              () -> {
+                PreparedWait.await(replica, task.job().sparedFrom());
+                enqueue(task);
+              });
+    } else if (task.job().awaited() == 0) {
       enqueue(task);
     } else {
       approvals.admit(task.job().awaited(), () -> enqueue(task));

@@ -113,6 +113,7 @@ public final class Leader {
     router.serve(CommitCalls.GetChanges.class, (it, request) -> it.reads.changes(request.ids()));
     router.serve(CommitCalls.GetUnproven.class, (it, request) -> it.reads.unproven(request.ids()));
     router.serve(CommitCalls.GetReclaimed.class, (it, request) -> it.reads.reclaimed(request));
+    router.serve(LedgerCalls.CountKeepers.class, (it, call) -> it.holders.keepersOf(call.sweep()));
     router.serve(LedgerCalls.GetNewest.class, (it, _) -> it.reads.newest());
     router.serve(LedgerCalls.GetWindows.class, (it, request) -> it.times.windows(request));
     router.serve(ReachCalls.Report.class, (it, report) -> it.relinks.hear(report));

@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import winnow.model.Position;
+import winnow.model.codec.Since;
 import winnow.model.log.LogRecord;
 
 /** What any node may ask the ledger's leader. Other members answer "unavailable". */
@@ -95,6 +96,13 @@ public final class LedgerCalls {
 
   /** It may be up to a tenth too low or, if it is not {@code known}, any amount. */
   public record Age(long ageMs, boolean known) {}
+
+  /** Asks how many open prepared transactions this leader has spared members of a set for. */
+  @Since(5)
+  @RequestId(0x3d8a61f7c20b94e5L)
+  public record CountKeepers(long sweep) implements Request<Keepers> {}
+
+  public record Keepers(int transactions) {}
 
   /** Asks how much is left of the windows that began at these TIDs. */
   @RequestId(0x69b606e465ac1e0fL)

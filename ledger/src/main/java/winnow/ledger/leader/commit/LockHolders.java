@@ -1,10 +1,13 @@
 package winnow.ledger.leader.commit;
 
+import com.google.common.collect.EvictingQueue;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 import winnow.gate.OpenSet;
@@ -16,6 +19,7 @@ import winnow.model.IdSet;
 import winnow.model.log.LedgerRecord.Prepared;
 import winnow.model.log.RequestKey;
 import winnow.model.message.Api;
+import winnow.model.message.LedgerCalls;
 import winnow.model.message.Status;
 
 /**
@@ -26,6 +30,7 @@ import winnow.model.message.Status;
  */
 public final class LockHolders {
   private static final int MAX_LISTED = 100;
+  private static final int SWEEPS_EACH = 16;
   private static final long BYTES_EACH = 2_048;
 
   /** Assumed until a node has reported its heap. */
@@ -50,6 +55,9 @@ public final class LockHolders {
 
   /** By request id, oldest first. */
   private final Map<RequestKey, Holder> holders = new LinkedHashMap<>();
+
+  /** For a holder, the latest sweeps that had members which it names. */
+  private final Map<RequestKey, Queue<Long>> keptFrom = new HashMap<>();
 
   public LockHolders(LedgerState state, Locks locks, Backpressure backpressure) {
     this.locks = locks;
@@ -152,6 +160,7 @@ public final class LockHolders {
   void end(RequestKey request) {
     Holder holder = holders.isEmpty() ? null : holders.remove(request.withoutContent());
     if (holder != null) {
+      keptFrom.remove(request.withoutContent());
       holder.claim().release();
       memory.giveBack(holder.weight());
       if (holder.record() != null) {
@@ -168,25 +177,41 @@ public final class LockHolders {
         .toList();
   }
 
-  /**
-   * The members that prepared transactions name. Either side may be millions, so it takes the
-   * smaller.
-   */
+  /** The members that prepared transactions name. It notes those for {@link #keepersOf}. */
   public IdSet preparedAmong(OpenSet set) {
     IdSet found = new IdSet();
-    for (Holder holder : holders.values()) {
-      long[] kept = holder.record() == null ? new long[0] : holder.record().kept();
-      if (kept.length <= set.condemned().size()) {
-        Arrays.stream(kept).filter(set::hasMember).forEach(found::add);
-      } else {
-        set.condemned()
-            .forEach(
-                id -> {
-                  if (Arrays.binarySearch(kept, id) >= 0 && set.hasMember(id)) {
-                    found.add(id);
-                  }
-                });
-      }
+    holders.forEach(
+        (request, holder) -> {
+          IdSet own =
+              membersAmong(holder.record() == null ? new long[0] : holder.record().kept(), set);
+          if (!own.isEmpty()) {
+            found.addAll(own);
+            keptFrom
+                .computeIfAbsent(request, _ -> EvictingQueue.create(SWEEPS_EACH))
+                .add(set.sweep());
+          }
+        });
+    return found;
+  }
+
+  public LedgerCalls.Keepers keepersOf(long sweep) {
+    return new LedgerCalls.Keepers(
+        (int) keptFrom.values().stream().filter(sweeps -> sweeps.contains(sweep)).count());
+  }
+
+  /** Either side may be millions, so it goes through the smaller. */
+  private static IdSet membersAmong(long[] kept, OpenSet set) {
+    IdSet found = new IdSet();
+    if (kept.length <= set.condemned().size()) {
+      Arrays.stream(kept).filter(set::hasMember).forEach(found::add);
+    } else {
+      set.condemned()
+          .forEach(
+              id -> {
+                if (Arrays.binarySearch(kept, id) >= 0 && set.hasMember(id)) {
+                  found.add(id);
+                }
+              });
     }
     return found;
   }

@@ -43,6 +43,20 @@ class PrepareStoriesTest {
     assertThat(story.present(tree)).hasSize(20);
   }
 
+  /** It may be found once inside its window, and once when it is due. */
+  @Test
+  void aLargeOrphanThatIsLinkedIsNotSweptAgainAndAgain() {
+    long[] tree = story.treeWithParentPointers(4_200, 50);
+    story.unlink(ROOT, tree[0]);
+    prepare(40_000, draft -> draft.link(ROOT, tree[19]));
+
+    story.world.runFor(38_000);
+    assertThat(story.counted("objects_spared")).isBetween(1L, 2L * tree.length);
+
+    story.world.runFor(10_000);
+    assertThat(story.present(tree)).isEmpty();
+  }
+
   @Test
   void aStuckTransactionKeepsOnlyWhatItReachesAndOnlyForItsLease() {
     long[] folder = story.folder(10, 16);
