@@ -338,26 +338,14 @@ class ExplainTest {
 
   @Test
   void aFloodOfLongWalksIsTurnedAwayInPart() {
-    String node = Scene.NODES.getFirst();
-    scene.crash(node);
-    scene.world.machine(node).setHeapBytes(500 << 20);
-    scene.restart(node);
+    restartWithASmallHeap();
     long end = scene.plant(ROOT, 200, 1, false)[199];
     scene.settle();
     scene.world.wires().delay(_ -> 1);
     var question =
         new ExplainCalls.Explain(Ids.partition(end, Scene.PARTITIONS), lastCommit(), end);
-    List<Promise<Explanation>> answers =
-        scene.world.call(
-            loop,
-            () ->
-                Stream.generate(() -> network.call(Scene.NODES.getFirst(), question, 60_000))
-                    .limit(2_000)
-                    .toList());
 
-    scene.world.runUntil(() -> answers.stream().allMatch(Promise::isDone));
-
-    assertThat(answers.stream().filter(Promise::succeeded).count()).isBetween(1L, 1_000L);
+    assertThat(answeredInAFloodOf(question)).isBetween(1L, 1_000L);
     assertThat(explain(end).path()).hasSize(201);
   }
 
@@ -370,6 +358,40 @@ class ExplainTest {
     detach(chain[0]);
 
     assertThat(explain(chain[2_199]).detachment().cause()).isEqualTo(Cause.CUT_OFF);
+  }
+
+  @Test
+  void aFloodOfPreviewsIsTurnedAwayInPart() {
+    restartWithASmallHeap();
+    long top = scene.plant(ROOT, 20, 3, false)[0];
+    scene.settle();
+    detach(top);
+    scene.world.wires().delay(_ -> 1);
+    var question =
+        new ExplainCalls.Preview(
+            0, scene.ledger.position(), lastCommit(), Selection.firstPage(0, 10));
+
+    assertThat(answeredInAFloodOf(question)).isBetween(1L, 1_000L);
+    assertThat(preview(0, 10).complete()).isTrue();
+  }
+
+  private void restartWithASmallHeap() {
+    String node = Scene.NODES.getFirst();
+    scene.crash(node);
+    scene.world.machine(node).setHeapBytes(500 << 20);
+    scene.restart(node);
+  }
+
+  private <R> long answeredInAFloodOf(Request<R> question) {
+    List<Promise<R>> answers =
+        scene.world.call(
+            loop,
+            () ->
+                Stream.generate(() -> network.call(Scene.NODES.getFirst(), question, 60_000))
+                    .limit(2_000)
+                    .toList());
+    scene.world.runUntil(() -> answers.stream().allMatch(Promise::isDone));
+    return answers.stream().filter(Promise::succeeded).count();
   }
 
   @Test

@@ -48,7 +48,7 @@ public final class ExplainService {
     network.serve(
         ExplainCalls.Preview.class,
         partition,
-        question -> new Previewer(replica, index, copies, question).page());
+        question -> Previewer.answer(replica, index, copies, question));
     network.serve(Questions.Describe.class, partition, service::describe);
     network.serve(Questions.More.class, partition, service::more);
     if (partition == Judge.partition(replica.partitions())) {

@@ -22,7 +22,9 @@ import winnow.model.message.ExplainCalls.Pending;
 import winnow.model.message.ExplainCalls.Selection;
 import winnow.model.message.ExplainCalls.Subtree;
 import winnow.model.message.ExplainCalls.Totals;
+import winnow.replica.MemoryUse;
 import winnow.replica.Replica;
+import winnow.runtime.Unavailable;
 
 /**
  * Makes one page of a preview from the marks, in a fiber. Every partition orders its commits by how
@@ -36,6 +38,11 @@ final class Previewer {
 
   private static final int ENOUGH_ROWS = 200_000;
 
+  /** An estimate for the fullest page, with its tops' rows and its encoding. */
+  private static final long PAGE_BYTES = 16 << 20;
+
+  private static final long LONGEST_WAIT_MS = 15_000;
+
   private final Replica replica;
   private final IndexClient copies;
   private final Index index;
@@ -46,14 +53,30 @@ final class Previewer {
   private final boolean isCurrent;
   private final Optional<Judge.Progress> walking;
 
-  Previewer(Replica replica, Index index, IndexClient copies, ExplainCalls.Preview question) {
+  /** Waits for the judge, and then for a share of the node's memory. */
+  static Pending answer(
+      Replica replica, Index index, IndexClient copies, ExplainCalls.Preview question) {
+    replica.awaitPosition(question.need());
+    long beganMs = replica.loop().millis();
+    Explainer.awaitVerdict(replica, index, question.lastCommit(), beganMs + JUDGE_PATIENCE_MS);
+    return replica.withMemory(
+        MemoryUse.ANSWERS,
+        PAGE_BYTES,
+        () -> {
+          if (replica.loop().millis() - beganMs > LONGEST_WAIT_MS) {
+            throw new Unavailable("too many previews wait at this collector; try again later");
+          }
+          return new Previewer(replica, index, copies, question).page();
+        });
+  }
+
+  private Previewer(
+      Replica replica, Index index, IndexClient copies, ExplainCalls.Preview question) {
     this.replica = replica;
     this.copies = copies;
     this.index = index;
     selection = question.selection();
-    replica.awaitPosition(question.need());
     long lastCommit = question.lastCommit();
-    Explainer.awaitVerdict(replica, index, lastCommit, replica.loop().millis() + JUDGE_PATIENCE_MS);
     Optional<Judge.Progress> progress =
         index.marks().judged().through() < lastCommit
             ? new TrashReader(replica, copies, 0, Optional.empty()).progress()
@@ -66,7 +89,7 @@ final class Previewer {
     reader = new ExplainReader(replica, index.limits().paging(), replica.position(), 0);
   }
 
-  Pending page() {
+  private Pending page() {
     int most = selection.commits();
     List<Size> listed =
         TrashReader.largest(

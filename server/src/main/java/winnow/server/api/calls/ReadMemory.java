@@ -50,6 +50,7 @@ final class ReadMemory {
   private final ArrayDeque<Turn> waiting = new ArrayDeque<>();
   private long waitingIds;
   private long inTurns;
+  private long grantedNanos;
   private boolean granting;
 
   ReadMemory(long heapBytes, LongSupplier nanos) {
@@ -139,7 +140,7 @@ final class ReadMemory {
   private synchronized @Nullable Runnable nextVerdict() {
     Turn next = waiting.peek();
     boolean fits = next != null && (inTurns == 0 || inTurns + next.bytes() <= poolBytes);
-    if (next == null || (!fits && nanos.getAsLong() - next.askedNanos() <= MAX_WAIT.toNanos())) {
+    if (next == null || (!fits && mayGoOnWaiting(next))) {
       granting = false;
       return null;
     }
@@ -148,7 +149,18 @@ final class ReadMemory {
       return () -> next.granted().completeExceptionally(noMemory());
     }
     inTurns += next.bytes();
+    grantedNanos = nanos.getAsLong();
     return () -> next.granted().complete(true);
+  }
+
+  /**
+   * In a standing queue every turn is overdue when it comes first. One that needs most of the pool
+   * would then never start, so it also gets the time in which those before it end.
+   */
+  private boolean mayGoOnWaiting(Turn turn) {
+    long now = nanos.getAsLong();
+    boolean awaitsOthers = turn.bytes() > poolBytes / 2 && now - grantedNanos <= MAX_WAIT.toNanos();
+    return now - turn.askedNanos() <= (awaitsOthers ? 2 : 1) * MAX_WAIT.toNanos();
   }
 
   private static Rejection noMemory() {

@@ -95,6 +95,20 @@ class ReadMemoryTest {
   }
 
   @Test
+  void theLargestReadIsNotStarvedByAStandingQueueOfSmallerOnes() {
+    assertThat(Stream.generate(() -> read(6_000, MIB)).limit(40).toList()).hasSize(40);
+    CompletableFuture<Long> largest =
+        memory.reserve(HEAP / 6, () -> CompletableFuture.completedFuture(1L));
+
+    while (!held.isEmpty()) {
+      nanos += ReadMemory.MAX_WAIT.toNanos() / 20;
+      finishOne();
+    }
+
+    assertThat(largest).isCompletedWithValue(1L);
+  }
+
+  @Test
   void theIdsOfWaitingReadsAreBoundedToo() {
     var reads = Stream.generate(() -> read(Api.MAX_READ_IDS, 0)).limit(1_000).toList();
 
