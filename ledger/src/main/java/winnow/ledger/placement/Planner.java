@@ -1,5 +1,6 @@
 package winnow.ledger.placement;
 
+import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -31,6 +32,7 @@ public final class Planner {
 
   private final NodeReports roster;
   private final Founding founding;
+  private final CrashLoops crashLoops = new CrashLoops();
 
   /**
    * A topology that a round left as it was, without waiting for any copy, and with room on every
@@ -112,6 +114,7 @@ public final class Planner {
    * @param drain names of nodes that start to drain
    */
   public @Nullable Topology next(Topology last, long clockMs, Set<String> drain) {
+    crashLoops.observe(roster.up(), clockMs);
     Map<String, Node> nodes = new LinkedHashMap<>();
     for (Node node : last.nodes()) {
       String name = node.member().name();
@@ -139,7 +142,8 @@ public final class Planner {
     if (last.equals(settled)
         && roster.up().stream().noneMatch(node -> isShortStore(node) || Room.hangs(node))
         && List.copyOf(nodes.values()).equals(last.nodes())
-        && last.nodes().stream().noneMatch(node -> !node.up() && unwanted(node))) {
+        && last.nodes().stream()
+            .noneMatch(node -> isAsGoodAsDead(node) || (!node.up() && node.draining()))) {
       return null;
     }
     mayChangeUnseen = false;
@@ -298,10 +302,15 @@ public final class Planner {
   }
 
   private boolean unwanted(Node node) {
+    return node.draining() || isAsGoodAsDead(node);
+  }
+
+  private boolean isAsGoodAsDead(Node node) {
     String name = node.member().name();
     Heartbeat last = roster.last(name);
     long diskHungMs = last == null ? 0 : last.counter(Heartbeat.DISK_SYNC_MS);
-    return node.draining() || Math.max(roster.absentMs(name), diskHungMs) >= Heartbeat.DEAD_MS;
+    return Longs.max(roster.absentMs(name), diskHungMs, crashLoops.lastedMs(name))
+        >= Heartbeat.DEAD_MS;
   }
 
   private static List<int[]> positions(

@@ -80,6 +80,21 @@ class DrainStoriesTest {
     assertThat(holders(story)).hasSize(3).doesNotContain(hung);
   }
 
+  @Test
+  void aHolderThatKeepsCrashingIsReplacedAlthoughEachStartIsHeard() {
+    Story story = new Story(1, 4, 3);
+    story.world.runFor(10_000);
+    Node looping = story.fleet.node(holders(story).getFirst());
+    for (long ms = 0; ms < Heartbeat.DEAD_MS + 30_000; ms += 10_000) {
+      looping.machine().crash();
+      story.world.runFor(9_000);
+      looping.start();
+      story.world.runFor(1_000);
+    }
+
+    assertThat(holders(story)).hasSize(3).doesNotContain(looping.name());
+  }
+
   private static List<String> holders(Story story) {
     return story.oracle.topology().orElseThrow().copies(Role.STORE, 0).stream()
         .map(node -> node.member().name())
