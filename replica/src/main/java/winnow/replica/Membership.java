@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import winnow.model.Member;
@@ -47,7 +48,10 @@ public final class Membership {
   private final boolean joins;
   private final Map<Integer, Heartbeat.Progress> progress = new ConcurrentSkipListMap<>();
   private final Map<Integer, Position> reached = new ConcurrentSkipListMap<>();
-  private final Map<Integer, Long> oldFilesMs = new ConcurrentSkipListMap<>();
+
+  /** For each partition that has files, how far they were last known to be erased. */
+  private final Map<Integer, Long> erasedMs = new ConcurrentSkipListMap<>();
+
   private final List<Runnable> watchers = new CopyOnWriteArrayList<>();
   private final TopologyServer server = new TopologyServer();
   private volatile View view;
@@ -129,8 +133,11 @@ public final class Membership {
   /** Puts a replica's progress into the heartbeats from now on. */
   public void report(Heartbeat.Progress replica) {
     progress.put(replica.partition(), replica);
-    if (replica.upkeep().erasedMs() != Upkeep.UNKNOWN) {
+    long throughMs = replica.upkeep().erasedMs();
+    if (throughMs == Upkeep.NOTHING_TO_ERASE) {
       forgetOldFiles(replica.partition());
+    } else if (throughMs != Upkeep.UNKNOWN) {
+      erasedMs.put(replica.partition(), throughMs);
     }
   }
 
@@ -140,16 +147,28 @@ public final class Membership {
    */
   public void reportOldFiles(int partition, long savedMs) {
     if (savedMs != Upkeep.UNKNOWN) {
-      oldFilesMs.putIfAbsent(partition, savedMs);
+      erasedMs.merge(partition, savedMs, Math::min);
     }
   }
 
   public void forgetOldFiles(int partition) {
-    oldFilesMs.remove(partition);
+    erasedMs.remove(partition);
   }
 
   long oldFilesMs() {
-    return oldFilesMs.values().stream().min(Long::compare).orElse(Upkeep.UNKNOWN);
+    return leastErasedMs(
+        partition -> {
+          Heartbeat.Progress replica = progress.get(partition);
+          return replica == null || replica.upkeep().erasedMs() == Upkeep.UNKNOWN;
+        });
+  }
+
+  long leastErasedMs(Predicate<Integer> partitions) {
+    return erasedMs.entrySet().stream()
+        .filter(it -> partitions.test(it.getKey()))
+        .map(Map.Entry::getValue)
+        .min(Long::compare)
+        .orElse(Upkeep.UNKNOWN);
   }
 
   public void stopReporting(int partition) {

@@ -48,7 +48,11 @@ public final class Replicas {
 
   public static Replicas start(Host host, Membership membership, ReplicaKind<?> kind) {
     Replicas replicas = new Replicas(host, membership, kind);
-    membership.watch(host.newLoop("placement"), replicas::review);
+    Loop loop = host.newLoop("placement");
+    if (kind.role() == Role.STORE) {
+      ErasureNote.keep(host.disk(), loop, membership, replicas.foundOnDisk);
+    }
+    membership.watch(loop, replicas::review);
     return replicas;
   }
 

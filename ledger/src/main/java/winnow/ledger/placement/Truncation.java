@@ -76,7 +76,7 @@ public record Truncation(
         long needs = progress == null ? last : progress.durable();
         // When all are down, the cut would gain a second or two by leaving the slowest behind.
         boolean awaited =
-            roster.silentMs(copy.member().name()) < patience.forRole(role)
+            roster.absentMs(copy.member().name()) < patience.forRole(role)
                 || (progress != null && spanMs(needs, safe) < patience.forRole(role));
         if (!shortOfSpace && awaited && needs >= last && mayPin(role, needs, safe)) {
           cut = Math.min(cut, needs);

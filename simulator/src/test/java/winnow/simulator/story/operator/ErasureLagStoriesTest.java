@@ -1,0 +1,50 @@
+package winnow.simulator.story.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import winnow.replica.routing.RoutingCalls;
+import winnow.simulator.cluster.Node;
+import winnow.simulator.story.Story;
+import winnow.world.MemoryDisk;
+
+class ErasureLagStoriesTest {
+  private final Story story = new Story();
+  private final Node store = story.fleet.node("store-1");
+  private final long[] folder = story.folder(16, 300);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStoreThatReturnsWithAnOldDiskCountsFromThatDisksAge(boolean opensItsTables) {
+    story.world.runFor(30_000);
+    MemoryDisk.Backup old = store.machine().disk().backUp();
+    story.unlink(Story.ROOT, folder[0]);
+    story.world.runFor(150_000);
+
+    store.machine().disk().rollBack(old);
+    story.world.wires().drop(it -> it.request() instanceof RoutingCalls.Probe);
+    if (!opensItsTables) {
+      store.machine().setSlowestOffload(86_400_000);
+    }
+    store.start();
+
+    for (int second = 0; second < 5; second++) {
+      story.world.runFor(1_000);
+      assertThat(story.status().erasureLagMs()).isBetween(135_000L, 165_000L);
+    }
+  }
+
+  @Test
+  void electionsDoNotRestartTheLogsWaitForAStoreThatIsDown() {
+    store.machine().crash();
+    story.unlink(Story.ROOT, folder[0]);
+    for (int election = 0; election < 4; election++) {
+      story.fleet.quorum().depose(0);
+      story.world.runFor(40_000);
+    }
+
+    assertThat(story.status().erasureLagMs()).isLessThan(15_000);
+  }
+}
