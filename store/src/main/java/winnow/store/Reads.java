@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import winnow.model.message.StoreCalls;
 import winnow.model.message.StoreCalls.State;
@@ -13,6 +14,7 @@ import winnow.replica.Replica;
 import winnow.store.Metering.Job;
 import winnow.store.objects.Header;
 import winnow.store.repair.Bodies;
+import winnow.store.repair.KnownDamage;
 
 /** Answers gateways. All headers of one answer are looked up in one step of the loop. */
 final class Reads {
@@ -34,8 +36,7 @@ final class Reads {
   }
 
   StoreCalls.ReadResult read(StoreCalls.Read request) {
-    prepare(request);
-    return contents.metering().run(MemoryUse.ANSWERS, () -> lookUp(request));
+    return answer(request, () -> lookUp(request));
   }
 
   StoreCalls.NewestRead readNewest(StoreCalls.ReadNewest request) {
@@ -44,14 +45,24 @@ final class Reads {
   }
 
   StoreCalls.ReadResult readWhatFits(StoreCalls.ReadWhatFits request) {
-    prepare(request.read());
-    return contents
-        .metering()
-        .run(MemoryUse.ANSWERS, () -> lookUp(narrow(request.read(), request.largest())));
+    return answer(request.read(), () -> lookUp(narrow(request.read(), request.largest())));
   }
 
-  private void prepare(StoreCalls.Read request) {
+  private StoreCalls.ReadResult answer(
+      StoreCalls.Read request, Supplier<Job<StoreCalls.ReadResult>> lookUp) {
     replica.awaitPosition(request.need());
+    if (!replica.isDamaged()) {
+      readAhead(request);
+    }
+    return contents
+        .metering()
+        .run(
+            MemoryUse.ANSWERS,
+            () ->
+                KnownDamage.avoid(replica, lookUp).orElseThrow(() -> KnownDamage.refusal(replica)));
+  }
+
+  private void readAhead(StoreCalls.Read request) {
     if (request.whole()) {
       ahead.objects(request.ids(), request.at());
     } else {

@@ -15,8 +15,6 @@ import winnow.model.Position;
 import winnow.replica.MemoryUse;
 import winnow.replica.Reclaimed;
 import winnow.replica.Replica;
-import winnow.runtime.Damaged;
-import winnow.runtime.Unavailable;
 import winnow.store.BulkCalls;
 import winnow.store.Contents;
 import winnow.store.Metering.Job;
@@ -28,6 +26,7 @@ import winnow.store.objects.OldList;
 import winnow.store.objects.OldRow;
 import winnow.store.objects.OldVersions;
 import winnow.store.repair.Bodies;
+import winnow.store.repair.KnownDamage;
 
 /**
  * Serves the stream of objects from which copies, exports and backups are made. It keeps nothing
@@ -100,22 +99,24 @@ public final class ObjectStreamSource {
     return contents.metering().run(MemoryUse.ANSWERS, tuning.streamBytes(), () -> intact(lookUp));
   }
 
-  /**
-   * Looks up fewer rows until they are all sound, and leaves the damaged ones to another copy. Only
-   * damage that is news stops this copy, which is how its replacement begins.
-   */
+  /** Looks up fewer rows until they are all sound, and leaves the damaged ones to another copy. */
   private <T> Job<T> intact(IntFunction<Job<T>> lookUp) {
     for (int most = tuning.streamObjects(); most > 0; most /= 2) {
-      try {
-        return lookUp.apply(most);
-      } catch (Damaged damage) {
-        if (!replica.isDamaged()) {
-          throw damage;
-        }
+      int count = most;
+      Optional<Job<T>> job = KnownDamage.avoid(replica, () -> lookUp.apply(count));
+      if (job.isPresent()) {
+        return job.get();
       }
     }
-    throw new Unavailable(
-        "those rows are damaged in this copy of partition " + replica.partition());
+    throw KnownDamage.refusal(replica);
+  }
+
+  /** In a damaged copy, it meets now what reading the references would meet later. */
+  private long measure(Header header) {
+    if (replica.isDamaged()) {
+      header.withRefs(replica.rows());
+    }
+    return header.bytes(replica.rows());
   }
 
   private Job<BulkCalls.Objects> lookUp(BulkCalls.GetObjects request, int most) {
@@ -130,7 +131,7 @@ public final class ObjectStreamSource {
             most,
             newest -> {
               Header header = wantedVersion(request, newest);
-              return header == null || answer.add(header, header.bytes(replica.rows()));
+              return header == null || answer.add(header, measure(header));
             });
     long next = answer.leftOut == null ? after : answer.leftOut.id();
     return new Job<>(
@@ -188,7 +189,7 @@ public final class ObjectStreamSource {
       if (edit != null) {
         edits.add(new BulkCalls.Edit(answer.items.size() - 1, request.tids()[taken], edit));
         editBytes += (long) Long.BYTES * edit.size();
-      } else if (header != null && !answer.add(header, header.bytes(replica.rows()))) {
+      } else if (header != null && !answer.add(header, measure(header))) {
         break;
       }
       last = header;

@@ -1,6 +1,7 @@
 package winnow.simulator.story.failure;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Arrays;
 import java.util.List;
@@ -10,7 +11,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.collector.index.CollectorTuning;
 import winnow.model.Role;
+import winnow.model.message.StoreCalls;
 import winnow.runtime.Keys;
+import winnow.runtime.Unavailable;
 import winnow.simulator.cluster.Layout;
 import winnow.simulator.cluster.Node;
 import winnow.simulator.story.Story;
@@ -80,6 +83,35 @@ class TableDamageStoriesTest {
     story.world.runFor(120_000);
 
     assertThat(stores.getFirst().machine().disk().list("partitions/0")).doesNotContain("1");
+  }
+
+  @Test
+  void twoDamagedTablesMendOnceAStoreIsAdded() {
+    Story story = story(1);
+    long[] folder = story.folder(20, 100);
+    damage(story, folder[5], folder[6]);
+    Node third = story.fleet.nodes(Role.STORE).getLast();
+    third.wipe();
+    third.start();
+
+    story.rest.await("health", () -> story.client.status().healthy());
+
+    story.commit(draft -> Arrays.stream(folder).forEach(draft::write));
+    story.settle();
+  }
+
+  @Test
+  void aReadOfARowThatIsKnownToBeDamagedStopsNoCopy() {
+    Story story = story(1);
+    long[] folder = story.folder(20, 100);
+    damage(story, folder[5], folder[5], folder[5]);
+    story.world.runFor(20_000);
+    long stops = story.counted("replicas_damaged");
+
+    var read = new StoreCalls.Read(0, 0, Long.MAX_VALUE, new long[] {folder[5]}, 1_000);
+    assertThatThrownBy(() -> story.forge("store-1", read)).isInstanceOf(Unavailable.class);
+
+    assertThat(story.counted("replicas_damaged")).isEqualTo(stops);
   }
 
   private static void assertMended(Story story, long[] folder) {
