@@ -1,5 +1,7 @@
 package winnow.store;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -13,14 +15,18 @@ import winnow.replica.MemoryUse;
 import winnow.replica.Replica;
 import winnow.store.Metering.Job;
 import winnow.store.objects.Header;
+import winnow.store.objects.ListEdits;
 import winnow.store.repair.Bodies;
 
 /** Tells a gateway what edits would do, so that it need not fetch the lists. */
 record EditTrials(Replica replica, Contents contents, Bodies bodies) {
   StoreCalls.Tried answer(StoreCalls.TryEdits request) {
     replica.awaitPosition(request.need());
+    LongSet searched =
+        LongOpenHashSet.toSet(
+            request.edits().stream().filter(ListEdits::searches).mapToLong(Api.Edit::id));
     new ObjectsAhead(replica, contents)
-        .references(request.edits().stream().mapToLong(Api.Edit::id).toArray());
+        .references(request.edits().stream().mapToLong(Api.Edit::id).toArray(), searched::contains);
     return contents.metering().run(MemoryUse.ANSWERS, () -> lookUp(request));
   }
 
@@ -43,7 +49,9 @@ record EditTrials(Replica replica, Contents contents, Bodies bodies) {
       bytes += header.body().size();
       int width = contents.edits().widthOf(header);
       refs += width;
-      widestLoaded = Math.max(widestLoaded, contents.edits().hasInMemory(header) ? 0 : width);
+      if (ListEdits.searches(edit) && !contents.edits().hasInMemory(header)) {
+        widestLoaded = Math.max(widestLoaded, width);
+      }
       if (bytes > request.maxBytes() || refs > Api.MAX_REPLACED_REFS) {
         return Job.of(new StoreCalls.Tried(position, List.of()));
       }

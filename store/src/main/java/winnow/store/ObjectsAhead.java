@@ -2,6 +2,7 @@ package winnow.store;
 
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import winnow.replica.Replica;
 import winnow.store.objects.Header;
 import winnow.store.objects.HeaderPage;
@@ -18,11 +19,19 @@ public record ObjectsAhead(Replica replica, Contents contents) {
 
   /** The same for the newest versions, with their references. */
   void references(long[] ids) {
+    references(ids, _ -> true);
+  }
+
+  /** The same, where the lists that are not {@code needed} are only appended to. */
+  void references(long[] ids, LongPredicate needed) {
     read(
         ids,
         Long.MAX_VALUE,
         header -> {
-          if (!contents.edits().hasInMemory(header)) {
+          boolean isAtHand =
+              contents.edits().hasInMemory(header)
+                  || (!needed.test(header.id()) && contents.edits().knowsShapeOf(header));
+          if (!isAtHand) {
             header.touchRefs(replica.rows());
           }
         });

@@ -1,5 +1,7 @@
 package winnow.store;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -177,8 +179,14 @@ final class Store implements PartitionState<StoreKind.Writes> {
   @Override
   public Runnable readingAhead(List<StoreKind.Writes> shares, IdSet dying) {
     long[] ids = shares.stream().flatMap(it -> it.writes().stream()).mapToLong(Write::id).toArray();
+    LongSet needed =
+        LongOpenHashSet.toSet(
+            shares.stream()
+                .flatMap(it -> it.writes().stream())
+                .filter(write -> !write.isEdit() || write.previousRefs().length > 0)
+                .mapToLong(Write::id));
     return () -> {
-      new ObjectsAhead(replica, contents).references(ids);
+      new ObjectsAhead(replica, contents).references(ids, needed::contains);
       replica.rows().readAhead(dying.toArray(), replica.reclaimed()::isFolded);
     };
   }
@@ -238,7 +246,7 @@ final class Store implements PartitionState<StoreKind.Writes> {
         damage.isUnchecked() || !files.hasCheckedOnce(),
         damage.lostBodies(),
         damage.someLostIds(),
-        contents.totals().liveBytes + contents.totals().objects * Totals.HEADER_BYTES);
+        contents.totals().liveBytes + compaction.liveRowBytes());
   }
 
   @Override

@@ -9,7 +9,7 @@ package winnow.model.message;
  *     to replace a damaged table
  * @param lostBodies how many bodies are damaged here and in every other copy
  * @param lostIds the first few of the objects that those belong to
- * @param bytes about what the bodies and their headers would take in a new copy
+ * @param bytes about what the bodies and the rows would take in a new copy
  */
 public record Upkeep(
     long erasedMs, boolean unchecked, long lostBodies, long[] lostIds, long bytes) {

@@ -7,6 +7,7 @@ import winnow.store.Contents;
 import winnow.store.Kinds;
 import winnow.store.SavedDueTime;
 import winnow.store.Totals;
+import winnow.store.objects.Headers;
 
 /**
  * Gives back the space of removed rows. Under load the table does that by itself, in time; this
@@ -30,12 +31,16 @@ public final class Compaction {
   private final Gauge tableGauge;
   private final Gauge toShrink;
   private final SavedDueTime due;
+  private final Headers headers;
   private long removedBefore;
+  private long tableBytes;
+  private long wideBytesMeasured;
 
   public Compaction(Replica replica, Contents contents, Purge purge) {
     this.replica = replica;
     this.totals = contents.totals();
     this.purge = purge;
+    headers = contents.headers();
     due = new SavedDueTime(replica.rows(), Kinds.COMPACTION_DUE);
     tableGauge = new Gauge(replica.counters(), "store_table_bytes");
     toShrink = new Gauge(replica.counters(), TABLES_TO_SHRINK);
@@ -50,14 +55,23 @@ public final class Compaction {
     return due.settledMs(nowMs);
   }
 
+  /** About what the rows would take in a new table, with their references and old versions. */
+  public long liveRowBytes() {
+    return Math.max(
+        totals.objects * Totals.HEADER_BYTES,
+        tableBytes + headers.wideBytesWritten() - wideBytesMeasured - totals.removedRowBytes);
+  }
+
   public void close() {
     tableGauge.show(0);
     toShrink.show(0);
   }
 
   private void turn() {
-    long tableBytes =
+    long wideBytes = headers.wideBytesWritten();
+    tableBytes =
         replica.loop().offload(() -> replica.disk().allocatedBytes(replica.rowsFolder())).await();
+    wideBytesMeasured = wideBytes;
     tableGauge.show(tableBytes);
     long removed = totals.removedRowBytes;
     boolean quiet = removed == removedBefore;

@@ -36,17 +36,13 @@ final class EditableList {
   /** The version that has these references. */
   long version;
 
-  private int editRows;
-  private int changesApart;
-
-  EditableList(long[] newest, List<Change> apart) {
+  EditableList(long[] newest) {
     refs = new LongArrayList(newest.length + newest.length / 16);
     refs.addElements(0, newest);
     filter = new long[HashCommon.nextPowerOfTwo(1 + newest.length / REFS_A_WORD)];
     for (long id : newest) {
       note(id);
     }
-    apart.forEach(this::keepApart);
   }
 
   int width() {
@@ -59,20 +55,6 @@ final class EditableList {
 
   int bytes() {
     return 256 + Long.BYTES * (refs.elements().length + filter.length);
-  }
-
-  /**
-   * How many ids the object's {@link EditRows} would name with this change. An empty row counts
-   * one.
-   */
-  int changesApartWith(Change change) {
-    return changesApart + Math.max(1, change.size());
-  }
-
-  /** Counts one more of the object's {@link EditRows}, and returns its number. */
-  int keepApart(Change change) {
-    changesApart = changesApartWith(change);
-    return editRows++;
   }
 
   /** What the edit would do. The answer has no body. */
@@ -114,6 +96,18 @@ final class EditableList {
     refs.size(kept);
     refs.addElements(kept, change.added());
     Arrays.stream(change.added()).forEach(this::note);
+    return replacedBy(change, before, runs);
+  }
+
+  /** What {@link #apply} returns for a list of this width, if the change drops nothing. */
+  static OldList beforeAppending(Change change, int width) {
+    OldList.Builder before = new OldList.Builder();
+    before.share(0, width);
+    return replacedBy(change, before, List.of());
+  }
+
+  private static OldList replacedBy(
+      Change change, OldList.Builder before, List<DroppedLinks.Run> runs) {
     return before.build(
         new DroppedLinks(true, runs),
         change.size() <= MOST_IDS_NOTED ? List.of(change) : List.of());

@@ -39,6 +39,7 @@ public final class Headers {
   private final Totals totals;
   private final @Nullable HeaderPage[] cache = new HeaderPage[CACHED_PAGES];
   private final boolean[] changed = new boolean[CACHED_PAGES];
+  private long wideBytesWritten;
   private long lastFetched;
   private int missesInOrder;
 
@@ -59,11 +60,18 @@ public final class Headers {
       totals.removedRowBytes += EditRows.remove(rows, id);
     }
     if (wide) {
-      rows.put(Header.wideKey(id), Header.wideRow(refs));
+      byte[] row = Header.wideRow(refs);
+      wideBytesWritten += row.length;
+      rows.put(Header.wideKey(id), row);
     } else if (previous != null && previous.inlineRefs() == null) {
       dropWideRefs(id);
     }
     return previous;
+  }
+
+  /** The size of all the wide lists that were written since the copy was opened. */
+  public long wideBytesWritten() {
+    return wideBytesWritten;
   }
 
   /** Makes a new version, whose edit is to be added to the {@link EditRows}. */

@@ -1,6 +1,7 @@
 package winnow.store.objects;
 
-import java.util.List;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
 import winnow.model.message.Api;
 import winnow.model.message.StoreCalls;
@@ -22,6 +23,7 @@ public final class ListEdits {
   private static final long MEMORY_BYTES_A_REF = 96;
 
   private static final long DISK_BYTES_A_REF = 16;
+  private static final int MOST_SHAPES = 1_024;
 
   private final Rows rows;
   private final Headers headers;
@@ -29,6 +31,8 @@ public final class ListEdits {
   private final EditableLists inMemory;
   private final ListTuning tuning;
   private final LongAdder loaded;
+  private final Long2ObjectLinkedOpenHashMap<ListShape> shapes =
+      new Long2ObjectLinkedOpenHashMap<>();
 
   public ListEdits(
       Replica replica, Headers headers, OldVersions oldVersions, EditableLists inMemory) {
@@ -42,6 +46,17 @@ public final class ListEdits {
 
   /** What the edit would do to the newest version. The answer has no body. */
   public StoreCalls.Effect effectOf(Api.Edit edit, Header newest) {
+    if (!searches(edit)) {
+      int width = widthOf(newest);
+      return new StoreCalls.Effect(
+          StoreCalls.State.PRESENT,
+          newest.version(),
+          edit.add(),
+          edit.drop(),
+          width,
+          width,
+          new byte[0]);
+    }
     return listOf(newest).effectOf(edit, newest.version());
   }
 
@@ -61,24 +76,38 @@ public final class ListEdits {
 
   /** How many references the newest version has. It decodes none. */
   public int widthOf(Header newest) {
-    EditableList list = inMemory.find(this, newest);
-    return list == null ? newest.refCount(rows) : list.width();
+    return shapeOf(newest).width();
   }
 
   /** Makes the version {@code tid} out of the newest, and keeps that as an old one. */
   public void apply(Header newest, long tid, Body body, Change change) {
     long id = newest.id();
+    ListShape old = shapeOf(newest);
+    ListShape appended = old.edited(tid, old.width() + change.added().length, change);
+    if (change.dropped().length == 0
+        && staysApart(appended)
+        && inMemory.find(this, newest) == null) {
+      keepApart(newest, body, change, appended);
+      oldVersions.keep(
+          newest,
+          tid,
+          EditableList.beforeAppending(change, old.width()),
+          appended.width(),
+          () -> Objects.requireNonNull(headers.get(id)).refs(rows));
+      return;
+    }
     EditableList list = listOf(newest);
     OldList before = list.apply(change);
-    if (list.changesApartWith(change) <= tuning.changesKeptApart(list.width())) {
-      headers.writeEdited(newest, tid, body);
-      EditRows.add(rows, id, list.keepApart(change), change, list.width());
+    ListShape edited = old.edited(tid, list.width(), change);
+    if (staysApart(edited)) {
+      keepApart(newest, body, change, edited);
       inMemory.keep(this, id, tid, list);
     } else {
       long[] refs = list.toArray();
       headers.write(id, tid, body, refs);
       if (isWide(list)) {
-        inMemory.keep(this, id, tid, new EditableList(refs, List.of()));
+        remember(id, ListShape.whole(tid, refs.length));
+        inMemory.keep(this, id, tid, new EditableList(refs));
       } else {
         inMemory.forget(this, id);
         before = before.alone(refs);
@@ -87,10 +116,32 @@ public final class ListEdits {
     oldVersions.keep(newest, tid, before, list.width(), list::toArray);
   }
 
+  private boolean staysApart(ListShape shape) {
+    return shape.changesApart() <= tuning.changesKeptApart(shape.width());
+  }
+
+  private void keepApart(Header newest, Body body, Change change, ListShape next) {
+    headers.writeEdited(newest, next.version(), body);
+    EditRows.add(rows, newest.id(), next.editRows() - 1, change, next.width());
+    remember(newest.id(), next);
+  }
+
   /** Gives the newest version other references, in place of those that this copy had to guess. */
   public void mend(Header newest, long[] refs) {
     inMemory.forget(this, newest.id());
+    shapes.remove(newest.id());
     headers.write(newest.id(), newest.version(), newest.body(), refs);
+  }
+
+  /** Whether trying the edit takes the object's whole list. */
+  public static boolean searches(Api.Edit edit) {
+    return edit.add().length + edit.drop().length > 0;
+  }
+
+  /** Whether an edit that only appends to this version needs none of its rows of references. */
+  public boolean knowsShapeOf(Header newest) {
+    ListShape shape = shapes.get(newest.id());
+    return shape != null && shape.version() == newest.version();
   }
 
   public boolean hasInMemory(Header newest) {
@@ -101,11 +152,33 @@ public final class ListEdits {
     inMemory.forgetAll(this);
   }
 
+  private ListShape shapeOf(Header newest) {
+    if (knowsShapeOf(newest)) {
+      return shapes.get(newest.id());
+    }
+    ListShape shape = ListShape.whole(newest.version(), newest.refCount(rows));
+    if (newest.edited()) {
+      for (Change change : EditRows.read(rows, newest.id()).changes()) {
+        shape = shape.edited(shape.version(), shape.width(), change);
+      }
+    }
+    if (shape.width() >= tuning.leastWidth()) {
+      remember(newest.id(), shape);
+    }
+    return shape;
+  }
+
+  private void remember(long id, ListShape shape) {
+    shapes.putAndMoveToLast(id, shape);
+    if (shapes.size() > MOST_SHAPES) {
+      shapes.removeFirst();
+    }
+  }
+
   private EditableList listOf(Header newest) {
     EditableList list = inMemory.find(this, newest);
     if (list == null) {
-      List<Change> apart = newest.edited() ? EditRows.read(rows, newest.id()).changes() : List.of();
-      list = new EditableList(newest.refs(rows), apart);
+      list = new EditableList(newest.refs(rows));
       if (isWide(list)) {
         loaded.increment();
         inMemory.keep(this, newest.id(), newest.version(), list);

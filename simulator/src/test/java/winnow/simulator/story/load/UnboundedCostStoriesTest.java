@@ -16,15 +16,12 @@ import winnow.simulator.cluster.Layout;
 import winnow.simulator.cluster.Node;
 import winnow.simulator.story.Story;
 
-/** Known issues: steps that take more than they are charged for. */
+/** Steps that could take more than they are charged for. */
 class UnboundedCostStoriesTest {
   private final Story story =
       new Story(1, new Layout(3, 0, 3, 1, 1, 1, 600_000, CollectorTuning.STANDARD));
 
   @Test
-  @ExpectedToFail(
-      value = "A copy's size leaves out its references",
-      withExceptions = AssertionError.class)
   void theRoomThatANewCopyClaimsCoversItsReferences() {
     wideList(100_000);
     Node store = story.fleet.nodes(Role.STORE).getFirst();
@@ -35,12 +32,23 @@ class UnboundedCostStoriesTest {
 
   @Test
   @ExpectedToFail(
-      value = "An edit loads its whole list, unless that is in memory",
+      value = "Only the whole list tells where an id is",
       withExceptions = AssertionError.class)
+  void droppingFromAWideListLoadsNoList() {
+    long list = wideList(100_000);
+    var edit = new Api.Edit(list, new long[0], new long[] {story.child(list)});
+    List<Api.Put> writes = story.transaction(1, draft -> draft.create(story.newId())).writes();
+    story.tryOnce(new Api.Transaction("drop", writes, List.of(edit), List.of(), new byte[] {1}));
+    assertThat(story.counted("store_lists_loaded")).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(value = "The gateway names the new id", withExceptions = AssertionError.class)
   void addingANewObjectToAWideListLoadsNoList() {
     var edit = new Api.Edit(wideList(100_000), story.newIds(1), new long[0]);
     List<Api.Put> writes = story.transaction(1, draft -> draft.create(edit.add())).writes();
     story.tryOnce(new Api.Transaction("add", writes, List.of(edit), List.of(), new byte[] {1}));
+    assertThat(story.present(edit.id())).hasSize(1);
 
     assertThat(story.counted("store_lists_loaded")).isZero();
   }
