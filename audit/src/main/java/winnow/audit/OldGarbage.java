@@ -19,6 +19,7 @@ import winnow.model.log.JudgeRecord.OfBuild;
 import winnow.model.log.JudgeRecord.Orphans;
 import winnow.model.log.JudgeRecord.Size;
 import winnow.model.log.LedgerRecord;
+import winnow.model.log.LedgerRecord.AskApproval;
 import winnow.model.message.BuildCalls;
 import winnow.model.message.LimitCalls;
 import winnow.model.message.LimitCalls.Question;
@@ -44,6 +45,7 @@ final class OldGarbage {
   private final Mark mark;
   private final LimitCalls.Terms terms;
   private final FormerMarks former;
+  private final List<AskApproval> moreTops = new ArrayList<>();
   private final IdSet madeUp = new IdSet();
   private final long reachable;
   private final long all;
@@ -68,6 +70,7 @@ final class OldGarbage {
     all = reachable + left.size();
     former = new FormerMarks(cluster, build, terms, left);
     former.detaches().forEach(this::keep);
+    moreTops.addAll(former.questionsInMoves());
     List<Question> questions =
         terms.questions().stream()
             .filter(it -> it.commit() <= build.base() && !former.has(it.commit()))
@@ -93,6 +96,11 @@ final class OldGarbage {
       }
       note(sizeOf(question));
     }
+    for (Question question : standing) {
+      if (found(question.commit()) < question.mostObjects()) {
+        protect(unknown, question);
+      }
+    }
     clearance = standing.isEmpty() ? clearance(unknown) : Optional.empty();
     note(clearance.orElse(mayHaveBeen(unknown, standing)));
   }
@@ -115,7 +123,7 @@ final class OldGarbage {
               .map(commit -> loop.fork(() -> logPieces(commit, attempt, cluster)))
               .toList());
     }
-    former.questionsInMoves().forEach(ask -> cluster.askLedger(new LimitCalls.Ask(ask)));
+    moreTops.forEach(ask -> cluster.askLedger(new LimitCalls.Ask(ask)));
     var judged = new JudgeRecord.Judged(attempt, build.base(), reachable, List.of());
     cluster.submit(
         new JudgeRecord.Verdict(
@@ -225,6 +233,17 @@ final class OldGarbage {
         : anotherLacks || lacks(question) < 0;
   }
 
+  /** What the question lacks may be among the made-up commit's, so those need both approvals. */
+  private void protect(long unknown, Question question) {
+    IdSet entries = new IdSet();
+    groups.get(unknown).forEach(group -> entries.addAll(group.ids().and(tops)));
+    while (!entries.isEmpty()) {
+      IdSet some = Mark.takePiece(entries, Integer.MAX_VALUE);
+      moreTops.add(
+          new AskApproval(question.commit(), question.mostObjects(), some, question.reachable()));
+    }
+  }
+
   /** The ledger keeps a question's tops itself, whatever their marks are. */
   private boolean mayHaveLostSome(Question question) {
     return lacks(question) > 0 && question.objects() > question.tops().size();
@@ -312,6 +331,7 @@ final class OldGarbage {
     ids.removeAll(former.kept());
     if (!ids.isEmpty()) {
       long top = (seeds.intersects(ids) ? seeds.and(ids) : ids).next(0);
+      tops.add(top);
       groups.put(commit, new Orphans(commit, top, ids));
     }
   }

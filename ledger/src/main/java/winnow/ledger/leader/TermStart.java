@@ -7,7 +7,6 @@ import winnow.ledger.state.LedgerState;
 import winnow.model.Ids;
 import winnow.model.Lineage;
 import winnow.model.Topology;
-import winnow.model.codec.Codec;
 import winnow.model.log.Commit;
 import winnow.model.log.LedgerRecord;
 import winnow.model.log.LedgerRecord.SkipIds;
@@ -56,7 +55,7 @@ record TermStart(Lineage.Term term, boolean forced, Sequencer.Appended firstReco
             new LedgerRecord.Placement(
                 Topology.unplaced(tid, founding.partitions())
                     .withTerm(term)
-                    .withClusterVersion(Codec.SCHEMA)));
+                    .withClusterVersion(founding.clusterVersion())));
     sequencer.append(
         new Commit(
             new RequestKey(0, 0, 0), List.of(Write.creating(Ids.ROOT, new long[0], new byte[0]))));

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import winnow.gateway.Database;
 import winnow.ledger.Founding;
 import winnow.model.Role;
+import winnow.model.codec.Codec;
 import winnow.model.message.Heartbeat;
 import winnow.node.Roles;
 import winnow.replica.Peers;
@@ -66,6 +67,7 @@ public final class Node {
     }
     machine.disk().relent();
     Host host = world.host(machine.address());
+    host.counters().get(Heartbeat.NEWEST_CLUSTER_VERSION).add(Codec.SCHEMA);
     switch (role()) {
       case LEDGER -> startLedger(host, peers, Objects.requireNonNull(seat));
       case RELAY -> Roles.startRelay(host, peers);
@@ -94,7 +96,12 @@ public final class Node {
   private void startLedger(Host host, Peers given, Seat own) {
     own.vacate();
     Founding founding =
-        new Founding(layout.partitions(), layout.graceMs(), layout.stores(), layout.collectors());
+        new Founding(
+            layout.partitions(),
+            layout.graceMs(),
+            layout.stores(),
+            layout.collectors(),
+            layout.clusterVersion());
     Roles.startLedger(host, given, founding, (loop, _) -> own.join(loop));
   }
 

@@ -9,6 +9,8 @@ import winnow.simulator.mutant.ToldMutants.Told;
 
 /** The rules by which a question outlasts rebuilds and moves. */
 final class ProtectionMutants {
+  private static final String OLD = "audit/OldGarbage";
+  private static final String UPGRADE = "judge.QuestionsInAnUpgradeStoriesTest";
   private static final String FORMER = "audit/FormerMarks";
   private static final String QUESTIONS = "judge.LastingQuestionStoriesTest";
 
@@ -24,13 +26,29 @@ final class ProtectionMutants {
           new Told(
               new Mutant("former_marks", drop(FORMER, "read(build.base(), 1, this::take);")),
               QUESTIONS,
-              "whatHasLeftTheTopsWaitsForTheApprovalOfItsOwnDetach",
-              "PAST_THE_LIMIT"),
+              "norDoTheyBesideAnotherQuestion",
+              "30L"),
           new Told(
               new Mutant(
                   "questions_in_moves", swap(FORMER, "return inMoves;", "return List.of();")),
               QUESTIONS,
               "soDoesWhatHasLeftItsTops",
+              "PAST_THE_LIMIT"),
+          new Told(
+              new Mutant("newest_question_first", swap(OLD, "questions.reversed()", "questions")),
+              UPGRADE,
+              "anEditedDetachKeepsWhatAnEarlierOneRefersTo",
+              "to contain exactly"),
+          new Told(
+              new Mutant(
+                  "one_question", swap(OLD, "|| mayHaveTakenFromAnother(question, lacking)", "")),
+              UPGRADE,
+              "anApprovalDoesNotTakeWhatHasLeftTheTopsOfAnotherQuestion",
+              "PAST_THE_LIMIT"),
+          new Told(
+              new Mutant("old_questions", drop(OLD, "protect(unknown, question);")),
+              UPGRADE,
+              "whatHasLeftTheTopsWaitsForTheApprovalOfItsOwnDetach",
               "PAST_THE_LIMIT"),
           new Told(
               new Mutant(

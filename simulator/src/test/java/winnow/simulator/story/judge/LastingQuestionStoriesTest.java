@@ -2,24 +2,26 @@ package winnow.simulator.story.judge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.tuple;
 import static winnow.simulator.story.Story.ROOT;
 
 import java.util.Arrays;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.model.SweepLimit;
 import winnow.model.log.LedgerRecord;
 import winnow.model.message.Order;
 import winnow.model.message.Status;
+import winnow.simulator.story.Story;
 import winnow.world.Machine;
 
 /** Neither a rebuild nor a move ends a question, shrinks it, or keeps it from being asked. */
-class LastingQuestionStoriesTest extends SweepLimitStories {
+class LastingQuestionStoriesTest extends RebuiltQuestionStories {
   private static final SweepLimit A_QUARTER = SweepLimit.parse("25%").orElseThrow();
+
+  LastingQuestionStoriesTest() {
+    super(new Story());
+  }
 
   @Test
   void aRebuildDoesNotTakeAnAskedCommitForAMove() {
@@ -41,149 +43,6 @@ class LastingQuestionStoriesTest extends SweepLimitStories {
     rebuild();
 
     assertWaiting(cut, 20);
-  }
-
-  @Test
-  void aQuestionKeepsAllItsTopsThroughRebuilds() {
-    story.order(new Order.SetSweepLimit(250));
-    long[] folder = story.folder(300, 1);
-    long emptied = empty(folder);
-    assertWaiting(emptied, 300);
-    rebuild();
-    assertWaiting(emptied, 300);
-
-    var rows = story.ask(() -> story.client.preview(0, 1_000)).subtrees();
-    story.commit(draft -> rows.forEach(row -> draft.link(folder[0], row.top())));
-    assertWaiting(emptied, 300L - rows.size());
-
-    rebuild();
-    assertWaiting(emptied, 300L - rows.size());
-  }
-
-  @Test
-  void severalQuestionsKeepTheirOrphansAndTheirUndo() {
-    story.order(new Order.SetSweepLimit(10));
-    long[] first = story.folder(20, 1);
-    long[] second = story.folder(30, 1);
-    story.link(first[1], second[1]);
-    long approved = empty(first);
-    long refused = empty(second);
-    story.world.runFor(LONG_ENOUGH_MS);
-
-    rebuild();
-    story.world.runFor(LONG_ENOUGH_MS);
-
-    assertThat(waiting())
-        .extracting(Status.Sweep::id, Status.Sweep::objects)
-        .containsExactly(tuple(approved, 20L), tuple(refused, 30L));
-    story.order(new Order.Approve(approved));
-    story.world.runFor(LONG_ENOUGH_MS);
-    story.ask(story.client.undo(story.ask(story.client::newTicket), refused, false));
-    story.settle();
-    assertThat(story.present(first)).containsExactly(first[0]);
-    assertThat(story.present(second)).hasSize(second.length);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {0, 2})
-  void olderGarbageThatRefersIntoADetachDoesNotTakeItInLaterRebuilds(int referent) {
-    story.order(new Order.SetSweepLimit(10));
-    story.order(new Order.Pause("checking"));
-    long[] folder = story.folder(20, 1);
-    story.link(folder[1], folder[referent]);
-    story.unlink(folder[0], folder[1]);
-    long detach = story.unlink(ROOT, folder[0]);
-    story.world.runFor(LONG_ENOUGH_MS);
-
-    for (int rebuilds = 0; rebuilds < 3; rebuilds++) {
-      rebuild();
-      story.world.runFor(LONG_ENOUGH_MS);
-      assertThat(waiting()).extracting(Status.Sweep::objects).containsExactly(20L);
-    }
-
-    story.order(new Order.Resume(0));
-    approveAllBut(detach);
-    assertThat(story.present(folder)).hasSize(20);
-    story.order(new Order.Approve(detach));
-    story.world.runFor(LONG_ENOUGH_MS);
-    assertThat(story.present(folder)).isEmpty();
-  }
-
-  @Test
-  void anEditedDetachKeepsWhatAnEarlierOneRefersTo() {
-    story.order(new Order.SetSweepLimit(10));
-    long[] first = story.folder(20, 1);
-    long[] second = story.folder(30, 1);
-    story.link(first[1], second[1]);
-    long earlier = story.unlink(ROOT, first[0]);
-    long edited = story.unlink(ROOT, second[0]);
-    story.unlink(second[0], second[2]);
-    story.world.runFor(LONG_ENOUGH_MS);
-
-    rebuild();
-    story.world.runFor(LONG_ENOUGH_MS);
-
-    assertThat(waiting())
-        .extracting(Status.Sweep::id, Status.Sweep::objects)
-        .containsExactly(tuple(earlier, 21L), tuple(edited, 31L));
-  }
-
-  @Test
-  void anApprovalDoesNotTakeWhatHasLeftTheTopsOfAnotherQuestion() {
-    story.order(new Order.SetSweepLimit(10));
-    long[] first = story.folder(20, 1);
-    long[] second = story.folder(20, 1);
-    story.link(first[1], second[1]);
-    long approved = story.unlink(ROOT, first[0]);
-    story.unlink(ROOT, second[0]);
-    story.unlink(second[0], second[1]);
-    story.world.runFor(LONG_ENOUGH_MS);
-    rebuild();
-
-    story.order(new Order.Approve(approved));
-    story.world.runFor(LONG_ENOUGH_MS);
-
-    assertThat(story.present(second)).as("kept").hasSize(second.length);
-  }
-
-  @Test
-  void whatHasLeftTheTopsWaitsAmongOtherOldGarbage() {
-    long[] folder = story.folder(20, 1);
-
-    detachAndEditAmongOtherOldGarbage(folder);
-
-    assertThat(story.present(folder)).hasSize(folder.length);
-  }
-
-  @Test
-  void whatHasLeftTheTopsWaitsForTheApprovalOfItsOwnDetach() {
-    long[] folder = story.folder(20, 1);
-    long detach = detachAndEditAmongOtherOldGarbage(folder);
-
-    approveAllBut(detach);
-
-    assertThat(story.present(folder)).hasSize(folder.length);
-  }
-
-  private void approveAllBut(long detach) {
-    waiting().stream()
-        .filter(question -> question.id() != detach)
-        .forEach(question -> story.order(new Order.Approve(question.id())));
-    story.world.runFor(LONG_ENOUGH_MS);
-  }
-
-  private long detachAndEditAmongOtherOldGarbage(long[] folder) {
-    story.order(new Order.SetSweepLimit(10));
-    story.order(new Order.Pause("checking"));
-    story.unlink(ROOT, story.child(ROOT));
-    long detach = story.unlink(ROOT, folder[0]);
-    story.unlink(folder[0], folder[1]);
-    story.world.runFor(LONG_ENOUGH_MS);
-    rebuild();
-
-    story.order(new Order.Resume(0));
-    story.world.runFor(LONG_ENOUGH_MS);
-    return detach;
   }
 
   @Test

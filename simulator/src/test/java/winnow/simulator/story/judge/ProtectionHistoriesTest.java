@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import winnow.collector.index.CollectorTuning;
 import winnow.gateway.Refusal;
 import winnow.model.SweepLimit;
+import winnow.model.codec.Codec;
 import winnow.model.message.Order;
 import winnow.model.message.Status;
 import winnow.simulator.Dice;
@@ -37,12 +38,12 @@ class ProtectionHistoriesTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void aProtectionLastsUntilAnOperatorEndsIt(int seed) {
-    new History(seed).run();
+    new History(seed, Integer.getInteger("clusterVersion", Codec.SCHEMA)).run();
   }
 
   @Test
   void soItDoesInAHistoryThatEditsTheTrashBeforeARebuild() {
-    new History(439).run();
+    new History(439, Codec.SCHEMA).run();
   }
 
   private static final class History {
@@ -52,9 +53,10 @@ class ProtectionHistoriesTest {
     /** Objects that have lost a reference, oldest first. */
     private final List<Long> dropped = new ArrayList<>();
 
-    History(int seed) {
+    History(int seed, int clusterVersion) {
       dice = new Dice(new SplittableRandom(seed));
-      story = new Story(seed, new Layout(1, 0, 1, 2, 1, 3, window(), CollectorTuning.STANDARD));
+      Layout layout = new Layout(1, 0, 1, 2, 1, 3, window(), CollectorTuning.STANDARD);
+      story = new Story(seed, layout.atClusterVersion(clusterVersion));
     }
 
     void run() {

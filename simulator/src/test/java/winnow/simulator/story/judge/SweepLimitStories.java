@@ -17,7 +17,15 @@ import winnow.world.RequestNames;
 abstract class SweepLimitStories {
   static final long LONG_ENOUGH_MS = 15_000;
 
-  final Story story = new Story();
+  final Story story;
+
+  SweepLimitStories() {
+    this(new Story());
+  }
+
+  SweepLimitStories(Story story) {
+    this.story = story;
+  }
 
   /** The tops of new folders under the root. */
   long[] folders(int count, int documents) {
