@@ -12,8 +12,10 @@ import ch.qos.logback.core.util.Duration;
 import ch.qos.logback.core.util.FileSize;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.platform.SetupFailure;
@@ -26,11 +28,28 @@ final class NodeLog {
 
   private static final String QUEUE = "queue";
 
+  /** Its lines also go to a file of their own, where other lines cannot push them out. */
+  private static final String ACTIONS = "winnow.server.api.ActionLog";
+
   private NodeLog() {}
 
   static void writeTo(Path file) {
     LoggerContext context = (LoggerContext) LoggerFactory.getILoggerFactory();
     context.reset();
+    context.getLogger(Logger.ROOT_LOGGER_NAME).addAppender(queueFor(file, context));
+    // A pipe or a device is never rotated, so nothing pushes a line out of it.
+    if (Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)) {
+      context.getLogger(ACTIONS).addAppender(queueFor(Path.of(file + ".actions"), context));
+    }
+    context.getLogger(Logger.ROOT_LOGGER_NAME).setLevel(Level.WARN);
+    // gRPC uses the JDK's logging, which writes to standard error.
+    java.util.logging.Logger.getLogger("").setLevel(java.util.logging.Level.SEVERE);
+    // Ratis warns without end while a member is down.
+    context.getLogger("org.apache.ratis").setLevel(Level.ERROR);
+    context.getLogger("winnow").setLevel(Level.INFO);
+  }
+
+  private static QueuedAppender queueFor(Path file, LoggerContext context) {
     RollingFileAppender<ILoggingEvent> appender = new RollingFileAppender<>();
     appender.setContext(context);
     appender.setFile(file.toString());
@@ -57,21 +76,16 @@ final class NodeLog {
     QueuedAppender queue = new QueuedAppender(appender);
     queue.setName(QUEUE);
     queue.start();
-    context.getLogger(Logger.ROOT_LOGGER_NAME).addAppender(queue);
-    context.getLogger(Logger.ROOT_LOGGER_NAME).setLevel(Level.WARN);
-    // gRPC uses the JDK's logging, which writes to standard error.
-    java.util.logging.Logger.getLogger("").setLevel(java.util.logging.Level.SEVERE);
-    // Ratis warns without end while a member is down.
-    context.getLogger("org.apache.ratis").setLevel(Level.ERROR);
-    context.getLogger("winnow").setLevel(Level.INFO);
+    return queue;
   }
 
   /** Waits until the lines so far are in the file, but no longer than so many seconds. */
   static void flush(int seconds) {
     LoggerContext context = (LoggerContext) LoggerFactory.getILoggerFactory();
-    if (context.getLogger(Logger.ROOT_LOGGER_NAME).getAppender(QUEUE)
-        instanceof QueuedAppender queue) {
-      queue.flush(java.time.Duration.ofSeconds(seconds));
+    for (String logger : List.of(Logger.ROOT_LOGGER_NAME, ACTIONS)) {
+      if (context.getLogger(logger).getAppender(QUEUE) instanceof QueuedAppender queue) {
+        queue.flush(java.time.Duration.ofSeconds(seconds));
+      }
     }
   }
 

@@ -17,7 +17,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,7 +33,7 @@ class NodeLogTest {
   }
 
   @Test
-  void aFloodLeavesTwoFilesOfBoundedSize() throws IOException {
+  void aFloodLeavesThreeFilesOfBoundedSize() throws IOException {
     NodeLog.writeTo(folder.resolve("100% (full)/node.log"));
 
     for (int line = 0; line < 3000; line++) {
@@ -43,14 +42,11 @@ class NodeLogTest {
     NodeLog.flush(60);
 
     try (Stream<Path> files = Files.list(folder.resolve("100% (full)"))) {
-      assertThat(files).hasSize(2).allMatch(file -> file.toFile().length() < 9 << 20);
+      assertThat(files).hasSize(3).allMatch(file -> file.toFile().length() < 9 << 20);
     }
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/actions-without-a-record.md",
-      withExceptions = AssertionError.class)
   void aFloodKeepsTheOperatorsActions() throws IOException {
     NodeLog.writeTo(folder.resolve("node.log"));
     LoggerFactory.getLogger("winnow.server.api.ActionLog").info("Operator's action");
