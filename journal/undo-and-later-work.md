@@ -27,7 +27,7 @@ It reads no snapshot. A path that it found is safe by the watch. A path that it 
 ## An undo of links
 
 A reference is in the way if a later commit dropped it again from the same parent. A drop from another parent is not: without T, the object would still be in T's folder. Counting those would let one change to a list of favourites block the return of a whole folder.
-So an undo of the links of a move puts the object back at its old place, even if it was deleted at the new one. That is [an open bug](bugs/undo-of-a-moves-links-takes-back-a-delete.md).
+The exception is [the place to which T moved the object](bugs/undo-of-a-moves-links-takes-back-a-delete.md).
 
 The ledger's history of drops has the answer. For a commit that awaits approval, it keeps the later pages that touch the same parents and objects.
 
@@ -39,7 +39,7 @@ The plan is a call of its own, not a flag. A gateway of 0.3.0 ignores an unknown
 ## What it costs
 
 - A whole undo that removes a reference to an older object needs a collector that has caught up. One that removes none, or only references to its own unchanged objects that lead nowhere else, does not.
-- The check gives up after about 100,000 objects. A deep chain costs a round trip for each step.
+- The check gives up after about 100,000 objects, or [10 s](bugs/undo-check-outlasts-the-command.md).
 - An undo of links whose parent was written again reads the history of drops since T. That grows with the age of T and the rate of drops, and was not measured.
 - Until an upgrade from 0.3.0 is finalized, every older object that would be detached is in the way. So is a later drop from any parent, if [the parents' versions](bugs/undo-of-links-blamed-a-wide-save.md) cannot tell.
 - For a commit that already awaited approval under 0.3.0, the later pages that had expired by the upgrade are gone, so drops in them are not seen.

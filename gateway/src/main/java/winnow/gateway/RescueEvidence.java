@@ -1,5 +1,7 @@
 package winnow.gateway;
 
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -123,6 +125,18 @@ public final class RescueEvidence {
       } while (after != 0);
     }
     return new Dropped(places, certain);
+  }
+
+  /** The references that a commit added to those of these objects that it also dropped. */
+  public ReferenceSet movesOf(long tid, long[] ids) {
+    ReferenceSet.Builder all = new ReferenceSet.Builder();
+    for (List<Long> some : Lists.partition(Longs.asList(ids), REFERENCES_A_CALL)) {
+      ReferenceSet moves = cluster.askLedger(new UndoCalls.GetMoves(tid, Longs.toArray(some)));
+      for (int i = 0; i < moves.ids().length; i++) {
+        all.add(moves.parents()[i], moves.ids()[i]);
+      }
+    }
+    return all.build();
   }
 
   private List<long[]> inspect(StoreCalls.Inspect request) {

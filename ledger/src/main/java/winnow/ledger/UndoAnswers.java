@@ -14,6 +14,7 @@ import winnow.ledger.leader.Leader;
 import winnow.ledger.leader.window.VersionKeeper;
 import winnow.ledger.state.LedgerTable;
 import winnow.model.IdSet;
+import winnow.model.ReferenceSet;
 import winnow.model.log.Keeping;
 import winnow.model.message.MarkCalls;
 import winnow.model.message.Request;
@@ -45,6 +46,7 @@ final class UndoAnswers {
     router.serve(FeedCalls.ListCommits.class, FeedCalls.ListCommits::through, lists::list);
     router.serve(FeedCalls.GetMetadata.class, FeedCalls.GetMetadata::need, lists::metadata);
     router.serve(UndoCalls.GetKept.class, UndoCalls.GetKept::need, answers::kept);
+    router.serve(UndoCalls.GetMoves.class, UndoCalls.GetMoves::tid, answers::moves);
     router.serve(
         UndoCalls.GetDrops.class,
         UndoCalls.GetDrops::need,
@@ -97,6 +99,13 @@ final class UndoAnswers {
     return kept.isEmpty()
         ? new UndoCalls.Written(ids.isPresent(), true, ids.orElse(new long[0]))
         : new UndoCalls.Written(true, false, kept.getFirst().rewritten());
+  }
+
+  private ReferenceSet moves(LedgerTable table, UndoCalls.GetMoves request) {
+    List<DropHistory.Drop> noted = table.drops().among(new long[] {request.tid()}, loop);
+    return noted.isEmpty()
+        ? new ReferenceSet.Builder().build()
+        : loop.offload(() -> noted.getFirst().movesOf(IdSet.of(request.ids()))).await();
   }
 
   private UndoCalls.Kept kept(LedgerTable table, UndoCalls.GetKept request) {

@@ -37,14 +37,19 @@ final class CutOffCheck {
   private final IdSet older = new IdSet();
 
   CutOffCheck(
-      RescueReads reads, long tid, IdSet rewritten, ReferenceSet added, ReferenceSet removed) {
+      RescueReads reads,
+      long tid,
+      IdSet rewritten,
+      ReferenceSet added,
+      ReferenceSet removed,
+      long deadlineMs) {
     this.reads = reads;
     this.tid = tid;
     this.rewritten = rewritten;
     this.removed = removed;
     evidence = reads.database().evidence();
     since = evidence.position();
-    paths = new PathsAfterUndo(reads, added, removed, since);
+    paths = new PathsAfterUndo(reads, added, removed, since, deadlineMs);
   }
 
   /** In a fiber. */
@@ -68,7 +73,7 @@ final class CutOffCheck {
     long cleared = 0;
     while (!level.isEmpty()) {
       seen.addAll(level);
-      if (seen.size() * BYTES_AN_OBJECT > reads.maxBytes()) {
+      if (seen.size() * BYTES_AN_OBJECT > reads.maxBytes() || !paths.mayTake(1)) {
         throw tooMany();
       }
       List<Api.Check> going = goingAmong(level);
@@ -143,6 +148,13 @@ final class CutOffCheck {
   }
 
   private Refusal tooMany() {
+    if (paths.ranOutOfTime()) {
+      return Refusal.naming(
+          Refusal.Code.CONFLICT,
+          IdSet.of(removed.ids()).toArray(),
+          "nothing was undone. Undo only the links of commit %d, or leave out the check with --may-detach. It took too long to find out what the undo would detach by removing references to these"
+              .formatted(tid));
+    }
     return cannotTell(
         Refusal.Code.TOO_LARGE,
         "there are too many objects to look through. With --may-detach it does not look");

@@ -23,7 +23,8 @@ import winnow.model.message.UndoCalls;
 
 /**
  * Puts back the references that a commit dropped. One that a later commit dropped again from the
- * same parent is in the way, since putting it back would undo that commit too.
+ * same parent is in the way, since putting it back would undo that commit too. So is one to an
+ * object that the commit moved, and that a later one took from its new place.
  */
 final class LinksUndo implements UndoPlanner {
   /**
@@ -43,6 +44,8 @@ final class LinksUndo implements UndoPlanner {
 
   /** One search is enough, because it reaches past {@link #since}. */
   private @Nullable ReferenceSet droppedAgain;
+
+  private @Nullable IdSet takenFromNewPlaces;
 
   /** The version of each parent at the first try. */
   private final Map<Long, Long> firstSeen = new HashMap<>();
@@ -66,6 +69,7 @@ final class LinksUndo implements UndoPlanner {
     List<Stored> parents = reads.parents(RescueReads.idsOf(dropped), 0);
     IdSet gone = reads.reclaimedAmong(RescueReads.lacking(dropped, parents).ids());
     ReferenceSet later = droppedAgain(dropped, parents);
+    IdSet takenAway = takenFromNewPlaces(dropped);
 
     List<Api.Put> puts = new ArrayList<>();
     List<Api.Edit> edits = new ArrayList<>();
@@ -79,7 +83,8 @@ final class LinksUndo implements UndoPlanner {
       long[] present = SortedIds.of(parent.refs());
       LongPredicate isLacking = id -> Arrays.binarySearch(present, id) < 0;
       LongPredicate isInTheWay =
-          isLacking.and(id -> Longs.contains(later.parentsOf(id), parent.id()));
+          isLacking.and(
+              id -> takenAway.contains(id) || Longs.contains(later.parentsOf(id), parent.id()));
       long[] all = dropped.get(i).dropped().putBack(dropped.get(i).refs(), parent.refs());
       Arrays.stream(all).filter(isInTheWay).forEach(skipped::add);
       long[] refs = Arrays.stream(all).filter(isInTheWay.or(gone::contains).negate()).toArray();
@@ -99,7 +104,7 @@ final class LinksUndo implements UndoPlanner {
           skipped.toArray(),
           "nothing was undone. With --skip-conflicts, the undo leaves out the objects that are in the way. After commit "
               + undo.tid()
-              + ", other commits linked these again, and then deleted or moved them");
+              + ", these were linked again or stood where it had moved them, and other commits deleted or moved them");
     }
     return new Plan(
         new RescueCommit(puts, edits, List.of(), ReferenceSet.allTo(linked.toArray()), since),
@@ -123,6 +128,15 @@ final class LinksUndo implements UndoPlanner {
             Refusal.Code.INVALID,
             last.ids(),
             "nothing was undone. Relink the objects, or finalize the upgrade. Until then it is not known whether later commits have deleted or moved these");
+  }
+
+  private IdSet takenFromNewPlaces(List<UndoCalls.Earlier> dropped) {
+    if (takenFromNewPlaces == null) {
+      IdSet ids = new IdSet();
+      dropped.forEach(parent -> ids.addAll(IdSet.of(parent.refs())));
+      takenFromNewPlaces = new MovedObjects(reads, undo.tid()).goneFromTheirNewPlaces(ids);
+    }
+    return takenFromNewPlaces;
   }
 
   private ReferenceSet droppedAgain(List<UndoCalls.Earlier> dropped, List<Stored> parents) {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.PrimitiveIterator;
+import java.util.stream.IntStream;
 import winnow.gateway.Database;
 import winnow.gateway.Refusal;
 import winnow.model.IdSet;
@@ -31,6 +32,11 @@ final class PathsAfterUndo {
   private static final int BYTES_A_PAGE = 160;
   private static final int BYTES_A_STEP = 64;
 
+  private static final int STEPS_AT_ONCE = 64;
+
+  /** A search of fewer steps is slow only because a node is, which is no reason to refuse it. */
+  private static final int STEPS_IN_ANY_CASE = 256;
+
   private record Page(long id, long from) {
     int limit() {
       return from == 0 ? FIRST_PAGE_IDS : LATER_PAGE_IDS;
@@ -41,6 +47,7 @@ final class PathsAfterUndo {
   private final ReferenceSet added;
   private final ReferenceSet removed;
   private final long since;
+  private final long deadlineMs;
   private final Map<Page, Promise<IndexCalls.Referrers>> pages = new HashMap<>();
 
   /** For each object that the root would reach, its parent on one such path. */
@@ -52,8 +59,12 @@ final class PathsAfterUndo {
   private final IdSet asked = new IdSet();
   private long bytesLeft;
   private long newestAnswer;
+  private long steps;
+  private boolean ranOutOfTime;
 
-  PathsAfterUndo(RescueReads reads, ReferenceSet added, ReferenceSet removed, long since) {
+  PathsAfterUndo(
+      RescueReads reads, ReferenceSet added, ReferenceSet removed, long since, long deadlineMs) {
+    this.deadlineMs = deadlineMs;
     this.added = added;
     this.removed = removed;
     this.since = since;
@@ -61,7 +72,7 @@ final class PathsAfterUndo {
     bytesLeft = reads.maxBytes();
   }
 
-  /** In a fiber: those that the root would not reach, or nothing if the search grows too large. */
+  /** In a fiber: those that the root would not reach, or nothing if the search gives up. */
   Optional<IdSet> cutOffAmong(long[] ids) {
     asked.addAll(IdSet.of(ids));
     PrimitiveIterator.OfLong next = Arrays.stream(ids).iterator();
@@ -83,7 +94,7 @@ final class PathsAfterUndo {
                   }));
     }
     Promise.awaitAll(searches);
-    return bytesLeft < 0
+    return bytesLeft < 0 || ranOutOfTime
         ? Optional.empty()
         : Optional.of(IdSet.of(Arrays.stream(ids).filter(id -> !isKept(id)).toArray()));
   }
@@ -111,11 +122,22 @@ final class PathsAfterUndo {
     return newestAnswer;
   }
 
+  boolean ranOutOfTime() {
+    return ranOutOfTime;
+  }
+
+  /** Counts round trips that the check is about to make, and says whether it may. */
+  boolean mayTake(int more) {
+    steps += more;
+    ranOutOfTime |= steps > STEPS_IN_ANY_CASE && database.loop().millis() > deadlineMs;
+    return bytesLeft >= 0 && !ranOutOfTime;
+  }
+
   private void search(long start) {
     Long2LongOpenHashMap below = new Long2LongOpenHashMap(new long[] {start}, new long[] {start});
     ArrayDeque<Page> unread = new ArrayDeque<>(List.of(new Page(start, 0)));
     for (long step = 0, askAt = 1; !unread.isEmpty(); step++) {
-      if (isKept(start) || cutOff.contains(start) || bytesLeft < 0) {
+      if (isKept(start) || cutOff.contains(start) || !mayTake(1)) {
         return;
       }
       Page page = unread.remove();
@@ -174,13 +196,29 @@ final class PathsAfterUndo {
         && !Longs.contains(removed.parentsOf(path[top]), path[top - 1])) {
       top--;
     }
-    for (int i = Math.max(top, 0); i + 1 < path.length && isKept(path[i]) && bytesLeft >= 0; i++) {
-      bytesLeft -= BYTES_A_PAGE;
-      if (Longs.contains(
-          database.evidence().referrers(path[i + 1], path[i], 1, since).ids(), path[i])) {
+    int from = Math.max(top, 0);
+    while (from + 1 < path.length && isKept(path[from])) {
+      int to = Math.min(from + STEPS_AT_ONCE, path.length - 1);
+      bytesLeft -= (long) BYTES_A_STEP * (to - from);
+      if (!mayTake(to - from)) {
+        return;
+      }
+      List<Boolean> exist =
+          Promise.awaitAll(
+              IntStream.range(from, to).mapToObj(i -> lookUp(path[i], path[i + 1])).toList());
+      for (int i = from; i < to && exist.get(i - from); i++) {
         keep(path[i], path[i + 1]);
       }
+      from = to;
     }
+  }
+
+  private Promise<Boolean> lookUp(long parent, long id) {
+    return database
+        .loop()
+        .fork(
+            () ->
+                Longs.contains(database.evidence().referrers(id, parent, 1, since).ids(), parent));
   }
 
   private Promise<IndexCalls.Referrers> fetch(Page page) {

@@ -21,8 +21,12 @@ import winnow.model.message.UndoCalls;
  * fiber.
  */
 public record RescueReads(Database database, long maxBytes) {
+  boolean bodiesHoldIds() {
+    return database.declare(false) != 0;
+  }
+
   public void refuseIfBodiesHoldIds() {
-    if (database.declare(false) != 0) {
+    if (bodiesHoldIds()) {
       throw new Refusal(
           Refusal.Code.INVALID,
           "the application has declared that its bodies hold ids, so its next save would drop a reference that is added without the body. Undo the whole commit, or pause reclaiming and link the object through the application");

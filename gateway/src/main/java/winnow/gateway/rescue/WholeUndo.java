@@ -11,8 +11,15 @@ import winnow.model.message.Api;
 import winnow.model.message.UndoCalls;
 
 /** Gives each object that a commit rewrote its earlier version, but for what has been reclaimed. */
-record WholeUndo(RescueReads reads, Api.Undo undo) implements UndoPlanner {
+record WholeUndo(RescueReads reads, Api.Undo undo, long deadlineMs) implements UndoPlanner {
   private static final int TRIES = 6;
+
+  /** A long check ends while its caller still waits, so that the caller learns the outcome. */
+  private static final long CHECK_MS = 10_000;
+
+  WholeUndo(RescueReads reads, Api.Undo undo) {
+    this(reads, undo, reads.database().loop().millis() + CHECK_MS);
+  }
 
   @Override
   public Plan plan(int overtaken) {
@@ -44,13 +51,20 @@ record WholeUndo(RescueReads reads, Api.Undo undo) implements UndoPlanner {
     }
     ReferenceSet added = adding.build();
     IdSet gone = reads.reclaimedAmong(added.ids());
+    if (!gone.isEmpty() && reads.bodiesHoldIds()) {
+      throw Refusal.naming(
+          Refusal.Code.INVALID,
+          gone.toArray(),
+          "nothing was undone. Pause reclaiming, and link what is left through the application. It has declared that its bodies hold ids, and the earlier bodies name objects that have been reclaimed");
+    }
     List<Api.Put> puts =
         versions.stream()
             .map(it -> new Api.Put(it.id(), tid, without(gone, it.refs()), it.body()))
             .toList();
 
     var check =
-        new CutOffCheck(reads, tid, IdSet.of(RescueReads.idsOf(versions)), added, removing.build());
+        new CutOffCheck(
+            reads, tid, IdSet.of(RescueReads.idsOf(versions)), added, removing.build(), deadlineMs);
     if (!undo.despiteLaterWork()) {
       check.run();
     }

@@ -1,6 +1,8 @@
 package winnow.ledger.feed;
 
 import com.google.common.primitives.Longs;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -52,10 +54,23 @@ public final class DropHistory {
    *
    * @param unexamined whether it is not known what the commit dropped
    * @param counts how many of {@code dropped} each rewritten object lost, if that is known
+   * @param moved those of {@code dropped} that it also added to an object, once for each such
+   *     object
+   * @param movedTo that object, for each of {@code moved}
    */
   public record Drop(
-      long tid, long[] rewritten, long[] dropped, boolean unexamined, @Since(5) int[] counts) {
+      long tid,
+      long[] rewritten,
+      long[] dropped,
+      boolean unexamined,
+      @Since(5) int[] counts,
+      @Since(5) long[] moved,
+      @Since(5) long[] movedTo) {
     private static final int MOST_EXAMINED_BY_VERSION_4 = 10_000;
+
+    private Drop(long tid, long[] rewritten, long[] dropped, boolean unexamined) {
+      this(tid, rewritten, dropped, unexamined, new int[0], new long[0], new long[0]);
+    }
 
     /** Empty if the commit drops nothing. */
     public static Optional<Drop> of(long tid, List<Write> writes, int clusterVersion) {
@@ -69,15 +84,53 @@ public final class DropHistory {
       List<Write> rewrites = writes.stream().filter(write -> !write.creates()).toList();
       long[] rewritten = rewrites.stream().mapToLong(Write::id).toArray();
       if (clusterVersion < 5 && replaced > MOST_EXAMINED_BY_VERSION_4) {
-        return Optional.of(new Drop(tid, rewritten, new long[0], true, new int[0]));
+        return Optional.of(new Drop(tid, rewritten, new long[0], true));
       }
       long[][] each = rewrites.stream().map(Drop::droppedBy).toArray(long[][]::new);
-      int[] counts =
-          clusterVersion < 5
-              ? new int[0]
-              : Arrays.stream(each).mapToInt(ids -> ids.length).toArray();
-      return Optional.of(new Drop(tid, rewritten, Longs.concat(each), false, counts))
-          .filter(drop -> drop.dropped.length > 0);
+      long[] dropped = Longs.concat(each);
+      if (dropped.length == 0) {
+        return Optional.empty();
+      }
+      if (clusterVersion < 5) {
+        return Optional.of(new Drop(tid, rewritten, dropped, false));
+      }
+      int[] counts = Arrays.stream(each).mapToInt(ids -> ids.length).toArray();
+      LongArrayList moved = new LongArrayList();
+      LongArrayList movedTo = new LongArrayList();
+      if (writes.size() > 1) {
+        LongOpenHashSet wanted = new LongOpenHashSet(dropped);
+        for (Write write : writes) {
+          for (long id : addedBy(write, wanted)) {
+            moved.add(id);
+            movedTo.add(write.id());
+          }
+        }
+      }
+      return Optional.of(
+          new Drop(
+              tid, rewritten, dropped, false, counts, moved.toLongArray(), movedTo.toLongArray()));
+    }
+
+    /** The references that it added to those of these objects that it also dropped. */
+    public ReferenceSet movesOf(IdSet ids) {
+      ReferenceSet.Builder moves = new ReferenceSet.Builder();
+      for (int i = 0; i < moved.length; i++) {
+        if (ids.contains(moved[i])) {
+          moves.add(movedTo[i], moved[i]);
+        }
+      }
+      return moves.build();
+    }
+
+    private static long[] addedBy(Write write, LongOpenHashSet wanted) {
+      LongLinkedOpenHashSet added = new LongLinkedOpenHashSet();
+      Arrays.stream(write.refs(), write.undo().head(), write.refs().length - write.undo().tail())
+          .filter(id -> id != write.id() && wanted.contains(id))
+          .forEach(added::add);
+      if (!added.isEmpty()) {
+        Arrays.stream(write.previousRefs()).forEach(added::remove);
+      }
+      return added.toLongArray();
     }
 
     /** It sorts nothing, since the log waits for it. */
@@ -164,7 +217,7 @@ public final class DropHistory {
         at = page.through()) {
       List<Drop> drops =
           page.upTo(through).commits().stream()
-              .map(it -> new Drop(it.tid(), it.written(), new long[0], true, new int[0]))
+              .map(it -> new Drop(it.tid(), it.written(), new long[0], true))
               .toList();
       rows.add(rowOf(drops));
       if (rows.size() == PAGES_A_WRITE) {
@@ -291,7 +344,10 @@ public final class DropHistory {
     if (asked.contains(drop.tid())) {
       spared.put(
           drop.tid(),
-          new Spared(IdSet.of(drop.rewritten()), IdSet.of(drop.dropped()), new TreeSet<>()));
+          new Spared(
+              IdSet.of(Longs.concat(drop.rewritten(), drop.movedTo())),
+              IdSet.of(drop.dropped()),
+              new TreeSet<>()));
     }
     spared.values().stream().filter(it -> it.overlaps(drop)).forEach(it -> it.pages().add(page));
   }

@@ -100,6 +100,11 @@ public final class UndoCalls {
   @Since(5)
   public record Drops(int[] places, int[] certain, long next) {}
 
+  /** Asks the leader where a commit put those of these objects that it dropped elsewhere. */
+  @Since(5)
+  @RequestId(0x3f8e51c7d49ab206L)
+  public record GetMoves(long tid, long[] ids) implements Request<ReferenceSet> {}
+
   /** Has the leader log that bodies hold ids, unless it has. With false, it only asks. */
   @RequestId(0x4a6b7fc1ee84af5dL)
   public record Declare(boolean bodiesHoldIds) implements Request<Declared> {}

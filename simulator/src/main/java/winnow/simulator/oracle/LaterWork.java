@@ -37,6 +37,29 @@ record LaterWork(Graph graph) {
         : life.at(life.wasRewrittenAt(tid) ? tid - 1 : at).orElseThrow().refs();
   }
 
+  /** Whether a commit moved the object, and later ones dropped it from each of its new places. */
+  boolean leftItsNewPlaces(long id, long tid) {
+    List<Life> places = newPlaces(id, tid);
+    return !places.isEmpty() && places.stream().allMatch(it -> droppedAfter(it, tid).contains(id));
+  }
+
+  /** Whether that was so by a position, and none of those places has had it since. */
+  boolean staysAwayFromItsNewPlaces(long id, long tid, long since) {
+    return leftItsNewPlaces(id, tid)
+        && newPlaces(id, tid).stream()
+            .noneMatch(it -> RescueEffects.hadAll(it, List.of(id), Math.max(tid, since)));
+  }
+
+  private List<Life> newPlaces(long id, long tid) {
+    return graph.all().stream()
+        .filter(it -> it.id() != id && refers(it, id, tid) && !refers(it, id, tid - 1))
+        .toList();
+  }
+
+  private static boolean refers(Life life, long id, long at) {
+    return life.at(at).filter(version -> version.refs().contains(id)).isPresent();
+  }
+
   /** The references that commits after a TID dropped from an object. */
   static Set<Long> droppedAfter(Life life, long tid) {
     return life.versions().stream()

@@ -25,10 +25,13 @@ record RescueEffects(Graph graph) {
     writes.forEach(write -> unexplained.put(write.id(), write));
     for (Life life : rewrittenAt(undo.tid())) {
       List<Long> dropped = new ArrayList<>(existing(life.droppedAt(undo.tid())));
-      if (undo.despiteLaterWork()) {
-        dropped.removeAll(LaterWork.droppedAfter(life, undo.tid()));
-      }
       Write write = unexplained.remove(life.id());
+      if (undo.despiteLaterWork()) {
+        List<Long> linked = write == null ? List.of() : Graph.list(write.refs());
+        dropped.removeAll(LaterWork.droppedAfter(life, undo.tid()));
+        dropped.removeIf(
+            id -> !linked.contains(id) && new LaterWork(graph).leftItsNewPlaces(id, undo.tid()));
+      }
       if (write == null
           ? !hadAll(life, dropped, Math.max(undo.tid(), since))
           : !adds(write, dropped)) {
@@ -59,7 +62,7 @@ record RescueEffects(Graph graph) {
   }
 
   /** An object needs no write if it had all those references at some time during the call. */
-  private static boolean hadAll(Life life, List<Long> ids, long since) {
+  static boolean hadAll(Life life, List<Long> ids, long since) {
     long first = life.at(since).orElseThrow().tid();
     return life.versions().stream().anyMatch(it -> it.tid() >= first && it.refs().containsAll(ids));
   }

@@ -81,6 +81,7 @@ public final class RescueOutcomes {
   private final Map<RequestKey, Call> calls = new HashMap<>();
   private final Set<RequestKey> barred = new HashSet<>();
   private boolean bodiesHoldIds;
+  private long movesAreNotedAfter;
   private long clockMs;
   private long recoveredAt;
 
@@ -102,7 +103,8 @@ public final class RescueOutcomes {
         since,
         writes -> checkUndo(writes, undo, since),
         refusal ->
-            (undo.linksOnly() && isForDeclaration(refusal))
+            (isForDeclaration(refusal)
+                    && (undo.linksOnly() || refusals.namesOnlyReclaimed(refusal)))
                 || refusals.justify(undo, since, refusal));
   }
 
@@ -155,6 +157,9 @@ public final class RescueOutcomes {
     String name = "the undo of " + tid;
     if (undo.linksOnly()) {
       requireNoDropTakenBack(writes, Math.min(tid, since));
+      if (tid > movesAreNotedAfter) {
+        requireNoDeleteOfAMoveTakenBack(writes, tid, since);
+      }
       require(effects.restoreLinks(writes, undo, since), name + " puts back other links");
       return;
     }
@@ -171,6 +176,21 @@ public final class RescueOutcomes {
               LaterWork.droppedAfter(graph.get(write.id()), after)),
           "a rescue takes back a later drop from " + write.id());
     }
+  }
+
+  private void requireNoDeleteOfAMoveTakenBack(List<Write> writes, long tid, long since) {
+    for (Write write : writes) {
+      for (long id : write.diff().added()) {
+        require(
+            !new LaterWork(graph).staysAwayFromItsNewPlaces(id, tid, since),
+            "a rescue puts back " + id + ", which was dropped at its new place");
+      }
+    }
+  }
+
+  /** The ledger does not note where a commit moves objects until the cluster version is 5. */
+  void committedAtAnOlderVersion(long tid) {
+    movesAreNotedAfter = tid;
   }
 
   private boolean isForDeclaration(Refusal refusal) {

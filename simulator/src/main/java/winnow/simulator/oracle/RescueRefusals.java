@@ -26,7 +26,10 @@ record RescueRefusals(Graph graph) {
           undo.linksOnly()
               ? names(
                   refusal,
-                  id -> wasDropped(id, rewritten, tid) || wasDropped(id, graph.all(), since))
+                  id ->
+                      wasDropped(id, rewritten, tid)
+                          || wasDropped(id, graph.all(), since)
+                          || new LaterWork(graph).leftItsNewPlaces(id, tid))
               : names(
                       refusal,
                       id -> rewritten.contains(graph.get(id)) && graph.get(id).newest().tid() > tid)
@@ -39,9 +42,13 @@ record RescueRefusals(Graph graph) {
     return switch (refusal.code()) {
       case CONFLICT -> names(refusal, id -> wasDropped(id, graph.all(), since));
       case RECLAIMED -> graph.get(parent).isReclaimed();
-      case DANGLING_REFERENCE -> names(refusal, id -> graph.get(id).isReclaimed());
+      case DANGLING_REFERENCE -> namesOnlyReclaimed(refusal);
       default -> false;
     };
+  }
+
+  boolean namesOnlyReclaimed(Refusal refusal) {
+    return names(refusal, id -> graph.get(id).isReclaimed());
   }
 
   /** Whether, at some moment of the call, the undo would have left the named objects detached. */

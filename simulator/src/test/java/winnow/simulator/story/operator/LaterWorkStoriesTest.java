@@ -5,14 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.simulator.story.Story.ROOT;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import winnow.gateway.Database;
 import winnow.gateway.Refusal;
+import winnow.gateway.Rescues;
 import winnow.ledger.CommitCalls;
 import winnow.model.Role;
 import winnow.model.message.Api;
@@ -108,24 +110,35 @@ class LaterWorkStoriesTest extends RescueStories {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/undo-check-outlasts-the-command.md",
-      withExceptions = AssertionError.class)
   void theCheckOfALongChainEndsBeforeTheCommandGivesUp() {
-    long[] chain = story.newIds(2_000);
-    story.commit(
-        draft -> {
-          draft.create(chain).link(other, chain[0]);
-          for (int i = 1; i < chain.length; i++) {
-            draft.link(chain[i - 1], chain[i]);
-          }
-        });
-    long tid = replaceLostBy(chain[chain.length - 1]);
+    long tid = replaceLostBy(endOfAChain(2_000));
     story.world.wires().delay(it -> it.request() instanceof IndexCalls.GetReferrers ? 10 : 0);
 
     meanwhile(story.client.undo(ticket(), tid, false));
     story.world.runFor(15_000);
     assertThat(newest(parent).refs()).containsExactly(lost);
+  }
+
+  @Test
+  void aCheckThatCannotEndByThenRefusesForGood() {
+    long tid = replaceLostBy(endOfAChain(2_000));
+    story.world.wires().delay(it -> it.request() instanceof IndexCalls.GetReferrers ? 600 : 0);
+    Database gateway = story.fleet.nodes(Role.GATEWAY).getFirst().lanes().getFirst();
+    Optional<Order.Ticket> ticket = Optional.of(ticket());
+    long beganMs = gateway.loop().millis();
+
+    Refusal refusal =
+        story.world.call(
+            gateway.loop(),
+            () ->
+                refusal(
+                    () -> new Rescues(gateway).undo(ticket, new Api.Undo(tid, false, false)),
+                    Refusal.Code.CONFLICT));
+
+    assertThat(refusal).hasMessageContaining("--may-detach");
+    assertThat(gateway.loop().millis() - beganMs).isLessThan(15_000);
+    story.world.runFor(60_000);
+    assertThat(story.oracle.lastCommit()).isEqualTo(tid);
   }
 
   @Test
@@ -202,9 +215,6 @@ class LaterWorkStoriesTest extends RescueStories {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/undo-of-a-moves-links-takes-back-a-delete.md",
-      withExceptions = AssertionError.class)
   void anUndoOfAMovesLinksTakesBackNoDeleteAtTheNewPlace() {
     long tid = story.commit(draft -> draft.unlink(other, moved).link(parent, moved));
     story.unlink(parent, moved);
@@ -214,11 +224,37 @@ class LaterWorkStoriesTest extends RescueStories {
     assertThat(inTheWayOf(tid, true)).containsExactly(moved);
   }
 
+  @Test
+  void norOneInAFolderThatTheMoveCreatedUntilThatDeleteIsUndone() {
+    long folder = story.newIds(1)[0];
+    long tid =
+        story.commit(
+            draft ->
+                draft.create(folder).link(parent, folder).unlink(other, moved).link(folder, moved));
+    long delete = story.unlink(folder, moved);
+    assertThat(inTheWayOf(tid, true)).containsExactly(moved);
+
+    undo(delete, true);
+    assertThat(undo(tid, true).written()).containsExactly(other);
+  }
+
   /** A folder that needs approval to be emptied, under a short window. */
   private long[] awaitingApproval() {
     story.order(new Order.SetSweepLimit(10));
     story.order(new Order.SetGrace(Story.GRACE_MS));
     return story.folder(20, 16);
+  }
+
+  private long endOfAChain(int length) {
+    long[] chain = story.newIds(length);
+    story.commit(
+        draft -> {
+          draft.create(chain).link(other, chain[0]);
+          for (int i = 1; i < chain.length; i++) {
+            draft.link(chain[i - 1], chain[i]);
+          }
+        });
+    return chain[length - 1];
   }
 
   private long replaceLostBy(long id) {

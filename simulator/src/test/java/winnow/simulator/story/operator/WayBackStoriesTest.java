@@ -2,22 +2,17 @@ package winnow.simulator.story.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static winnow.simulator.story.Story.ROOT;
 
 import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import winnow.gateway.Database;
 import winnow.gateway.Refusal;
-import winnow.gateway.Rescues;
 import winnow.ledger.CommitCalls;
 import winnow.model.Role;
 import winnow.model.message.Api;
@@ -34,17 +29,32 @@ class WayBackStoriesTest extends RescueStories {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void anObjectThatHasBeenReclaimedIsLeftOutAndNamed(boolean linksOnly) {
+    long tid = emptyTheFolderAndLoseOne();
+
+    Supplier<Api.Undone> call = story.client.undo(ticket(), tid, linksOnly);
+    assertThat(story.ask(call).reclaimed()).containsExactly(folder[1]);
+    assertThat(newest(parent).refs()).hasSize(19);
+    assertThat(story.ask(call).reclaimed()).as("a repeat").containsExactly(folder[1]);
+  }
+
+  @Test
+  void noBodyComesBackThatHoldsAReclaimedId() {
+    story.ask(() -> story.client.declare(true));
+    long tid = emptyTheFolderAndLoseOne();
+
+    assertThat(refusal(() -> undo(tid, false), Refusal.Code.INVALID).ids())
+        .containsExactly(folder[1]);
+    assertThat(newest(parent).tid()).isEqualTo(tid);
+  }
+
+  private long emptyTheFolderAndLoseOne() {
     story.order(new Order.SetSweepLimit(10));
     story.link(ROOT, folder[1]);
     long tid = story.commit(draft -> draft.write(parent).clear());
     story.unlink(ROOT, folder[1]);
     story.world.runFor(30_000);
     story.order(new Order.Pause("accident"));
-
-    Supplier<Api.Undone> call = story.client.undo(ticket(), tid, linksOnly);
-    assertThat(story.ask(call).reclaimed()).containsExactly(folder[1]);
-    assertThat(newest(parent).refs()).hasSize(19);
-    assertThat(story.ask(call).reclaimed()).as("a repeat").containsExactly(folder[1]);
+    return tid;
   }
 
   @Test
@@ -194,28 +204,6 @@ class WayBackStoriesTest extends RescueStories {
     story.unlink(folder[1], folder[1]);
 
     story.ask(call);
-    assertThat(newest(parent).refs()).contains(folder[1]);
-  }
-
-  @Test
-  @ExpectedToFail("it names a version of the folder, and an edit always comes first")
-  void aRelinkThatMustCheckABusyFolderIsTakenToo() {
-    story.order(new Order.Pause("accident"));
-    story.unlink(parent, folder[1]);
-    Order.Ticket ticket = ticket();
-    long[] ids = {folder[1]};
-    story.oracle.undos().rescues().relink(ticket, ids, parent);
-    keepTheFolderBusy();
-
-    Database gateway = story.fleet.nodes(Role.GATEWAY).getFirst().lanes().getFirst();
-    story.world.call(
-        gateway.loop(),
-        () ->
-            catchThrowable(
-                    () ->
-                        new Rescues(gateway)
-                            .relink(Optional.of(ticket), ids, parent, List.of(_ -> {})))
-                == null);
     assertThat(newest(parent).refs()).contains(folder[1]);
   }
 
