@@ -13,4 +13,4 @@ has all that the first run loaded. That state can have more, which was [another 
 
 **Cost.** A restore that an earlier release left unfinished must begin again in a new cluster.
 
-**Test.** `ContinuousBackupTest.anInterruptedRestoreIsFinishedAtItsOwnTidAndAnotherDatabasesSubtreeIsRefused`.
+**Test.** `SubtreeRestoreTest.anInterruptedRestoreIsFinishedAtItsOwnTidAndAnotherDatabasesSubtreeIsRefused`.

@@ -14,4 +14,4 @@ A backup's page names lost ids, not versions. An object that was mended with an 
 
 **Cost.** Earlier releases refuse an export that has a lost object. Exports that they wrote do not say which bodies were lost, and still load them as empty. A restore does not search older stretches for a sound copy until they expire; `--at` finds it.
 
-**Tests.** `TransferStoriesTest.aBodyThatIsImportedAsLostStaysLostThroughRestartsAndNewCopies`, `ContinuousBackupTest.aLostBodyDoesNotStopTheBackupAndStaysLostInWhatIsRestored`, `ImportFileTest`, `BackedUpStateTest`.
+**Tests.** `TransferStoriesTest.aBodyThatIsImportedAsLostStaysLostThroughRestartsAndNewCopies`, `SubtreeRestoreTest.aLostBodyDoesNotStopTheBackupAndStaysLostInWhatIsRestored`, `ImportFileTest`, `BackedUpStateTest`.

@@ -22,4 +22,4 @@ so two runs at once, or a killed run's commit that arrives late, link one copy.
 **Cost.** About 9 calls for a million ids each. An unrelated child [may pass for a copy](subtree-map-of-the-loser.md), so the command only refuses, and does not report success.
 A copy that an application has since moved to another parent [needed a further search](subtree-missed-a-moved-copy.md).
 
-**Tests.** `ContinuousBackupTest`: `aReclaimedFolderWithCyclesComesBackUnderNewIdsAndKeepsWhatItShared` and `aSubtreeThatIsRestoredAgainWithoutAMapIsLinkedOnce`.
+**Tests.** `SubtreeRestoreTest`: `aReclaimedFolderWithCyclesComesBackUnderNewIdsAndKeepsWhatItShared` and `aSubtreeThatIsRestoredAgainWithoutAMapIsLinkedOnce`.

@@ -12,4 +12,4 @@
 
 **Cost.** About five times as many commits.
 
-**Test.** `ContinuousBackupTest.aSubtreeOfSmallPagesComesBackOnNodesWithLittleMemory`.
+**Test.** `SubtreeRestoreTest.aSubtreeOfSmallPagesComesBackOnNodesWithLittleMemory`.

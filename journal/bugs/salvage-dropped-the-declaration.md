@@ -7,4 +7,4 @@
 - **Options.** Declaring after every salvage could never be taken back. A warning leaves the default unsafe. Sending the log's record to the stores would miss earlier declarations, and copies that are filled from a peer.
 - **Cost.** One field in the topology, and one empty file in each store's folder.
 - **What is left.** Stores that never ran with version 5, or stopped before that topology reached them, do not have it.
-- **Test.** `ContinuousBackupTest.theDeclarationThatBodiesHoldIdsStopsNewIdsAndSurvivesEveryWayOut`, whose salvage failed before.
+- **Test.** `SubtreeRestoreTest.theDeclarationThatBodiesHoldIdsStopsNewIdsAndSurvivesEveryWayOut`, whose salvage failed before.

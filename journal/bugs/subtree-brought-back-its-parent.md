@@ -5,8 +5,8 @@
 - **Cause.** The walk followed every reference to a reclaimed object, and each run had its own map.
 - **Options.** "Refuse any object that points back to the top" refuses every folder whose documents have parent pointers, and misses a folder that had dropped the document first. A folder and a document that point to each other look the same from both ends, so no rule on one state works.
 - **Fix.** One command takes up to 1,000 tops, with one map and one linking commit. `FormerParents` reads the backup's history: a parent is an object that referred to a top, and was held from outside for as long as any top was. It refuses, and names them. One state serves all tops, so it also refuses if that state is stale for one.
-- **Tests.** In `ContinuousBackupTest`: `twoFoldersComeBackInOneCommitWithOneCopyOfWhatTheyShare`, `aParentPointerDoesNotBringBackADeletedFolderUnasked`, `aDocumentThatWasMovedInIsNotTakenForAParent`.
+- **Tests.** In `SubtreeRestoreTest`: `twoFoldersComeBackInOneCommitWithOneCopyOfWhatTheyShare`, `aParentPointerDoesNotBringBackADeletedFolderUnasked`, `aDocumentThatWasMovedInIsNotTakenForAParent`.
 
 What is left: a folder that dropped the top before the backup's base began, and that the top still points to, looks like any shared object, and comes back. A catalog that listed the children until the detach makes them look like parents, which costs a flag.
 
-`ContinuousBackupTest.aParentThatDroppedTheTopBeforeTheBaseDoesNotComeBackUnasked` shows what is left, and is expected to fail.
+`SubtreeRestoreTest.aParentThatDroppedTheTopBeforeTheBaseDoesNotComeBackUnasked` shows what is left, and is expected to fail.

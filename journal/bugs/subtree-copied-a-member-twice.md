@@ -8,4 +8,4 @@
 - **Cost.** One more reading of the state for each level of deleted folders above the members, and one besides. The ten million ids that may be asked for are shared among all those objects. So after a restart of the ledger, the backup must more often be brought up to date first.
   A restored folder that once held the document, and had dropped it, also makes the command ask for `--again`.
 - **What is left.** A folder that was reclaimed before the state's base is not seen.
-- **Test.** `ContinuousBackupTest.aDocumentAndItsSiteDoNotBothComeBackUnasked`, which failed before in both orders.
+- **Test.** `SubtreeRestoreTest.aDocumentAndItsSiteDoNotBothComeBackUnasked`, which failed before in both orders.

@@ -7,4 +7,4 @@
 - **Options.** The ledger's name for the load hints at the TID, but not after an import or two restores, and the public API does not give it. Refusing only if the backup shows a later write fails once the point of parting has expired.
 - **Cost.** A command that worked without `--at` needs it.
 - **What is left.** A backup that has not run since a forced recovery does not know of it. The refusal after a recovery has no test.
-- **Test.** `ContinuousBackupTest.aSubtreeDoesNotComeFromTheHistoryThatARestoreLeftBehind`, which failed before.
+- **Test.** `SubtreeRestoreTest.aSubtreeDoesNotComeFromTheHistoryThatARestoreLeftBehind`, which failed before.

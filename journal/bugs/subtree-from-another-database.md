@@ -12,4 +12,4 @@
 
 **Cost.** A restored cluster is another database, so taking from its ancestor's backup now needs `--restored-from-it`.
 
-**Test.** `ContinuousBackupTest.anInterruptedRestoreIsFinishedAtItsOwnTidAndAnotherDatabasesSubtreeIsRefused`.
+**Test.** `SubtreeRestoreTest.anInterruptedRestoreIsFinishedAtItsOwnTidAndAnotherDatabasesSubtreeIsRefused`.

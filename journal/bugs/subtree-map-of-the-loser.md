@@ -14,4 +14,4 @@ Only an append that the ledger itself applies would always win. If the timeout d
 
 **Cost.** A run that links nothing leaves its draft. A child with no used id near it still passes for a copy once in 17 million times.
 
-**Tests.** `ContinuousBackupTest`: `aRunLeavesTheDraftOfAnotherRunsMapAlone` and `aChildThatHasTheMarkByChanceIsNotTakenForACopy`. `aSubtreeIsLinkedUnderAParentThatIsSavedBetweenAnyTwoCalls` has the busy parent, and `aSubtreeThatIsRestoredAgainWithoutAMapIsLinkedOnce` the gateway's check.
+**Tests.** `SubtreeRestoreTest`: `aRunLeavesTheDraftOfAnotherRunsMapAlone` and `aChildThatHasTheMarkByChanceIsNotTakenForACopy`. `aSubtreeIsLinkedUnderAParentThatIsSavedBetweenAnyTwoCalls` has the busy parent, and `aSubtreeThatIsRestoredAgainWithoutAMapIsLinkedOnce` the gateway's check.

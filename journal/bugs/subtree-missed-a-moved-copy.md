@@ -13,7 +13,13 @@
 | Search only the backup | It may have stopped before the first run |
 | A scan of the stores | A new call that reads every partition, where one small read usually does |
 
-- **What is left.** Two runs at once under different parents each link a copy, as each was told to. If a marked object exists, the check needs a collector. A real jump of 10 million was not timed.
-- **Test.** `ContinuousBackupTest.aCopyThatWasMovedToAnotherParentIsNotMadeAgainUnasked`, which failed before.
+- **What is left.** If a marked object exists, the check needs a collector. A real jump of 10 million was not timed.
+- **Test.** `SubtreeRestoreTest.aCopyThatWasMovedToAnotherParentIsNotMadeAgainUnasked`, which failed before.
 
-`ContinuousBackupTest.ofTwoRunsAtOnceUnderDifferentParentsOnlyOneLinks` shows what is left, and is expected to fail.
+## Two runs at once
+
+Two runs under different parents each linked a copy, since both had looked before either linked. A run now looks again just before it links, and only one does so at a time.
+`LinkingTurn` uses holds for that, as the ledger already keeps them by name and ends them by itself. A run adds one, lists them, and backs off if it sees another's.
+The hold lasts ten minutes, longer than a relink's ticket. So a run that dies in its turn keeps others out for that long, and holds back reclaiming. A run that is frozen for over ten minutes just before its relink has only the gateway's check of the same parent.
+
+A new record in the ledger would have closed that too, for a change of format. `SubtreeRestoreTest.ofTwoRunsAtOnceUnderDifferentParentsOnlyOneLinks` failed before.

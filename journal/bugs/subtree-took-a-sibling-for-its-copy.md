@@ -6,4 +6,4 @@
 - **Fix.** A copy's id is handed out after the original has gone, so it is above every id in the restored state. Lower ids do not count.
 - **Cost.** A real second copy is refused only after the backup has been read. The gateway makes the same check when it links, and does not know that bound. If it names such a sibling, the command checks the parent itself and links without the gateway's check, so two runs at that very moment could both link.
 - **Not chosen.** Sending the bound needs a new field of `relink`, which gateways of 0.3.0 refuse.
-- **Test.** `ContinuousBackupTest.aSiblingWithTheMarkAndNoNeighboursIsNotTakenForACopy`, which failed before.
+- **Test.** `SubtreeRestoreTest.aSiblingWithTheMarkAndNoNeighboursIsNotTakenForACopy`, which failed before.

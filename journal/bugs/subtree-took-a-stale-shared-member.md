@@ -6,4 +6,4 @@
 - **Fix.** It runs whenever the command chooses the state, and the refusal names the objects.
 - **Not chosen.** Taking each object's last version would join states that never existed together.
 - **Cost.** The command reads all the backup's later files, and a damaged one among them makes it need `--at`.
-- **Test.** `ContinuousBackupTest.aSharedDocumentThatOutlivedTheTopDoesNotComeBackStale`, which failed before.
+- **Test.** `SubtreeRestoreTest.aSharedDocumentThatOutlivedTheTopDoesNotComeBackStale`, which failed before.

@@ -36,8 +36,20 @@ public final class EarlierCopies {
 
   private final WinnowClient client;
 
+  private final IdSet ownCopies;
+
   public EarlierCopies(WinnowClient client) {
+    this(client, new IdSet());
+  }
+
+  EarlierCopies(WinnowClient client, IdSet ownCopies) {
     this.client = client;
+    this.ownCopies = ownCopies;
+  }
+
+  public void requireNone(StoredObject parent, Subtree subtree) {
+    requireNoneUnder(parent, subtree);
+    requireNoneReachable(subtree, MOST_IDS_ASKED);
   }
 
   /** Throws if the parent refers to a copy of a top. */
@@ -83,21 +95,21 @@ public final class EarlierCopies {
     for (long original : originals.toArray()) {
       CopyMark mark = new CopyMark(original);
       LongStream.concat(mark.markedIn(backedUp), mark.markedBetween(from, end))
-          .filter(id -> id > subtree.highestIdInState)
+          .filter(id -> id > subtree.highestIdInState && !ownCopies.contains(id))
           .forEach(
               id -> {
                 suspects.put(id, original);
                 if (suspects.size() == Api.MAX_READ_IDS) {
-                  requireNoneAmong(suspects);
+                  requireNoneAmong(suspects, subtree.members);
                   suspects.clear();
                 }
               });
     }
-    requireNoneAmong(suspects);
+    requireNoneAmong(suspects, subtree.members);
   }
 
   /** Each id is given with the originals whose mark it has. */
-  private void requireNoneAmong(ListMultimap<Long, Long> suspects) {
+  private void requireNoneAmong(ListMultimap<Long, Long> suspects, IdSet members) {
     List<Long> present = thoseThatAre(StoredObject.State.PRESENT, List.copyOf(suspects.keySet()));
     // One call rules out nearly all that have a mark by chance.
     for (long next :
@@ -106,7 +118,9 @@ public final class EarlierCopies {
       for (long original : suspects.get(id)) {
         if (new CopyMark(original).findAmong(new long[] {id}, this::areAllAbsent).isPresent()
             && mayBeReachable(id)) {
-          throw found("the database already has", id, original);
+          throw members.contains(original)
+              ? found("the database already has", id, original)
+              : foundAbove(id, original);
         }
       }
     }
@@ -128,6 +142,14 @@ public final class EarlierCopies {
         .filter(object -> object.getState() == state)
         .map(StoredObject::getId)
         .toList();
+  }
+
+  private static TransferFailure foundAbove(long copy, long ancestor) {
+    return new TransferFailure(
+        ("the database already has %d, an earlier run's copy of %d, which once led to these objects."
+                + " It is not known whether that copy has them, so nothing more was linked. Look"
+                + " below %d, and add --again if they are not there")
+            .formatted(copy, ancestor, copy));
   }
 
   private static TransferFailure found(String where, long copy, long oldTop) {

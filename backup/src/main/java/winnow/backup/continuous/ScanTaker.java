@@ -14,6 +14,7 @@ import winnow.backup.folder.Extent;
 import winnow.backup.folder.FrameWriter;
 import winnow.backup.folder.Piece;
 import winnow.backup.folder.SeenFile;
+import winnow.backup.folder.StalledScans;
 import winnow.backup.folder.Stretch;
 import winnow.model.Position;
 import winnow.model.message.LedgerCalls;
@@ -81,7 +82,8 @@ record ScanTaker(DirectClient cluster, BackupFolder folder, Consumer<String> not
               goOn.run();
               requireAmong(folder.catalog().toScan(), stretch);
             });
-    while (!copyWhatIsLeft(scan, stretch)) {
+    StalledScans stalled = new StalledScans(folder.path());
+    while (!copyWhatIsLeft(scan, stretch, stalled)) {
       scan.goOn().run();
       Uninterruptibles.sleepUninterruptibly(ASSISTANTS_POLL);
     }
@@ -100,14 +102,20 @@ record ScanTaker(DirectClient cluster, BackupFolder folder, Consumer<String> not
   }
 
   /** False if an {@link Assistant} is still at some partition. */
-  private boolean copyWhatIsLeft(PartitionScan scan, Stretch stretch) {
+  private boolean copyWhatIsLeft(PartitionScan scan, Stretch stretch, StalledScans stalled) {
     AtomicBoolean done = new AtomicBoolean(true);
     Workers.each(
         folder.catalog().partitions(),
         Workers.READERS,
         partition -> {
-          if (!scan.copy(
-              partition, stretch.objectsFile(partition), () -> saveSeen(stretch, scan.pass()))) {
+          String name = stretch.objectsFile(partition);
+          Runnable saveSeen = () -> saveSeen(stretch, scan.pass());
+          if (scan.copy(partition, name, saveSeen)) {
+            return;
+          }
+          if (stalled.hasStalled(name)) {
+            scan.takeOver(partition, name, saveSeen);
+          } else {
             done.set(false);
           }
         });

@@ -32,6 +32,7 @@ public final class Subtree {
   private final List<String> notes = new ArrayList<>();
   private long shared;
   private IdSet formerParents = new IdSet();
+  private IdSet withAncestors = new IdSet();
 
   /**
    * Without a TID, it takes the last state before any top was reclaimed. It changes nothing.
@@ -89,21 +90,32 @@ public final class Subtree {
 
   /** The members, and the reclaimed objects that have led to any of them since the state's base. */
   IdSet withAncestors(WinnowClient client) {
+    if (withAncestors.isEmpty()) {
+      withAncestors = findAncestors(client);
+    }
+    return withAncestors;
+  }
+
+  private IdSet findAncestors(WinnowClient client) {
     IdSet found = members.copy();
-    for (long known = 0; known < found.size(); ) {
-      known = found.size();
-      IdSet holders = new IdSet();
-      state.readHistory(
-          version -> {
-            if (LongStream.of(version.refs()).anyMatch(found::contains)) {
-              holders.add(version.id());
-            }
-          });
-      for (List<Long> some :
-          Lists.partition(Longs.asList(holders.without(found).toArray()), IDS_A_READ)) {
-        client.versions(ReadRequest.newBuilder().addAllIds(some).build()).getObjectsList().stream()
-            .filter(it -> it.getState() == StoredObject.State.RECLAIMED)
-            .forEach(it -> found.add(it.getId()));
+    try (FormerHolders holders = new FormerHolders(state)) {
+      for (IdSet level = members; !level.isEmpty(); ) {
+        IdSet above = new IdSet();
+        List<Long> unseen =
+            LongStream.of(holders.of(level).toArray())
+                .filter(id -> !found.contains(id))
+                .boxed()
+                .toList();
+        for (List<Long> some : Lists.partition(unseen, IDS_A_READ)) {
+          client
+              .versions(ReadRequest.newBuilder().addAllIds(some).build())
+              .getObjectsList()
+              .stream()
+              .filter(it -> it.getState() == StoredObject.State.RECLAIMED)
+              .forEach(it -> above.add(it.getId()));
+        }
+        found.addAll(above);
+        level = above;
       }
     }
     return found;

@@ -1,6 +1,7 @@
 package winnow.backup.continuous;
 
 import com.google.common.base.Joiner;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
@@ -42,8 +43,6 @@ public final class SubtreeRestore {
 
   private static final Duration HOLD = Duration.ofSeconds(30);
 
-  private static final Duration HOLD_FOR_A_RELINK = Duration.ofMinutes(10);
-
   private final WinnowClient client;
   private final Subtree subtree;
   private final long[] oldIds;
@@ -82,6 +81,7 @@ public final class SubtreeRestore {
             .build();
     client.operator().addHold(hold);
     OptionalLong tid;
+    LinkingTurn turn;
     try (ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
       long everyMs = HOLD.toMillis() / 5;
       var _ =
@@ -90,33 +90,34 @@ public final class SubtreeRestore {
       onceNumbered.run();
       subtree.state.readAgain(Share.ALL, subtree.lostInState, this::write);
       send();
-      tid = tryToLink(parent, again);
+      turn = new LinkingTurn(client, hold, newId(subtree.tops[0]));
+      turn.takeAndCheck(again ? () -> {} : () -> requireNoOtherCopy(parent));
+      tid = tryToLink(parent, again, turn);
     }
     if (tid.isEmpty()) {
-      client
-          .operator()
-          .addHold(hold.toBuilder().setLifetimeMs(HOLD_FOR_A_RELINK.toMillis()).build());
       throw new TransferFailure(
           ("the copy is whole but NOT LINKED, because others keep rewriting %d. The hold %s keeps it"
                   + " for %d minutes: run 'winnow relink %s --under %d'. With --map, then run this"
                   + " command again, which only renames the map")
               .formatted(
                   parent,
-                  hold.getName(),
-                  HOLD_FOR_A_RELINK.toMinutes(),
+                  turn.holdName(),
+                  LinkingTurn.LIFETIME.toMinutes(),
                   Joiner.on(' ').join(newTops.values()),
                   parent));
     }
-    try {
-      client.operator().releaseHold(hold.getName());
-    } catch (WinnowException e) {
-      // It lapses by itself.
-    }
+    turn.end();
+    LinkingTurn.release(client, hold.getName());
     return tid.getAsLong();
   }
 
+  private void requireNoOtherCopy(long parent) {
+    new EarlierCopies(client, IdSet.of(Longs.toArray(newTops.values())))
+        .requireNone(client.read(parent), subtree);
+  }
+
   /** The gateway checks and links at once, so of two runs only one links, however late it is. */
-  private OptionalLong tryToLink(long parent, boolean again) {
+  private OptionalLong tryToLink(long parent, boolean again, LinkingTurn turn) {
     try {
       return OptionalLong.of(
           again
@@ -124,14 +125,17 @@ public final class SubtreeRestore {
               : client.operator().linkOnlyCopies(newTops, parent));
     } catch (WinnowException e) {
       if (e.error() == Failure.Error.CONFLICT) {
-        return OptionalLong.empty();
+        // A busy parent overtakes that check, and the turn keeps other runs out as well.
+        return again ? OptionalLong.empty() : tryToLink(parent, true, turn);
       }
-      if (e.error() == Failure.Error.INVALID && !again) {
-        new EarlierCopies(client).requireNoneUnder(client.read(parent), subtree);
-        // The gateway cannot know that an id with the mark is older than any copy.
-        if (e.ids().stream().anyMatch(id -> id <= subtree.highestIdInState)) {
-          return tryToLink(parent, true);
-        }
+      // The gateway cannot know that an id with the mark is older than any copy.
+      if (e.error() == Failure.Error.INVALID
+          && !again
+          && e.ids().stream().anyMatch(id -> id <= subtree.highestIdInState)) {
+        return tryToLink(parent, true, turn);
+      }
+      if (e.error() != Failure.Error.UNAVAILABLE) {
+        turn.end();
       }
       throw e;
     }

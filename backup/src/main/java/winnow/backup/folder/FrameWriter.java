@@ -24,6 +24,7 @@ public final class FrameWriter implements AutoCloseable {
   private final boolean isNew;
   private final int version;
   private Extent written;
+  private boolean hasItsName;
 
   /** Drops whatever follows {@code kept}. A file that has begun keeps its version. */
   private FrameWriter(Path path, String name, Extent kept, int version) {
@@ -78,6 +79,22 @@ public final class FrameWriter implements AutoCloseable {
       file.add(new Piece.Synced());
     }
     return file;
+  }
+
+  /** Begins such a file anew, apart from the one that another process may be writing. */
+  public static FrameWriter beside(Path folder, String name) {
+    return new FrameWriter(
+        partial(folder, name + ".second"), name, Extent.NONE, Frames.USUAL_VERSION);
+  }
+
+  /** Once a file has its name: whoever else is writing it can then publish nothing. */
+  public static void discardPartials(Path folder, String name) {
+    try {
+      Files.deleteIfExists(partial(folder, name));
+      Files.deleteIfExists(partial(folder, name + ".second"));
+    } catch (IOException e) {
+      throw new BadFile(partial(folder, name), e);
+    }
   }
 
   /** Begins such a file in a given format. */
@@ -140,6 +157,11 @@ public final class FrameWriter implements AutoCloseable {
     rename();
   }
 
+  /** Whether this writer has given the file its name, durably or not. */
+  public boolean hasItsName() {
+    return hasItsName;
+  }
+
   private void end() {
     add(new Piece.End());
     try {
@@ -153,6 +175,7 @@ public final class FrameWriter implements AutoCloseable {
     try {
       Path named = path.resolveSibling(Path.of(name).getFileName());
       Files.move(path, named, StandardCopyOption.ATOMIC_MOVE);
+      hasItsName = true;
       Folders.sync(Folders.parent(path));
     } catch (IOException e) {
       throw new BadFile(path, e);

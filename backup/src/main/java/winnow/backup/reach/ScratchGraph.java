@@ -19,7 +19,8 @@ import winnow.transfer.TransferFailure;
  * heap. For one thread at a time: add every object, then call {@link #index}, then look objects up.
  *
  * <p>The file is 64-bit words. Each object has its id, its body's size, its count of references and
- * those references. A hash table of the objects' positions follows, in which 0 marks a free slot.
+ * those references. A hash table of the objects' positions follows, in which 0 marks a free slot. A
+ * later entry of the same id has the negated position of the one before it in place of a size.
  */
 public final class ScratchGraph implements AutoCloseable {
   private static final int SIZE = 1;
@@ -49,7 +50,7 @@ public final class ScratchGraph implements AutoCloseable {
     append(0);
   }
 
-  /** Each id may come once. */
+  /** An id that comes again gets more references, and keeps its first size. */
   public void add(long id, long[] refs, int bodyBytes) {
     append(id);
     append(bodyBytes);
@@ -73,17 +74,23 @@ public final class ScratchGraph implements AutoCloseable {
       throw failure(e);
     }
     for (long at = 1; at < table; at += REFS + word(at + COUNT)) {
-      words.setAtIndex(JAVA_LONG, slotOf(word(at)), at);
+      long slot = slotOf(word(at));
+      if (word(slot) != 0) {
+        words.setAtIndex(JAVA_LONG, at + SIZE, -word(slot));
+      }
+      words.setAtIndex(JAVA_LONG, slot, at);
     }
   }
 
   /** Visits an object's references, and returns the size of its body. */
   public long visit(long id, LongConsumer reference) {
     long at = word(slotOf(id));
-    for (long i = 0; i < word(at + COUNT); i++) {
-      reference.accept(word(at + REFS + i));
+    for (; at > 0; at = -word(at + SIZE)) {
+      for (long i = 0; i < word(at + COUNT); i++) {
+        reference.accept(word(at + REFS + i));
+      }
     }
-    return word(at + SIZE);
+    return -at;
   }
 
   @Override

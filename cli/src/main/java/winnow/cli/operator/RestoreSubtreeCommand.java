@@ -158,9 +158,7 @@ public final class RestoreSubtreeCommand extends ClusterCommand {
               + ". An earlier --at may have older versions. With --lost-as-empty they come back empty");
     }
     if (!again) {
-      EarlierCopies earlier = new EarlierCopies(client);
-      earlier.requireNoneUnder(under, subtree);
-      earlier.requireNoneReachable(subtree, EarlierCopies.MOST_IDS_ASKED);
+      new EarlierCopies(client).requireNone(under, subtree);
     }
     SubtreeRestore graft = new SubtreeRestore(client, subtree);
     long linked =
