@@ -12,12 +12,12 @@ import ch.qos.logback.core.util.Duration;
 import ch.qos.logback.core.util.FileSize;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import winnow.platform.Folders;
 import winnow.platform.SetupFailure;
 
 /** Sends a node's log to a file, and keeps the one before it. Logging never waits for the disk. */
@@ -37,8 +37,8 @@ final class NodeLog {
     LoggerContext context = (LoggerContext) LoggerFactory.getILoggerFactory();
     context.reset();
     context.getLogger(Logger.ROOT_LOGGER_NAME).addAppender(queueFor(file, context));
-    // A pipe or a device is never rotated, so nothing pushes a line out of it.
-    if (Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)) {
+    // Nothing can be put beside a pipe, or a link such as /dev/stderr.
+    if (Folders.isFile(file) && !Files.isSymbolicLink(file)) {
       context.getLogger(ACTIONS).addAppender(queueFor(Path.of(file + ".actions"), context));
     }
     context.getLogger(Logger.ROOT_LOGGER_NAME).setLevel(Level.WARN);
