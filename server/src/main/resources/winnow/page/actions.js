@@ -45,6 +45,9 @@ export function undo(commit, row) {
     }
     const request = { tid: commit, linksOnly: true };
     const { written, reclaimed, skipped } = await api.patiently(() => api.planUndo({ ...request, skipConflicts: true }));
+    if (!written.length && skipped.length) {
+      throw new Error(`later commits have deleted or moved ${named(skipped)}. To get those back, undo the later commit.`);
+    }
     if (!written.length) throw new Error(ALREADY_BACK);
     return {
       effects: [

@@ -14,11 +14,11 @@ public final class ExplainCommand extends ClusterCommand {
   @Override
   int run(WinnowClient client, Screen screen) {
     ExplainReply reply = client.explain(id);
-    screen.result(reply, () -> print(reply, screen));
+    screen.result(reply, () -> print(reply, client, screen));
     return 0;
   }
 
-  private static void print(ExplainReply reply, Screen screen) {
+  private static void print(ExplainReply reply, WinnowClient client, Screen screen) {
     screen.line(reply.getSummary());
     if (reply.getPathCount() > 1) {
       screen.line(
@@ -34,7 +34,14 @@ public final class ExplainCommand extends ClusterCommand {
     }
     if (reply.hasCutOff()) {
       screen.line(
-          "To keep it: winnow relink " + reply.getCutOff() + " --under " + reply.getFormerParent());
+          client.status().getBodiesHoldIds()
+              ? "To keep it: pause reclaiming, and link "
+                  + reply.getCutOff()
+                  + " through the application."
+              : "To keep it: winnow relink "
+                  + reply.getCutOff()
+                  + " --under "
+                  + reply.getFormerParent());
       screen.line(
           "To take back that whole commit, with its bodies: winnow undo " + reply.getDetachedBy());
     }

@@ -3,6 +3,7 @@ package winnow.cli.operator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 import winnow.client.WinnowClient;
@@ -39,6 +40,15 @@ public final class ResumeCommand extends ClusterCommand {
         tid,
         status.getPausesCount() > 0
             ? "That pause has ended, but reclaiming is still paused: " + status.getPauseReason()
-            : "Reclaiming goes on. Orphans whose window has ended go now.");
+            : "Reclaiming goes on. " + whatGoes(status));
+  }
+
+  private static String whatGoes(StatusReply status) {
+    return status.getHoldsCount() == 0
+        ? "Orphans whose window has ended go now, unless they need approval."
+        : "What a hold keeps stays until that hold ends. The holds are: "
+            + status.getHoldsList().stream()
+                .map(it -> it.getName())
+                .collect(Collectors.joining(", "));
   }
 }

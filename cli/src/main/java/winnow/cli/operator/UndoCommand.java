@@ -61,7 +61,10 @@ public final class UndoCommand extends ClusterCommand {
                       .build());
     } catch (WinnowException e) {
       screen.failure(e.failure());
-      if (e.error() == Failure.Error.CONFLICT && !skipConflicts) {
+      if (e.error() == Failure.Error.CONFLICT && client.status().getBodiesHoldIds()) {
+        screen.note(
+            "winnow: this application's bodies hold ids, so an undo of links is refused. Pause reclaiming, and link the objects through the application.");
+      } else if (e.error() == Failure.Error.CONFLICT && !skipConflicts) {
         screen.note(
             "winnow: 'winnow undo "
                 + tid

@@ -63,6 +63,23 @@ class OutcomePageTest extends OperatorsPage {
   }
 
   @Test
+  void whatWasDeletedAgainIsNotCalledBack() {
+    long parent = folder(0, 1);
+    long folder = folder(parent, 5);
+    ask("undo", detach(parent, folder));
+    page.awaitText("confirm", "Undo");
+
+    client.operator().relink(folder, parent);
+    detach(parent, folder);
+    page.click("#confirm");
+
+    awaitDialog("Nothing was changed", "The references are back");
+    assertThat(page.textOf("dialog"))
+        .contains("undo the later commit")
+        .doesNotContain("already back");
+  }
+
+  @Test
   void pastItsWindowAnUndoPromisesNothing() {
     long folder = folder(0, 5);
     long commit = detach(0, folder);

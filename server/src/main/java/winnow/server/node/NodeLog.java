@@ -37,8 +37,8 @@ final class NodeLog {
     LoggerContext context = (LoggerContext) LoggerFactory.getILoggerFactory();
     context.reset();
     context.getLogger(Logger.ROOT_LOGGER_NAME).addAppender(queueFor(file, context));
-    // Nothing can be put beside a pipe, or a link such as /dev/stderr.
-    if (Folders.isFile(file) && !Files.isSymbolicLink(file)) {
+    // Nothing can be put beside a pipe, or beside /dev/stderr.
+    if (Folders.isFile(file) && !file.startsWith("/dev") && !file.startsWith("/proc")) {
       context.getLogger(ACTIONS).addAppender(queueFor(Path.of(file + ".actions"), context));
     }
     context.getLogger(Logger.ROOT_LOGGER_NAME).setLevel(Level.WARN);
