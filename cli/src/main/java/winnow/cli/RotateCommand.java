@@ -194,7 +194,7 @@ final class RotateCommand implements Runnable {
     }
   }
 
-  private static List<String> behind(StatusReply status, Secret secret) {
+  static List<String> behind(StatusReply status, Secret secret) {
     long wanted = secret.fingerprint();
     return status.getNodesList().stream()
         .filter(node -> node.getUp() || !node.getDraining() || node.getCopies() > 0)

@@ -37,6 +37,8 @@ class RepeatedMaintenanceTest {
 
       assertThat(cluster.local().process("store-1")).isEmpty();
       assertThat(cluster.local().process("store-2")).isPresent();
+      Secret secret = new CredentialsFolder(cluster.local().dir()).secret();
+      assertThat(RotateCommand.behind(cluster.client().status(), secret)).doesNotContain("store-1");
     }
   }
 

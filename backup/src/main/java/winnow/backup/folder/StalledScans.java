@@ -1,5 +1,8 @@
 package winnow.backup.folder;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
@@ -20,9 +23,18 @@ public final class StalledScans {
 
   /** A false alarm only makes two processes read the partition. */
   public boolean hasStalled(String name) {
-    Sighting now =
-        new Sighting(FrameWriter.partial(folder, name).toFile().length(), System.nanoTime());
+    Sighting now = new Sighting(sizeOf(FrameWriter.partial(folder, name)), System.nanoTime());
     Sighting first = unchanged.merge(name, now, (old, _) -> old.bytes == now.bytes ? old : now);
     return now.nanos - first.nanos >= PATIENCE.toNanos();
+  }
+
+  private static long sizeOf(Path file) {
+    try {
+      return Files.size(file);
+    } catch (NoSuchFileException _) {
+      return 0;
+    } catch (IOException e) {
+      throw new BadFile(file, e);
+    }
   }
 }
