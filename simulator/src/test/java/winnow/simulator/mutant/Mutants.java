@@ -283,7 +283,9 @@ final class Mutants {
                   "collector/index/CandidateQueue",
                   "dueAtOnce(tid, survivors, sinceMs);",
                   "add(tid, 0, survivors);")),
-          new Mutant("queue_old_garbage", swap("audit/OldGarbage", "tops.addAll(seeds);", "")));
+          new Mutant(
+              "queue_old_garbage",
+              swap("audit/OldGarbage", "rest = tops.copy();", "rest = new IdSet();")));
 
   /** Rules about time, disks and answers. */
   private static final List<Mutant> OTHERS =
@@ -355,7 +357,7 @@ final class Mutants {
               swap(SWEEPS, "state.held() || state.position() < stoppedAt", "false")),
           new Mutant(
               "silent_lag",
-              swap("ledger/leader/status/Lags", "fresh ? reportAgeMs", "true ? reportAgeMs")));
+              swap("ledger/leader/status/Lags", "hasAged ? reportAgeMs", "true ? reportAgeMs")));
 
   static final List<Mutant> ALL =
       Stream.of(COMMITS, SEALS, ANALYSIS, SEARCH, RANKS, OTHERS).flatMap(List::stream).toList();
