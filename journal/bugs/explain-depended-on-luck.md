@@ -19,5 +19,6 @@ The clock had bounded memory too, and we had not seen that. Each walk now waits 
 
 **Tests.** `ExplainTest.aSlowNetworkDoesNotChangeTheAnswerForTheEndOfALongChain` failed before the fix. `OperatorCommandsTest` asks once again.
 
-**Still open.** An object over 2,048 steps below its top gets its commit, but no top or former parent. The same tester saw 0.3.0 name them for a chain of 2,200, in 20 answers of 20.
-A partition that followed a chain by itself would reach much further. `theEndOfAVeryLongChainGetsItsFormerParentToo` is expected to fail.
+**The count was too low for chains.** An object over 2,048 steps below its top got no top or former parent, where the same tester saw 0.3.0 name them for a chain of 2,200.
+So we took the third option after all. Once a walk has been narrow for 128 trips, a partition adds up to 256 rows along each lead, which count like any rows. `theEndOfAVeryLongChainGetsItsFormerParentToo` failed before.
+A chain that changes its partition at every step still ends at 2,048, as does any before the cluster version is 5. The answer then names the commit, which is all that an undo needs.

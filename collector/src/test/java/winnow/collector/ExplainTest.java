@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.log.Commit;
@@ -350,9 +349,6 @@ class ExplainTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/explain-depended-on-luck.md",
-      withExceptions = AssertionError.class)
   void theEndOfAVeryLongChainGetsItsFormerParentToo() {
     long[] chain = scene.plant(ROOT, 2_200, 1, false);
     detach(chain[0]);

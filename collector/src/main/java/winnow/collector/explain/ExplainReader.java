@@ -1,6 +1,8 @@
 package winnow.collector.explain;
 
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -23,10 +25,18 @@ final class ExplainReader {
   /** So many rows count as one more round trip. */
   static final int ROWS_A_TRIP = 64;
 
+  /** A walk that has read so few rows at a time, so many times, is following a chain. */
+  private static final int CHAIN_WIDTH = 4;
+
+  private static final int CHAIN_LOADS = 128;
+  private static final int ROWS_AHEAD = 256;
+
+  private final Map<Long, Facts> readAhead = new HashMap<>();
   private final Replica replica;
   private final CollectorTuning.Paging paging;
   private final long need;
   private long tripsLeft;
+  private int narrowLoads;
 
   ExplainReader(Replica replica, CollectorTuning.Paging paging, long need, long trips) {
     this.paging = paging;
@@ -40,12 +50,33 @@ final class ExplainReader {
   }
 
   List<Facts> load(IdSet ids) {
-    tripsLeft -= 1 + ids.size() / ROWS_A_TRIP;
+    return read(ids, 0);
+  }
+
+  /** For a walk that goes on to the rows' leads. A partition follows a chain of those by itself. */
+  List<Facts> loadUpward(IdSet ids) {
+    IdSet unread =
+        IdSet.of(Arrays.stream(ids.toArray()).filter(id -> !readAhead.containsKey(id)).toArray());
+    if (!unread.isEmpty() || ids.isEmpty()) {
+      boolean isChain =
+          unread.size() <= CHAIN_WIDTH
+              && ++narrowLoads > CHAIN_LOADS
+              && replica.cluster().topology().clusterVersion() >= 5;
+      read(unread, isChain ? ROWS_AHEAD : 0).forEach(row -> readAhead.put(row.id(), row));
+    }
+    return Arrays.stream(ids.toArray()).mapToObj(readAhead::remove).toList();
+  }
+
+  private List<Facts> read(IdSet ids, int ahead) {
     List<Promise<Questions.Described>> replies = new ArrayList<>();
     ids.byPartition(replica.partitions())
         .forEach(
-            (partition, share) -> replies.add(ask(new Questions.Describe(partition, need, share))));
-    return Promise.awaitAll(replies).stream().flatMap(reply -> reply.rows().stream()).toList();
+            (partition, share) ->
+                replies.add(ask(new Questions.Describe(partition, need, share, ahead))));
+    List<Facts> rows =
+        Promise.awaitAll(replies).stream().flatMap(reply -> reply.rows().stream()).toList();
+    tripsLeft -= 1 + rows.size() / ROWS_A_TRIP;
+    return rows;
   }
 
   Map<Long, Facts> byId(IdSet ids) {

@@ -15,6 +15,7 @@ import winnow.collector.index.trash.Detach;
 import winnow.collector.index.trash.Mark;
 import winnow.collector.judge.Judge;
 import winnow.collector.reading.IndexClient;
+import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.message.ExplainCalls;
 import winnow.model.message.ExplainCalls.Cause;
@@ -80,16 +81,23 @@ public final class ExplainService {
     index.marks().requireBuiltBy(question.need());
     List<Questions.Facts> rows = new ArrayList<>();
     Map<Long, Optional<Detach>> detaches = new HashMap<>();
-    question
-        .ids()
-        .forEach(
-            id -> {
-              rows.add(facts(id, detaches));
-              if (rows.size() % ROWS_A_TURN == 0) {
-                replica.loop().giveWay();
-              }
-            });
+    IdSet given = IdSet.of(question.ids().toArray());
+    for (long asked : question.ids().toArray()) {
+      long id = asked;
+      int left = question.ahead();
+      do {
+        rows.add(facts(id, detaches));
+        id = rows.getLast().lead();
+        if (rows.size() % ROWS_A_TURN == 0) {
+          replica.loop().giveWay();
+        }
+      } while (left-- > 0 && id > Ids.ROOT && isHere(id) && given.add(id));
+    }
     return new Questions.Described(rows);
+  }
+
+  private boolean isHere(long id) {
+    return Ids.partition(id, replica.partitions()) == replica.partition();
   }
 
   private Questions.Facts facts(long id, Map<Long, Optional<Detach>> detaches) {

@@ -130,7 +130,7 @@ final class PathToRoot {
       }
       IdSet reading = unread;
       unread = new IdSet();
-      reader.load(reading).forEach(this::visit);
+      reader.loadUpward(reading).forEach(this::visit);
     }
   }
 

@@ -5,6 +5,7 @@ import java.util.function.LongPredicate;
 import winnow.collector.index.trash.Mark;
 import winnow.collector.judge.Judge;
 import winnow.model.IdSet;
+import winnow.model.codec.Since;
 import winnow.model.log.JudgeRecord;
 import winnow.model.message.DetachCalls;
 import winnow.model.message.ExplainCalls.Cause;
@@ -20,8 +21,14 @@ final class Questions {
 
   private Questions() {}
 
+  /**
+   * Asks for some rows.
+   *
+   * @param ahead how many more to give for each, along its chain of leads within the partition
+   */
   @RequestId(0x1e287d1ec77b7faaL)
-  record Describe(int partition, long need, IdSet ids) implements Request<Described> {}
+  record Describe(int partition, long need, IdSet ids, @Since(5) int ahead)
+      implements Request<Described> {}
 
   record Described(List<Facts> rows) {}
 
