@@ -27,6 +27,7 @@ import winnow.replica.Membership;
 import winnow.replica.Peers;
 import winnow.replica.ReplicaKind;
 import winnow.replica.Replicas;
+import winnow.replica.pacing.SlowMachine;
 import winnow.replica.stream.LogServer;
 import winnow.replica.stream.Relay;
 import winnow.runtime.Consensus;
@@ -92,6 +93,7 @@ public final class Roles {
               IndexWitness.attach(replica, kind::view);
               Checkpoints.serve(replica, _ -> {});
             }));
+    SlowMachine.watch(host);
     Loop loop = host.newLoop("audit");
     loop.execute(
         () -> {

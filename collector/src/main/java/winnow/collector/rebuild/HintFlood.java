@@ -5,12 +5,14 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +46,7 @@ final class HintFlood {
   private final Fanout fanout;
   private final long marker;
   private final int narrowLevels;
+  private final Predicate<String> slow;
 
   /** For each partition, its copies that are up. The first walks, and the others are told. */
   private final List<List<String>> copies = new ArrayList<>();
@@ -58,7 +61,8 @@ final class HintFlood {
   private long levelIds;
   private long steps;
 
-  HintFlood(Fanout fanout, long marker, CollectorTuning limits) {
+  HintFlood(Fanout fanout, long marker, CollectorTuning limits, Predicate<String> slow) {
+    this.slow = slow;
     this.fanout = fanout;
     this.marker = marker;
     narrowLevels = limits.storage().hinting().narrowLevels();
@@ -127,8 +131,8 @@ final class HintFlood {
         throw new Unavailable("no copy of partition " + partition + " is up");
       }
       up.sort(
-          (one, other) ->
-              Collections.frequency(walkers, one) - Collections.frequency(walkers, other));
+          Comparator.comparing(slow::test)
+              .thenComparingInt(it -> Collections.frequency(walkers, it)));
       copies.add(up);
       walkers.add(up.getFirst());
     }

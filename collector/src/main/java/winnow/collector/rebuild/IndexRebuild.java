@@ -45,6 +45,7 @@ import winnow.runtime.Unavailable;
 public final class IndexRebuild {
   private static final Logger LOG = LoggerFactory.getLogger(IndexRebuild.class);
   private static final long CHECK_MS = 1_000;
+  private static final long SLOW_CHECK_MS = 5_000;
   private static final long CALL_TIMEOUT_MS = 10_000;
   static final long SLICE_TIMEOUT_MS = 180_000;
   private static final long AUDIT_PATIENCE_MS = 600_000;
@@ -60,6 +61,7 @@ public final class IndexRebuild {
   private final Cluster cluster;
   private final Fanout fanout;
   private final HintFlood hints;
+  private final SlowReceivers slow;
   private final ReceiverLists receiverLists;
   private final WindowTable table;
   private final WindowSender window;
@@ -116,8 +118,11 @@ public final class IndexRebuild {
     Progress from = ownership.from();
     marker = from.marker();
     takeovers = from.takeovers();
+    slow = new SlowReceivers(network, cluster);
     // A node that was silent while the copies were written may be back by the time of the flood.
-    hints = new HintFlood(new Fanout(loop, network, fanout.callsAtOnce()), marker, limits);
+    hints =
+        new HintFlood(
+            new Fanout(loop, network, fanout.callsAtOnce()), marker, limits, slow::isSlow);
     table =
         new WindowTable(
             place, DISK_PATIENCE_MS * takeovers, () -> ownership.handOver(this::progress));
@@ -202,6 +207,8 @@ public final class IndexRebuild {
       }
       requireEveryPartition();
       begun = true;
+      slow.dropFrom(receivers);
+      loop.spawn(this::keepDroppingTheSlow);
       List<Promise<Boolean>> graph =
           partitions().stream().map(partition -> loop.fork(() -> sendGraph(partition))).toList();
       sendWindow();
@@ -277,6 +284,12 @@ public final class IndexRebuild {
     }
   }
 
+  private void keepDroppingTheSlow() {
+    for (loop.sleep(SLOW_CHECK_MS); isSending(); loop.sleep(SLOW_CHECK_MS)) {
+      slow.dropFrom(receivers);
+    }
+  }
+
   private boolean isSending() {
     return !written && ownership.isOwned();
   }
@@ -315,11 +328,13 @@ public final class IndexRebuild {
   }
 
   private void finish(Receiver receiver) {
+    var request =
+        new RefillCalls.Finish(
+            receiver.partition(), marker, receiver.session(), sums[receiver.partition()]);
     try {
-      fanout.askUntilDone(
-          receiver.address(),
-          new RefillCalls.Finish(
-              receiver.partition(), marker, receiver.session(), sums[receiver.partition()]));
+      for (boolean done = false; !done && receivers.contains(receiver); ) {
+        done = fanout.ask(receiver.address(), request).done();
+      }
     } catch (Unavailable e) {
       receivers.remove(receiver);
     }

@@ -3,6 +3,7 @@ package winnow.replica.partition;
 import winnow.model.Role;
 import winnow.model.message.Heartbeat;
 import winnow.model.message.Upkeep;
+import winnow.replica.pacing.SlowMachine;
 import winnow.replica.routing.RoutingCalls;
 
 /**
@@ -86,6 +87,7 @@ final class CopyProgress {
         keepingUp,
         copy.isDamaged(),
         upkeep.unchecked(),
-        upkeep.bytes());
+        upkeep.bytes(),
+        SlowMachine.isSlow(lane.host(), lane.topology()));
   }
 }

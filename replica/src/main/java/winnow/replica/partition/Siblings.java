@@ -3,6 +3,7 @@ package winnow.replica.partition;
 import java.util.ArrayList;
 import java.util.List;
 import winnow.model.Topology;
+import winnow.replica.pacing.SlowMachine;
 import winnow.replica.routing.RoutingCalls;
 import winnow.replica.routing.RoutingCalls.Standing;
 
@@ -11,6 +12,7 @@ public final class Siblings {
   private static final long PROBE_TIMEOUT_MS = 1_000;
   private static final long LEAD_CHECK_MS = 3_000;
   private static final long LEAD_RECHECK_MS = 500;
+  private static final int CHECKS_TO_LEAD = 2;
   private static final long LEADER_MAY_LAG_MS = 10_000;
 
   /** A copy that is serving. */
@@ -64,36 +66,52 @@ public final class Siblings {
 
   /**
    * Whether no copy before this one can run the partition's sweeps. A node may be up while its copy
-   * is being repaired or is far behind, so those before are asked, in the background.
+   * is being repaired or is far behind, so those before are asked, in the background. Copies on
+   * slow machines come last.
    */
   boolean leads(long clockMs) {
     noteTopology();
-    if (before.isEmpty()) {
+    if (before.isEmpty() && !isSlow()) {
+      checksWithoutLeader = CHECKS_TO_LEAD;
       return placedHere;
     }
     if (lane.loop().millis() >= nextLeadCheckAt) {
       nextLeadCheckAt = Long.MAX_VALUE;
       lane.loop().spawn(() -> checkLead(clockMs));
     }
-    return checksWithoutLeader >= 2 && placedHere;
+    return checksWithoutLeader >= CHECKS_TO_LEAD && placedHere;
   }
 
   private void noteTopology() {
     long version = lane.topology().version();
     if (version != notedVersion) {
       notedVersion = version;
+      List<Topology.Node> earlier = before;
       before =
           holders().stream().takeWhile(node -> !isSelf(node)).filter(Topology.Node::up).toList();
       placedHere = includesSelf();
+      if (earlier.isEmpty() && !before.isEmpty()) {
+        checksWithoutLeader = 0;
+      }
     }
   }
 
   private void checkLead(long clockMs) {
+    boolean slow = isSlow();
     boolean led =
-        probe(before).stream()
+        probe(slow ? othersUp() : before).stream()
+            .filter(other -> other.standing().slow() == slow ? isBefore(other) : slow)
             .anyMatch(other -> other.standing().clockMs() >= clockMs - LEADER_MAY_LAG_MS);
     checksWithoutLeader = led ? 0 : checksWithoutLeader + 1;
     nextLeadCheckAt = lane.loop().millis() + (led ? LEAD_CHECK_MS : LEAD_RECHECK_MS);
+  }
+
+  private boolean isBefore(Sibling other) {
+    return before.stream().anyMatch(node -> node.member().address().equals(other.address()));
+  }
+
+  private boolean isSlow() {
+    return SlowMachine.isSlow(lane.host(), lane.topology());
   }
 
   private List<Sibling> probe(List<Topology.Node> nodes) {

@@ -4,6 +4,7 @@ import winnow.model.Member;
 import winnow.model.Position;
 import winnow.model.Topology;
 import winnow.model.TopologyChange;
+import winnow.model.codec.Since;
 import winnow.model.message.Request;
 import winnow.model.message.RequestId;
 
@@ -56,6 +57,7 @@ public final class RoutingCalls {
    * @param damaged whether it has met damage that no peer could repair
    * @param unchecked whether it has yet to check and repair its bodies
    * @param bytes about what a new copy would take, or 0 if it cannot tell
+   * @param slow whether its machine is slow, so that any other copy should lead before it
    */
   public record Standing(
       long position,
@@ -63,5 +65,6 @@ public final class RoutingCalls {
       boolean keepingUp,
       boolean damaged,
       boolean unchecked,
-      long bytes) {}
+      long bytes,
+      @Since(5) boolean slow) {}
 }

@@ -6,7 +6,9 @@ import static winnow.simulator.story.sweep.SpreadSearchStories.isRequest;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -15,9 +17,12 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.collector.index.CollectorTuning;
 import winnow.model.Role;
 import winnow.model.Topology;
+import winnow.model.log.JudgeRecord;
 import winnow.model.log.LedgerRecord;
 import winnow.model.log.SweepRecord;
+import winnow.model.message.LedgerCalls;
 import winnow.model.message.Order;
+import winnow.replica.RefillCalls;
 import winnow.simulator.cluster.Layout;
 import winnow.simulator.cluster.Node;
 import winnow.simulator.story.Story;
@@ -140,6 +145,95 @@ class SlowCollectorStoriesTest {
   @ExpectedToFail(value = OPEN, withExceptions = AssertionError.class)
   void aPurgeDoesNotWaitForASlowCollector() {
     assertDoneSoon(Work.PURGE, this::slowDownTimersAndDisk);
+  }
+
+  @Test
+  void aPurgeLeavesACollectorThatHasBeenSlowForAWhile() {
+    slowDownTimersAndDisk();
+    story.world.runFor(20_000);
+
+    assertDoneSoon(Work.PURGE, () -> {});
+  }
+
+  @Test
+  void soDoesARebuildAndTheCollectorThenCopiesItsPeers() {
+    assertThat(receiversBesideASlowCollector()).hasSize(3).doesNotContain(odd.name());
+
+    odd.machine().setTimersLate(0);
+    odd.machine().setSlowestOffload(2);
+    story.settle();
+  }
+
+  @Test
+  void aRebuildKeepsASlowCollectorWhereItHasOnlyOneOtherCopy() {
+    story.judge().machine().crash();
+
+    assertThat(receiversBesideASlowCollector()).contains(odd.name());
+  }
+
+  private Set<String> receiversBesideASlowCollector() {
+    slowDownTimersAndDisk();
+    story.world.runFor(20_000);
+    Set<String> receivers = new HashSet<>();
+    story
+        .world
+        .wires()
+        .watch(
+            it -> {
+              if (it.reply() == null && it.request() instanceof RefillCalls.Add) {
+                receivers.add(it.to());
+              }
+            });
+    story.order(new Order.Rebuild());
+    story.runUntil(LedgerRecord.Rebuilt.class::isInstance);
+    return receivers;
+  }
+
+  @Test
+  void theJudgeLeavesASlowMachineUntilItHasRecovered() {
+    Node first = story.judge();
+    first.machine().setTimersLate(LATE_MS);
+    assertThat(judgesAfter(20_000)).hasSize(1).doesNotContain(first.name());
+
+    first.machine().setTimersLate(0);
+    assertThat(judgesAfter(70_000)).containsExactly(first.name());
+  }
+
+  @Test
+  void itStaysIfAllAreSlow() {
+    story.fleet.nodes(Role.COLLECTOR).forEach(node -> node.machine().setTimersLate(LATE_MS));
+
+    assertThat(judgesAfter(20_000)).containsExactly(story.judge().name());
+  }
+
+  @Test
+  void aSlowMachineJudgesAgainOnceTheOthersAreDown() {
+    Node first = story.judge();
+    first.machine().setTimersLate(LATE_MS);
+    story.world.runFor(20_000);
+    copies(topology().partitionOf(ROOT)).stream()
+        .filter(name -> !name.equals(first.name()))
+        .forEach(name -> story.fleet.node(name).machine().crash());
+
+    assertThat(judgesAfter(10_000)).containsExactly(first.name());
+  }
+
+  private Set<String> judgesAfter(long millis) {
+    story.world.runFor(millis);
+    Set<String> judges = new HashSet<>();
+    story
+        .world
+        .wires()
+        .watch(
+            it -> {
+              if (it.reply() == null
+                  && it.request() instanceof LedgerCalls.Submit(JudgeRecord.Verdict _, _)) {
+                judges.add(it.from());
+              }
+            });
+    story.unlink(ROOT, story.child(ROOT));
+    story.world.runFor(3_000);
+    return judges;
   }
 
   private void slowDownTimersAndDisk() {
