@@ -202,6 +202,21 @@ class RepairTest {
   }
 
   @Test
+  void anObjectThatWasWrittenAgainIsNotLostAlthoughItsOldVersionIsKept() {
+    stores.fill(10, 1_000);
+    Stream.of("a", "b", "c").forEach(this::damage);
+    stores.settle();
+    assertThat(stores.replica().store.upkeep().lostBodies()).isOne();
+
+    stores.log.holdFloor();
+    stores.log.write(3, stores.body(1_000)).commit();
+    stores.world.runFor(60_000);
+
+    assertThat(stores.replica().store.upkeep().lostBodies()).isZero();
+    assertThat(stores.replica().store.upkeep().lostIds()).isEmpty();
+  }
+
+  @Test
   void aCopyDoesNotCountWhileARepairWaitsAndALostBodyDoesNotHoldItBack() {
     stores.fill(10, 1_000);
     Stream.of("a", "b", "c").forEach(this::damage);

@@ -3,8 +3,10 @@ package winnow.store.repair;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.model.codec.Codec;
@@ -53,6 +55,10 @@ public final class Damage {
   private final DamageNote note;
   private final Gauge lostGauge;
   private final LongSortedSet someLostIds = new LongAVLTreeSet();
+
+  /** Lost bodies of replaced versions. They call for no action, so the figures leave them out. */
+  private final Set<Entry> replaced = new HashSet<>();
+
   private Optional<Check> check;
   private Promise<Boolean> checkWanted = new Promise<>();
   private long notesAnswered;
@@ -152,12 +158,21 @@ public final class Damage {
     put(new Entry(entry.id(), entry.version(), entry.sinceMs(), true));
   }
 
+  void noteReplaced(Entry entry) {
+    if (entry.lost() && !replaced.contains(entry)) {
+      count(entry, -1);
+      replaced.add(entry);
+    }
+  }
+
   /** The body is sound again, or is no longer wanted. False if it was not listed. */
   boolean remove(long id, long version) {
     Optional<Entry> entry = get(id, version);
     if (entry.isPresent()) {
       rows.delete(key(id, version));
-      count(entry.get(), -1);
+      if (!replaced.remove(entry.get())) {
+        count(entry.get(), -1);
+      }
     }
     return entry.isPresent();
   }
@@ -175,7 +190,7 @@ public final class Damage {
   }
 
   boolean isEmpty() {
-    return waiting + lost == 0;
+    return waiting + lost == 0 && replaced.isEmpty();
   }
 
   public boolean isUnchecked() {
@@ -220,7 +235,7 @@ public final class Damage {
   }
 
   private void name(Entry entry) {
-    if (entry.lost() && someLostIds.size() < NAMED_IDS) {
+    if (entry.lost() && !replaced.contains(entry) && someLostIds.size() < NAMED_IDS) {
       someLostIds.add(entry.id());
     }
   }

@@ -192,6 +192,9 @@ public final class Scrub {
       next = Optional.of(Keys.of(Kinds.DAMAGED, entry.id(), entry.version() + 1));
       Optional<Header> header = bodies.wanted(entry.id(), entry.version());
       if (header.isPresent()) {
+        if (header.get().replaced() != null) {
+          damage.noteReplaced(entry);
+        }
         wanted.add(header.get());
         bytes += header.get().body().size();
       } else {
