@@ -184,19 +184,20 @@ public final class JudgeOracle {
     return expected;
   }
 
-  /**
-   * Inside a move that an earlier verdict pinned, a verdict may say that it does not know how many
-   * objects were reachable.
-   */
+  /** Inside a move, a verdict may count fewer objects as reachable than the root truly reached. */
   private List<Size> replay(JudgeRecord.Verdict verdict) {
     long through = verdict.result().through();
     List<Size> found = new ArrayList<>();
+    IdSet detaching = IdSet.of(verdict.sizes().stream().mapToLong(Size::commit).toArray());
     commits
         .subMap(judged.through(), false, through, true)
         .forEach(
             (tid, writes) -> {
               LongSet orphans = new LongOpenHashSet(reachable);
               long before = reachable.size();
+              boolean inAMove = pins.stream().anyMatch(pin -> pin.isMove() && pin.holdsAt(tid - 1));
+              long mostInAMove =
+                  inAMove && detaching.contains(tid) ? reach(tid, List.of()).size() : -1;
               writes.stream().filter(Write::creates).forEach(write -> orphans.add(write.id()));
               write(writes);
               reachable = reach(tid, pins);
@@ -204,14 +205,13 @@ public final class JudgeOracle {
               trueMarks.keySet().removeIf((long id) -> reachable.contains(id));
               orphans.forEach((long id) -> trueMarks.put(id, tid.longValue()));
               if (!orphans.isEmpty()) {
-                Size unknown = new Size(tid, orphans.size(), 0);
-                boolean inAMove =
-                    pins.stream()
-                        .anyMatch(pin -> pin.cut() <= judged.through() && pin.holdsAt(tid - 1));
                 found.add(
-                    inAMove && verdict.sizes().contains(unknown)
-                        ? unknown
-                        : new Size(tid, orphans.size(), before));
+                    verdict.sizes().stream()
+                        .filter(size -> size.commit() == tid && size.objects() == orphans.size())
+                        .filter(size -> size.reachable() <= mostInAMove)
+                        .findAny()
+                        .orElse(
+                            new Size(tid, orphans.size(), mostInAMove < 0 ? before : mostInAMove)));
               }
               checkPins(tid, orphans.isEmpty());
             });

@@ -221,10 +221,10 @@ public final class Judge {
   }
 
   private void add(Verdicts verdicts, JudgeRecord.Verdict verdict) {
+    SearchContext context = context(verdicts, verdict.result().through(), false, 0);
+    long after = verdicts.last().through();
     verdicts.add(
-        verdicts.last().standingPins().stream().noneMatch(JudgeRecord.Pin::isMove)
-            ? verdict
-            : new Moves(verdicts.last(), approvals.fetch()).withoutFalseShares(verdict));
+        Moves.withoutFalseShares(verdict, enough -> LeastReachable.count(context, after, enough)));
   }
 
   private void overtake() {

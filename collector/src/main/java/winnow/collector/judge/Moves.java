@@ -1,6 +1,10 @@
 package winnow.collector.judge;
 
 import java.util.List;
+import java.util.Set;
+import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import winnow.model.SweepLimit;
 import winnow.model.log.JudgeRecord.Judged;
 import winnow.model.log.JudgeRecord.Pin;
@@ -18,6 +22,9 @@ import winnow.model.message.LimitCalls.Terms;
  * @param terms as they were at some time after the verdict's commits
  */
 record Moves(Judged before, Terms terms) {
+  /** With so many reachable objects for each orphan, a commit is within a share of 1%. */
+  private static final int ENOUGH_FOR_AN_ORPHAN = 100;
+
   /** Whether the limit needs the truth about some commit that a new pin of the verdict spans. */
   boolean mislead(Verdict verdict) {
     return verdict.result().pins().stream()
@@ -30,16 +37,25 @@ record Moves(Judged before, Terms terms) {
   }
 
   /**
-   * An earlier verdict's pin cannot be taken back. Under it, the number of reachable objects is
-   * logged as not known, which the limit takes for the worst.
+   * Replaces the number of reachable objects for each commit inside a move. A small one gets a
+   * lower bound, in case a share is set later. The status shows the number of a large one, so that
+   * is logged as not known, which the limit takes for the worst.
+   *
+   * @param leastReachable gives such a bound, and may stop once it has reached its argument
    */
-  Verdict withoutFalseShares(Verdict verdict) {
+  static Verdict withoutFalseShares(Verdict verdict, LongUnaryOperator leastReachable) {
+    List<Pin> moves = verdict.result().moves();
+    Predicate<Size> isInAMove =
+        size -> moves.stream().anyMatch(pin -> pin.holdsAt(size.commit() - 1));
+    Set<Size> inMoves = verdict.sizes().stream().filter(isInAMove).collect(Collectors.toSet());
+    long most = inMoves.stream().filter(Moves::isSmall).mapToLong(Size::objects).max().orElse(0);
+    long least = most == 0 ? 0 : leastReachable.applyAsLong(most * ENOUGH_FOR_AN_ORPHAN);
     List<Size> sizes =
         verdict.sizes().stream()
             .map(
                 size ->
-                    before.standingPins().stream().anyMatch(pin -> distorts(pin, size))
-                        ? new Size(size.commit(), size.objects(), 0)
+                    inMoves.contains(size)
+                        ? new Size(size.commit(), size.objects(), isSmall(size) ? least : 0)
                         : size)
             .toList();
     return new Verdict(
@@ -60,8 +76,11 @@ record Moves(Judged before, Terms terms) {
   private boolean distorts(Pin pin, Size size) {
     return pin.isMove()
         && spans(pin, size.commit())
-        && (size.objects() >= DetachCalls.LEAST_LISTED
-            || terms.limit().isPassedBy(size.objects(), 0));
+        && (!isSmall(size) || terms.limit().isPassedBy(size.objects(), 0));
+  }
+
+  private static boolean isSmall(Size size) {
+    return size.objects() < DetachCalls.LEAST_LISTED;
   }
 
   private static boolean spans(Pin pin, long commit) {

@@ -84,7 +84,7 @@ final class ClusterMetrics {
         "The largest share of the reachable objects that one commit has detached.",
         status.getDetachesList().stream()
             .mapToDouble(
-                it -> (double) it.getObjects() / Math.max(it.getObjects(), it.getReachableBefore()))
+                it -> share(it.getObjects(), it.getReachableBefore(), status.getReachableObjects()))
             .max()
             .orElse(0));
     gauge(
@@ -142,5 +142,10 @@ final class ClusterMetrics {
 
   private static Labels labels(Node node) {
     return Labels.of("node", node.getName(), "role", node.getRole());
+  }
+
+  /** Where it is not known how many were reachable before, the present number stands in. */
+  private static double share(long detached, long before, long reachable) {
+    return (double) detached / (before == 0 ? detached + reachable : Math.max(detached, before));
   }
 }

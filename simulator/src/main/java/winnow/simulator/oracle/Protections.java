@@ -2,7 +2,6 @@ package winnow.simulator.oracle;
 
 import static winnow.simulator.oracle.Violation.Kind.PAST_THE_LIMIT;
 
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
@@ -10,7 +9,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongPredicate;
-import java.util.stream.Stream;
 import winnow.model.SweepLimit;
 import winnow.model.log.JudgeRecord;
 import winnow.model.log.JudgeRecord.Pin;
@@ -32,9 +30,8 @@ final class Protections {
     }
   }
 
-  /** What was true at a commit. {@code limitsSet} is how many limits had been set by then. */
-  private record Facts(
-      Set<Long> candidates, long reachableBefore, SweepLimit limit, int limitsSet) {}
+  /** What was true at a commit. */
+  private record Facts(Set<Long> candidates, long reachableBefore, SweepLimit limit) {}
 
   private final Graph graph;
   private final JudgeOracle verdicts;
@@ -42,7 +39,6 @@ final class Protections {
   private final NavigableMap<Long, Given> questions = new TreeMap<>();
   private final Set<Long> approved = new HashSet<>();
 
-  private final List<SweepLimit> limits = new ArrayList<>();
   private SweepLimit limit = SweepLimit.DEFAULT;
 
   Protections(Graph graph, JudgeOracle verdicts) {
@@ -51,7 +47,7 @@ final class Protections {
   }
 
   void committed(long tid, Set<Long> candidates, long reachableBefore) {
-    commits.put(tid, new Facts(candidates, reachableBefore, limit, limits.size()));
+    commits.put(tid, new Facts(candidates, reachableBefore, limit));
     questions.values().forEach(given -> given.release(graph::isReachable));
   }
 
@@ -66,27 +62,18 @@ final class Protections {
               || !facts.limit().isPassedBy(size.objects(), facts.reachableBefore()),
           size + " is within its limit only because it counts too many as reachable");
       require(
-          facts == null || size.reachable() > 0 || shareMayMatter(size, facts),
+          facts == null
+              || size.reachable() > 0
+              || size.objects() >= DetachCalls.LEAST_LISTED
+              || questions.containsKey(size.commit()),
           size + " needlessly leaves out how many were reachable");
       ask(size);
     }
   }
 
-  /** The judge may have read any limit that has stood since the commit. */
-  private boolean shareMayMatter(Size size, Facts facts) {
-    Given given = questions.get(size.commit());
-    long objects = Math.max(size.objects(), given == null ? 0 : given.size().objects());
-    return objects >= DetachCalls.LEAST_LISTED
-        || Stream.concat(Stream.of(facts.limit()), limits.stream().skip(facts.limitsSet()))
-            .anyMatch(since -> since.isPassedBy(objects, 0));
-  }
-
   void apply(LedgerRecord record) {
     switch (record) {
-      case LedgerRecord.SetSweepLimit set -> {
-        limit = set.limit();
-        limits.add(limit);
-      }
+      case LedgerRecord.SetSweepLimit set -> limit = set.limit();
       case LedgerRecord.ApproveOrphans(long commit) -> approved.add(commit);
       case LedgerRecord.AskApproval ask -> {
         ask(ask.size());

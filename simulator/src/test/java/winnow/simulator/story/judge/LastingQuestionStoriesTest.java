@@ -7,7 +7,7 @@ import static winnow.simulator.story.Story.ROOT;
 import java.util.Arrays;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import winnow.model.Role;
 import winnow.model.SweepLimit;
 import winnow.model.log.LedgerRecord;
 import winnow.model.message.Order;
@@ -121,6 +121,31 @@ class LastingQuestionStoriesTest extends RebuiltQuestionStories {
     assertUndone(detach);
   }
 
+  @Test
+  void soDoCollectorsThatAreDown() {
+    long top = story.folder(20, 1)[0];
+    story.order(new Order.SetGrace(10_000));
+    long detach = story.unlink(ROOT, top);
+    story.world.runFor(1_000);
+
+    story.fleet.nodes(Role.COLLECTOR).forEach(node -> node.machine().crash());
+    story.world.runFor(2 * LONG_ENOUGH_MS);
+
+    assertUndone(detach);
+  }
+
+  @Test
+  void soDoesARebuild() {
+    long top = story.folder(20, 1)[0];
+    story.world.wires().drop(message -> is("GetBuild", message.request()));
+    long detach = story.unlink(ROOT, top);
+
+    story.order(new Order.Rebuild());
+    story.world.runFor(LONG_ENOUGH_MS);
+
+    assertUndone(detach);
+  }
+
   private long detachThatFellDueInAPause() {
     story.order(new Order.Pause("accident"));
     long detach = story.unlink(ROOT, story.folder(20, 1)[0]);
@@ -149,11 +174,21 @@ class LastingQuestionStoriesTest extends RebuiltQuestionStories {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/share-counted-a-cut-folder.md",
-      withExceptions = AssertionError.class)
   void norDoesOneThatIsSetAfterASmallDetach() {
     assertAskedUnderALaterShare(20);
+  }
+
+  @Test
+  void butItDoesNotAskAboutADetachThatWasWithinIt() {
+    story.order(new Order.SetGrace(10_000));
+    project(10, 10);
+    long[] tops = folders(2, 19);
+    duringAMoveOf(tops[0], () -> story.unlink(ROOT, tops[1]));
+
+    story.order(new Order.SetSweepLimit(A_QUARTER));
+    story.world.runFor(LONG_ENOUGH_MS);
+
+    assertThat(story.status().objectsReclaimed()).isEqualTo(20);
   }
 
   @Test
