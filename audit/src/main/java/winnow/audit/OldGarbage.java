@@ -96,8 +96,8 @@ final class OldGarbage {
       }
       note(sizeOf(question));
     }
-    for (Question question : standing) {
-      if (found(question.commit()) < question.mostObjects()) {
+    for (Question question : build.unjudged() ? questions : standing) {
+      if (!terms.approves(question.commit()) && found(question.commit()) < question.mostObjects()) {
         protect(unknown, question);
       }
     }

@@ -15,32 +15,47 @@ import winnow.model.message.LimitCalls;
 /**
  * Decides which commits' replaced versions outlast the window. An operator who pauses, or who is
  * asked about a large detach, must still be able to undo it. So a commit that detached something is
- * kept if its window ends during a pause, or while the collector may yet ask about it, or while the
- * question stands.
+ * kept if its window ends while nothing can be reclaimed, or while the collector may yet ask about
+ * it, or while the question stands.
  */
 public final class VersionKeeper {
   private static final int MOST_NAMED = 8;
 
+  /** Collectors that work report some progress within this time. */
+  private static final long STANDSTILL_MS = 3_000;
+
   private final LedgerState state;
+  private long analysedMs;
+
+  /** The log's clock when the collectors were last known to be at work. */
+  private long workedAtMs;
 
   VersionKeeper(LedgerState state) {
     this.state = state;
+    analysedMs = state.analysed().clockMs();
+    workedAtMs = analysedMs;
   }
 
   /** For the tick that follows the state's last one. */
   Keeping next(long oldestSnapshot) {
     long after = Math.max(1, state.clock().time().detachesKeptAfter());
+    noteProgress();
     if (!keepsAllOrphans(state)) {
-      after =
-          state.sweepTerms().mayBind()
-              ? Math.max(after, decidedThrough(oldestSnapshot))
-              : oldestSnapshot;
+      long due = state.clockMs() - workedAtMs > STANDSTILL_MS ? 0 : oldestSnapshot;
+      after = Math.max(after, state.sweepTerms().mayBind() ? decidedThrough(due) : due);
     }
     long[] asked = awaited(state).filter(commit -> commit <= oldestSnapshot).toArray();
     return new Keeping(
         after < oldestSnapshot ? after : 0,
         Arrays.stream(asked).max().orElse(0),
         Arrays.stream(asked).map(HashCommon::murmurHash3).sum() & Long.MAX_VALUE);
+  }
+
+  private void noteProgress() {
+    if (state.analysed().clockMs() > analysedMs) {
+      analysedMs = state.analysed().clockMs();
+      workedAtMs = state.clockMs();
+    }
   }
 
   /**
@@ -83,9 +98,12 @@ public final class VersionKeeper {
                 + String.join(", ", which));
   }
 
-  /** A hold and a longer window keep those that were due, just as a pause does. */
+  /** A hold, a rebuild and a longer window keep those that were due, just as a pause does. */
   private static boolean keepsAllOrphans(LedgerState state) {
-    return !state.pauses().isEmpty() || state.held() || state.clock().floorLeftMs() > 0;
+    return !state.pauses().isEmpty()
+        || state.held()
+        || state.rebuild().wanted()
+        || state.clock().floorLeftMs() > 0;
   }
 
   /** The orphans of an approved commit still wait for a pause. */
