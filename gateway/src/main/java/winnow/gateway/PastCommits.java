@@ -29,7 +29,7 @@ final class PastCommits {
   /** In a fiber. See {@link RescueEvidence#replacedBy}. */
   List<Earlier> replacedBy(long tid, boolean whole, long maxBytes) {
     long need = newestPosition.ask().position();
-    long[] ids = written(tid, need);
+    long[] ids = written(tid, need).ids();
     int partitions = cluster.topology().partitions();
     Allowance bytes =
         new Allowance(maxBytes, Math.clamp(ids.length, 1, partitions), () -> tooLarge(tid, whole));
@@ -49,11 +49,15 @@ final class PastCommits {
     List<Earlier> versions =
         Scatter.ask(loop, partitions, ids, Scatter.inPieces(question, IDS_A_CALL));
     if (idsWith(Finding.EXPIRED, versions).length > 0) {
+      UndoCalls.Written now = written(tid, newestPosition.ask().position());
       // If the window ended during the call, the ledger now leaves out what the commit created.
-      throw written(tid, newestPosition.ask().position()).length < ids.length
-          ? new Refusal(
-              Refusal.Code.UNAVAILABLE, "the commit's window ended during the call; try again")
-          : expired(tid);
+      if (now.ids().length < ids.length) {
+        throw new Refusal(
+            Refusal.Code.UNAVAILABLE, "the commit's window ended during the call; try again");
+      }
+      if (!now.lacksNoVersion()) {
+        throw expired(tid);
+      }
     }
     long[] written = idsWith(Finding.WRITTEN_SINCE, versions);
     if (written.length > 0) {
@@ -67,14 +71,14 @@ final class PastCommits {
     return versions.stream().filter(version -> version.finding() == Finding.FOUND).toList();
   }
 
-  private long[] written(long tid, long need) {
+  private UndoCalls.Written written(long tid, long need) {
     if (tid >= 1 && tid <= need) {
       UndoCalls.Written written = cluster.askLedger(new UndoCalls.GetWritten(need, tid));
       if (written.expired()) {
         throw expired(tid);
       }
       if (written.found()) {
-        return written.ids();
+        return written;
       }
     }
     throw new Refusal(Refusal.Code.INVALID, "this database has no commit with the TID " + tid);

@@ -93,12 +93,18 @@ final class UndoAnswers {
               .findAny();
     }
     if (tid > table.state().clock().time().oldestSnapshot()) {
-      return new UndoCalls.Written(ids.isPresent(), false, ids.orElse(new long[0]));
+      return new UndoCalls.Written(ids.isPresent(), false, ids.orElse(new long[0]), false);
     }
     List<DropHistory.Drop> kept = keptAmong(table, new long[] {tid});
     return kept.isEmpty()
-        ? new UndoCalls.Written(ids.isPresent(), true, ids.orElse(new long[0]))
-        : new UndoCalls.Written(true, false, kept.getFirst().rewritten());
+        ? new UndoCalls.Written(ids.isPresent(), true, ids.orElse(new long[0]), false)
+        : new UndoCalls.Written(
+            true,
+            false,
+            kept.getFirst().rewritten(),
+            kept.getFirst().unexamined()
+                && table.state().topology().clusterVersion() >= 5
+                && VersionKeeper.wasNeverLetGo(table.state(), tid));
   }
 
   private ReferenceSet moves(LedgerTable table, UndoCalls.GetMoves request) {
@@ -122,6 +128,9 @@ final class UndoAnswers {
   }
 
   private List<DropHistory.Drop> keptAmong(LedgerTable table, long[] tids) {
+    if (table.lacksOlderDrops()) {
+      throw new Unavailable("this member has yet to read the commits of the earlier release");
+    }
     LongPredicate asked = VersionKeeper.asked(table.state());
     Keeping keeping = table.state().clock().time().keeping();
     IdSet harmless = table.verdicts().harmlessAmong(tids, loop);

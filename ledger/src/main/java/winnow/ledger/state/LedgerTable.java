@@ -138,6 +138,11 @@ public final class LedgerTable {
     return drops;
   }
 
+  /** True only until the first save after an upgrade from a release without that history. */
+  public boolean lacksOlderDrops() {
+    return dropsMissingThrough != 0;
+  }
+
   public VerdictHistory verdicts() {
     return verdicts;
   }

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.model.log.Batch;
 import winnow.model.log.Commit;
 import winnow.model.log.Entry;
@@ -30,17 +29,6 @@ class AdoptedDropsTest {
         .allMatch(drop -> drop.unexamined() && drop.rewritten()[0] == drop.tid())
         .map(DropHistory.Drop::tid)
         .isEqualTo(LongStream.range(1, COMMITS).boxed().toList());
-  }
-
-  /** An undo is refused if an object that is listed as rewritten has no earlier version. */
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/undo-refused-after-an-upgrade.md",
-      withExceptions = AssertionError.class)
-  void whatACommitCreatedIsNotListedAsRewritten() {
-    Entry commit = commit(1, emptying(1), Write.creating(2, new long[0], new byte[0]));
-
-    assertThat(adopted(List.of(commit), 1).getFirst().rewritten()).containsExactly(1);
   }
 
   private static List<DropHistory.Drop> adopted(List<Entry> commits, long through) {

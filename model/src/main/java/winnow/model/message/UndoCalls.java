@@ -24,8 +24,11 @@ public final class UndoCalls {
    * @param found whether the leader remembers a commit with that TID
    * @param expired whether the versions that were replaced at that TID have been let go
    * @param ids once the commit has left the window, it may be only those that it did not create
+   * @param lacksNoVersion whether it is certain that none of those versions has been let go, so
+   *     that the commit created each object that has none
    */
-  public record Written(boolean found, boolean expired, long[] ids) {}
+  public record Written(
+      boolean found, boolean expired, long[] ids, @Since(5) boolean lacksNoVersion) {}
 
   /**
    * Asks the leader which of these ascending commits' replaced versions must outlast the window.

@@ -75,6 +75,17 @@ public final class VersionKeeper {
     return IdSet.of(awaited(state).toArray())::contains;
   }
 
+  /**
+   * For a commit that is kept. A question may come too late if a new limit or a second index asks
+   * it.
+   */
+  public static boolean wasNeverLetGo(LedgerState state, long commit) {
+    boolean askedLate =
+        state.sweepTerms().limitSetAt() > commit || state.rebuild().judgedThrough() >= commit;
+    return state.clock().time().keeping().keepsDetachesAt(commit)
+        || (!askedLate && asked(state).test(commit));
+  }
+
   /** For the status. */
   public static List<String> describe(LedgerState state) {
     Notice.Tick time = state.clock().time();
