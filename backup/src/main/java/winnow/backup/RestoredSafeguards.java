@@ -69,6 +69,7 @@ public final class RestoredSafeguards {
       case Order.CarriedOut _ -> {}
       case Order.Refused refused -> throw new TransferFailure(refused.reason());
       case Order.Outdated outdated -> throw new TransferFailure(outdated.reason());
+      case Order.Forgotten forgotten -> throw new TransferFailure(forgotten.reason());
     }
   }
 }

@@ -35,6 +35,10 @@ final class OrderForwarder {
     return switch (cluster.askLedger(new Order.Give(ticket, brought.isPresent(), order))) {
       case Order.CarriedOut done -> done.tid();
       case Order.Refused refused -> throw new Refusal(Refusal.Code.INVALID, refused.reason());
+      case Order.Forgotten late ->
+          throw new Refusal(
+              brought.isPresent() ? Refusal.Code.FORGOTTEN : Refusal.Code.UNAVAILABLE,
+              late.reason());
       // A backdated ticket may be older than the order, so a caller who still waits should repeat.
       case Order.Outdated outdated ->
           throw new Refusal(

@@ -108,11 +108,7 @@ final class Orders {
     Order.Ticket ticket = request.ticket();
     require(ticket.position() <= state.position(), "the order's ticket is not of this database");
     long content = Hashing.murmur3_128().hashBytes(encode(request.order())).asLong();
-    List<Ordered> since =
-        state
-            .orders()
-            .after(ticket.position())
-            .orElseThrow(() -> outdated("it is too old to tell what has been ordered since"));
+    List<Ordered> since = state.orders().after(ticket.position()).orElseThrow(this::forgotten);
     List<Ordered> carriedOut = since.stream().filter(order -> order.tid() != 0).toList();
     for (Ordered earlier : carriedOut) {
       if (earlier.nonce() == ticket.nonce()) {
@@ -358,6 +354,16 @@ final class Orders {
 
   private static void requireNone(String objection) {
     require(objection.isEmpty(), objection);
+  }
+
+  private Objection forgotten() {
+    String reason =
+        "the order's ticket is too old, so it is not known whether an earlier attempt was carried out."
+            + " Check the status, and give the order with a new ticket if it is still wanted";
+    return new Objection(
+        state.topology().clusterVersion() < 5
+            ? new Order.Outdated(reason)
+            : new Order.Forgotten(reason));
   }
 
   private static Objection outdated(String why) {

@@ -37,6 +37,11 @@ public sealed interface Order {
   @Tag(2)
   record Outdated(String reason) implements Answer {}
 
+  /** It does not act now, and it is not known whether an earlier copy did. */
+  @Since(5)
+  @Tag(3)
+  record Forgotten(String reason) implements Answer {}
+
   /** Adds a pause, beside any others. */
   @Tag(0)
   record Pause(String reason) implements Order {}

@@ -212,6 +212,17 @@ class OrderStoriesTest {
   }
 
   @Test
+  void theLateRepeatOfAnOrderThatActedIsNotCalledRefused() {
+    Order.Ticket ticket = ticket();
+    give(ticket, new Order.SetGrace(600_000));
+    story.world.runFor(610_000);
+
+    assertThatThrownBy(() -> give(ticket, new Order.SetGrace(600_000)))
+        .isInstanceOfSatisfying(
+            Refusal.class, it -> assertThat(it.code()).isEqualTo(Refusal.Code.FORGOTTEN));
+  }
+
+  @Test
   void aJobsResumeLeavesAnOperatorsPause() {
     long x = story.child(ROOT);
     story.order(new Order.Pause("the operator is looking"));
