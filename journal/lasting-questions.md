@@ -26,5 +26,5 @@
 
 ## What is left
 
-An object that a later commit dropped from a waiting subtree hangs from none of its tops. After a rebuild it still waits, but it may be counted for another question, and then [goes with that approval](bugs/another-approval-takes-edited-trash.md).
-The counts of rule 4 can also agree by chance. A made-up commit that outlasts a second rebuild is shown as if it were a real one.
+An object that a later commit dropped from a waiting subtree hangs from none of its tops, so it [went with another approval](bugs/another-approval-takes-edited-trash.md).
+The first option was then built after all, [on the members' disks](marks-in-the-ledger.md). Rules 3 and 4 remain for questions from before cluster version 5.

@@ -22,7 +22,6 @@ Each was read in the code, unless it says seen.
 
 **Nodes**
 
-- Stores that answer probes and apply no log stop the window's clock only after 15 s (`RelinkWatch`, `Lane.servingWith`).
 - A holder in a crash loop that still sends heartbeats is never replaced. A collector whose calls to its peers are cut one way raised the lag to 12.6 s (seen once).
 - `ReplicaLifecycle.locate` may let a forced recovery count a copy that is damaged, has erased early, or is from before an import's end.
 - `preview` has no bound on calls at once. `up` gives up ballast only for the nodes that it starts. `DamageNote` creates a file, which a full disk may refuse.
@@ -34,7 +33,6 @@ Each was read in the code, unless it says seen.
 - A whole undo that needs the index, during a rebuild that outlasts the window. An undo of links to a busy hub, which any drop of that hub refuses.
 - A ZODB parent after an undo that left out a reclaimed id, which its body still holds.
 - A longer window under a leader of 0.3.0. After going back to 0.3.0 and rebuilding, two commits that awaited approval could not be undone (seen once).
-- After a pause, a hold and a resume, the kept versions go although the orphans stay.
 - `winnow explain` advises `relink` where bodies hold ids, and `winnow resume` says that reclaiming goes on despite holds.
 
 **Clients**

@@ -1,16 +1,14 @@
-# After an edit of the trash and a rebuild, another approval can take a question's orphans (open)
+# After an edit of the trash and a rebuild, another approval took a question's orphans
 
 - **Found by** the simulator. An independent tester (a model) saw that the oracle excused it with no failing test.
-- **How it shows.** A detach awaits approval, a later commit drops an object from inside it, and the index is rebuilt while there is other old garbage. The object is counted for another question, and goes with that approval. Nothing goes without any approval. The questions' counts can be wrong in both directions.
-- **Cause.** The ledger keeps only a question's tops and its count. The object hangs from none of those tops, and the edit is older than the build's base.
-- **Options.** Those in [the design](../lasting-questions.md) would fix it, at the costs given there. None was built.
-- **Test.** `LastingQuestionStoriesTest.whatHasLeftTheTopsWaitsForTheApprovalOfItsOwnDetach` is expected to fail.
+- **How it showed.** A detach awaited approval, a later commit dropped an object from inside it, and the index was rebuilt. The object was counted for another question, and went with that approval.
+- **Cause.** The ledger kept only a question's tops and its count. The object hung from none of those tops, and the edit was older than the build's base.
+- **Fix.** [The ledger keeps what each commit orphaned](../marks-in-the-ledger.md), and a build gives old garbage those marks again. That entry has the options and the costs.
+  A question from before cluster version 5 has no such record. If it lacks orphans, the garbage of no known commit needs its approval too.
+- **Tests.** `RebuiltQuestionStories.whatHasLeftTheTopsWaitsForTheApprovalOfItsOwnDetach`, which runs at both versions, and `LastingQuestionStoriesTest.soDoesWhatHasLeftItsTops`. Both failed before.
+  The oracle's `Protections` has lost its excuse, so an object of a standing question may go only with that question's own approval.
 
-## What the oracle lets pass
+## History 439 was this bug
 
-- `Protections.wasApprovedElsewhere` excuses this bug, and `LargeDetaches` takes an approval of an object's mark for the object's own. Both should go with the fix.
-- Neither compares a question's count with the truth, unless it is 0. Such a check would need the same excuse for edited trash. Only the stories assert counts.
-
-## A history that is not explained
-
-`LargeDetaches` counts a whole detach while its tops are away, and an approved mark does not override an earlier wait. With those two rules, history 439 of `ProtectionHistoriesTest` (`-Dfirst=439 -Dhistories=1`) fails with `PAST_THE_LIMIT`. Without them it passes. It is the only one of 700, and it is not known whether the product or the oracle is wrong.
+It was not known whether the product or the oracle was wrong in history 439 of `ProtectionHistoriesTest`. The oracle was right.
+A commit detached ten objects under a limit of three. After edits of the trash, a rebuild gave one of them to its made-up commit, and the operator approved that. The history is kept as a test.

@@ -17,7 +17,14 @@ Every node then reads the same bytes and the same clock, so it does the same in 
 
 ## A short outage, or one between clients and gateways
 
-That time counts toward windows. To the nodes, clients that are cut off are the same as idle ones, whose orphans must go.
-A short outage could be taken back if a probe met it, but it can lie between two probes, whatever their pace. Taking back each slow probe [all but stopped the clock](window-ends-in-an-unnoticed-outage.md) in an earlier form.
+That time counts toward windows, and no program can leave all of it out.
 
-A leader's clock that runs fast is different: comparing it with the other members' clocks would show it, unless they share a machine. That has not been tried.
+Take a run with no fault, in which an orphan is reclaimed and no client calls. Cut the clients off from the gateways for the whole of it. No node sends or gets another message, so the orphan is reclaimed again, though nobody could link it.
+The same goes for the links between nodes. The first run has finitely many messages, so cut each link whenever none is on its way. Every node again sees the same. Faster probes only make such outages shorter.
+
+What can be done is to bound each outage that goes unseen between nodes, which is about 3 s. A re-link that is sent during one is slow, and its client repeats it.
+Taking back each slow probe [all but stopped the clock](window-ends-in-an-unnoticed-outage.md) in an earlier form. [Stores that answer and get no log](window-ran-while-stores-got-no-log.md) were a visible case, and are fixed.
+
+## A fast clock
+
+If every node's clock runs fast alike, as on one machine, the nodes see only slower hardware. If only the leader's does, comparing it with the others would show that after some seconds. That has not been tried, and has no test.

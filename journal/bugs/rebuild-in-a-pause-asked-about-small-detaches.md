@@ -10,10 +10,16 @@
 - **What it costs.** One more record. The question stands for the moment between the two.
 - **Tests.** `LastingQuestionStoriesTest.smallDetachesThatFellDueInAPauseNeedNoApprovalAfterARebuild`, which failed before, and `butTheyWaitForALimitThatIsLowerThanEach`.
 
+## The second fix
+
+Those orphans still lost their commit and former parent, and still asked while another question stood, since they might be its rest. An independent tester (a model) showed that with a detach of four objects.
+A build therefore takes [their marks from the ledger](../marks-in-the-ledger.md). The recount above is only for what that leaves over.
+
+`BlameStoriesTest.aDetachThatFellDueInAPauseKeepsItsCommitThroughARebuild` failed before. So did `norDoTheyBesideAnotherQuestion` and `norUnderALaterLimitThatOnlyAnEarlierDetachWasPast` in `LastingQuestionStoriesTest`.
+
 ## Open
 
-- Those orphans lose their commit and former parent. `BlameStoriesTest.aDetachThatFellDueInAPauseKeepsItsCommitThroughARebuild` is expected to fail.
-  During a pause the ledger has what each commit dropped, but the build would need one walk for each commit.
-- They still ask while another question stands, since they may be its rest.
-- They still ask after an upgrade from 0.2.0, which is the tester's case. That release counted a commit only when it swept it, so nothing has compared these with the limit, and the versions that would show it are pruned.
-  Thirty small detaches then look like one emptied folder, and asking is the only safe answer.
+- The ledger has no marks from before the upgrade to cluster version 5 was finalized. Such detaches lose their commit, and wait beside an equally old question.
+  `QuestionsInAnUpgradeStoriesTest.aDetachFromBeforeTheUpgradeKeepsItsCommitThroughARebuild` is expected to fail. The collectors could log their marks once at the finalizing, which was not built.
+- They still ask after an upgrade from 0.2.0, which is the first tester's case. That release counted a commit only when it swept it, so nothing has compared these with the limit, and the versions that would show it are pruned.
+  Thirty small detaches then look like one emptied folder, and asking is the only safe answer. The same holds for commits that leave their window while there is no index.

@@ -15,4 +15,17 @@
 - **What it costs.** Under a share, a folder that is cut and pasted in two commits is walked twice, unless it is large and nothing is orphaned in between. Under any limit, the same holds around a detach of 1,000 objects.
   A batch with a pin makes one more call to the ledger. None of this was timed.
 - **Tests.** In `LastingQuestionStoriesTest`: `aShareDoesNotCountAFolderThatIsCut` and `norDoesAShareThatIsSetAfterALargeDetach`, which both failed before. The oracle compares each share with the true number.
-- **Open.** A commit of under 1,000 orphans inside a move still has the larger number, if the share is set only after it was judged. `norDoesOneThatIsSetAfterASmallDetach` is expected to fail.
+
+## A share that is set afterwards
+
+A commit of under 1,000 orphans inside a move kept the larger number, so a later share let it go.
+It gets a lower bound instead. `LeastReachable` walks down from the root over references that the verdict's commits left alone, until it has counted 100 objects for each orphan or has made 12 rounds.
+
+- **A wrong first try.** It took a reference for old if the child's row showed no change. A new object's row shows none, and the judge's oracle caught a bound of 14 where 2 were reachable.
+- **What it costs.** A verdict with a detach inside a move reads up to about 3,000 more rows, which was not timed. In a deep and narrow graph the bound is low, so a later share may ask about such a detach without need.
+- **Tests.** `norDoesOneThatIsSetAfterASmallDetach`, which failed before, and `butItDoesNotAskAboutADetachThatWasWithinIt`. The oracle refuses any number above the true one.
+
+## "Not known" was shown as everything
+
+An independent tester (a model) saw `largest_detach_ratio` at 1.0 for a detach of a tenth, whose `reachableBefore` was 0. The metric takes the present number of reachable objects in that case.
+Refusing every pin across a large commit would give the exact number. That was built and dropped, since `JudgeStoriesTest.aPinHoldsThroughALargeCommit` asks that such a folder not be walked twice.

@@ -7,5 +7,12 @@
   Only correcting the status was rejected, since the versions would still be lost.
 - **What it costs.** That save reads the feed once. A pause may keep what that window's plain edits replaced, until they are judged.
 - **Test.** `AdoptedDropsTest` checks the copying. The upgrade itself was checked by hand with the tester's case, which needs the old program.
-- **Open.** The feed does not tell created objects from rewritten ones. So once its window is over, the undo of such a commit that also created objects is still refused, though the status says that it works. `relink` gets its orphans back.
-  `whatACommitCreatedIsNotListedAsRewritten` is expected to fail.
+
+## A commit that also created objects
+
+The feed does not tell created objects from rewritten ones. Past the window, an object with no earlier version was taken for one whose version had been let go, and the undo was refused.
+
+- **Fix.** The ledger says when it is certain that none of the commit's versions was ever let go. The gateway then takes each object that has none for created. A member also answers no store about kept versions until it has copied the feed.
+  Trusting any commit that is kept was rejected: a lower limit can ask about one whose versions are being pruned, and half of it would be undone.
+- **Tests.** `AdoptedCommitStoriesTest`, of which the two undos failed before. The third story checks that a version which was let go still refuses.
+- **Open.** It needs the upgrade to be finalized. Outside a pause, it also needs the question to be that of the first index and the first limit. `relink` gets the orphans back in the other cases.

@@ -1,0 +1,39 @@
+# The ledger keeps what each commit orphaned
+
+**The problem.** A build starts at the floor, so it knew no commit for older garbage. It guessed from each question's tops and count. Three rounds of rules made [the guess](lasting-questions.md) better, and each left a case.
+The missing fact was already in the log: every verdict lists its orphans.
+
+| option | built | result |
+| --- | --- | --- |
+| More rules about tops and counts | before | An object that has left the tops belongs to nobody, and counts agree by chance |
+| The review adds each edited orphan as a top | no | It loses the race with a lost index, and does nothing for small detaches |
+| Each question holds its members in the ledger's state | no | They would be in every member's heap, and in every copy of the terms |
+| Members write the verdicts to their tables, and only a build reads them | yes | No race, and nothing stays in memory past the next save |
+
+## How it works
+
+`MarkHistory` does not follow what is linked again. An object that is garbage at the base belongs to the last commit that orphaned it, so `FormerMarks` reads from the newest commit down, and each takes what is left.
+A replay replaces the older index's entries, since it may see other moves. Former parents come from `DropHistory`.
+
+The ledger cannot tell when a commit's last orphan has gone, since it has no index by id. `DetachCensus` tells it every 10 s. Expiry by age was rejected: an orphan that outlived its entry would fall to an older one.
+
+Sometimes a mark cannot say all. The objects then become tops of the question, which the gate keeps whatever their marks are, so they need both approvals. That is done for:
+
+- a question that was asked inside a move, whose orphans a replay gives to the cut;
+- a question from before cluster version 5 that lacks orphans;
+- a question that a higher limit has put aside, if some commits were never judged.
+
+## What it costs
+
+None of this was timed.
+
+- Each member writes a row for each commit that detaches something, and later removes it. Ids take from a quarter of a byte to about ten bytes each.
+- While commits fall due, each partition gets one more call every 10 s.
+- A build may wait for the leader's next save, which is up to a second.
+
+## What is left
+
+- One verdict must hold all of a build's marks. So beside the questions, only the newest 64 large detaches keep their commits, and small ones up to 100,000 objects or 16,384 tops. With over 16 partitions there are fewer tops: 256 with 1,024.
+  The others count as one made-up commit, which needs no approval.
+- If commits left the window unjudged, any of them may have linked an older orphan and detached it again. Only standing questions then keep their orphans.
+- The history begins when the upgrade to cluster version 5 is finalized. The old guess stays for earlier questions.
