@@ -16,11 +16,16 @@ This table comes from reading the code, and its figures are calculated. It is no
 | A store answers a validation or an export | Four times the answer | `Metering` |
 | A store reads a version that an edit left in 500,000 pieces | About 28 MB of small objects | `Metering` counts its references only, which is about half |
 | A gateway reads | Six times the reply | `ReadMemory` |
-| An export mends lost bodies | 32 bodies at once, of any size | Nothing in bytes |
+| An export mends lost bodies | The page that they belong to | The store cuts a page by its bodies' true sizes, lost or not. We had suspected that nothing did |
+| A collector makes a preview | 10,000 subtrees with their tops' rows | [A turn in `NodeMemory`](bugs/floods-of-large-calls.md) |
+| A store plans a large set | About eight bytes for each scattered body | [A third of the heap](bugs/plans-had-no-bound.md) |
+| An audit's calls | 64 references for each id, or a bitmap of ids | Ids in a request, and a turn in `NodeMemory` for each step |
+| An audit's marks, and an import's last check | Bitmaps of the ids in use | **Only the size of the data.** Hashed ids take far more than a bit each |
+| Many gateways, importers or pulls on one node | Their requests and replies | `Handlers` refuses those of 256 KiB or more past a share of the heap. An import's items are decoded one at a time |
 
 We suspected that the Java client's cache counts references too low. It does not: they take eight bytes on the wire too, and a test written to show it passed.
 
 ## Not read
 
-The judge's records, `Release` and `Rerank`; an audit's marks and calls; the plans of large sets; an import's decoded requests; previews; and many gateways or pulls on one node.
+The judge's records, `Release` and `Rerank`.
 A collector of 256 MiB once ran out of heap in a build of 8 million objects. Two builds of a tree of 17 million at that size did not repeat it.

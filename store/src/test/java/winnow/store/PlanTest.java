@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import winnow.store.freeing.PlanMemory;
 import winnow.store.objects.HeaderPage;
 
 class PlanTest {
@@ -52,6 +53,21 @@ class PlanTest {
     stores.settle();
     assertThat(stores.counter("store_objects")).isEqualTo(log.objects.size());
     assertThat(stores.holdsPartOf(log.deadBodies(SIZE))).isFalse();
+    stores.assertReadsAllBelow(IDS);
+  }
+
+  @Test
+  void aSetWhosePlanDoesNotFitInMemoryIsFreedWithoutOne() {
+    stores.world.tune(new PlanMemory(1_000));
+    restart();
+    long sweep = prepare();
+    assertThat(stores.counter("store_set_aside_bytes")).isZero();
+
+    log.execute(sweep);
+    stores.settle();
+
+    assertThat(stores.holdsPartOf(log.deadBodies(SIZE))).isFalse();
+    assertThat(stores.counter("store_live_bytes")).isEqualTo(log.liveBytes());
     stores.assertReadsAllBelow(IDS);
   }
 

@@ -60,6 +60,11 @@ public final class Ballast {
     }
   }
 
+  /** Keeps room for one small file, on a node that has no other use for ballast. */
+  public static synchronized void keepLittle(Path node) {
+    take(node, STEP_BYTES);
+  }
+
   /** What a node's folder takes up for its work, which is all but this file. */
   public static long bytesBeside(Path node) {
     return Folders.allocatedBytes(node.toAbsolutePath().normalize(), file(node)::equals);

@@ -39,6 +39,9 @@ record VersionFile(int clusterVersion) {
   /** Makes the folder, and all that this process stores, follow the cluster's version. */
   static void follow(Path dir, ClusterVersion cluster) {
     int saved = read(dir);
+    if (saved < Codec.SCHEMA) {
+      Ballast.keepLittle(dir);
+    }
     StoredSchema.set(saved);
     cluster.resume(
         saved,

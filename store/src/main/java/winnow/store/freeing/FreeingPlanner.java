@@ -10,6 +10,7 @@ import winnow.replica.Replica;
 import winnow.replica.RowsAhead;
 import winnow.replica.pacing.Slice;
 import winnow.runtime.AscendingLookups;
+import winnow.runtime.Gauge;
 import winnow.store.Contents;
 import winnow.store.Kinds;
 import winnow.store.StoreTuning;
@@ -24,6 +25,7 @@ public final class FreeingPlanner {
   private static final int IDS_A_MS_OF_REST = 10;
   private static final int SLACK_FACTOR = 6;
   private static final long QUARTER_SHARE_MS = 360_000;
+  private static final String PLAN_BYTES = "store_plan_bytes";
 
   private final Replica replica;
   private final Contents contents;
@@ -34,6 +36,7 @@ public final class FreeingPlanner {
   /** The {@link Plan#headersToLeave} of freed plans, until the purge comes to them. */
   private final IdSet erased = new IdSet();
 
+  private final Gauge memory;
   private long lastFreedDueMs;
   private long restEndsMs;
 
@@ -41,6 +44,7 @@ public final class FreeingPlanner {
     this.replica = replica;
     this.contents = contents;
     tuning = contents.tuning();
+    memory = new Gauge(replica.counters(), PLAN_BYTES);
   }
 
   public void start() {
@@ -120,7 +124,22 @@ public final class FreeingPlanner {
     contents.cleaner().signal();
   }
 
+  /** Takes this copy out of the node's figures. */
+  void close() {
+    memory.show(0);
+  }
+
+  /** The purge frees a set that has no plan, though more slowly. */
+  private void giveUpPlansThatDoNotFit() {
+    memory.show(plans.stream().mapToLong(Plan::memoryBytes).sum());
+    if (replica.counters().get(PLAN_BYTES).sum() > replica.tuning(PlanMemory.STANDARD).bytes()) {
+      plans.removeIf(plan -> !plan.hasFoundAll());
+      memory.show(plans.stream().mapToLong(Plan::memoryBytes).sum());
+    }
+  }
+
   private void turn() {
+    giveUpPlansThatDoNotFit();
     Plan plan =
         plans().stream()
             .filter(it -> !it.hasFoundAll() || !it.hasExcludedAll())

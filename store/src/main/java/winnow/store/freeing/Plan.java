@@ -60,6 +60,10 @@ final class Plan {
     dueMs = clockMs;
   }
 
+  long memoryBytes() {
+    return condemned.memoryBytes() + spared.memoryBytes();
+  }
+
   boolean isExecuted() {
     return set.executedAt() != 0;
   }

@@ -72,6 +72,7 @@ public final class Purge {
 
   public void close() {
     deadHeaders.close();
+    planner.close();
   }
 
   public void add(IdSet reclaimed) {

@@ -10,6 +10,8 @@ import winnow.store.segments.Region;
 
 /** Addresses that come in any order and are read by region. A range takes about four bytes. */
 final class RangesByRegion {
+  private static final long BYTES_A_REGION = 160;
+
   private static final class Packed {
     final Encoder steps = new Encoder(32);
     long end;
@@ -17,18 +19,26 @@ final class RangesByRegion {
   }
 
   private final NavigableMap<Long, Packed> regions = new TreeMap<>();
+  private long encodedBytes;
+
+  /** An encoder's buffer may be half empty. */
+  long memoryBytes() {
+    return 2 * encodedBytes + BYTES_A_REGION * regions.size();
+  }
 
   void add(Ranges addresses) {
     addresses.forEachUnit(
         Region.BYTES,
         (region, inside) -> {
           Packed packed = regions.computeIfAbsent(region, _ -> new Packed());
+          int before = packed.steps.size();
           for (int i = 0; i < inside.count(); i++) {
             packed.steps.signed(inside.start(i) - packed.end);
             packed.steps.number(inside.end(i) - inside.start(i));
             packed.end = inside.end(i);
           }
           packed.bytes += inside.bytes();
+          encodedBytes += packed.steps.size() - before;
         });
   }
 
