@@ -318,7 +318,7 @@ public final class Commits {
                     loop,
                     cluster,
                     tuning,
-                    transaction.edits(),
+                    transaction,
                     fresh == null ? 0 : fresh.position(),
                     ReplacedRefs.editedBytes(maxRefs));
             Api.Transaction resolved = edited.asWrites(transaction, purpose);

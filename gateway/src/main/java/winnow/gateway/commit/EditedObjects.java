@@ -57,9 +57,10 @@ final class EditedObjects {
       Loop loop,
       Cluster cluster,
       GatewayTuning tuning,
-      List<Api.Edit> edits,
+      Api.Transaction transaction,
       long need,
       long maxBytes) {
+    List<Api.Edit> edits = transaction.edits();
     if (edits.isEmpty()) {
       return NONE;
     }
@@ -67,16 +68,21 @@ final class EditedObjects {
     int partitions = cluster.topology().partitions();
     Allowance bodies =
         new Allowance(maxBytes, Math.min(edits.size(), partitions), EditedObjects::tooLarge);
+    NewObjects created = NewObjects.of(transaction);
     Scatter.Question<Found> question =
         (partition, _, positions) -> {
-          List<Api.Edit> own = Arrays.stream(positions).mapToObj(edits::get).toList();
+          List<Api.Edit> own =
+              Arrays.stream(positions).mapToObj(edits::get).map(created::leaveOutOf).toList();
           StoreCalls.Tried tried =
               bodies.fetch(
                   most ->
                       cluster.askCopy(
                           Role.STORE, new StoreCalls.TryEdits(partition, need, own, most)),
                   it -> it.effects().isEmpty() ? Allowance.EXCEEDED : bytesIn(it.effects()));
-          return tried.effects().stream().map(it -> new Found(it, tried.position())).toList();
+          return IntStream.range(0, positions.length)
+              .mapToObj(i -> created.addTo(tried.effects().get(i), edits.get(positions[i])))
+              .map(it -> new Found(it, tried.position()))
+              .toList();
         };
     long[] ids = edits.stream().mapToLong(Api.Edit::id).toArray();
     return new EditedObjects(

@@ -43,7 +43,6 @@ class UnboundedCostStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "The gateway names the new id", withExceptions = AssertionError.class)
   void addingANewObjectToAWideListLoadsNoList() {
     var edit = new Api.Edit(wideList(100_000), story.newIds(1), new long[0]);
     List<Api.Put> writes = story.transaction(1, draft -> draft.create(edit.add())).writes();
