@@ -10,6 +10,9 @@
 
 **Cost.** Read-only clients of ZEO must stop too, since the server's count does not tell them apart.
 
-**Still open.** RelStorage has no list of its clients, so an idle one can write after the end. So can a job that starts later, with any storage. Another `--finish` then reports the commits, but cannot copy them.
+**RelStorage** has no list of its clients, but its database has. The command closes its own storage, and counts the other sessions of PostgreSQL or MySQL, or tries the lock of SQLite's file. It refuses if it cannot tell: on Oracle, on a standby of PostgreSQL, or without MySQL's `PROCESS` privilege.
+Every session counts, since a DSN may give a client any name. For a monitor or a connection pool, the operator gives `--clients-stopped`. A commit during the run is refused even then.
 
-**Tests.** `test_only_a_primary_that_is_left_alone_ends_it`. `test_an_idle_client_of_relstorage_stops_it` is expected to fail.
+**What no check can see.** A job may connect after the end, with any storage. Another `--finish` then reports its commits, but cannot copy them.
+
+**Tests.** `test_only_a_primary_that_is_left_alone_ends_it`, `test_an_idle_client_of_relstorage_stops_it` for SQLite, and `test_an_idle_client_is_seen_until_it_leaves` for PostgreSQL.

@@ -73,11 +73,13 @@ def test_a_relstorage_that_may_fail_over_is_refused(tmp_path: Path) -> None:
         pass
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="RelStorage does not list clients")
 def test_an_idle_client_of_relstorage_stops_it(cluster: Cluster, tmp_path: Path) -> None:
     with Move("relstorage", cluster, tmp_path) as move:
         move.old().put(first=1)
-        move.run("--finish", code=1)
+        assert "still in use" in move.run("--finish", code=1)
+        visiting = VISITING.format(move.section)
+        assert "still in use" in move.run("--finish", "--clients-stopped", first=visiting, code=1)
+        move.run("--finish", "--clients-stopped")
 
 
 def test_what_the_iterator_skips_and_a_blob_that_grew_are_copied(
@@ -202,12 +204,16 @@ def test_all_is_kept_until_it_is_released_and_no_rescue_harms_it(
         move.new().put(still="writable")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the release detaches it")
 def test_the_preview_names_a_deletion_before_the_release(cluster: Cluster, tmp_path: Path) -> None:
     with Move("file", cluster, tmp_path) as move:
-        move.finish_with(folder=(folder := PersistentMapping()))
-        move.new().put(folder=None)
-        move.run("--finish", "--release")
+        folder = PersistentMapping(page=PersistentMapping(), moved=PersistentMapping())
+        move.finish_with(folder=folder)
+        new = move.new()
+        new.put(folder=None, other=PersistentMapping(moved=new.root["folder"]["moved"]))
+        move.source = []
+        assert "--without-list" in move.run("--release", "--work=elsewhere", code=1)
+        move.run("--release")
+        assert move.listed("deleted") == {id_of(folder): "0x0"}
         preview = move.client.operator.preview
         until(lambda: (rows := preview().subtrees) and all(it.counted for it in rows))
         assert id_of(folder) in [it.top for it in preview().subtrees]

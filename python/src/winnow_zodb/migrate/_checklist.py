@@ -126,13 +126,13 @@ class Checklist:
         return self._run(f"SELECT id, serial FROM objects WHERE {_AT_STEP}", [Step.NO_BLOB])
 
     def need(self, ids: Iterable[int]) -> None:
-        """Queues objects for this run's final check, each once."""
+        """Queues objects for this run's walk of the old or the new database, each once."""
         self._file.executemany("INSERT OR IGNORE INTO needed (id) VALUES (?)", ([id] for id in ids))
 
-    def needed_after(self, count: int) -> int | None:
-        """The object that was queued after so many others."""
-        row = self._run("SELECT id FROM needed WHERE turn = ?", [count + 1]).fetchone()
-        return int(row[0]) if row else None
+    def needed_after(self, count: int, most: int) -> list[int]:
+        """The first objects that were queued after so many others."""
+        query = "SELECT id FROM needed WHERE turn > ? ORDER BY turn LIMIT ?"
+        return [id for (id,) in self._run(query, [count, most])]
 
     def mark(self) -> Iterator[int]:
         """Walks from the root, and gives each object as it is reached."""
@@ -160,6 +160,15 @@ class Checklist:
 
     def dangling(self) -> Iterator[tuple[int, str, int]]:
         return self._run("SELECT id, class, target FROM dangling JOIN objects USING (id)")
+
+    def cut_off(self) -> Iterator[tuple[int, str, int]]:
+        """Those that it reached and this run's walk did not, each with a parent that both did."""
+        known = "FROM reached JOIN objects USING (id) WHERE id"
+        missed = f"SELECT class {known} = ? AND id NOT IN (SELECT id FROM needed)"
+        for parent, refs in self._run(f"SELECT id, refs {known} IN (SELECT id FROM needed)"):
+            for id in array("q", refs):
+                if row := self._run(missed, [id]).fetchone():
+                    yield id, row[0], parent
 
     def needed_at(self, step: Step) -> Iterator[tuple[int, str, str]]:
         """Those that it reached, and those of the final check."""

@@ -21,6 +21,7 @@ from ZODB.POSException import POSError
 import winnow
 from winnow_zodb.migrate import MigrationError, _keeper
 from winnow_zodb.migrate._checklist import Checklist, Step
+from winnow_zodb.migrate._deletions import list_deletions
 from winnow_zodb.migrate._migration import Migration
 from winnow_zodb.migrate._opening import open_source
 from winnow_zodb.migrate._report import report
@@ -63,6 +64,8 @@ def _parse(arguments: Sequence[str] | None) -> argparse.Namespace:
     )
     flag("--finish", help="compare it all, and open the cluster to ZODB with reclaiming paused")
     flag("--release", help="let migrated objects go, since no other database refers to them")
+    flag("--without-list", help="release without listing what the site has deleted since the end")
+    flag("--clients-stopped", help="finish on your word that the RelStorage has no other client")
     flag("--allow-missing-blobs", help="go on although the old database lacks some blobs' files")
     options = parser.parse_args(arguments)
     if not (options.cluster or (options.gateway and options.token_file)):
@@ -90,8 +93,8 @@ def _run(options: argparse.Namespace) -> None:
         if options.source and not _migrate(client, options):
             print("To switch, stop all the old database's clients, and add --finish.")
             return
-        if options.release and (tid := _keeper.release(client)):
-            print(f"Commit {tid} has detached what the root does not reach, as you asked.")
+        if options.release:
+            _release(client, options)
         if _keeper.keeps_objects(client):
             print(
                 "Every migrated object is kept, even if it is deleted. Unless another database"
@@ -99,6 +102,29 @@ def _run(options: argparse.Namespace) -> None:
             )
         if client.status().pause_reason:
             print("Nothing is reclaimed until 'winnow resume'.")
+
+
+def _release(client: winnow.Client, options: argparse.Namespace) -> None:
+    if tid := _keeper.release_garbage(client, partial(_find_deleted, client, options)):
+        print(f"Commit {tid} has detached what the root does not reach, as you asked.")
+    if tid := _keeper.release_deleted(client):
+        print(
+            f"What the site has deleted was left to commit {tid}. It is in deleted.csv and in"
+            " 'winnow preview', and can be linked again for one window."
+        )
+
+
+def _find_deleted(client: winnow.Client, options: argparse.Namespace) -> Sequence[int]:
+    if options.without_list:
+        return []
+    if (path := options.work / "checklist.sqlite").exists():
+        with contextlib.closing(Checklist(path)) as checklist:
+            if checklist["cluster"] == client.status().founded and checklist["ending"]:
+                return list_deletions(client, checklist, options.work)
+    raise MigrationError(
+        "what the site has deleted since cannot be listed without the folder of this cluster's"
+        " migration; give it as --work, or add --without-list"
+    )
 
 
 def _migrate(client: winnow.Client, options: argparse.Namespace) -> bool:
@@ -135,7 +161,7 @@ def _advance(
     if not target.finished:
         migration.catch_up()
     if finishing := options.finish and not target.finished:
-        migration.refuse_running_source(last_at_start)
+        migration.refuse_running_source(last_at_start, vouched=options.clients_stopped)
         migration.check_finally(with_unreachable=not options.release)
     # The walk may be long, so the end waits for it only if it could find an obstacle.
     obstacles = [Step.FAILED] if options.allow_missing_blobs else [Step.FAILED, Step.NO_BLOB]
@@ -144,7 +170,7 @@ def _advance(
         report(checklist, options.work)
         _refuse_obstacles(checklist, obstacles)
     if finishing:
-        migration.refuse_running_source(last_at_start)
+        migration.refuse_running_source(last_at_start, vouched=options.clients_stopped)
         target.finish()
     if target.finished:
         _keeper.seal(target.client)

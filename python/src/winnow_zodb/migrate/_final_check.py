@@ -43,8 +43,8 @@ class FinalCheck:
     def _walk(self, progress: Progress) -> None:
         batch: list[Revision] = []
         size = 0
-        while (id := self._checklist.needed_after(progress.count)) is not None:
-            batch.append(revision := self._source.load(id))
+        while ids := self._checklist.needed_after(progress.count, 1):
+            batch.append(revision := self._source.load(ids[0]))
             self._checklist.need(self._referents(revision))
             progress.add()
             size += len(revision.data)

@@ -4,6 +4,8 @@ Another database, such as a mounted one, may refer to any of them, and a migrati
 So the last commit hands the chain of anchors to the keeper, and detaches nothing.
 """
 
+from collections.abc import Callable, Sequence
+
 import winnow
 from winnow import api
 from winnow_zodb._bodies import KEEPER, MARKER, keeper_of
@@ -11,25 +13,39 @@ from winnow_zodb.migrate import MigrationError
 
 NEW = KEEPER + b"new"
 _SEALED = KEEPER + b"sealed"
+_ONLY_DELETED = KEEPER + b"only deleted"
 
 
 def seal(client: winnow.Client) -> None:
     """Writes it once more. An undo of the commit that ended the migration, which would take the
     site's root away, is then refused as a conflict."""
     if (keeper := _find(client)) and keeper.data == NEW:
-        again = api.Write(id=keeper.id, version=keeper.version, refs=keeper.refs, data=_SEALED)
-        client.commit([again])
+        _write(client, keeper, keeper.refs, _SEALED)
 
 
 def keeps_objects(client: winnow.Client) -> bool:
     return bool((keeper := _find(client)) and keeper.refs)
 
 
-def release(client: winnow.Client) -> int | None:
-    """Returns the commit's TID, unless nothing was kept."""
-    if (keeper := _find(client)) and keeper.refs:
-        return client.commit([api.Write(id=keeper.id, version=keeper.version, data=_SEALED)]).tid
+def release_garbage(client: winnow.Client, find_deleted: Callable[[], Sequence[int]]) -> int | None:
+    """Goes on keeping only what the site has deleted. Returns the TID, if it made a commit."""
+    if (keeper := _find(client)) and keeper.refs and keeper.data != _ONLY_DELETED:
+        return _write(client, keeper, find_deleted(), _ONLY_DELETED)
     return None
+
+
+def release_deleted(client: winnow.Client) -> int | None:
+    """The rest goes in a commit of its own, so that a preview names each deleted top."""
+    if (keeper := _find(client)) and keeper.refs and keeper.data == _ONLY_DELETED:
+        return _write(client, keeper, [], _ONLY_DELETED)
+    return None
+
+
+def _write(
+    client: winnow.Client, keeper: api.StoredObject, refs: Sequence[int], data: bytes
+) -> int:
+    write = api.Write(id=keeper.id, version=keeper.version, refs=refs, data=data)
+    return client.commit([write]).tid
 
 
 def _find(client: winnow.Client) -> api.StoredObject | None:

@@ -13,7 +13,7 @@ from winnow_zodb.migrate._checklist import GONE, Checklist, Outcome, Step
 from winnow_zodb.migrate._copying import Copier
 from winnow_zodb.migrate._final_check import FinalCheck
 from winnow_zodb.migrate._progress import Progress
-from winnow_zodb.migrate._sources import Source
+from winnow_zodb.migrate._sources import RelStorageSource, Source
 from winnow_zodb.migrate._target import HIGHEST_OID, Target
 from winnow_zodb.migrate._verifying import Verifier
 
@@ -41,15 +41,21 @@ class Migration:
         with self._open_source() as source:
             FinalCheck(source, self._target, self._checklist).run(with_unreachable=with_unreachable)
 
-    def refuse_running_source(self, last_at_start: int) -> None:
-        """Any commit since the command began shows that something still writes."""
+    def refuse_running_source(self, last_at_start: int, *, vouched: bool) -> None:
+        """Any commit since the command began shows that something still writes.
+
+        The operator may vouch for an SQL server's sessions, which can be a pool's or a monitor's.
+        """
+        in_use = "the old database is still in use; stop all its other clients, and run this again"
         with self._open_source() as source:
-            seen = {last_at_start, self._checklist["through"], source.last}
-            if len(seen) > 1 or source.is_open_elsewhere():
-                raise MigrationError(
-                    "the old database is still in use; stop all its other clients, and run this"
-                    " again"
-                )
+            sql = isinstance(source, RelStorageSource)
+            if not (sql and vouched) and source.is_open_elsewhere():
+                hint = ". If none of its SQL sessions is a ZODB client, add --clients-stopped"
+                raise MigrationError(in_use + hint if sql else in_use)
+        # A client may have committed just before it left.
+        with self._open_source() as source:
+            if len({last_at_start, self._checklist["through"], source.last}) > 1:
+                raise MigrationError(in_use)
 
     def refuse_later_commits(self) -> None:
         with self._open_source() as source:

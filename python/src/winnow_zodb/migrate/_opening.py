@@ -92,7 +92,9 @@ def _connected(factory: Any, downloads: Path) -> Iterator[Source]:
             yield ZeoSource(storage, f"ZEO storage {settings.storage} at {servers}", downloading)
     else:
         with contextlib.closing(factory.open()) as storage:
-            yield RelStorageSource(storage, f"RelStorage at {_address(settings)}", downloading)
+            name = f"RelStorage at {_address(settings)}"
+            kind = settings.adapter.config.getSectionType()
+            yield RelStorageSource(storage, name, downloading, kind)
 
 
 def _zeo_primary(factory: Any, servers: str) -> Any:

@@ -9,16 +9,20 @@ from winnow_zodb._serials import oid_of, tid_of
 from winnow_zodb.migrate._checklist import Checklist, Step
 
 
+def write_list(path: Path, what: str, column: str, rows: Iterable[tuple[int, str, object]]) -> None:
+    count = 0
+    with path.open("w", newline="", encoding="utf-8") as file:
+        lines = csv.writer(file, lineterminator="\n")
+        lines.writerow(["oid", "class", column])
+        for id, *rest in rows:
+            lines.writerow([hex(id), *rest])
+            count += 1
+    print(f"{count:>13,} {what}" + (f": {path}" if count else ""))
+
+
 def report(checklist: Checklist, folder: Path) -> None:
     def listed(name: str, what: str, column: str, rows: Iterable[tuple[int, str, object]]) -> None:
-        path, count = folder / f"{name}.csv", 0
-        with path.open("w", newline="", encoding="utf-8") as file:
-            lines = csv.writer(file, lineterminator="\n")
-            lines.writerow(["oid", "class", column])
-            for id, *rest in rows:
-                lines.writerow([hex(id), *rest])
-                count += 1
-        print(f"{count:>13,} {what}" + (f": {path}" if count else ""))
+        write_list(folder / f"{name}.csv", what, column, rows)
 
     time = datetime.fromtimestamp(tid_of(oid_of(checklist["through"] or 0)) / 1e6, timezone.utc)
     garbage = sum(size for _, _, size in checklist.unreachable()) / 1e6

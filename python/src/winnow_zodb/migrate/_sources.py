@@ -17,6 +17,7 @@ from ZODB.POSException import POSKeyError, StorageError
 
 from winnow_zodb._serials import id_of, oid_of
 from winnow_zodb.migrate import MigrationError
+from winnow_zodb.migrate._sql_clients import has_clients
 
 T = TypeVar("T")
 
@@ -29,7 +30,7 @@ _TRANSACTIONS_A_LIST = 20_000
 # What the index of a FileStorage says at its end.
 _NO_FURTHER_OID = "empty tree", "no key satisfies the conditions"
 
-# How long a ZEO server gets to notice that a client has left.
+# How long a server gets to notice that a client has left.
 _LEAVING_SECONDS = 5
 
 
@@ -96,9 +97,9 @@ class Source(abc.ABC):
     @abc.abstractmethod
     def open_blob(self, id: int, serial: int) -> BinaryIO | None: ...
 
+    @abc.abstractmethod
     def is_open_elsewhere(self) -> bool:
-        """False also if that cannot be known."""
-        return False
+        """Raises an error if that cannot be known. Nothing may be read afterwards."""
 
     def _unreadable_past(self, reached: int) -> MigrationError:
         return MigrationError(
@@ -240,13 +241,7 @@ class StorageSource(Source):
 
 class ZeoSource(StorageSource):
     def is_open_elsewhere(self) -> bool:
-        deadline = time.monotonic() + _LEAVING_SECONDS
-        while (status := self._storage.server_status())["connections"] > 1:
-            if time.monotonic() > deadline:
-                return True
-            time.sleep(0.1)
-        # A client may have committed just before it left.
-        return int(status["last-transaction"], 16) != self.last
+        return _lasts(lambda: self._storage.server_status()["connections"] > 1)
 
     def _pack_took_last(self) -> bool:
         """A running server goes on naming its last transaction after a pack has dropped it."""
@@ -254,6 +249,14 @@ class ZeoSource(StorageSource):
 
 
 class RelStorageSource(StorageSource):
+    def __init__(self, storage: Any, name: str, downloads_blobs: bool, kind: str) -> None:
+        super().__init__(storage, name, downloads_blobs)
+        self._kind = kind
+
+    def is_open_elsewhere(self) -> bool:
+        self._storage.close()
+        return _lasts(lambda: has_clients(self._kind, self._storage._adapter))
+
     def _transactions(self, first: int, last: int) -> Iterator[Any]:
         """Its iterator lists all its transactions in memory, so each gets a week at most."""
         span = _DAY
@@ -271,6 +274,15 @@ def _revision(oid: bytes, serial: bytes, record: bytes | None) -> Revision:
         with contextlib.suppress(zlib.error):
             data = zlib.decompress(data[2:])
     return Revision(id_of(oid), id_of(serial), data)
+
+
+def _lasts(condition: Callable[[], bool]) -> bool:
+    deadline = time.monotonic() + _LEAVING_SECONDS
+    while condition():
+        if time.monotonic() > deadline:
+            return True
+        time.sleep(0.1)
+    return False
 
 
 def _between_commits(read: Callable[[], T]) -> T:
