@@ -115,7 +115,7 @@ class DanglingReferenceTest {
           int partition = Ids.partition(Ids.ROOT, counts.length);
           loading.send(transferClient, partition, items);
           counts[partition] = items.size();
-          var base = new Notice.Base(9, counts);
+          var base = new Notice.Base(9, counts, new long[0]);
           return transferClient.askLedger(new ImportCalls.Finish(loading.tid(), base, "imported"));
         });
   }

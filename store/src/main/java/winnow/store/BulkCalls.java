@@ -5,6 +5,7 @@ import java.util.List;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.Position;
+import winnow.model.codec.Since;
 import winnow.model.log.Write;
 import winnow.model.message.Request;
 import winnow.model.message.RequestId;
@@ -33,9 +34,12 @@ public final class BulkCalls {
   public record Load(int partition, long tid, PackedItems items, IdSet lost)
       implements Request<Loaded> {}
 
-  /** Asks a copy that holds all the {@code objects} of an import for some, ascending from an id. */
+  /**
+   * Asks for some of an import's objects, ascending from an id. Only a copy with this count of
+   * {@code objects} and this {@code digest} answers.
+   */
   @RequestId(0x0449b35fe77acbe0L)
-  public record GetLinks(int partition, long tid, long objects, long from)
+  public record GetLinks(int partition, long tid, long objects, long from, @Since(5) long digest)
       implements Request<Links> {}
 
   /** Objects, and all that they refer to. {@code next} is where to go on, or -1 at the end. */
@@ -46,8 +50,9 @@ public final class BulkCalls {
    *
    * @param differing the request's ids that it had loaded already, with other content, and one such
    *     id of any earlier request
+   * @param digest see {@link Totals#importDigest}; 0 if the copy keeps none
    */
-  public record Loaded(long objects, IdSet differing) {}
+  public record Loaded(long objects, IdSet differing, @Since(5) long digest) {}
 
   /** One of {@code count} equal shares of the blocks of ids, so that several calls can be open. */
   public record Stripe(int number, int count) {

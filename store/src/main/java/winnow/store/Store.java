@@ -193,8 +193,8 @@ final class Store implements PartitionState<StoreKind.Writes> {
 
   @Override
   public void notice(long tid, Notice notice) {
-    if (notice instanceof Notice.Loading) {
-      importReceiver.begin(tid);
+    if (notice instanceof Notice.Loading loading) {
+      importReceiver.begin(tid, loading);
     } else if (notice instanceof Notice.Base base) {
       importReceiver.end(base);
     }

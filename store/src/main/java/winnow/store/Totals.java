@@ -1,5 +1,6 @@
 package winnow.store;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import java.util.OptionalLong;
 import winnow.model.codec.Decoder;
@@ -8,6 +9,7 @@ import winnow.replica.Rows;
 import winnow.runtime.KeyValueReader;
 import winnow.runtime.Keys;
 import winnow.runtime.RowPage;
+import winnow.store.objects.Body;
 import winnow.store.segments.Region;
 import winnow.store.segments.RegionMap;
 
@@ -18,6 +20,7 @@ public final class Totals {
 
   private static final int FORMAT = 3;
   private static final int FORMAT_BEFORE_ERASURE = 2;
+  private static final long NO_ID = -1;
   private static final byte[] KEY = Keys.of(Kinds.TOTALS);
 
   /** The address after the last body. */
@@ -52,6 +55,12 @@ public final class Totals {
   /** An id that the import under way was given twice, with different content. It cannot finish. */
   public OptionalLong importedTwice = OptionalLong.empty();
 
+  /**
+   * A sum of hashes over the objects of the import under way, in whatever order they came. It is
+   * empty if that import began below cluster version 5.
+   */
+  public OptionalLong importDigest = OptionalLong.empty();
+
   private byte[] written = {};
 
   private Totals() {}
@@ -74,7 +83,22 @@ public final class Totals {
     empty.loading = source.loading;
     empty.idAfterImport = source.idAfterImport;
     empty.importedTwice = source.importedTwice;
+    empty.importDigest =
+        source.importDigest.isPresent() ? OptionalLong.of(0) : OptionalLong.empty();
     return new RowPage.Row(KEY, empty.encode());
+  }
+
+  /** Adds a version to {@link #importDigest}, if it is one of the import under way. */
+  public void digest(long id, long version, long[] refs, Body body) {
+    if (version != loading || importDigest.isEmpty()) {
+      return;
+    }
+    long hash = HashCommon.murmurHash3(id + 1);
+    hash = HashCommon.murmurHash3(hash + ((long) body.size() << Integer.SIZE) + body.checksum());
+    for (long ref : refs) {
+      hash = HashCommon.murmurHash3(hash + ref + 1);
+    }
+    importDigest = OptionalLong.of(importDigest.getAsLong() + hash);
   }
 
   /**
@@ -82,9 +106,19 @@ public final class Totals {
    * Its objects do not arrive in the order of their versions.
    */
   boolean missesAnImport(RowPage.Row seed) {
-    Totals peer = new Totals();
-    peer.read(new Decoder(seed.value()).requireFormat(FORMAT, "that store"));
+    Totals peer = ofSeed(seed);
     return loading != 0 || peer.loading != 0 || idAfterImport != peer.idAfterImport;
+  }
+
+  /** Whether an import is under way in the store that gave the seed. */
+  public static boolean isImporting(RowPage.Row seed) {
+    return ofSeed(seed).loading != 0;
+  }
+
+  private static Totals ofSeed(RowPage.Row seed) {
+    Totals totals = new Totals();
+    totals.read(new Decoder(seed.value()).requireFormat(FORMAT, "that store"));
+    return totals;
   }
 
   private void read(Decoder in) {
@@ -98,7 +132,9 @@ public final class Totals {
     oldVersions = in.number();
     oldVersionRowBytes = in.number();
     idAfterImport = in.remaining() > 0 ? in.number() : 0;
-    importedTwice = in.remaining() > 0 ? OptionalLong.of(in.number()) : OptionalLong.empty();
+    long twice = in.remaining() > 0 ? in.number() : NO_ID;
+    importedTwice = twice == NO_ID ? OptionalLong.empty() : OptionalLong.of(twice);
+    importDigest = in.remaining() > 0 ? OptionalLong.of(in.number()) : OptionalLong.empty();
   }
 
   /** That format knew neither what was left in the files, nor how large the removed rows were. */
@@ -127,7 +163,10 @@ public final class Totals {
     out.number(removedRowBytes).number(scrubFrom).number(loading).number(unerasedRegions);
     out.number(oldVersions).number(oldVersionRowBytes);
     out.number(idAfterImport);
-    importedTwice.ifPresent(out::number);
+    if (importedTwice.isPresent() || importDigest.isPresent()) {
+      out.number(importedTwice.orElse(NO_ID));
+    }
+    importDigest.ifPresent(out::number);
     return out.toArray();
   }
 }

@@ -1,7 +1,8 @@
 package winnow.transfer;
 
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import winnow.model.Topology;
 import winnow.runtime.Loop;
@@ -28,13 +29,17 @@ final class BatchDelivery {
     copies = client.copies(request.partition());
   }
 
-  /** The answers of all copies, except those that are down, left out, or silent until the end. */
-  List<BulkCalls.Loaded> run() {
+  /**
+   * By address, the answers of all copies, except those that are down, left out, or silent until
+   * the end.
+   */
+  Map<String, BulkCalls.Loaded> run() {
     List<Promise<Optional<BulkCalls.Loaded>>> calls =
         copies.stream().map(copy -> loop.fork(() -> insist(copy))).toList();
-    List<BulkCalls.Loaded> answers = new ArrayList<>();
+    Map<String, BulkCalls.Loaded> answers = new LinkedHashMap<>();
     for (int i = 0; i < copies.size(); i++) {
-      await(copies.get(i), calls.get(i)).ifPresent(answers::add);
+      Topology.Node copy = copies.get(i);
+      await(copy, calls.get(i)).ifPresent(it -> answers.put(copy.member().address(), it));
     }
     return answers;
   }

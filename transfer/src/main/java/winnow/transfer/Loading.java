@@ -1,7 +1,8 @@
 package winnow.transfer;
 
-import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import winnow.ledger.ImportCalls;
 import winnow.model.IdSet;
@@ -21,6 +22,9 @@ import winnow.store.PackedItems;
  */
 public record Loading(long tid, SlowStores slowStores) {
   private static final int RECLAIMED_A_RECORD = 1 << 20;
+
+  /** Other copies may answer after an exchange of missed batches than before it. */
+  private static final int MOST_EXCHANGES = 3;
 
   /**
    * Closes the database to commits, if it is new, or takes up an import that was interrupted.
@@ -63,21 +67,15 @@ public record Loading(long tid, SlowStores slowStores) {
       long nextId,
       ReclaimedSet reclaimed,
       String pauseReason) {
-    List<List<BulkCalls.Loaded>> held =
-        transferClient.forEachPartition(
-            p ->
-                load(
-                    transferClient,
-                    new BulkCalls.Load(p, tid, PackedItems.of(List.of()), new IdSet())));
-    long[] counts = new long[held.size()];
-    Arrays.setAll(counts, partition -> agreedCount(transferClient, partition, held.get(partition)));
+    List<BulkCalls.Loaded> held = transferClient.forEachPartition(p -> agree(transferClient, p));
+    long[] counts = held.stream().mapToLong(BulkCalls.Loaded::objects).toArray();
     long total = LongStream.of(counts).sum();
     if (total != objects) {
       throw new TransferFailure(
           "%d objects were sent but the stores hold %d: an id came twice, or disks were lost"
               .formatted(objects, total));
     }
-    requireWhole(transferClient, counts, nextId, reclaimed);
+    requireWhole(transferClient, held, nextId, reclaimed);
     long unused = Math.max(nextId, reclaimed.last() + 1);
     long[] done = {0};
     reclaimed.forEachBatch(
@@ -86,8 +84,10 @@ public record Loading(long tid, SlowStores slowStores) {
           order(transferClient, new ImportCalls.Reclaim(tid, done[0], ids));
           done[0] += RECLAIMED_A_RECORD;
         });
-    order(
-        transferClient, new ImportCalls.Finish(tid, new Notice.Base(unused, counts), pauseReason));
+    long[] digests = held.stream().mapToLong(BulkCalls.Loaded::digest).toArray();
+    boolean digested = LongStream.of(digests).anyMatch(digest -> digest != 0);
+    var base = new Notice.Base(unused, counts, digested ? digests : new long[0]);
+    order(transferClient, new ImportCalls.Finish(tid, base, pauseReason));
   }
 
   /** The same, with few reclaimed ids. */
@@ -102,16 +102,21 @@ public record Loading(long tid, SlowStores slowStores) {
 
   /** Goes by what the stores hold, since no sender need know what the others have sent. */
   private void requireWhole(
-      TransferClient transferClient, long[] counts, long nextId, ReclaimedSet reclaimed) {
+      TransferClient transferClient,
+      List<BulkCalls.Loaded> held,
+      long nextId,
+      ReclaimedSet reclaimed) {
     SharedIds objects = new SharedIds();
     SharedIds wanted = new SharedIds();
     wanted.addAll(IdSet.of(Ids.ROOT));
     transferClient.forEachPartition(
         partition -> {
+          BulkCalls.Loaded agreed = held.get(partition);
           for (long from = 0; from >= 0; ) {
             BulkCalls.Links page =
                 transferClient.askAnyCopy(
-                    new BulkCalls.GetLinks(partition, tid, counts[partition], from));
+                    new BulkCalls.GetLinks(
+                        partition, tid, agreed.objects(), from, agreed.digest()));
             transferClient
                 .loop()
                 .awaitOffloaded(
@@ -145,28 +150,43 @@ public record Loading(long tid, SlowStores slowStores) {
   }
 
   /**
-   * A copy with fewer objects than this finds out at the Base, and is copied from one that has all.
+   * In a fiber: what enough of a partition's copies hold. One that has less, or other content,
+   * finds out at the Base, and is copied from those.
    */
-  private static long agreedCount(
-      TransferClient transferClient, int partition, List<BulkCalls.Loaded> copies) {
-    long most = copies.stream().mapToLong(BulkCalls.Loaded::objects).max().orElse(0);
-    if (copies.stream().filter(copy -> copy.objects() == most).count()
-        < enough(transferClient, partition)) {
-      throw new TransferFailure("too few stores hold all of partition " + partition);
+  private BulkCalls.Loaded agree(TransferClient transferClient, int partition) {
+    var nothing = new BulkCalls.Load(partition, tid, PackedItems.of(List.of()), new IdSet());
+    for (int exchanges = 0; ; exchanges++) {
+      Map<String, BulkCalls.Loaded> copies = load(transferClient, nothing);
+      long most = copies.values().stream().mapToLong(BulkCalls.Loaded::objects).max().orElse(0);
+      List<BulkCalls.Loaded> fullest =
+          copies.values().stream().filter(copy -> copy.objects() == most).toList();
+      for (BulkCalls.Loaded copy : fullest) {
+        if (Collections.frequency(fullest, copy) >= enough(transferClient, partition)) {
+          return copy;
+        }
+      }
+      if (exchanges == MOST_EXCHANGES) {
+        throw new TransferFailure(
+            fullest.size() > 1
+                ? "import into a new cluster, because ids of partition %d were added twice, with different content"
+                    .formatted(partition)
+                : "too few stores hold all of partition " + partition);
+      }
+      new MissedBatches(transferClient, this, partition).sendAgain(copies.keySet());
     }
-    return most;
   }
 
   /** In a fiber. Waits for stores that are down, if too few others answer. */
-  private List<BulkCalls.Loaded> load(TransferClient transferClient, BulkCalls.Load request) {
+  private Map<String, BulkCalls.Loaded> load(
+      TransferClient transferClient, BulkCalls.Load request) {
     int partition = request.partition();
     Loop loop = transferClient.loop();
     long deadline = loop.millis() + TransferClient.PATIENCE_MS;
     while (loop.millis() < deadline) {
-      List<BulkCalls.Loaded> answers =
+      Map<String, BulkCalls.Loaded> answers =
           new BatchDelivery(transferClient, slowStores, request, deadline).run();
       // Each copy keeps what reached it first, so they may now differ.
-      for (BulkCalls.Loaded copy : answers) {
+      for (BulkCalls.Loaded copy : answers.values()) {
         requireNone(
             copy.differing(),
             "import into a new cluster, because these ids were added twice, with different content");

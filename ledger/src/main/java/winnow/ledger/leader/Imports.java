@@ -41,8 +41,8 @@ final class Imports {
 
   Answer begin(ImportCalls.Begin request) {
     if (current.tid() == 0 && !state.gaveIds() && admission.closeIfNew()) {
-      long tid =
-          sequencer.appendAbove(request.aboveTid(), _ -> new Notice.Loading(request.load())).tid();
+      var loading = new Notice.Loading(request.load(), state.topology().clusterVersion() >= 5);
+      long tid = sequencer.appendAbove(request.aboveTid(), _ -> loading).tid();
       current = new LedgerState.Import(request.load(), tid, true);
     }
     boolean same = current.tid() != 0 && current.load() == request.load();

@@ -132,9 +132,10 @@ public sealed interface Notice extends LogRecord {
    * An import begins. No commit is taken until its {@link Base}.
    *
    * @param load names what is imported, so that only the same load can take it up again
+   * @param digested whether each store's copy keeps a digest of what it loads
    */
   @Tag(18)
-  record Loading(long load) implements Notice {}
+  record Loading(long load, @Since(5) boolean digested) implements Notice {}
 
   /**
    * An import has put objects in the stores that the log never held. It counts as a commit. A
@@ -142,7 +143,8 @@ public sealed interface Notice extends LogRecord {
    * must be built from the stores.
    *
    * @param objects how many each partition got
+   * @param digests of what each partition got, or empty if the copies keep none
    */
   @Tag(19)
-  record Base(long nextId, long[] objects) implements Notice {}
+  record Base(long nextId, long[] objects, @Since(5) long[] digests) implements Notice {}
 }

@@ -1,6 +1,7 @@
 package winnow.store.bulk;
 
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import winnow.model.IdSet;
@@ -18,7 +19,8 @@ import winnow.store.objects.HeaderPage;
 
 /**
  * Takes imported objects, which do not come through the log. The log's Base says how many each
- * partition got, so a copy that missed any, or that replays the log from its start, knows it.
+ * partition got, and their digest. So a copy knows if it missed any, got other content, or has only
+ * replayed the log from its start.
  */
 public final class ImportReceiver {
   private static final int LINKS_AN_ANSWER = 65_536;
@@ -31,8 +33,9 @@ public final class ImportReceiver {
     this.contents = contents;
   }
 
-  public void begin(long tid) {
+  public void begin(long tid, Notice.Loading loading) {
     contents.totals().loading = tid;
+    contents.totals().importDigest = loading.digested() ? OptionalLong.of(0) : OptionalLong.empty();
   }
 
   /**
@@ -57,9 +60,9 @@ public final class ImportReceiver {
                 contents.totals().importedTwice = OptionalLong.of(item.id());
               }
             });
-    long objects = loaded();
+    var answer = new BulkCalls.Loaded(loaded(), differing, digest());
     replica.awaitSaved();
-    return new BulkCalls.Loaded(objects, differing);
+    return answer;
   }
 
   /** False if the object was loaded before, with other content. */
@@ -77,6 +80,8 @@ public final class ImportReceiver {
     } else {
       contents.write(tid, write);
     }
+    Body body = Objects.requireNonNull(contents.headers().get(item.id())).body();
+    contents.totals().digest(item.id(), tid, item.refs(), body);
     return true;
   }
 
@@ -90,7 +95,7 @@ public final class ImportReceiver {
   /** It reads no body. */
   public BulkCalls.Links links(BulkCalls.GetLinks request) {
     awaitTurn(request.tid());
-    if (loaded() != request.objects()) {
+    if (loaded() != request.objects() || digest() != request.digest()) {
       throw new Unavailable("this copy does not hold all of the import");
     }
     contents.headers().flush();
@@ -125,13 +130,19 @@ public final class ImportReceiver {
   }
 
   public boolean holdsAll(Notice.Base base) {
-    return loaded() == base.objects()[replica.partition()];
+    return loaded() == base.objects()[replica.partition()]
+        && (base.digests().length == 0 || digest() == base.digests()[replica.partition()]);
   }
 
   public void end(Notice.Base base) {
     contents.totals().idAfterImport = base.nextId();
     contents.totals().loading = 0;
     contents.totals().importedTwice = OptionalLong.empty();
+    contents.totals().importDigest = OptionalLong.empty();
+  }
+
+  private long digest() {
+    return contents.totals().importDigest.orElse(0);
   }
 
   /** The root is there from the start, and counts only once it has been replaced. */

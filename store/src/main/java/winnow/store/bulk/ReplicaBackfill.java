@@ -258,6 +258,7 @@ public final class ReplicaBackfill {
           && (had == null || had.version() < version.version())) {
         Body body = append(item.id(), version.version(), item.body(), version.checksum());
         contents.headers().write(item.id(), version.version(), body, item.refs());
+        contents.totals().digest(item.id(), version.version(), item.refs(), body);
         if (had == null) {
           contents.totals().objects++;
         } else {

@@ -11,7 +11,6 @@ import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.ledger.BackupCalls;
 import winnow.ledger.CommitCalls;
 import winnow.model.IdSet;
@@ -34,6 +33,7 @@ import winnow.simulator.workload.Exporter;
 import winnow.store.BulkCalls;
 import winnow.store.BulkCalls.Item;
 import winnow.store.Kinds;
+import winnow.store.PackedItems;
 import winnow.store.objects.Body;
 import winnow.transfer.Loading;
 import winnow.transfer.SalvageReader;
@@ -326,9 +326,6 @@ class TransferStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/import-finished-after-a-failed-writer.md",
-      withExceptions = AssertionError.class)
   void norWhileTheOnlyCopyThatSawBothContentsIsDown() {
     Item last = items.getLast();
     Loading loading = begin();
@@ -347,6 +344,80 @@ class TransferStoriesTest {
     assertThatThrownBy(
             () -> run(() -> loading.finish(transferClient, 40, NEXT_ID, new IdSet(), "")))
         .hasMessageContaining("added twice");
+  }
+
+  @Test
+  void aCopyThatWasDownWithOtherContentIsCopiedAnew() {
+    Item last = items.getLast();
+    Node odd = story.fleet.node("store-1");
+    Loading loading = begin();
+    send(loading, items.subList(0, items.size() - 1));
+    var other = PackedItems.of(List.of(new Item(last.id(), last.refs(), new byte[1])));
+    story.forge(
+        odd.name(), new BulkCalls.Load(partitionOf(last), loading.tid(), other, new IdSet()));
+    odd.machine().crash();
+    send(loading, List.of(last));
+    run(() -> loading.finish(transferClient, 40, NEXT_ID, new IdSet(), "imported"));
+
+    odd.start();
+    story.settle();
+
+    assertThat(odd.counter("replicas_copied")).isOne();
+  }
+
+  @Test
+  void aCopyThatIsMadeDuringAnImportAgreesWithItsSource() {
+    Loading loading = begin();
+    send(loading, items.subList(0, 20));
+    story.world.runFor(120_000);
+    story.restart(story.fleet.nodes(Role.LEDGER));
+    Node emptied = story.fleet.node("store-1");
+    emptied.wipe();
+    emptied.start();
+    story.world.runUntil(() -> emptied.counter("replicas_copied") == Story.PARTITIONS);
+    story.fleet.node("store-2").retire();
+    send(loading, items.subList(20, 40));
+
+    run(() -> loading.finish(transferClient, 40, NEXT_ID, new IdSet(), "imported"));
+
+    assertThat(story.present(ids())).hasSize(40);
+  }
+
+  @Test
+  void anImportIsFinishedAlthoughEachSenderLeftOutAnotherSlowCopy() {
+    Loading finisher = begin();
+    for (int sender = 0; sender < 2; sender++) {
+      String slow = "store-" + (sender + 1);
+      delayLoads(store -> store.equals(slow) ? 4_000 : 0);
+      Loading own = call(() -> Loading.begin(transferClient, 1, FAR_TID));
+      for (Item item : items.subList(20 * sender, 20 * sender + 20)) {
+        run(() -> own.send(transferClient, partitionOf(item), List.of(item)));
+      }
+    }
+    delayLoads(_ -> 0);
+
+    run(() -> finisher.finish(transferClient, 40, NEXT_ID, new IdSet(), "imported"));
+
+    story.settle();
+    assertThat(story.present(ids())).hasSize(40);
+  }
+
+  @Test
+  void orEveryCopyWasDownForSomeBatch() {
+    Loading loading = begin();
+    send(loading, items.subList(36, 40));
+    for (int i = 0; i < 3; i++) {
+      Node away = story.fleet.nodes(Role.STORE).get(i);
+      away.machine().crash();
+      send(loading, items.subList(12 * i, 12 * i + 12));
+      away.start();
+      story.world.runFor(10_000);
+    }
+
+    run(() -> loading.finish(transferClient, 40, NEXT_ID, new IdSet(), "imported"));
+
+    story.settle();
+    assertThat(story.present(ids())).hasSize(40);
   }
 
   @Test
