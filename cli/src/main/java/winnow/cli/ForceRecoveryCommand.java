@@ -1,7 +1,10 @@
 package winnow.cli;
 
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -18,6 +21,8 @@ import winnow.platform.net.Address;
 import winnow.runtime.Consensus.Place;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
+import winnow.runtime.Promise;
+import winnow.transfer.CopyReadBack;
 
 @Command(
     name = "force-recovery",
@@ -31,6 +36,8 @@ import winnow.runtime.Network;
 final class ForceRecoveryCommand implements Callable<Integer> {
   /** Above the TIDs of copies that did not answer, unless they are a second further still. */
   private static final long MARGIN_MICROS = 1_000_000;
+
+  private static final int PARTITIONS_AT_ONCE = 8;
 
   @ArgGroup(multiplicity = "1")
   Nodes nodes = new Nodes();
@@ -65,22 +72,63 @@ final class ForceRecoveryCommand implements Callable<Integer> {
     describe("store", losses.stores());
     describe("index", losses.index());
     if (!losses.stores().stranded().isEmpty()) {
-      throw new IllegalStateException(
-          "%d partitions have no store that answers and can go on from that log; a store cannot go back. Start every store that is stopped, or bring back a"
-                  .formatted(losses.stores().stranded().size())
-              + " ledger member with a newer log, or fill a new cluster from 'winnow salvage' or a backup."
-              + " Nothing was changed.");
+      throw refusal(
+          "%d partitions have no store that answers and can go on from that log; a store cannot go back"
+              .formatted(losses.stores().stranded().size()));
     }
+    System.out.printf(
+        "Before it goes ahead, it reads back the %d partitions that would depend on fewer stores.%n",
+        losses.stores().narrowed().size());
     if (!loseCommits) {
       System.out.printf("%nNothing was changed. To go ahead, add --lose-commits.%n");
       return 1;
     }
-    recovery.carryOut(Math.max(loop.wallMicros(), losses.newestTid() + MARGIN_MICROS));
+    readBack(loop, network, losses.stores().narrowed());
+    // That may have taken hours, in which a member or a store may have come or gone.
+    ForcedRecovery confirmed = ForcedRecovery.prepare(network, members);
+    Losses now = Losses.survey(network, confirmed.source());
+    if (!now.reliesOnTheSameAs(losses)) {
+      throw new IllegalStateException(
+          "the ledger or the stores changed during the check; run the command again."
+              + " Nothing was changed.");
+    }
+    long newestTid = Math.max(losses.newestTid(), now.newestTid());
+    confirmed.carryOut(Math.max(loop.wallMicros(), newestTid + MARGIN_MICROS));
     System.out.printf(
         "%nRECOVERY WAS FORCED. The ledger starts a new epoch, with reclaiming paused. Copies that"
             + " are ahead replace their data from those that are not.%nNext: 'winnow status',"
             + " 'winnow audit', a check of the applications' latest changes and of the holds, 'winnow resume'.%n");
     return 0;
+  }
+
+  private static void readBack(Loop loop, Network network, List<Losses.Survivors> partitions) {
+    for (List<Losses.Survivors> some : Lists.partition(partitions, PARTITIONS_AT_ONCE)) {
+      Promise.awaitAll(
+          some.stream().map(it -> loop.fork(() -> requireOneWhole(loop, network, it))).toList());
+    }
+  }
+
+  private static boolean requireOneWhole(Loop loop, Network network, Losses.Survivors survivors) {
+    List<String> faults = new ArrayList<>();
+    for (var copy : survivors.tids().entrySet()) {
+      Optional<String> fault =
+          new CopyReadBack(loop, network, survivors.partition(), copy.getKey(), survivors.holders())
+              .findFault(copy.getValue());
+      if (fault.isEmpty()) {
+        return true;
+      }
+      faults.add(fault.get());
+    }
+    throw refusal(
+        "the only copies that could go on from that log are not known to be whole: "
+            + String.join("; ", faults));
+  }
+
+  private static IllegalStateException refusal(String problem) {
+    return new IllegalStateException(
+        problem
+            + ". Start every store, on this release, or bring back a ledger member with a newer log,"
+            + " or fill a new cluster from 'winnow salvage' or a backup. Nothing was changed.");
   }
 
   private static void describe(String member, @Nullable MemberStatus standing) {

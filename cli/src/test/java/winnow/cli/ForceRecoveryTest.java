@@ -33,11 +33,7 @@ class ForceRecoveryTest {
   @Test
   void copiesThatAreAheadGiveUpWhatTheLedgerLost() throws IOException {
     LocalCluster cluster = LocalCluster.up(dir, new LocalCluster.Options().port(0).partitions(4));
-    ClusterFile file = cluster.file();
-    try (WinnowClient client =
-        WinnowClient.builder(file.gateways(), file.token())
-            .timeout(Duration.ofMinutes(2))
-            .connect()) {
+    try (WinnowClient client = connect(cluster.file())) {
       assertThat(forceRecovery("--lose-commits")).as("refused while healthy").isOne();
       long kept = child(client, "kept");
       cluster.kill("store-1");
@@ -48,15 +44,10 @@ class ForceRecoveryTest {
       long lost = child(client, "lost");
       long lostTid = client.status().getTid();
       backUp();
-      for (String ledger : List.of("ledger-2", "ledger-3")) {
-        cluster.kill(ledger);
-        MoreFiles.deleteDirectoryContents(cluster.folder(ledger));
-      }
+      loseTwoLedgerDisks(cluster);
       List.of("ledger-1", "ledger-2", "ledger-3", "collector-1").forEach(cluster::start);
       long deadline = System.nanoTime() + Duration.ofMinutes(2).toNanos();
-      while (!refusal().contains("no store that answers and can go on")) {
-        assertThat(System.nanoTime()).as("refused without store-1").isLessThan(deadline);
-      }
+      awaitRefusal("no store that answers and can go on");
 
       cluster.start("store-1");
       while (forceRecovery("--lose-commits") != 0) {
@@ -83,6 +74,50 @@ class ForceRecoveryTest {
     }
   }
 
+  @Test
+  void itRefusesToRelyOnACopyThatIsNotWhole() throws IOException {
+    LocalCluster cluster = LocalCluster.up(dir, new LocalCluster.Options().port(0).partitions(1));
+    try (WinnowClient client = connect(cluster.file())) {
+      long document = child(client, "only the stores that are ahead have it");
+      // A store that is shut down saves all that it has applied.
+      cluster.down();
+      cluster.up();
+      cluster.kill("store-1");
+      client.allocate(1);
+      cluster.kill("ledger-1");
+      child(client, "lost");
+      loseTwoLedgerDisks(cluster);
+      List.of("store-2", "store-3").forEach(cluster::kill);
+      MoreFiles.deleteDirectoryContents(
+          cluster.folder("store-1").resolve("data/partitions/0/1/files"));
+      List.of("ledger-1", "ledger-2", "ledger-3", "store-1").forEach(cluster::start);
+
+      awaitRefusal("lacks the body of object " + document);
+    } finally {
+      cluster.down();
+    }
+  }
+
+  private static WinnowClient connect(ClusterFile file) {
+    return WinnowClient.builder(file.gateways(), file.token())
+        .timeout(Duration.ofMinutes(2))
+        .connect();
+  }
+
+  private static void loseTwoLedgerDisks(LocalCluster cluster) throws IOException {
+    for (String ledger : List.of("ledger-2", "ledger-3")) {
+      cluster.kill(ledger);
+      MoreFiles.deleteDirectoryContents(cluster.folder(ledger));
+    }
+  }
+
+  private void awaitRefusal(String reason) {
+    long deadline = System.nanoTime() + Duration.ofMinutes(2).toNanos();
+    for (String given = refusal(); !given.contains(reason); given = refusal()) {
+      assertThat(System.nanoTime()).as(given).isLessThan(deadline);
+    }
+  }
+
   private String backUp() {
     return SharedCluster.command("backup", "--once", "--dir", dir, "--to", backup).out();
   }
@@ -99,7 +134,7 @@ class ForceRecoveryTest {
         Main.commandLine()
             .setErr(new PrintWriter(errors, true))
             .execute("force-recovery", "--dir", dir.toString(), "--lose-commits");
-    assertThat(exit).as("the only store that is not ahead is stopped").isOne();
+    assertThat(exit).as("the only store that is not ahead cannot go on").isOne();
     return errors.toString();
   }
 

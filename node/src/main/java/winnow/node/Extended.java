@@ -2,6 +2,7 @@ package winnow.node;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import winnow.model.Role;
 import winnow.model.log.LogRecord;
@@ -77,6 +78,11 @@ record Extended<S>(ReplicaKind<S> kind, Consumer<Replica> attach) implements Rep
   @Override
   public boolean canBeFilledFrom(Source peers, int partition, long position) {
     return kind.canBeFilledFrom(peers, partition, position);
+  }
+
+  @Override
+  public Set<Class<?>> readBackRequests() {
+    return kind.readBackRequests();
   }
 
   @Override

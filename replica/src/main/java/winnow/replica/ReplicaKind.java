@@ -2,6 +2,7 @@ package winnow.replica;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import winnow.model.Role;
 import winnow.model.log.LogRecord;
 import winnow.model.log.Notice;
@@ -57,6 +58,14 @@ public interface ReplicaKind<S> {
    */
   default List<RowPage.Row> seedOfACopy(KeyValueReader rows) {
     return List.of();
+  }
+
+  /**
+   * The requests with which a whole copy can be read back while the ledger is down. They change
+   * nothing that the copy holds.
+   */
+  default Set<Class<?>> readBackRequests() {
+    return Set.of();
   }
 
   default RowForm rowForm() {

@@ -4,16 +4,19 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import winnow.model.Ids;
 import winnow.model.Role;
 import winnow.model.log.Commit;
 import winnow.model.log.LogRecord;
 import winnow.model.log.Write;
+import winnow.model.message.StoreCalls;
 import winnow.model.view.StoreView;
 import winnow.replica.PartitionState;
 import winnow.replica.Replica;
 import winnow.replica.ReplicaKind;
+import winnow.replica.partition.CopyCalls;
 import winnow.runtime.Heap;
 import winnow.runtime.KeyValueReader;
 import winnow.runtime.RowPage;
@@ -82,6 +85,17 @@ public final class StoreKind implements ReplicaKind<StoreKind.Writes> {
   @Override
   public boolean canBeFilledFrom(Source peers, int partition, long position) {
     return ReplicaBackfill.rehearse(peers, partition, position);
+  }
+
+  @Override
+  public Set<Class<?>> readBackRequests() {
+    return Set.of(
+        CopyCalls.Begin.class,
+        CopyCalls.ListRows.class,
+        CopyCalls.End.class,
+        BulkCalls.GetObjects.class,
+        BulkCalls.GetOldVersions.class,
+        StoreCalls.FetchBody.class);
   }
 
   @Override

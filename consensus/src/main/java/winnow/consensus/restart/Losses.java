@@ -1,7 +1,10 @@
 package winnow.consensus.restart;
 
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import winnow.model.Position;
 import winnow.model.Role;
@@ -29,8 +32,18 @@ public record Losses(long keptTid, long newestTid, Copies stores, Copies index) 
    *
    * @param ahead how many have applied records that the kept log lacks
    * @param stranded the partitions with no copy that answers and can go on from the kept log
+   * @param narrowed the other partitions that have a copy which is not known to be able to go on
    */
-  public record Copies(int ahead, int silent, List<Integer> stranded, long newestTid) {}
+  public record Copies(
+      int ahead, int silent, List<Integer> stranded, List<Survivors> narrowed, long newestTid) {}
+
+  /**
+   * The copies from which a partition's others would be replaced.
+   *
+   * @param tids by address, the position of each copy that can go on from the kept log
+   * @param holders the addresses of all its copies
+   */
+  public record Survivors(int partition, Map<String, Long> tids, List<String> holders) {}
 
   /** In a fiber. {@code source} is the ledger member whose log would be kept. */
   public static Losses survey(Network network, String source) {
@@ -45,6 +58,13 @@ public record Losses(long keptTid, long newestTid, Copies stores, Copies index) 
     Copies stores = probe(network, source, topology, Role.STORE, cut.stores(), kept);
     Copies index = probe(network, source, topology, Role.COLLECTOR, cut.index(), kept);
     return new Losses(kept, Math.max(stores.newestTid(), index.newestTid()), stores, index);
+  }
+
+  /** Whether both would keep the same log, and the same stores' copies at the same positions. */
+  public boolean reliesOnTheSameAs(Losses other) {
+    return keptTid == other.keptTid
+        && stores.stranded().equals(other.stores.stranded())
+        && stores.narrowed().equals(other.stores.narrowed());
   }
 
   /** The last cut in an entry of the log. */
@@ -70,28 +90,34 @@ public record Losses(long keptTid, long newestTid, Copies stores, Copies index) 
     int silent = 0;
     long newest = kept;
     List<Integer> stranded = new ArrayList<>();
+    List<Survivors> narrowed = new ArrayList<>();
+    Map<Position, Boolean> fed = new HashMap<>();
     for (int partition = 0; partition < probes.size(); partition++) {
-      Position best = null;
-      for (Promise<RoutingCalls.Location> probe : probes.get(partition)) {
+      List<String> holders =
+          topology.copies(role, partition).stream().map(it -> it.member().address()).toList();
+      Map<String, Long> tids = new LinkedHashMap<>();
+      for (int i = 0; i < holders.size(); i++) {
         try {
-          Position position = probe.await().position();
+          Position position = probes.get(partition).get(i).await().position();
           newest = Math.max(newest, position.tid());
           if (position.tid() > kept || topology.contradicts(position)) {
             ahead++;
-          } else if (best == null || position.tid() > best.tid()) {
-            best = position;
+          } else if (position.tid() >= cut
+              && fed.computeIfAbsent(position, it -> canFeed(network, source, role, it, kept))) {
+            tids.put(holders.get(i), position.tid());
           }
         } catch (Unavailable e) {
           silent++;
         }
       }
       // A copy that does not answer may be ahead as well, so it is no reason to go on.
-      if (!probes.get(partition).isEmpty()
-          && (best == null || best.tid() < cut || !canFeed(network, source, role, best, kept))) {
+      if (tids.isEmpty() && !holders.isEmpty()) {
         stranded.add(partition);
+      } else if (tids.size() < holders.size()) {
+        narrowed.add(new Survivors(partition, tids, holders));
       }
     }
-    return new Copies(ahead, silent, stranded, newest);
+    return new Copies(ahead, silent, stranded, narrowed, newest);
   }
 
   /** In a fiber: whether the kept log still reaches back to the position. */

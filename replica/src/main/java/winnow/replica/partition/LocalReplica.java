@@ -44,7 +44,7 @@ import winnow.runtime.Unavailable;
  * A copy of a partition, from when its folder is opened until it is stopped.
  *
  * <p>It answers requests only after it has caught up with the log, and is not {@link
- * BackfillingGeneration}.
+ * BackfillingGeneration}. Only a forced recovery may read it sooner: see {@link HistoryGuard}.
  */
 public final class LocalReplica<S> implements Replica, Saver.Source, Applier.Parts {
   private static final long CHECKPOINT_LEASE_MS = 60_000;
@@ -122,7 +122,7 @@ public final class LocalReplica<S> implements Replica, Saver.Source, Applier.Par
 
   /** In a fiber of the lane: follows the log until stopped, and then closes everything. */
   Stop run() {
-    HistoryGuard history = new HistoryGuard(lane, partition(), this::place);
+    HistoryGuard history = new HistoryGuard(lane, partition(), this::place, this::isServing);
     Network.Binding guard = lane.host().addressing().guard(partition(), history);
     scope.run(
         () -> {
@@ -134,6 +134,9 @@ public final class LocalReplica<S> implements Replica, Saver.Source, Applier.Par
               _ -> progress.standing(waiters.longestWaitMs(), reach));
           scope.serve(RoutingCalls.ProbeLane.class, partition(), _ -> lane.servingWith(this));
           copies.serve();
+          if (isWhole()) {
+            scope.startServingOnly(lane.kind().readBackRequests());
+          }
           doChores();
           lane.chores().add(this);
           RebuildSession.serveStarts(this);

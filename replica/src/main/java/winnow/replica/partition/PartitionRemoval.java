@@ -86,9 +86,19 @@ public final class PartitionRemoval {
     boolean heardAll =
         serving.size() >= held.siblings().othersUp().size()
             || disk.space() != Heartbeat.Space.AMPLE;
-    return held.siblings().areEnough(serving, held.position())
+    return (held.siblings().areEnough(serving, held.position()) || blocksTheSecondCopy(serving))
         && heardAll
         && new LastCopies(lane, own, generations)
             .handOverTo(serving.stream().map(Sibling::address).toList());
+  }
+
+  /**
+   * A forced recovery may leave one copy, which it has read back. There is never a second while the
+   * copies that it gave up fill the disks.
+   */
+  private boolean blocksTheSecondCopy(List<Sibling> serving) {
+    return disk.isFull()
+        && lane.topology().gaveUp(held.position())
+        && Siblings.countSound(serving, held.position()) > 0;
   }
 }

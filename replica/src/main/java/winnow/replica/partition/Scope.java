@@ -66,6 +66,11 @@ final class Scope implements Loop, Network {
     }
   }
 
+  /** Puts the handlers of some requests into service ahead of the rest. */
+  void startServingOnly(Set<Class<?>> types) {
+    handlers.stream().filter(handler -> types.contains(handler.type)).forEach(Handler::bind);
+  }
+
   boolean isServing() {
     return serving && !closed;
   }
@@ -156,7 +161,8 @@ final class Scope implements Loop, Network {
   public <Q extends Request<R>, R> Binding serve(
       Class<Q> type, int partition, Function<Q, R> handler) {
     Handler noted =
-        new Handler(() -> network.serve(type, partition, request -> answer(handler, request)));
+        new Handler(
+            type, () -> network.serve(type, partition, request -> answer(handler, request)));
     handlers.add(noted);
     if (isServing()) {
       noted.bind();
@@ -203,15 +209,19 @@ final class Scope implements Loop, Network {
   }
 
   private final class Handler implements Binding {
+    private final Class<?> type;
     private final Supplier<Binding> binder;
     private @Nullable Binding bound;
 
-    Handler(Supplier<Binding> binder) {
+    Handler(Class<?> type, Supplier<Binding> binder) {
+      this.type = type;
       this.binder = binder;
     }
 
     void bind() {
-      bound = binder.get();
+      if (bound == null) {
+        bound = binder.get();
+      }
     }
 
     @Override

@@ -52,12 +52,14 @@ public final class Siblings {
 
   /** Whether two of these are sound, checked and past a position, or the only holder is. */
   public boolean areEnough(List<Sibling> serving, long position) {
-    long good =
-        serving.stream()
-            .filter(peer -> !peer.standing().damaged() && peer.standing().position() >= position)
-            .filter(peer -> !peer.standing().unchecked())
-            .count();
-    return good >= Math.clamp(holders().size(), 1, 2);
+    return countSound(serving, position) >= Math.clamp(holders().size(), 1, 2);
+  }
+
+  static long countSound(List<Sibling> serving, long position) {
+    return serving.stream()
+        .filter(peer -> !peer.standing().damaged() && peer.standing().position() >= position)
+        .filter(peer -> !peer.standing().unchecked())
+        .count();
   }
 
   List<Topology.Node> othersUp() {
