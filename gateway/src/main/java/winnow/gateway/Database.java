@@ -102,7 +102,12 @@ public interface Database {
   Api.Staged stage(Api.Transaction part, long leaseMs);
 
   /** Commits a prepared transaction, and returns its TID. */
-  long finish(String requestId);
+  default long finish(String requestId) {
+    return finish(requestId, 0);
+  }
+
+  /** The same for a client that knows of a forced recovery. See {@link Refusal#unconfirmed}. */
+  long finish(String requestId, long recovery);
 
   /** Bars the request id. If it has committed, that stands, and this returns its TID. */
   OptionalLong abort(String requestId);

@@ -165,8 +165,8 @@ public final class Gateway implements Database {
   }
 
   @Override
-  public long finish(String requestId) {
-    return refusing(() -> commits.finish(requestId));
+  public long finish(String requestId, long recovery) {
+    return refusing(() -> commits.finish(requestId, recovery));
   }
 
   @Override

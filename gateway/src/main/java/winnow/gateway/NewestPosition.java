@@ -21,15 +21,18 @@ public final class NewestPosition {
    */
   public record Located(Newest newest, IntToLongFunction settled, LedgerState.Import lastImport) {}
 
+  private final Loop loop;
   private final TermPoll terms;
   private final int maxIds;
   private final CoalescedCall<CommitCalls.Changes> rounds;
   private final LongArrayList unsentIds = new LongArrayList();
   private long known;
+  private long askedMs;
   private CommitCalls.@Nullable Changes lastAnswer;
 
   NewestPosition(Loop loop, TermPoll terms, GatewayTuning tuning) {
     maxIds = tuning.locatedIds();
+    this.loop = loop;
     this.terms = terms;
     rounds = new CoalescedCall<>(loop, this::send);
   }
@@ -56,6 +59,11 @@ public final class NewestPosition {
     return known;
   }
 
+  /** Whether the last answer is to a question that was put at most so long ago. */
+  public boolean isYoungerThan(long millis) {
+    return loop.millis() - askedMs <= millis;
+  }
+
   public Optional<CommitCalls.Changes> lastAnswer() {
     return Optional.ofNullable(lastAnswer);
   }
@@ -67,7 +75,9 @@ public final class NewestPosition {
   private CommitCalls.Changes send() {
     long[] ids = unsentIds.toLongArray();
     unsentIds.clear();
+    long sentMs = loop.millis();
     CommitCalls.Changes changes = terms.changes(ids);
+    askedMs = sentMs;
     heardOf(changes.newest().position());
     lastAnswer = changes;
     return changes;

@@ -3,6 +3,7 @@ package winnow.gateway;
 import com.google.common.primitives.Longs;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.OptionalLong;
 import winnow.gateway.commit.Validation;
 import winnow.ledger.CommitCalls;
 import winnow.model.message.Api;
@@ -24,9 +25,15 @@ public final class Refusal extends RuntimeException {
 
   private final Code code;
   private final long[] ids;
+  private final long recovery;
 
   public Refusal(Code code, String message, long... ids) {
+    this(0, code, message, ids);
+  }
+
+  private Refusal(long recovery, Code code, String message, long... ids) {
     super(message, null, false, false);
+    this.recovery = recovery;
     this.code = code;
     this.ids = ids;
   }
@@ -47,6 +54,15 @@ public final class Refusal extends RuntimeException {
         Code.SNAPSHOT_TOO_OLD,
         (tid == 0 ? "the request" : "TID " + tid)
             + " is of a history that this database does not have. Drop what you have cached, and go on from the TID of a new read");
+  }
+
+  /** For the finish of a transaction that was prepared before the forced recovery at this TID. */
+  public static Refusal unconfirmed(long recovery) {
+    return new Refusal(
+        recovery,
+        Code.FORGOTTEN,
+        "this transaction is prepared, but a forced recovery may have lost its abort. If it is still to commit, send a finish with \"recovery\": \"%d\" within its lease"
+            .formatted(recovery));
   }
 
   public static Refusal expired() {
@@ -89,6 +105,11 @@ public final class Refusal extends RuntimeException {
 
   public Code code() {
     return code;
+  }
+
+  /** The recovery that a finish must name, if that is all that it lacks. */
+  public OptionalLong recovery() {
+    return recovery == 0 ? OptionalLong.empty() : OptionalLong.of(recovery);
   }
 
   /** The objects at fault. */

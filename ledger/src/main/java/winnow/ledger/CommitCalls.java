@@ -213,6 +213,11 @@ public final class CommitCalls {
   @Tag(14)
   public record DroppedSince(IdSet ids) implements Verdict {}
 
+  /** It was prepared before this forced recovery, which the finish does not name. */
+  @Since(5)
+  @Tag(15)
+  public record Unconfirmed(long recovery) implements Verdict {}
+
   /** Asks where the log ends, as {@link LedgerCalls.GetNewest} does, and about these objects. */
   @RequestId(0x9bf9175567dcf6d0L)
   public record GetChanges(long[] ids) implements Request<Changes> {}

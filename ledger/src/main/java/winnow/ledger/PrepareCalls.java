@@ -69,9 +69,14 @@ public final class PrepareCalls {
     }
   }
 
-  /** Commits what is prepared under the request's id. If nothing is, it acts as an abort. */
+  /**
+   * Commits what is prepared under the request's id. If nothing is, it acts as an abort.
+   *
+   * @param recovery the forced recovery that the client knows of, or 0
+   */
   @RequestId(0xc384fdb3514bdd4dL)
-  public record Finish(RequestKey request, @Since(5) long after) implements Request<Verdict> {}
+  public record Finish(RequestKey request, @Since(5) long after, @Since(5) long recovery)
+      implements Request<Verdict> {}
 
   /** Gives up the locks that the request's id has kept after a conflict. */
   @Since(5)

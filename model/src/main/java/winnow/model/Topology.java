@@ -264,8 +264,8 @@ public record Topology(
       return true;
     }
     if (lineage.termOf(tid) == 0) {
-      // It is older than every term that is remembered.
-      return lacks(tid, HistoryId.NONE);
+      // It is older than every term that is remembered, so an outage may hide the term's lost end.
+      return lacks(tid, HistoryId.NONE) || (history.term() != 0 && skipped(tid));
     }
     return lineage.contradicts(new Position(tid, history.term()), Long.MAX_VALUE)
         || history.term() == 0;

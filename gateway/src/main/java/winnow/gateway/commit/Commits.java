@@ -163,9 +163,10 @@ public final class Commits {
     };
   }
 
-  public long finish(String requestId) {
+  public long finish(String requestId, long recovery) {
     RequestKey key = keyOf(requestId);
-    return end(new PrepareCalls.Finish(key, dateOfEnd(key, RequestIds.dateOf(requestId))))
+    long after = dateOfEnd(key, RequestIds.dateOf(requestId));
+    return end(new PrepareCalls.Finish(key, after, isUpgraded() ? recovery : 0))
         .orElseThrow(Refusal::expired);
   }
 
@@ -270,6 +271,7 @@ public final class Commits {
     return switch (verdict) {
       case CommitCalls.PreparedBefore _ -> new Unavailable("the transaction is being prepared");
       case CommitCalls.Aborted _ -> Refusal.expired();
+      case CommitCalls.Unconfirmed(long recovery) -> Refusal.unconfirmed(recovery);
       case CommitCalls.Locked locked -> Refusal.locked(locked.ids());
       case CommitCalls.DroppedSince dropped ->
           Refusal.naming(

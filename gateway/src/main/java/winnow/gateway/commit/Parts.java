@@ -45,6 +45,8 @@ public record Parts(Cluster cluster, Commits commits) {
     vouchFor(part, hashes);
     return switch (cluster.askLedger(call)) {
       case CommitCalls.Leased(long remainingMs) -> new Api.Staged(name, remainingMs);
+      // Its transaction is prepared or has committed. The prepare tells whether this is a repeat.
+      case CommitCalls.IdReused _ -> new Api.Staged(name, 0);
       case CommitCalls.Verdict other -> throw Commits.failureFor(other);
     };
   }

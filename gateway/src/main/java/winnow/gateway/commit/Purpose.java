@@ -26,7 +26,7 @@ public sealed interface Purpose {
 
   /** The same if an earlier attempt turns out to be prepared. */
   default Request<Verdict> ifPrepared(RequestKey key) {
-    return new PrepareCalls.Finish(key, 0);
+    return new PrepareCalls.Finish(key, 0, 0);
   }
 
   /** The answer to a transaction that has failed validation for good, unless it is that refusal. */

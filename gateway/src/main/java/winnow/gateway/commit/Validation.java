@@ -123,8 +123,10 @@ public final class Validation {
     // A replaced version stays for a window, so even a rewrite of the same size takes space.
     boolean shrinks =
         writtenBytes <= (drops ? replacedBytes + BYTES_A_DETACH_MAY_ADD : replacedBytes / 2);
+    // A client keeps its upload from the collector by creating an empty object that links it.
+    boolean keepsAlive = puts.size() == 1 && puts.getFirst().body().length == 0;
     boolean relinks =
-        !creates
+        (!creates || keepsAlive)
             && !added.isEmpty()
             && writtenBytes - replacedBytes <= (long) BODY_BYTES_A_LINK * added.size();
     return new CommitCalls.Propose(

@@ -22,6 +22,12 @@ import winnow.runtime.Loop;
  */
 public record Fetches(
     Loop loop, Cluster cluster, NewestPosition newestPosition, SnapshotReads reads) {
+  /**
+   * A gateway and a store that are cut off hear of no recovery, so the leader's last answer lasts
+   * only for less time than it takes to stop the ledger and bring it back with an older log.
+   */
+  private static final long TRUST_MS = 1_000;
+
   /** In a fiber. See {@link Database#fetchWithin}. */
   public Optional<Api.Snapshot> fetchWithin(Api.Fetch fetch, long maxBytes) {
     RequestChecks.checkFetch(fetch);
@@ -45,7 +51,10 @@ public record Fetches(
             .map(CommitCalls.Changes::lastImport)
             .filter(load -> !load.open() && fetch.at() >= load.tid())
             .isPresent();
-    if (!clearOfImports || fetch.at() > newestPosition.known() || isForeign(fetch)) {
+    if (!clearOfImports
+        || !newestPosition.isYoungerThan(TRUST_MS)
+        || fetch.at() > newestPosition.known()
+        || isForeign(fetch)) {
       return Optional.empty();
     }
     long need = need(fetch.at());

@@ -103,8 +103,7 @@ public final class Leader {
     router.serve(CommitCalls.Allocate.class, (it, request) -> it.admission.allocate(request));
     router.serve(PrepareCalls.Prepare.class, (it, request) -> it.admission.prepare(request));
     router.serve(PrepareCalls.Renew.class, (it, request) -> it.prepared.renew(request));
-    router.serve(
-        PrepareCalls.Finish.class, (it, call) -> it.prepared.finish(call.request(), call.after()));
+    router.serve(PrepareCalls.Finish.class, (it, call) -> it.prepared.finish(call));
     router.serve(
         PrepareCalls.Abort.class, (it, call) -> it.prepared.abort(call.request(), call.after()));
     router.serve(PrepareCalls.Unlock.class, (it, call) -> it.prepared.unlock(call.request()));
@@ -263,15 +262,15 @@ public final class Leader {
 
     every(Heartbeat.INTERVAL_MS, settings::check);
     every(Timekeeper.TICK_MS, timekeeper::tick);
-    LeasePauses leases = new LeasePauses(sequencer, state, roster, holders);
+    LeasePauses leases = new LeasePauses(sequencer, state, roster, holders, staging);
     every(
         Timekeeper.TICK_MS,
         () -> {
           sweeps.gate().expire();
           if (!leases.extendIfUnreachable()) {
             prepared.expire();
+            staging.expire(state.clockMs());
           }
-          staging.expire(state.clockMs());
         });
     every(RecentChanges.GENERATION_MS, () -> recent.age(sequencer.newest()));
     every(

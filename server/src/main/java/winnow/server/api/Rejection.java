@@ -63,6 +63,7 @@ public final class Rejection extends RuntimeException {
             Failure.newBuilder().setError(error).setMessage(refusal.getMessage());
         if (forgotten) {
           failure.setForgotten(true);
+          refusal.recovery().ifPresent(failure::setRecovery);
         }
         Arrays.stream(refusal.ids()).forEach(failure::addIds);
         yield new Rejection(failure.build(), statusOf(error));

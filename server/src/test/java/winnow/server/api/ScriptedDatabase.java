@@ -297,7 +297,7 @@ public final class ScriptedDatabase implements Database, Loop, AutoCloseable {
   }
 
   @Override
-  public long finish(String requestId) {
+  public long finish(String requestId, long recovery) {
     throw new UnsupportedOperationException("tested on a real cluster");
   }
 

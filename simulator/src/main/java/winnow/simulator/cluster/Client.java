@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import winnow.gateway.Database;
 import winnow.gateway.Refusal;
@@ -18,6 +19,7 @@ import winnow.model.message.AuditCalls;
 import winnow.model.message.ExplainCalls;
 import winnow.model.message.IndexCalls;
 import winnow.model.message.Order;
+import winnow.model.message.RequestIds;
 import winnow.model.message.Status;
 import winnow.model.message.StoreCalls;
 import winnow.runtime.Host;
@@ -83,7 +85,14 @@ public final class Client {
       Database.Named<Long> named =
           call(
               TIMEOUT_MS,
-              database -> database.named(() -> database.commit(transaction), Long::longValue));
+              database ->
+                  database.named(
+                      () ->
+                          confirming(
+                              database,
+                              transaction.requestId(),
+                              () -> database.commit(transaction)),
+                      Long::longValue));
       long tid = named.answer();
       histories.put(tid, named.history());
       fleet.trace().note(() -> transaction.requestId() + " is acknowledged at " + tid);
@@ -91,7 +100,7 @@ public final class Client {
       return tid;
     } catch (Refusal refusal) {
       fleet.trace().note(() -> transaction.requestId() + " is refused: " + refusal.getMessage());
-      answers.refused(transaction, toJudge(refusal));
+      answers.refused(transaction, toJudge(transaction.requestId(), refusal));
       throw refusal;
     }
   }
@@ -103,10 +112,10 @@ public final class Client {
     fleet.trace().note(() -> "a client stages " + Trace.describe(part));
     try {
       Api.Staged staged = call(TIMEOUT_MS, database -> database.stage(part, leaseMs));
-      answers.staged(asked, part.requestId(), leaseMs);
+      answers.staged(asked, part.requestId(), leaseMs, staged);
       return staged.part();
     } catch (Refusal refusal) {
-      answers.partRefused(part.requestId(), toJudge(refusal));
+      answers.partRefused(part.requestId(), toJudge(part.requestId(), refusal));
       throw refusal;
     }
   }
@@ -136,14 +145,27 @@ public final class Client {
       return vote;
     } catch (Refusal refusal) {
       fleet.trace().note(() -> transaction.requestId() + " is refused: " + refusal.getMessage());
-      answers.refused(transaction, toJudge(refusal));
+      answers.refused(transaction, toJudge(transaction.requestId(), refusal));
       throw refusal;
     }
   }
 
   /** Returns the TID, or 0 if it has expired. */
   public long finish(String requestId) {
-    return end(requestId, false, database -> database.finish(requestId));
+    return end(
+        requestId,
+        false,
+        database -> confirming(database, requestId, () -> database.finish(requestId)));
+  }
+
+  /** Names each forced recovery that the commit of a prepared transaction is asked to. */
+  private static long confirming(Database database, String requestId, LongSupplier commit) {
+    try {
+      return commit.getAsLong();
+    } catch (Refusal refusal) {
+      long recovery = refusal.recovery().orElseThrow(() -> refusal);
+      return confirming(database, requestId, () -> database.finish(requestId, recovery));
+    }
   }
 
   /** Returns 0, or the TID if it has committed. */
@@ -158,7 +180,7 @@ public final class Client {
     try {
       tid = call(TIMEOUT_MS, question);
     } catch (Refusal refusal) {
-      if (toJudge(refusal).code() != Refusal.Code.EXPIRED) {
+      if (toJudge(requestId, refusal).code() != Refusal.Code.EXPIRED) {
         throw new Violation(
             Violation.Kind.WRONG_ANSWER, "the end of " + requestId + " is told " + refusal.code());
       }
@@ -168,12 +190,13 @@ public final class Client {
   }
 
   /**
-   * The ledger cannot know that a forced recovery has lost nothing, so from then on it may call an
-   * aborted request forgotten. The oracle still demands that it was aborted, and never commits.
+   * The ledger cannot know that a forced recovery has lost nothing, so it may call an aborted
+   * request forgotten, unless its id has a later date. The oracle still demands that it was
+   * aborted, and never commits.
    */
-  private Refusal toJudge(Refusal refusal) {
+  private Refusal toJudge(String requestId, Refusal refusal) {
     return refusal.code() == Refusal.Code.FORGOTTEN
-            && fleet.oracle().topology().orElseThrow().epoch() != 0
+            && RequestIds.dateOf(requestId) < fleet.oracle().topology().orElseThrow().epoch()
         ? Refusal.expired()
         : refusal;
   }

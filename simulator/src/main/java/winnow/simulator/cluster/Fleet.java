@@ -5,12 +5,16 @@ import java.util.List;
 import java.util.stream.IntStream;
 import winnow.model.Member;
 import winnow.model.Role;
+import winnow.model.message.LedgerCalls;
+import winnow.model.message.Request;
 import winnow.replica.Peers;
 import winnow.simulator.Dice;
 import winnow.simulator.Trace;
+import winnow.simulator.oracle.GatewaySilence;
 import winnow.simulator.oracle.Oracle;
 import winnow.simulator.quorum.Quorum;
 import winnow.world.Machine;
+import winnow.world.Wires;
 import winnow.world.World;
 
 /** A whole cluster of the real roles in one world, with the oracle reading its log. */
@@ -21,6 +25,7 @@ public final class Fleet {
   private final Dice dice;
   private final Trace trace;
   private final Oracle oracle;
+  private final GatewaySilence silence;
   private final Quorum quorum;
   private final List<Node> nodes = new ArrayList<>();
   private boolean judged = true;
@@ -49,6 +54,9 @@ public final class Fleet {
                 oracle.committed(entry);
               }
             });
+    silence = new GatewaySilence(world::millis);
+    oracle.watch(silence::logged);
+    world.wires().watch(this::noteHeartbeat);
     for (Role role : Role.values()) {
       for (int i = 0; i < layout.count(role); i++) {
         add(role);
@@ -118,6 +126,15 @@ public final class Fleet {
 
   public Quorum quorum() {
     return quorum;
+  }
+
+  private void noteHeartbeat(Wires.Message message) {
+    if (message.request() instanceof LedgerCalls.Heartbeats beats
+        && message.reply() instanceof Request.Done
+        && beats.packed().stream().anyMatch(beat -> beat.rest().member().role() == Role.GATEWAY)
+        && quorum.leader().filter(message.from()::equals).isPresent()) {
+      silence.heard();
+    }
   }
 
   private static String name(Role role, int number) {

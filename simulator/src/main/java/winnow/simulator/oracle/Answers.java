@@ -83,8 +83,12 @@ public final class Answers {
     oracle.twoSteps().parts().sent(requestId);
   }
 
-  public void staged(Asked asked, String requestId, long leaseMs) {
-    oracle.twoSteps().parts().told(requestId, asked.clockMs(), leaseMs);
+  public void staged(Asked asked, String requestId, long leaseMs, Api.Staged staged) {
+    if (staged.remainingMs() > 0) {
+      oracle.twoSteps().parts().told(requestId, asked.clockMs(), leaseMs);
+    } else {
+      partRefused(requestId, new Refusal(Refusal.Code.INVALID, "it is given no lease"));
+    }
   }
 
   public void partRefused(String requestId, Refusal refusal) {

@@ -20,7 +20,7 @@ import winnow.model.message.Api;
  * any effect that one has before it is prepared.
  */
 final class StagedLeases {
-  private record Lease(long sinceMs, long untilMs) {}
+  private record Lease(long sinceMs, long untilMs, long pausedMs) {}
 
   /** By the first 64 bits of their hash, which is all that the log has of them. */
   private final Map<Long, String> requestIds = new HashMap<>();
@@ -43,22 +43,23 @@ final class StagedLeases {
   }
 
   void staged(String id, LedgerRecord.Staged record) {
-    open.putIfAbsent(id, new Lease(record.sinceMs(), 0));
-    renewed(record.request(), record.untilMs());
+    open.putIfAbsent(id, new Lease(record.sinceMs(), 0, 0));
+    renewed(record.request(), record.untilMs(), false);
   }
 
   /** Returns false if nothing is staged under the request's id. */
-  boolean renewed(RequestKey key, long untilMs) {
+  boolean renewed(RequestKey key, long untilMs, boolean pause) {
     String id = idOf(key).orElse("");
     Lease old = open.get(id);
     if (old == null) {
       return false;
     }
-    if (untilMs < old.untilMs() || untilMs > old.sinceMs() + Api.MAX_LEASE_MS) {
+    long pausedMs = old.pausedMs() + (pause ? untilMs - old.untilMs() : 0);
+    if (untilMs < old.untilMs() || untilMs > old.sinceMs() + pausedMs + Api.MAX_LEASE_MS) {
       throw new Violation(
           WRONG_ANSWER, "the lease of the parts of " + id + " is shortened or overdrawn");
     }
-    open.put(id, new Lease(old.sinceMs(), untilMs));
+    open.put(id, new Lease(old.sinceMs(), untilMs, pausedMs));
     return true;
   }
 

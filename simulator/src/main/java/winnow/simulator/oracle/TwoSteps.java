@@ -120,11 +120,12 @@ final class TwoSteps {
   }
 
   void renewed(LedgerRecord.Renewed record) {
-    if (parts.renewed(record.request(), record.untilMs())) {
+    boolean pause = GatewaySilence.givesTimeBack(record);
+    if (parts.renewed(record.request(), record.untilMs(), pause)) {
       return;
     }
     Prepared prepared = open.get(record.request().withoutContent());
-    if (prepared != null && record.request().content() == 0) {
+    if (prepared != null && pause) {
       // The leader gives back time without a gateway, which cannot be more than has passed.
       prepared.pausedMs =
           Math.min(

@@ -199,7 +199,8 @@ final class Edits {
     if (requests % 3 == 0) {
       draft.describe(Longs.toByteArray(requests));
     }
-    Api.Transaction transaction = draft.finish("request-" + ++requests, this::body);
+    String date = requests % 2 == 0 ? "after/" + oracle.lastCommit() + "/" : "";
+    Api.Transaction transaction = draft.finish(date + "request-" + ++requests, this::body);
     return dice.chance(0.25) ? withEdits(transaction, new ArrayList<>()) : transaction;
   }
 
@@ -214,8 +215,8 @@ final class Edits {
       }
     }
     byte[] unique = Longs.toByteArray(- ++bodies);
-    return new Api.Transaction(
-        plain.requestId(), writes, edits, plain.checks(), unique, oracle.lastCommit());
+    long after = writes.isEmpty() || dice.chance(0.5) ? oracle.lastCommit() : 0;
+    return new Api.Transaction(plain.requestId(), writes, edits, plain.checks(), unique, after);
   }
 
   /** It also adds some that are there already, or that it drops. */

@@ -56,7 +56,10 @@ final class PrepareMutants {
                   "return state.clockMs() +")),
           new Mutant(
               "prepared_finish_bars",
-              swap(OUTCOMES, "return abort(request, after);", "return new CommitCalls.Aborted();")),
+              swap(
+                  OUTCOMES,
+                  "return abort(request, call.after());",
+                  "return new CommitCalls.Aborted();")),
           new Mutant("prepared_id_taken", swap(ADMISSION, "&& holders.find(key).isEmpty()", "")));
 
   static final List<Told> TOLD =

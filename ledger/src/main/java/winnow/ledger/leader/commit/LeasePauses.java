@@ -7,7 +7,8 @@ import winnow.model.Role;
 import winnow.model.log.LedgerRecord;
 
 /**
- * Gives prepared transactions back the time in which no gateway could have renewed their leases.
+ * Gives prepared transactions and staged parts back the time in which no gateway could have renewed
+ * their leases.
  */
 public final class LeasePauses {
   /** Four heartbeats. */
@@ -17,16 +18,22 @@ public final class LeasePauses {
   private final LedgerState state;
   private final NodeReports roster;
   private final LockHolders holders;
+  private final Staging staging;
 
   /** On the log's clock. Earlier time has either counted, or been given back. */
   private long settledMs;
 
   public LeasePauses(
-      Sequencer sequencer, LedgerState state, NodeReports roster, LockHolders holders) {
+      Sequencer sequencer,
+      LedgerState state,
+      NodeReports roster,
+      LockHolders holders,
+      Staging staging) {
     this.sequencer = sequencer;
     this.state = state;
     this.roster = roster;
     this.holders = holders;
+    this.staging = staging;
     settledMs = state.clockMs();
   }
 
@@ -44,9 +51,11 @@ public final class LeasePauses {
     }
     if (nowMs - settledMs >= SILENT_MS / 2) {
       // A leader of release 0.3.0 could not renew a lease that is past its five minutes.
+      boolean pastTheLimit = state.topology().clusterVersion() >= 5;
+      staging.postpone(nowMs - settledMs, pastTheLimit);
       holders.postpone(
           nowMs - settledMs,
-          state.topology().clusterVersion() >= 5,
+          pastTheLimit,
           (request, untilMs) -> sequencer.append(new LedgerRecord.Renewed(request, untilMs)));
       settledMs = nowMs;
     }

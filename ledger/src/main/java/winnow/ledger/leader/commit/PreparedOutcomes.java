@@ -29,10 +29,18 @@ public record PreparedOutcomes(
     Counters counters) {
 
   /** In a fiber. With nothing to finish, a Prepare that is still on its way must be barred. */
-  public Verdict finish(RequestKey request, long after) {
+  public Verdict finish(PrepareCalls.Finish call) {
+    RequestKey request = call.request();
     Optional<LedgerRecord.Prepared> prepared = holders.find(request);
     if (prepared.isEmpty()) {
-      return abort(request, after);
+      return abort(request, call.after());
+    }
+    // A forced recovery may have lost an abort. No copy from before that abort can name it.
+    long recovery = state.topology().epoch();
+    if (call.recovery() != recovery
+        && state.topology().clusterVersion() >= 5
+        && state.prepared().find(request).filter(open -> open.tid() < recovery).isPresent()) {
+      return new CommitCalls.Unconfirmed(recovery);
     }
     counters.get("transactions_finished").increment();
     return admission.admit(prepared.get().commit());

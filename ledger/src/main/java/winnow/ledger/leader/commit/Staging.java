@@ -132,13 +132,26 @@ public final class Staging {
   public void expire(long loggedMs) {
     for (Open open : staged.all()) {
       RequestKey request = open.request();
-      if (open.untilMs() <= loggedMs
-          && !inFlight.contains(request)
-          && !admission.isBeingDecided(request)) {
+      if (open.untilMs() <= loggedMs && isAtRest(request)) {
         counters.get("leases_expired").increment();
         admission.abort(request, 0);
       }
     }
+  }
+
+  /** Lengthens the lease of each transaction's parts. */
+  void postpone(long byMs, boolean pastTheLimit) {
+    for (Open open : staged.all()) {
+      if (isAtRest(open.request())) {
+        long untilMs =
+            Math.min(open.untilMs() + byMs, pastTheLimit ? Long.MAX_VALUE : lastMsOf(open));
+        append(open.request(), new LedgerRecord.Renewed(open.request(), untilMs));
+      }
+    }
+  }
+
+  private boolean isAtRest(RequestKey request) {
+    return !inFlight.contains(request) && !admission.isBeingDecided(request);
   }
 
   /**
@@ -197,15 +210,22 @@ public final class Staging {
   }
 
   private long extended(Open open, long leaseMs) {
-    return Math.clamp(
-        clockMs.getAsLong() + leaseMs, open.untilMs(), open.sinceMs() + Api.MAX_LEASE_MS);
+    return Math.clamp(clockMs.getAsLong() + leaseMs, open.untilMs(), lastMsOf(open));
   }
 
-  private Verdict log(RequestKey key, LedgerRecord record, long untilMs) {
+  private static long lastMsOf(Open open) {
+    return Math.max(open.untilMs(), open.sinceMs() + Api.MAX_LEASE_MS);
+  }
+
+  private Sequencer.Appended append(RequestKey key, LedgerRecord record) {
     Sequencer.Appended appended = sequencer.append(record);
     inFlight.add(key.withoutContent());
     appended.durable().whenDone(() -> inFlight.remove(key.withoutContent()));
-    appended.await();
+    return appended;
+  }
+
+  private Verdict log(RequestKey key, LedgerRecord record, long untilMs) {
+    append(key, record).await();
     return new CommitCalls.Leased(Math.max(1, untilMs - clockMs.getAsLong()));
   }
 

@@ -162,7 +162,9 @@ public final class TransactionCalls {
 
   private CompletableFuture<CommitReply> finish(FinishRequest request) {
     return lanes.run(
-        database -> committed(database, () -> database.finish(request.getRequestId())));
+        database ->
+            committed(
+                database, () -> database.finish(request.getRequestId(), request.getRecovery())));
   }
 
   private CompletableFuture<AbortReply> abort(AbortRequest request) {

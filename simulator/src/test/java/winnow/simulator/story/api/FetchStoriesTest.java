@@ -30,7 +30,7 @@ class FetchStoriesTest {
   private final Story story = new Story();
 
   @Test
-  void aWholeTreeComesInOneCallWhileEveryLedgerMemberIsDown() {
+  void aWholeTreeComesInOneCallThatAsksNoLedgerMember() {
     long[] tree = story.treeWithParentPointers(500, 4);
     long at = story.oracle.lastCommit();
     story.unlink(tree[0], tree[1]);
@@ -103,7 +103,6 @@ class FetchStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/reads-at-a-known-tid.md", withExceptions = AssertionError.class)
   void aFetchAtALostTidIsRefusedBeforeItsGatewayHasHeardOfTheRecovery() {
     Rewind rewind = new Rewind(story);
     Api.Fetch fetch = fetchOfALostCommit(rewind, false);

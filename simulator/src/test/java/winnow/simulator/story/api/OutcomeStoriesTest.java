@@ -58,13 +58,7 @@ class OutcomeStoriesTest extends OutcomeStories {
     Api.Transaction own =
         new Api.Transaction(part.requestId(), List.of(), List.of())
             .sentAfter(story.oracle.lastCommit());
-    Function<Database, Api.Vote> prepare =
-        it ->
-            it.prepare(
-                own,
-                new long[] {it.stage(part, LEASE.ms()).part()},
-                LEASE,
-                (_, work) -> work.get());
+    Function<Database, Api.Vote> prepare = inParts(own, part);
     story.fleet.dismissOracle();
     direct.ask(prepare);
     direct.ask(it -> it.finish(own.requestId()));
@@ -226,7 +220,6 @@ class OutcomeStoriesTest extends OutcomeStories {
   }
 
   @Test
-  @ExpectedToFail(value = OPEN, withExceptions = AssertionError.class)
   void aLateFinishDoesNotCommitWhatLostItsAbortInAForcedRecovery() {
     Api.Transaction aborted = dated(story.transaction(16, draft -> draft.write(folder)));
     story.ask(() -> story.client.prepare(aborted, new Api.Lease(60_000, false)));
@@ -235,7 +228,33 @@ class OutcomeStoriesTest extends OutcomeStories {
     direct.loseLedger();
     direct.forceRecovery();
 
-    assertThat(answer(it -> it.finish(aborted.requestId()))).isNotEqualTo("no error");
+    assertThat(answer(it -> it.finish(aborted.requestId()))).isEqualTo("FORGOTTEN");
+    assertThat(answer(it -> it.commit(aborted))).isEqualTo("FORGOTTEN");
+  }
+
+  @Test
+  void aFinishThatNamesTheRecoveryCommitsWhatWasWaitingForIt() {
+    Api.Transaction waiting = dated(story.transaction(16, draft -> draft.write(folder)));
+    story.ask(() -> story.client.prepare(waiting, LEASE));
+    direct.forceRecovery();
+    story.world.runFor(1_000);
+
+    long recovery = refusal(it -> it.finish(waiting.requestId())).recovery().orElseThrow();
+
+    long tid = direct.ask(it -> it.finish(waiting.requestId(), recovery));
+    assertThat(tid).isEqualTo(story.oracle.lastCommit());
+  }
+
+  @Test
+  void aTransactionInPartsThatIsRepeatedFromItsFirstStepGetsItsTid() {
+    Api.Transaction part = dated(story.transaction(16, draft -> draft.write(folder)));
+    var own = new Api.Transaction(part.requestId(), List.of(), List.of());
+    story.fleet.dismissOracle();
+    direct.ask(inParts(own, part));
+    long tid = direct.ask(it -> it.finish(own.requestId()));
+
+    assertThat(direct.ask(inParts(own, part))).isEqualTo(new Api.Finished(tid));
+    assertThat(answer(inParts(own, own))).as("with another part").isEqualTo("INVALID");
   }
 
   @Test
@@ -258,12 +277,17 @@ class OutcomeStoriesTest extends OutcomeStories {
     Api.Transaction left = story.transaction(16, draft -> draft.write(ROOT));
     story.ask(() -> story.client.prepare(finished, LEASE));
     story.ask(() -> story.client.prepare(left, LEASE));
+    Api.Transaction part = story.transaction(16, draft -> draft.create(story.newId()));
+    long[] parts = {story.ask(() -> story.client.stage(part, LEASE.ms()))};
+    var own = new Api.Transaction(part.requestId(), List.of(), List.of());
     List<Node> gateways = story.fleet.nodes(Role.GATEWAY);
     gateways.forEach(gateway -> gateway.machine().crash());
     story.world.runFor(Api.MAX_LEASE_MS + 20_000);
     gateways.forEach(Node::start);
     story.world.runFor(LEASE.ms() / 2);
 
+    assertThat(story.ask(() -> story.client.prepare(part, own, parts, LEASE)))
+        .isInstanceOf(Api.Prepared.class);
     story.ask(() -> story.client.prepare(finished, LEASE));
     assertThat(story.ask(() -> story.client.finish(finished.requestId()))).isPositive();
     story.world.runFor(LEASE.ms());
@@ -306,6 +330,12 @@ class OutcomeStoriesTest extends OutcomeStories {
 
     assertThat(refusal(it -> it.commit(waiter)).ids()).containsExactly(ROOT);
     assertThat(refusal(it -> it.commit(early)).ids()).containsExactly(upload);
+  }
+
+  private static Function<Database, Api.Vote> inParts(Api.Transaction own, Api.Transaction part) {
+    return it ->
+        it.prepare(
+            own, new long[] {it.stage(part, LEASE.ms()).part()}, LEASE, (_, work) -> work.get());
   }
 
   private String finishedAndPreparedAgainLate() {

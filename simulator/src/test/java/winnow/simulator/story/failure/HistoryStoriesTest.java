@@ -426,6 +426,24 @@ class HistoryStoriesTest {
   }
 
   @Test
+  void aLostTidIsRefusedAfterItsTermIsForgottenThoughNoNodeWasSeenInIt() {
+    begin(1, 0);
+    rewind.copyLedger();
+    List<Runnable> everyDisk = story.fleet.nodes().stream().map(Node::backUp).toList();
+    Named<Long> lost = namedCommit();
+    everyDisk.forEach(Runnable::run);
+    rewind.loseLedger();
+    story.world.runFor(10_000);
+    rewind.startEveryNode();
+    for (int term = 0; term < 70; term++) {
+      rewind.ask(gateway -> gateway.allocate(1));
+      story.fleet.quorum().depose(0);
+    }
+
+    assertRefusedEverywhere(lost);
+  }
+
+  @Test
   void aTimeInsideAnOutageThatLostNothingCanBeReadAndHeld() {
     begin(1, 0);
     long before = namedCommit().answer();

@@ -7,8 +7,10 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import winnow.model.IdSet;
+import winnow.model.log.LedgerRecord;
 import winnow.model.log.SweepRecord;
 import winnow.model.message.Api;
+import winnow.model.message.Heartbeat;
 import winnow.model.message.Outcome;
 import winnow.model.message.SweepStep;
 import winnow.simulator.story.Story;
@@ -64,6 +66,21 @@ class SealStoriesTest {
         .isInstanceOfSatisfying(
             Outcome.Refused.class,
             refused -> assertThat(refused.reason()).isEqualTo(Outcome.Reason.STALE));
+  }
+
+  @Test
+  void aSealedSetIsEndedWhenANodesSettingLengthensTheWindow() {
+    long orphan = story.child(ROOT);
+    story.unlink(ROOT, orphan);
+    long sweep = sealAndLoseTheRest().sweep();
+    long evidenceAt = newestRecordOf(sweep);
+    story.world.host("gateway-1").counters().get(Heartbeat.CONFIGURED_GRACE_MS).add(3_600_000);
+    story.runUntil(record -> record instanceof LedgerRecord.ConfiguredGrace);
+
+    Outcome late = story.forge(new SweepStep(sweep, new SweepStep.Execute(1, 16, evidenceAt)));
+
+    assertThat(late).isInstanceOf(Outcome.Refused.class);
+    assertThat(story.present(orphan)).containsExactly(orphan);
   }
 
   /** A commit need not wait for what it only checks, since it takes effect before the Execute. */
