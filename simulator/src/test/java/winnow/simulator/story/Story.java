@@ -11,6 +11,7 @@ import winnow.collector.index.CollectorTuning;
 import winnow.model.Ids;
 import winnow.model.Role;
 import winnow.model.Topology;
+import winnow.model.codec.Codec;
 import winnow.model.log.CollectorRecord;
 import winnow.model.log.JudgeRecord;
 import winnow.model.log.LedgerRecord;
@@ -81,6 +82,15 @@ public final class Story {
   /** It takes ids only when it needs one, since a database that has given any refuses an import. */
   public static Story beforeAnImport() {
     return new Story(1, layout(3, 3), false);
+  }
+
+  /** It has the last release's cluster version until {@link #finalizeUpgrade}. */
+  public static Story beforeFinalizing() {
+    return new Story(1, layout(3, 3).atClusterVersion(Codec.SCHEMA - 1));
+  }
+
+  public void finalizeUpgrade() {
+    order(new Order.FinalizeUpgrade(Codec.SCHEMA));
   }
 
   private static Layout layout(int stores, int collectors) {
