@@ -39,4 +39,4 @@ With the change, 3M objects and 100 commits a second, one run each and clean aud
 
 In both, over half of the judge's 15 to 16 s lay outside the main spread walk. That part was not profiled, and much of it runs on one collector.
 
-**Left.** The judge and a sweep's coordinator stay on their leading copies, however slow. So does a partition's purge. A node that is less than twice as slow as the median keeps its work.
+**Left.** The judge, a sweep's coordinator and a partition's purge move only from [a machine that stands still again and again](bugs/waiting-for-the-slowest-machine.md). A node that is less than twice as slow as the median keeps its work.

@@ -25,7 +25,6 @@ Each was read in the code, unless it says seen.
 - A holder in a crash loop that still sends heartbeats is never replaced. A collector whose calls to its peers are cut one way raised the lag to 12.6 s (seen once).
 - `ReplicaLifecycle.locate` may let a forced recovery count a copy that is damaged, has erased early, or is from before an import's end.
 - `preview` has no bound on calls at once. `up` gives up ballast only for the nodes that it starts. `DamageNote` creates a file, which a full disk may refuse.
-- Below cluster version 5, `LostIndexWatch` never fires during a build. `WindowSender.fetch` repeats without end while a store refuses `GetEdits`.
 - Not run: power cuts, moving a member, open transactions across `rotate`, and faults at 4,000 commits/s.
 
 **Undo and the guards**
@@ -52,7 +51,6 @@ Each was read in the code, unless it says seen.
 ## Checks that are still looser than they were
 
 - The oracle's `TwoSteps` accepts a longer lease without checking that the gateways were away. `Client.toJudge` excuses "forgotten" for good after one forced recovery. The workload sends no undated edits beside writes.
-- The filter on `takeovers()` in `RebuildScheduler.hear` lost its mutant, `build_successor`.
 - `EditDatesTest` went with the clients' dating of edits under a caller's own id. Bringing that back was built and not taken: a second client's late repeat would get a fresh date, and edit twice.
 - `aNewLeaderKeepsRoomForThePreparedEditOfAWideList` starts with 11 MiB free where it had 9, since an edit's charge doubled. Nobody else has checked that change.
 

@@ -49,4 +49,4 @@ It counts only beyond two minutes, and not during a rebuild, a long walk, or a b
   In that story reclaiming then goes on, but slower than garbage is made, since the collector's own records share the starved log.
 - The stories' list of logged limits was always empty, because it came from an oracle that had been dismissed. Their second check, of the counters, did work.
 
-**Tests.** In `UnslowedCommitsStoriesTest`, `oneSlowCollectorThatJudges`, `oneCollectorThatNeverFollows` and `aStageAfterTheAnalysisThatCannotFollow` failed before. `SlowedCommitsStoriesTest` overloads the analysis.
+**Tests.** The run on real processes slowed no commit afterwards. In `UnslowedCommitsStoriesTest`, `oneSlowCollectorThatJudges`, `oneCollectorThatNeverFollows` and `aStageAfterTheAnalysisThatCannotFollow` failed before. `SlowedCommitsStoriesTest` overloads the analysis.

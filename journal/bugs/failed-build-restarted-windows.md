@@ -21,4 +21,4 @@ The count is in the owner's memory, so a takeover can cost another attempt.
 ## Two smaller faults
 
 - The owner asked for the window without end, if stores kept their checkpoint and never answered. It gives up after twelve minutes, and asks for a new marker (`aWindowThatTheStoresNeverGiveIsAskedForUnderANewMarker`).
-- Below cluster version 5 no owner logs that the copies are written, so the leader never noticed their loss. It takes them for written once a heartbeat shows one past the marker.
+- Below cluster version 5 no owner logs that the copies are written, so the leader never noticed their loss. It takes them for written once a heartbeat shows one past the marker (`theLeaderNoticesThatAllWrittenCopiesOfAPartitionAreLost`).

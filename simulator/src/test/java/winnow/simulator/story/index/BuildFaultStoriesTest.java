@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import winnow.audit.Auditor;
 import winnow.collector.index.CollectorTuning;
 import winnow.model.Role;
+import winnow.model.codec.Codec;
 import winnow.model.log.LedgerRecord;
 import winnow.model.log.Notice;
 import winnow.model.message.BuildCalls;
@@ -152,7 +153,7 @@ class BuildFaultStoriesTest {
 
   @Test
   void aFormerOwnerThatBecomesTheDeputyLetsItsSuccessorFinish() {
-    Build build = new Build(Story.PARTITIONS, 2);
+    Build build = new Build(Story.PARTITIONS, 2, Codec.SCHEMA);
     build.orderASlowOne();
     build.pause(build.collector(Victim.COORDINATOR), 12_000);
     List<String> finishers = build.watchSenders(Moment.FINISHING);
@@ -161,6 +162,34 @@ class BuildFaultStoriesTest {
     assertThat(finishers)
         .as("who finished the build")
         .containsOnly(build.collector(Victim.DEPUTY).name());
+    build.assertEndsUnderItsFirstMarker();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  void theLeaderNoticesThatAllWrittenCopiesOfAPartitionAreLost(int clusterVersion) {
+    Build build = new Build(Story.PARTITIONS, 4, clusterVersion);
+    build.dropFor(10_000, it -> it.request() instanceof LedgerCalls.Submit(Notice.Marker _, _));
+    build.order();
+    build.story.world.runFor(8_000);
+    List<Node> others = new ArrayList<>(build.story.fleet.nodes(Role.COLLECTOR));
+    others.remove(build.collector(Victim.COORDINATOR));
+    others.forEach(Node::wipe);
+    others.forEach(Node::start);
+
+    build.story.world.runUntil(() -> build.built, 120_000);
+
+    assertThat(build.attempts).as("builds begun").hasSize(2);
+    assertThat(build.built).isTrue();
+  }
+
+  @Test
+  void belowClusterVersionFiveASlowCollectorIsWaitedFor() {
+    Build build = new Build(Story.PARTITIONS, 4, 4);
+    build.collector(Victim.RECEIVER).machine().setTimersLate(300);
+    build.story.world.runFor(20_000);
+    build.order();
+
     build.assertEndsUnderItsFirstMarker();
   }
 
@@ -271,12 +300,16 @@ class BuildFaultStoriesTest {
     private boolean built;
 
     Build(int partitions) {
-      this(partitions, 4);
+      this(partitions, 4, Codec.SCHEMA);
     }
 
-    Build(int partitions, int collectors) {
+    Build(int partitions, int collectors, int clusterVersion) {
       CollectorTuning tuning = WideBuildStoriesTest.fourCallsAtOnce();
-      story = new Story(1, new Layout(3, 0, 3, collectors, 1, partitions, Story.GRACE_MS, tuning));
+      story =
+          new Story(
+              1,
+              new Layout(3, 0, 3, collectors, 1, partitions, Story.GRACE_MS, tuning)
+                  .atClusterVersion(clusterVersion));
       wires = story.world.wires();
       kept = story.folder(4 * partitions, 0);
       orphan = story.child(ROOT);
