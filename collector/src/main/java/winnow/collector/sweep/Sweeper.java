@@ -285,7 +285,8 @@ public final class Sweeper {
     free.removeAll(busy);
     List<Job> leftOver = new ArrayList<>(busy.isEmpty() ? List.of() : List.of(job.later(busy)));
     if (job.whole() == 0) {
-      leftOver.addAll(largeGroups.takeFrom(free, job));
+      // They start at once, since the other candidates may lead into them and take long.
+largeGroups.takeFrom(free, job).forEach(whole -> schedule(Backlog.beside(task, whole)));
     }
     if (!free.isEmpty()) {
       SearchContext context;
