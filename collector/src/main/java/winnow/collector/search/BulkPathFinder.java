@@ -60,7 +60,7 @@ final class BulkPathFinder {
         return LongList.of();
       }
       context.checkStillWanted();
-      int end = Math.min(ids.size(), read + context.limits().confirmRows());
+      int end = Math.min(ids.size(), read + context.limits().followRows());
       context.sketch(IdSet.of(ids.subList(read, end).toLongArray())).forEach(this::note);
       read = end;
       climb();

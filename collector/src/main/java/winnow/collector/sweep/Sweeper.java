@@ -286,7 +286,7 @@ public final class Sweeper {
     List<Job> leftOver = new ArrayList<>(busy.isEmpty() ? List.of() : List.of(job.later(busy)));
     if (job.whole() == 0) {
       // They start at once, since the other candidates may lead into them and take long.
-largeGroups.takeFrom(free, job).forEach(whole -> schedule(Backlog.beside(task, whole)));
+      largeGroups.takeFrom(free, job).forEach(whole -> schedule(Backlog.beside(task, whole)));
     }
     if (!free.isEmpty()) {
       SearchContext context;

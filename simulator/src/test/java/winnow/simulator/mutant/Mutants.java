@@ -190,9 +190,7 @@ final class Mutants {
                   "Descent.throughMembers(context.with(now().inBackground(paced)), unfit, Long.MAX_VALUE)",
                   "unfit.copy()")),
           new Mutant("follow_spared", drop(WATCH, "reached.addAll(members);")),
-          new Mutant(
-              "spared_unsettled",
-              drop("collector/sweep/Sweep", "leftOver.add(job.later(unsettled));")),
+          new Mutant("spared_unsettled", never("collector/sweep/Sweep", "!unsettled.isEmpty()")),
           new Mutant(
               "leave_with_reach",
               never("collector/search/LocalWalk", "!allVisited(referrers.inline())")),
