@@ -8,6 +8,7 @@ import unittest
 from typing import Any
 
 import pytest
+from ZODB.POSException import StorageError, Unsupported
 from ZODB.tests import (
     BasicStorage,
     ConflictResolution,
@@ -30,10 +31,10 @@ import winnow
 from storage.databases import Databases
 from winnow_zodb import WinnowStorage
 
-_PACK = "expects pack to remove something at once, but only the end of the window does"
-_DANGLING = "commits a reference to an object that is not yet stored, which Winnow refuses"
-_UNCREATE = "expects an undone creation to vanish at once, but it is left to the collector"
-SKIPS = {
+_PACK = AssertionError, "expects pack to remove something before the end of the window"
+_DANGLING = StorageError, "commits a reference to an object that is not yet stored"
+_UNCREATE = AssertionError, "expects an undone creation to vanish before it is collected"
+DIFFERENCES = {
     "testPackAllRevisions": _PACK,
     "testPackUndoLog": _PACK,
     "testTransactionalUndoAfterPack": _PACK,
@@ -42,9 +43,11 @@ SKIPS = {
     "testSimpleTransactionalUndo": _UNCREATE,
     "testCreationUndoneGetTid": _UNCREATE,
     "testUndoCreationBranch1": _UNCREATE,
-    "testPackWithMultiDatabaseReferences": "references into other databases are refused",
-    "testLoadBeforeConsecutiveTids": "chooses its own TIDs",
-    "testLen": "counts objects that the root does not reach",
+    "testPackWithMultiDatabaseReferences": (Unsupported, "refers into another database"),
+    "testLoadBeforeConsecutiveTids": (Unsupported, "chooses its own TIDs"),
+    "testLen": (AssertionError, "expects no root, and counts objects that it does not reach"),
+}
+SKIPS = {
     "testTransactionalUndoIterator": "does nothing without an iterator, and there is none",
     "test_race_external_invalidate_vs_disconnect": "ZODB too leaves it out as long; set $ZODB_LONG",
 }
@@ -91,7 +94,10 @@ class TestMixins(
     TransactionalUndoStorage.TransactionalUndoStorage,
 ):
     @pytest.fixture(autouse=True)
-    def _connect(self, databases: Databases) -> None:
+    def _connect(self, databases: Databases, request: pytest.FixtureRequest) -> None:
+        if difference := DIFFERENCES.get(self._testMethodName):
+            error, why = difference
+            request.applymarker(pytest.mark.xfail(strict=True, raises=error, reason=why))
         reason = SKIPS.get(self._testMethodName)
         if reason and not ("ZODB_LONG" in reason and "ZODB_LONG" in os.environ):
             pytest.skip(reason)
@@ -137,5 +143,5 @@ def test_the_blob_manual(databases: Databases) -> None:
 def test_no_test_has_gone_missing() -> None:
     """ZODB has renamed them all before, after which none ran."""
     names = unittest.defaultTestLoader.getTestCaseNames
-    assert SKIPS.keys() <= set(names(TestMixins))
-    assert (len(names(TestMixins)) - len(SKIPS), len(names(TestBlobUndo))) == (66, 5)
+    assert SKIPS.keys() | DIFFERENCES.keys() <= set(names(TestMixins))
+    assert (len(names(TestMixins)) - len(SKIPS), len(names(TestBlobUndo))) == (77, 5)

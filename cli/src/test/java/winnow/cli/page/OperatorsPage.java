@@ -1,5 +1,7 @@
 package winnow.cli.page;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -37,6 +39,7 @@ abstract class OperatorsPage {
   void confirm(String outcome) {
     page.click("#confirm");
     awaitDialog(outcome);
+    assertThat(page.textOf("effects")).contains(outcome);
   }
 
   /** Tries again, as an operator would, for as long as the outcome is not known. */

@@ -29,7 +29,8 @@ class OutcomePageTest extends OperatorsPage {
         """);
 
     ask("undo", commit);
-    confirm("it was refused");
+    page.click("#confirm");
+    awaitDialog("it was refused");
     page.endDoubleClickOn("close");
     assertThat(page.textOf("problem")).contains("it was refused");
     page.click("#close");

@@ -50,7 +50,7 @@ class AccessTest {
   @Test
   void aLongOrderIsRefused() throws IOException {
     assertThat(gateway.post("/v1/pause", "{'reason': '" + "x".repeat(5_000) + "'}").failure())
-        .contains("TOO_LARGE");
+        .contains("TOO_LARGE", "at most 4096 bytes");
   }
 
   @Test
