@@ -38,9 +38,13 @@ public final class RescueEvidence {
     return newestPosition.ask().position();
   }
 
-  /** Whether nothing can have been reclaimed that was detached after this commit. */
+  /**
+   * Whether nothing can have been reclaimed that was detached after this commit. It needs {@link
+   * #knowsDrops}.
+   */
   public boolean isRecent(long tid) {
-    return tid >= newestPosition.ask().oldestSnapshot();
+    return tid >= newestPosition.ask().oldestSnapshot()
+        || tid >= cluster.askLedger(new UndoCalls.GetReclaimedThrough(position())).tid();
   }
 
   /**

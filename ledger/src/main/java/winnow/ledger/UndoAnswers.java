@@ -46,6 +46,10 @@ final class UndoAnswers {
     router.serve(FeedCalls.ListCommits.class, FeedCalls.ListCommits::through, lists::list);
     router.serve(FeedCalls.GetMetadata.class, FeedCalls.GetMetadata::need, lists::metadata);
     router.serve(UndoCalls.GetKept.class, UndoCalls.GetKept::need, answers::kept);
+    router.serve(
+        UndoCalls.GetReclaimedThrough.class,
+        UndoCalls.GetReclaimedThrough::need,
+        (table, _) -> new UndoCalls.ReclaimedThrough(table.state().reclaimedThrough()));
     router.serve(UndoCalls.GetMoves.class, UndoCalls.GetMoves::tid, answers::moves);
     router.serve(
         UndoCalls.GetDrops.class,

@@ -71,6 +71,10 @@ public final class LedgerState {
   private long epochAbove;
 
   private Totals totals;
+
+  /** It is 0 until a sweep at cluster version 5. */
+  private long floorAtLastSweep;
+
   private Import lastImport;
   private Cut cut;
   private Analysed analysed;
@@ -108,6 +112,7 @@ public final class LedgerState {
         new Questions(saved.sweepLimitOfOldRelease(), saved.approvals(), ids.next(), position);
     lostTerms = new LongArrayList(saved.lostTerms());
     totals = saved.totals();
+    floorAtLastSweep = saved.floorAtLastSweep();
     lastImport = saved.lastImport();
     nodes = new PlacedNodes(saved.topology(), clockMs());
     cut = saved.cut();
@@ -147,7 +152,8 @@ public final class LedgerState {
         ids.gaveAny(),
         judged(),
         List.of(detached),
-        slowdown);
+        slowdown,
+        floorAtLastSweep);
   }
 
   /**
@@ -199,6 +205,9 @@ public final class LedgerState {
     Optional<OpenSet> set = openSets.apply(position, record);
     if (record instanceof SweepRecord.Execute execute) {
       set.ifPresent(openSets::forget);
+      if (topology().clusterVersion() >= 5) {
+        floorAtLastSweep = Math.max(floorAtLastSweep, clock.time().floor());
+      }
       totals =
           new Totals(
               totals.commits(),
@@ -425,6 +434,13 @@ public final class LedgerState {
   /** Oldest first. */
   public List<Status.Pause> pauses() {
     return stops.pauses();
+  }
+
+  /** Nothing that was detached after this TID has been reclaimed. */
+  public long reclaimedThrough() {
+    return floorAtLastSweep == 0 && totals.objectsReclaimed() > 0
+        ? clock.time().floor()
+        : floorAtLastSweep;
   }
 
   public RecentOrders orders() {

@@ -50,7 +50,8 @@ record SavedState(
     @Since(3) boolean gaveIds,
     @Since(4) Judged judged,
     @Since(4) List<DetachCalls.Summary> detached,
-    @Since(4) LedgerRecord.Slowdown slowdown) {
+    @Since(4) LedgerRecord.Slowdown slowdown,
+    @Since(5) long floorAtLastSweep) {
   static final SavedState START =
       new SavedState(
           Rebuild.NONE,
@@ -81,5 +82,6 @@ record SavedState(
           false,
           Judged.NOTHING,
           List.of(),
-          LedgerRecord.Slowdown.NONE);
+          LedgerRecord.Slowdown.NONE,
+          0);
 }

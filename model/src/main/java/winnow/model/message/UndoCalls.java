@@ -108,6 +108,14 @@ public final class UndoCalls {
   @RequestId(0x3f8e51c7d49ab206L)
   public record GetMoves(long tid, long[] ids) implements Request<ReferenceSet> {}
 
+  /** Asks the leader for a TID such that nothing which was detached after it has been reclaimed. */
+  @Since(5)
+  @RequestId(0x71b4d0e92c6f38a5L)
+  public record GetReclaimedThrough(long need) implements Request<ReclaimedThrough> {}
+
+  @Since(5)
+  public record ReclaimedThrough(long tid) {}
+
   /** Has the leader log that bodies hold ids, unless it has. With false, it only asks. */
   @RequestId(0x4a6b7fc1ee84af5dL)
   public record Declare(boolean bodiesHoldIds) implements Request<Declared> {}

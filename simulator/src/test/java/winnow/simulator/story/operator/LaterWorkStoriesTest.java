@@ -238,6 +238,18 @@ class LaterWorkStoriesTest extends RescueStories {
     assertThat(undo(tid, true).written()).containsExactly(other);
   }
 
+  @Test
+  void anUploadThatTheCommitLinkedIsNotInTheWayAfterItsWindowHasEndedInAPause() {
+    story.order(new Order.SetGrace(Story.GRACE_MS));
+    long upload = story.newIds(1)[0];
+    story.order(new Order.Pause("accident"));
+    story.commit(draft -> draft.create(upload));
+    long tid = replaceLostBy(upload);
+    story.runUntilFloorPasses(story.commit(draft -> draft.write(other)));
+
+    assertThat(undo(tid, false).written()).containsExactly(parent);
+  }
+
   /** A folder that needs approval to be emptied, under a short window. */
   private long[] awaitingApproval() {
     story.order(new Order.SetSweepLimit(10));
