@@ -52,8 +52,11 @@ class CopyingTest {
     scene.start("store-0");
     world.runFor(1_500);
 
-    assertThat(progress("store-0").serving()).isFalse();
-    assertThat(progress("store-0").durable()).isPositive();
+    // Each lane copies one partition at a time, and any may come first.
+    assertThat(scene.ledger.heartbeatOf("store-0").replicas())
+        .noneMatch(Heartbeat.Progress::serving)
+        .filteredOn(copy -> copy.durable() > 0)
+        .hasSize(world.host("store-0").lanes());
     scene.assertAllCopiesRight();
   }
 

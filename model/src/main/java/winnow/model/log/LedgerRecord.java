@@ -36,13 +36,21 @@ public sealed interface LedgerRecord extends LogRecord {
    *
    * @param locked the written ids, and then the checked
    * @param kept ascending: all that it writes, checks, links or unlinks. No sweep may seal them
+   * @param listBytes the room that a store needs for the lists that it edits, or 0 if not recorded
    */
   @Tag(64)
   record Prepared(
-      String requestId, Commit commit, long[] locked, long[] kept, long sinceMs, long untilMs)
+      String requestId,
+      Commit commit,
+      long[] locked,
+      long[] kept,
+      long sinceMs,
+      long untilMs,
+      @Since(5) long listBytes)
       implements LedgerRecord {
     Prepared withoutBodies() {
-      return new Prepared(requestId, commit.withoutBodies(), locked, kept, sinceMs, untilMs);
+      return new Prepared(
+          requestId, commit.withoutBodies(), locked, kept, sinceMs, untilMs, listBytes);
     }
 
     /** About as many bytes as its record takes. */

@@ -278,13 +278,13 @@ public final class Admission {
             proposal.expected(),
             request.kept(),
             nowMs,
-            nowMs + request.lease().ms());
+            nowMs + request.lease().ms(),
+            state.topology().clusterVersion() < 5 ? 0 : 1 + EditedLists.wholeBytes(proposal));
     if (!holders.add(record, claim)) {
       return new CommitCalls.Overloaded(
           "the ledger has no memory for more prepared transactions of this size");
     }
-    backpressure.admitted(proposal.commit());
-    backpressure.reserveLists(proposal);
+    backpressure.prepared(proposal);
     sequencer.append(record).await();
     return new CommitCalls.Leased(Math.max(1, record.untilMs() - clockMs.getAsLong()));
   }

@@ -194,8 +194,8 @@ public final class Backpressure {
   }
 
   /** Other commits must leave this one's space on the disks, until {@link #releaseRoom}. */
-  void reserveRoom(Commit commit) {
-    disks.reserve(commit);
+  void reserveRoom(Commit commit, long listBytes) {
+    disks.reserve(commit, listBytes);
   }
 
   void releaseRoom(Commit commit) {
@@ -206,8 +206,8 @@ public final class Backpressure {
     disks.admitLists(proposal);
   }
 
-  void reserveLists(Propose proposal) {
-    disks.reserveLists(proposal);
+  void prepared(Propose proposal) {
+    disks.prepared(proposal);
   }
 
   void admitted(Commit commit) {

@@ -1,5 +1,7 @@
 package winnow.ledger.leader.commit;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -68,8 +70,10 @@ final class DiskRoom {
   private final Map<Kind, Limit> limits = new TreeMap<>();
   private final EditedLists lists = new EditedLists();
 
-  /** The size of the lists that each prepared transaction edits. It is not in the log. */
+  /** The size of the lists that each prepared transaction edits. */
   private final Map<RequestKey, Long> preparedLists = new HashMap<>();
+
+  private final Multiset<RequestKey> unmeasuredEdits = HashMultiset.create();
 
   /** The partitions of which no store's copy is new enough for its room to be known. */
   private final BitSet uncounted = new BitSet();
@@ -117,6 +121,9 @@ final class DiskRoom {
   }
 
   void admitted(Commit commit) {
+    long before = unmeasuredBytes();
+    unmeasuredEdits.setCount(commit.request(), 0);
+    admitted += before - unmeasuredBytes();
     admitted += bytesOnDisk(commit) + preparedLists.getOrDefault(commit.request(), 0L);
   }
 
@@ -125,21 +132,32 @@ final class DiskRoom {
     admitted += lists.admit(proposal, admitted);
   }
 
-  /** Tells how wide the lists are that a transaction edits, after its {@link #reserve}. */
-  void reserveLists(Propose proposal) {
+  /**
+   * After a transaction's {@link #reserve}: counts its record, and learns how wide its lists are.
+   */
+  void prepared(Propose proposal) {
+    admitted += bytesOnDisk(proposal.commit());
+    unmeasuredEdits.setCount(proposal.commit().request(), 0);
     keepForLists(proposal.commit(), EditedLists.wholeBytes(proposal));
   }
 
-  /**
-   * Keeps room for a prepared transaction, until its {@link #release}. Only the leader that
-   * prepared it learns the widths of its edited lists, so any other takes them to be as wide as
-   * they may be.
-   */
-  void reserve(Commit commit) {
-    long edits = commit.writes().stream().filter(Write::isEdit).count();
+  /** Keeps room for a prepared transaction, until its {@link #release}. */
+  void reserve(Commit commit, long listBytes) {
     reserved += bytesOnDisk(commit);
-    keepForLists(
-        commit, ListEdits.mostDiskBytes(Math.min(edits * Api.MAX_REFS, Api.MAX_REPLACED_REFS)));
+    keepForLists(commit, listBytes);
+    long edits = commit.writes().stream().filter(Write::isEdit).count();
+    if (listBytes == 0 && edits > 0) {
+      unmeasuredEdits.add(commit.request(), Math.toIntExact(edits));
+    }
+  }
+
+  /**
+   * Below cluster version 5, a new leader does not learn how wide the lists are. They share the
+   * room of the largest commit, since keeping that for each would fill any disk.
+   */
+  private long unmeasuredBytes() {
+    return ListEdits.mostDiskBytes(
+        Math.min((long) unmeasuredEdits.size() * Api.MAX_REFS, Api.MAX_REPLACED_REFS));
   }
 
   private void keepForLists(Commit commit, long bytes) {
@@ -150,6 +168,7 @@ final class DiskRoom {
   void release(Commit commit) {
     reserved -= bytesOnDisk(commit) + preparedLists.getOrDefault(commit.request(), 0L);
     preparedLists.remove(commit.request());
+    unmeasuredEdits.setCount(commit.request(), 0);
   }
 
   /** Why there is no room for the commit. */
@@ -204,7 +223,9 @@ final class DiskRoom {
 
   private Optional<String> objectionTo(Kind kind, long bytes) {
     Limit limit = limits.get(kind);
-    return limit == null || admitted + reserved + lists.keptBytes() + 2 * bytes <= limit.until()
+    return limit == null
+            || admitted + reserved + unmeasuredBytes() + lists.keptBytes() + 2 * bytes
+                <= limit.until()
         ? Optional.empty()
         : Optional.of(
             "the disk of %s is full, or nearly: it has no room for a commit that may take %d bytes until space is reclaimed or added"

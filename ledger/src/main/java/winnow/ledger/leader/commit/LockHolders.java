@@ -237,7 +237,7 @@ public final class LockHolders {
     put(
         record.commit().request(),
         new Holder(record.requestId(), claim, weight, record.sinceMs(), untilMs, record));
-    backpressure.reserveRoom(record.commit());
+    backpressure.reserveRoom(record.commit(), record.listBytes());
   }
 
   private void put(RequestKey request, Holder holder) {
