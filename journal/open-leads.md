@@ -15,15 +15,13 @@ Each was read in the code or seen once, by a model. None has a test. Remove a li
 
 ## Stores
 
-- The memory bound leaves out an audit's marks, the plans of large sets and an import's decoded requests.
-- On a full disk, a flood of small saves can get an application's own re-link refused. A member that must catch up on a full disk stops again.
+- The memory bound leaves out an audit's marks.
+- On a full disk, a flood of small saves can get an application's own re-link refused.
 - Neither the conversion of a 0.1.0 index nor RocksDB's own flush asks for disk room.
 - On a full disk: a ledger table that is too large to compact. The charge for changed pages also counts against the members' disks.
-- An import of 3 million scattered reclaimed ids left the cluster unhealthy for over 240 s, on starved cores. In the simulator 150,000 cost half a second, so the pace of folding is not the cause.
+- An import of 3 million scattered reclaimed ids left the cluster unhealthy for over 240 s, on starved cores. On three cores it was healthy within 25 s with two copies, at three spacings of the ids, and within 48 s with six. Every copy folds the ids by itself, so scarce cores may explain it.
 - An entry of `unheardDrains` stays if its node never returns.
-- `LostBodyCheck` holds mended bodies with no bound in bytes.
-- A copy's reported size leaves out references, and after a restart is only what has been replayed. Unreadable pages were repaired only in the simulator.
-- With no sound peer, a damaged row stops its copy for 3 s at each read. `ObjectStreamSource`'s `withRefs` runs outside `intact`.
+- After a restart, a copy's reported size is only what has been replayed. Unreadable pages were repaired only in the simulator.
 - Two damaged tables whose third copy is gone, or has been stopped by a write to its own damaged row, do not mend each other.
 - A short store keeps its copies if moving them would cost a rack. A third copy that outgrows its disk is never called off if there is no fourth store. A drain may count half-arrived bytes twice.
 - The ballast allows for an open log file of 4 MiB, which a kill after a larger commit may exceed. With no room for a part, a large commit's parts stay on a collector's heap.
@@ -65,7 +63,7 @@ Each was read in the code or seen once, by a model. None has a test. Remove a li
 - Stores moved 45 MB/s to give back 12 MB/s of everyday garbage.
 - Single small sweeps stayed open for 30 s on 1,000 nodes.
 - A sketch, the judge's hedged rounds and its stride after a failure have no test of their own. Nor has the import's send window.
-- One collector of 256 MiB ran out of heap while it built 8M objects.
+- One collector of 256 MiB ran out of heap while it built 8M objects. A later import, build and burst of that size peaked at 425 MiB resident.
 - Not yet tried by an independent tester: rotating credentials, and nodes that share one certificate; the page's actions; the purge by ranges; relays for survivors; edits on a full disk.
 
 ## ZODB

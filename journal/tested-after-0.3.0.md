@@ -22,9 +22,9 @@ Each was read in the code, unless it says seen.
 
 **Nodes**
 
-- A holder in a crash loop that still sends heartbeats is never replaced. A collector whose calls to its peers are cut one way raised the lag to 12.6 s (seen once).
+- A collector whose calls to its peers are cut one way raised the lag to 12.6 s (seen once).
 - `ReplicaLifecycle.locate` may let a forced recovery count a copy that is damaged, has erased early, or is from before an import's end.
-- `preview` has no bound on calls at once. `up` gives up ballast only for the nodes that it starts. `DamageNote` creates a file, which a full disk may refuse.
+- `up` gives up ballast only for the nodes that it starts. `DamageNote` creates a file, which a disk at zero may refuse. The node then stops before the write that would hide the damage.
 - Not run: power cuts, moving a member, open transactions across `rotate`, and faults at 4,000 commits/s.
 
 **Undo and the guards**

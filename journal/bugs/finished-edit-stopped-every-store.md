@@ -22,7 +22,7 @@ For a prepared transaction that a new leader inherits, `DiskRoom.reserve` still 
 
 **That fix caused a bug,** which another independent tester (a model) found. Each inherited transaction kept 16 to 64 MB, so 80 that added one id to empty lists refused every commit on a disk with 4 GiB free.
 The record of a prepare now says how much room its lists need. Before an upgrade is finalized it cannot, and all such transactions share the room of the largest commit, where 0.3.0 kept none.
-So until then, several inherited edits of very wide lists can still need more than was kept. Asking the stores for the widths would close that, but makes a new leader wait for them.
+So until then, several inherited edits of very wide lists can still need more than was kept (`DiskRoomTest.soItIsIfTheirWidthsCouldNotBeLogged` is expected to fail). Asking the stores for the widths would close that, but makes a new leader wait for them.
 `inheritedEditsOfNarrowListsLeaveRoomForOtherCommits` failed before, at both versions.
 
 Reading this also showed that a prepare itself was charged for the widest lists until its record was durable. It no longer is.

@@ -15,5 +15,6 @@
 
 - **Cost.** One `statvfs` for each save, and ten a second on a member. One of the three starts may be spent while the node runs.
 - **Limits.** A table's or a body's write that is under way at the very moment still stops the node. Nothing can be read while most members wait.
+  `aStoreWhoseSaveIsUnderWayWaitsToo` and `readsGoOnWhileTheOnlyMemberWaitsForSpace` are expected to fail.
 - **Tests.** `ExhaustedDiskStoriesTest` failed before. `FileSystemsTest.aRunningNodeOutlastsWhateverTookItsLastByte` uses a real file system.
   On real processes under load, a program took every free byte for 20 s, twice: from a store, from a member, and from a whole cluster. No node stopped, and no commit was lost.

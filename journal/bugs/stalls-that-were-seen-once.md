@@ -24,3 +24,6 @@ We ran four faults once each, under a light load on four crowded cores. None gav
 | Every server killed | 15.2 s | About 9 s to start seven JVMs, 4 s until the members were proven, and 1.3 s for the election |
 
 So slow starts on starved cores may account for the stops after kills and losses of power. That is a guess, and heavy load and moving a member were not tried.
+
+A second run shared three cores with a compiler. The same faults stopped commits for 0.3, 2.1, 15.6 and 23.0 s.
+Of the last, 12 s went to starting the JVMs, 8 s more until the members were admitted, and 2 s to the election. So each stage grows as cores get scarce, and the stops reach the size of the first two in the table. The one of 72 s was not repeated.

@@ -19,7 +19,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.client.WinnowClient;
+import winnow.client.WinnowException;
 import winnow.platform.Folders;
 import winnow.platform.Libc;
 import winnow.platform.disk.Ballast;
@@ -97,17 +99,7 @@ class FileSystemsTest {
       LocalCluster cluster = upWithOneNodeOn(volume, node);
       try (var client = WinnowClient.connect(cluster.file().gateways(), cluster.file().token())) {
         ProcessHandle process = cluster.process(node).orElseThrow();
-        Path ballast = FolderDisk.dataFolder(volume.folder()).resolve("ballast");
-        long whole = 30 << 20;
-        Time.await(
-            Duration.ofMinutes(2),
-            () -> "a ballast",
-            () -> Folders.allocatedBytes(ballast) >= whole);
-        volume.exhaust();
-        Time.await(
-            Duration.ofMinutes(2),
-            () -> "room from the ballast",
-            () -> Folders.allocatedBytes(ballast) < whole || !process.isAlive());
+        exhaustUntilBallastIsSpent(volume, process);
         assertThat(process.isAlive()).isTrue();
         assertThat(client.read(0).getRefsList()).isEmpty();
 
@@ -118,6 +110,40 @@ class FileSystemsTest {
         cluster.down();
       }
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "It closes its log, so nobody leads",
+      withExceptions = WinnowException.class)
+  void readsGoOnWhileTheOnlyMemberWaitsForSpace() throws IOException {
+    try (Volume volume = new Volume(scratch)) {
+      LocalCluster cluster = upWithOneNodeOn(volume, "ledger-1");
+      try (var client =
+          WinnowClient.builder(cluster.file().gateways(), cluster.file().token())
+              .timeout(Duration.ofSeconds(5))
+              .connect()) {
+        exhaustUntilBallastIsSpent(volume, cluster.process("ledger-1").orElseThrow());
+        volume.exhaust();
+        for (long began = System.nanoTime(); Time.since(began).toSeconds() < 60; ) {
+          assertThat(client.read(0).getRefsList()).isEmpty();
+        }
+      } finally {
+        cluster.down();
+      }
+    }
+  }
+
+  private static void exhaustUntilBallastIsSpent(Volume volume, ProcessHandle process) {
+    Path ballast = FolderDisk.dataFolder(volume.folder()).resolve("ballast");
+    long whole = 30 << 20;
+    Time.await(
+        Duration.ofMinutes(2), () -> "a ballast", () -> Folders.allocatedBytes(ballast) >= whole);
+    volume.exhaust();
+    Time.await(
+        Duration.ofMinutes(2),
+        () -> "room from the ballast",
+        () -> Folders.allocatedBytes(ballast) < whole || !process.isAlive());
   }
 
   private LocalCluster upWithOneNodeOn(Volume volume, String node) throws IOException {

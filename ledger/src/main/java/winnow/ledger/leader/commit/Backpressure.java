@@ -76,7 +76,11 @@ public final class Backpressure {
   }
 
   private void observeDisks() {
-    disks.observe(awaited.addedTo(roster.up()), state, sequencer.newest());
+    disks.observe(
+        awaited.addedTo(roster.up()),
+        state.topology(),
+        state.newest().lastCommit(),
+        sequencer.newest());
     nextLookMs = loop.millis() + LOOK_AGAIN_MS;
     reportsDueMs = Math.min(reportsDueMs, loop.millis() + FIRST_REPORTS_MS);
   }

@@ -10,7 +10,6 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import winnow.ledger.CommitCalls.Propose;
-import winnow.ledger.state.LedgerState;
 import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.model.log.Commit;
@@ -90,11 +89,11 @@ final class DiskRoom {
   private String fullNode = "";
 
   /** Takes the heartbeats of the nodes that are up, and the newest TID given. */
-  void observe(List<Heartbeat> up, LedgerState state, long newest) {
+  void observe(List<Heartbeat> up, Topology placed, long lastCommit, long newest) {
     if (marks.isEmpty()) {
-      marks.put(state.newest().lastCommit(), admitted);
+      marks.put(lastCommit, admitted);
     }
-    topology = state.topology();
+    topology = placed;
     for (int partition = 0; partition < topology.partitions(); partition++) {
       uncounted.set(partition, topology.placement(Role.STORE).get(partition).length > 0);
     }

@@ -7,6 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.model.Role;
 import winnow.simulator.cluster.Node;
 import winnow.simulator.story.Story;
@@ -36,6 +37,18 @@ class ExhaustedDiskStoriesTest {
     assertThat(story.present(Story.ROOT, child)).hasSize(2);
     assertThat(story.status().windowStopped()).contains("full");
     assertHealthyOnceThereIsRoom(stores);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A save looks for room only before it begins",
+      withExceptions = AssertionError.class)
+  void aStoreWhoseSaveIsUnderWayWaitsToo() {
+    Node store = story.fleet.nodes(Role.STORE).getLast();
+    store.machine().setSlowestOffload(20_000);
+    story.folder(8, 10_000);
+    story.world.runFor(2_000);
+    assertOutlastDisksAtZero(List.of(store));
   }
 
   private void assertOutlastDisksAtZero(List<Node> nodes) {
