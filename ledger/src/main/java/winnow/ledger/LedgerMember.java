@@ -178,7 +178,7 @@ public final class LedgerMember implements Consensus.Listener {
     following();
     return loop.fork(
         () -> {
-          folder.copyFrom(address);
+          folder.copyFrom(address, host.addressing().clusterVersion());
           restartStream();
           return folder.table().place();
         });

@@ -13,6 +13,7 @@ import winnow.ledger.state.LedgerTable.Head;
 import winnow.model.log.Batch;
 import winnow.model.log.LedgerRecord;
 import winnow.replica.stream.History;
+import winnow.runtime.ClusterVersion;
 import winnow.runtime.Consensus;
 import winnow.runtime.Damaged;
 import winnow.runtime.Disk;
@@ -71,12 +72,12 @@ public final class LedgerFolder implements History {
   }
 
   /** In a fiber: durably replaces the table with that of the member at {@code address}. */
-  public void copyFrom(String address) {
+  public void copyFrom(String address, ClusterVersion version) {
     String target = nextPath();
     KeyValues rows = disk.openKeyValues(target);
     Head head;
     try {
-      head = copies.fetch(address, changes -> writeIfItFits(rows, changes));
+      head = copies.fetch(address, version, changes -> writeIfItFits(rows, changes));
     } catch (Unavailable e) {
       discard(rows, target);
       throw e;

@@ -11,6 +11,7 @@ import winnow.model.log.Batch;
 import winnow.model.log.LedgerRecord;
 import winnow.model.message.Request;
 import winnow.model.message.RequestId;
+import winnow.runtime.ClusterVersion;
 import winnow.runtime.Consensus;
 import winnow.runtime.Damaged;
 import winnow.runtime.KeyValueReader;
@@ -63,8 +64,12 @@ final class StateCopy {
     return !copies.isEmpty();
   }
 
-  /** In a fiber: fills an empty table from the member at {@code address}, head last. */
-  Head fetch(String address, Consumer<List<KeyValues.Change>> table) {
+  /**
+   * In a fiber: fills an empty table from the member at {@code address}, head last.
+   *
+   * @param version is raised to the state's, which a member with an empty folder may not know yet
+   */
+  Head fetch(String address, ClusterVersion version, Consumer<List<KeyValues.Change>> table) {
     long copy = loop.random().nextLong();
     Head head = null;
     byte[] from = {};
@@ -77,6 +82,7 @@ final class StateCopy {
     if (head == null) {
       throw new Unavailable(address + " has saved no state yet");
     }
+    version.learn(head.state().topology().clusterVersion());
     LedgerRecord.Cut cut = head.state().cut();
     long after = Math.max(head.log().marks().getFirst().tid(), Math.min(cut.stores(), cut.index()));
     while (after < head.state().position()) {
