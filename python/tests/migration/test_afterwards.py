@@ -12,7 +12,9 @@ from storage.databases import id_of
 from ZODB.blob import Blob
 from ZODB.POSException import ConflictError, ReadConflictError
 
+import winnow
 from migration.moving import Move, contents
+from winnow_zodb._bodies import MARKER
 from winnow_zodb._serials import as_migrated, is_migrated, serial_of
 
 
@@ -86,6 +88,17 @@ def test_an_operators_undo_gives_a_migrated_object_a_new_serial(
         serials = [it["tid"] for it in new.db.history(new.root["count"]._p_oid, 9)]
         assert serials == sorted(set(serials), reverse=True)
         assert [is_migrated(it) for it in serials] == [False, False, False, True]
+
+
+def test_the_end_of_a_migration_without_a_keeper_is_not_undone(cluster: Cluster) -> None:
+    """Release 0.3.0 ended with one commit, after which Zope never writes the root."""
+    with cluster.client() as client:
+        for body in MARKER + b"{}", b"the site's root":
+            root = client.get(winnow.ROOT)
+            end = client.commit([winnow.api.Write(id=root.id, version=root.version, data=body)])
+
+        with pytest.raises(winnow.InvalidError, match="migration"):
+            client.operator.undo(end.tid)
 
 
 @pytest.fixture(scope="module")

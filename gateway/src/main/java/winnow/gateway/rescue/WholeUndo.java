@@ -1,10 +1,13 @@
 package winnow.gateway.rescue;
 
+import com.google.common.primitives.Bytes;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import winnow.gateway.Refusal;
 import winnow.gateway.RescueEvidence;
 import winnow.model.IdSet;
+import winnow.model.Ids;
 import winnow.model.ReferenceDiff;
 import winnow.model.ReferenceSet;
 import winnow.model.message.Api;
@@ -16,6 +19,10 @@ record WholeUndo(RescueReads reads, Api.Undo undo, long deadlineMs) implements U
 
   /** A long check ends while its caller still waits, so that the caller learns the outcome. */
   private static final long CHECK_MS = 10_000;
+
+  /** How the root's body begins until {@code winnow-zodb-migrate} has ended. */
+  private static final byte[] MIGRATION_MARKER =
+      "zodb-migration/1 ".getBytes(StandardCharsets.US_ASCII);
 
   WholeUndo(RescueReads reads, Api.Undo undo) {
     this(reads, undo, reads.database().loop().millis() + CHECK_MS);
@@ -33,6 +40,7 @@ record WholeUndo(RescueReads reads, Api.Undo undo, long deadlineMs) implements U
               + tid
               + " rewrote no object that still exists. To keep what it created, relink that");
     }
+    versions.forEach(this::refuseMigrationsEnd);
     List<long[]> present =
         evidence.referencesOf(
             versions.stream().map(it -> new Api.Check(it.id(), tid)).toList(),
@@ -79,6 +87,17 @@ record WholeUndo(RescueReads reads, Api.Undo undo, long deadlineMs) implements U
   @Override
   public Refusal giveUp(Refusal last) {
     return UndoPlanner.busy();
+  }
+
+  /** In release 0.3.0, no later commit stood in the way of that undo. */
+  private void refuseMigrationsEnd(UndoCalls.Earlier version) {
+    if (version.id() == Ids.ROOT && Bytes.indexOf(version.body(), MIGRATION_MARKER) == 0) {
+      throw new Refusal(
+          Refusal.Code.INVALID,
+          "commit "
+              + undo.tid()
+              + " belongs to a ZODB migration, and its undo would take the site's root away. It detached only the old database's garbage; to keep that, pause reclaiming");
+    }
   }
 
   private static long[] without(IdSet gone, long[] refs) {
