@@ -21,6 +21,7 @@ import winnow.backup.continuous.Restore;
 import winnow.client.WinnowClient;
 import winnow.server.local.ClusterFile;
 import winnow.server.local.LocalCluster;
+import winnow.testkit.Time;
 import winnow.v1.StoredObject;
 
 /** Two of three ledger disks are lost on real processes, and the third is out of date. */
@@ -29,6 +30,7 @@ class ForceRecoveryTest {
   Path dir;
 
   @TempDir Path backup;
+  @TempDir Path stoppedBackup;
 
   @Test
   void copiesThatAreAheadGiveUpWhatTheLedgerLost() throws IOException {
@@ -44,6 +46,7 @@ class ForceRecoveryTest {
       long lost = child(client, "lost");
       long lostTid = client.status().getTid();
       backUp();
+      SharedCluster.command("backup", "--once", "--dir", dir, "--to", stoppedBackup);
       loseTwoLedgerDisks(cluster);
       List.of("ledger-1", "ledger-2", "ledger-3", "collector-1").forEach(cluster::start);
       long deadline = System.nanoTime() + Duration.ofMinutes(2).toNanos();
@@ -69,6 +72,7 @@ class ForceRecoveryTest {
       assertThatThrownBy(() -> backedUp(OptionalLong.of(lostTid + 1_000)))
           .hasMessageContaining("may have lost commits");
       assertThat(backedUp(OptionalLong.empty())).hasSize(3).contains(kept).doesNotContain(lost);
+      assertNoSubtreeComesFromTheLostCommits(client, kept);
     } finally {
       cluster.down();
     }
@@ -96,6 +100,19 @@ class ForceRecoveryTest {
     } finally {
       cluster.down();
     }
+  }
+
+  private void assertNoSubtreeComesFromTheLostCommits(WinnowClient client, long top) {
+    client.operator().setGrace(Duration.ofSeconds(2));
+    SharedCluster.command("resume", "--dir", dir);
+    client.update(transaction -> transaction.unlink(0, top));
+    Time.await(
+        Time.PROMISE,
+        () -> top + " is not reclaimed",
+        () -> client.read(top).getState() == StoredObject.State.RECLAIMED);
+
+    Object[] words = {"restore-subtree", top, "--under", 0, "--from", stoppedBackup, "--dir", dir};
+    assertThat(SharedCluster.command(words).err()).contains("recovery has lost", "--at");
   }
 
   private static WinnowClient connect(ClusterFile file) {

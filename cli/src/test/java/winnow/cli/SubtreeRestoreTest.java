@@ -32,7 +32,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.backup.DirectClient;
 import winnow.backup.continuous.Backup;
 import winnow.backup.continuous.EarlierCopies;
@@ -514,9 +513,6 @@ class SubtreeRestoreTest extends BackedUpCluster {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/subtree-brought-back-its-parent.md",
-      withExceptions = AssertionError.class)
   void aParentThatDroppedTheTopBeforeTheBaseDoesNotComeBackUnasked() {
     long old = child(0, "old folder");
     long wanted = child(old, "wanted");

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import winnow.backup.folder.Stretch;
 import winnow.backup.reach.ScratchGraph;
 import winnow.model.IdSet;
 
@@ -18,6 +19,9 @@ import winnow.model.IdSet;
  * same from either end. So it goes by the backup's history. An object stood above a top if it ever
  * referred to it, and was held from outside, by a way that passes no top, for as long as any top
  * was. If the history shows nothing held from outside, every object that referred to a top counts.
+ *
+ * <p>The history does not show what an object dropped before the base, or in a gap of the log. So
+ * one to which a top already pointed then may have referred to that top too.
  */
 final class FormerParents {
   private static final long NEVER = Long.MAX_VALUE;
@@ -39,6 +43,10 @@ final class FormerParents {
   private final Map<Long, Map<Long, Entrance>> entrances = new HashMap<>();
 
   private final IdSet referredToATop = new IdSet();
+  private final IdSet mayHaveDroppedATop = new IdSet();
+
+  /** The history has every commit after this TID. */
+  private final long completeAfter;
 
   /**
    * {@code graph} is of that state. The members are all that the tops lead to, and include them.
@@ -48,6 +56,12 @@ final class FormerParents {
     this.graph = graph;
     this.tops = tops;
     this.members = members;
+    completeAfter =
+        state.sources().stream()
+            .filter(it -> it.isScanned() && it.hasObjects())
+            .mapToLong(Stretch::wholeFrom)
+            .max()
+            .orElse(0);
   }
 
   /** It reads the history once, and again if there may be any. */
@@ -56,9 +70,10 @@ final class FormerParents {
       return new IdSet();
     }
     state.readHistory(this::noteReferences);
-    if (referredToATop.isEmpty() || entrances.isEmpty()) {
+    if (entrances.isEmpty()) {
       return referredToATop;
     }
+    referredToATop.addAll(mayHaveDroppedATop);
     if (above(0).isEmpty()) {
       return new IdSet();
     }
@@ -83,6 +98,8 @@ final class FormerParents {
         entrance.seenAt = Math.max(entrance.seenAt, version.tid());
       } else if (tops.contains(ref) && !tops.contains(id)) {
         referredToATop.add(id);
+      } else if (tops.contains(id) && version.tid() <= completeAfter) {
+        mayHaveDroppedATop.add(ref);
       }
     }
   }

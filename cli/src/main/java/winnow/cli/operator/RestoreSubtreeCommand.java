@@ -25,11 +25,16 @@ import winnow.backup.continuous.Subtree;
 import winnow.backup.continuous.SubtreeRestore;
 import winnow.backup.folder.Catalog;
 import winnow.client.WinnowClient;
+import winnow.client.WinnowException;
+import winnow.gateway.Refusal;
 import winnow.model.IdSet;
+import winnow.model.Ids;
 import winnow.model.message.Api;
 import winnow.platform.Folders;
 import winnow.platform.TrustedPaths;
 import winnow.transfer.TransferFailure;
+import winnow.v1.Failure;
+import winnow.v1.ReadRequest;
 import winnow.v1.StoredObject;
 
 @Command(
@@ -143,9 +148,18 @@ public final class RestoreSubtreeCommand extends ClusterCommand {
             () ->
                 new Subtree(client, folder, catalog, tid, IdSet.of(Longs.toArray(without)), tops));
     subtree.notes().forEach(note -> screen.note("winnow: " + note));
-    if (!withParents && !subtree.formerParents().isEmpty()) {
+    if (at == null && isOfALostHistory(client, subtree.tid())) {
       return screen.refuse(
-          "the objects refer to %s, which seem to have been their parents. Those were deleted too, and would come back with all that was in them: %s in all. Leave them out with --without, or add --with-parents"
+          "the backup's last state with these objects is at TID %d, which a forced recovery has lost. Give --at a TID that the recovery kept; %s"
+              .formatted(subtree.tid(), catalog.describeCoverage()));
+    }
+    if (!withParents && !subtree.formerParents().isEmpty()) {
+      // Nobody needs to decide about the parents of a top that is back already.
+      if (!again) {
+        new EarlierCopies(client).requireNoneUnder(under, subtree);
+      }
+      return screen.refuse(
+          "the objects refer to %s, which may have been their parents. Those were deleted too, and would come back with all that was in them: %s in all. Leave them out with --without, or add --with-parents"
               .formatted(
                   TransferFailure.some(subtree.formerParents()),
                   Figures.objects(subtree.objects())));
@@ -277,5 +291,18 @@ public final class RestoreSubtreeCommand extends ClusterCommand {
   /** Each run has its own, since any of them may be the one that links. */
   private Path draftOf(SubtreeRestore graft) {
     return Path.of(map + "." + graft.newId(ids.getFirst()) + ".partial");
+  }
+
+  /** A backup that has not run since a recovery does not know of it. */
+  private static boolean isOfALostHistory(WinnowClient client, long tid) {
+    try {
+      client.versions(ReadRequest.newBuilder().setAt(tid).addIds(Ids.ROOT).build());
+      return false;
+    } catch (WinnowException e) {
+      if (e.error() != Failure.Error.SNAPSHOT_TOO_OLD) {
+        throw e;
+      }
+      return e.failure().getMessage().equals(Refusal.ofLostHistory(tid).getMessage());
+    }
   }
 }
