@@ -32,6 +32,7 @@ public final class Export {
   private final DirectClient cluster;
   private final IdSet lost = new IdSet();
   private boolean replacesObjects;
+  private int passes;
 
   private Export(ExportFile file, DirectClient cluster) {
     this.file = file;
@@ -64,6 +65,10 @@ public final class Export {
   }
 
   private void readObjects(Pass pass) {
+    synchronized (this) {
+      passes++;
+      replacesObjects = false;
+    }
     if (pass.after() == 0) {
       file.start(pass.tid(), pass.nextId(), cluster.askLedger(new Safeguards.Get()));
     } else {
@@ -79,13 +84,15 @@ public final class Export {
   }
 
   private void readReclaimed(Pass pass, long marker) {
+    int number = passes;
     forEachPartition(
         (transferClient, partition) ->
             Passes.readReclaimed(
                 transferClient,
                 partition,
                 marker,
-                ids -> transferClient.loop().awaitOffloaded(() -> addReclaimed(ids, pass))));
+                ids ->
+                    transferClient.loop().awaitOffloaded(() -> addReclaimed(ids, pass, number))));
   }
 
   private void add(List<BulkCalls.Item> items, IdSet itsLost) {
@@ -98,7 +105,11 @@ public final class Export {
     }
   }
 
-  private synchronized void addReclaimed(IdSet ids, Pass pass) {
+  private synchronized void addReclaimed(IdSet ids, Pass pass, int number) {
+    // When one partition's reading fails, the others' may go on into the next pass.
+    if (number != passes) {
+      return;
+    }
     if (!replacesObjects && file.hasAny(ids)) {
       replacesObjects = true;
       file.later(pass.tid(), pass.nextId());

@@ -26,11 +26,14 @@ import winnow.store.BulkCalls;
 public final class Passes {
   private static final long HOLD_MS = 15_000;
 
+  /** A store forgets its checkpoints when it restarts, so the reading may need another marker. */
+  private static final int MOST_MARKERS = 3;
+
   /** Its methods run in a fiber, and read every partition. */
   public interface Reader {
     void objects(Pass pass);
 
-    /** Comes last, and calls {@link #readReclaimed}. */
+    /** Comes last, unless it fails, and calls {@link #readReclaimed}. */
     void reclaimed(Pass last, long marker);
   }
 
@@ -40,6 +43,7 @@ public final class Passes {
   public static Pass run(TransferClient transferClient, Reader reader) {
     Loop loop = transferClient.loop();
     boolean held = false;
+    int lostMarkers = 0;
     long lastMs = Long.MAX_VALUE;
     for (Pass pass = Pass.first(transferClient); ; pass = pass.next(transferClient)) {
       long beganMs = loop.millis();
@@ -56,6 +60,11 @@ public final class Passes {
       if (marker != 0) {
         try (var _ = keep(transferClient, marker)) {
           reader.reclaimed(pass, marker);
+        } catch (Unavailable | TransferFailure e) {
+          if (++lostMarkers == MOST_MARKERS) {
+            throw e;
+          }
+          continue;
         }
         requireOneHistory(transferClient, pass);
         return pass;

@@ -166,15 +166,18 @@ public final class Backup implements AutoCloseable {
   private boolean follow() {
     long began = System.nanoTime();
     beginBaseIfDue();
-    Safeguards safeguards = cluster.askLedger(new Safeguards.Get());
-    LedgerCalls.Newest end = cluster.askLedger(new LedgerCalls.GetNewest());
+    DatedSafeguards dated =
+        DatedSafeguards.read(
+            () -> cluster.askLedger(new LedgerCalls.GetNewest()),
+            () -> cluster.askLedger(new Safeguards.Get()));
+    LedgerCalls.Newest end = dated.end();
     if (!catalog().bodiesHoldIds() && cluster.declare(false)) {
       folder.noteBodiesHoldIds();
     }
 
     folder.note(
-        new Catalog.Settings(safeguards, retention.keep().toMillis()),
-        cluster.hasVersion(5) ? OptionalLong.of(end.position()) : OptionalLong.empty());
+        new Catalog.Settings(dated.safeguards(), retention.keep().toMillis()),
+        cluster.hasVersion(5) ? OptionalLong.of(dated.inForceBy()) : OptionalLong.empty());
     boolean reachedEnd = stepUnlessDamaged(end);
     Catalog catalog = folder.catalog();
     Optional<Catalog.Covered> newest = catalog.newest();

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import winnow.store.BulkCalls;
@@ -15,12 +16,17 @@ import winnow.store.objects.OldList;
 
 /**
  * The wide lists as the newest file of the log last has them. A store gives a list whole in each
- * answer, and this turns all but the file's first into a {@link Piece.Sequel}. Each object's pages
- * must come in order, and those of different objects may come from several threads.
+ * answer, and this turns nearly all of those into a {@link Piece.Sequel}. Each object's pages must
+ * come in order, and those of different objects may come from several threads.
  */
 public final class LoggedLists {
   private static final int LEAST_REFS = 64;
   private static final long MOST_BYTES = 64 << 20;
+
+  /** A reader goes backwards, and holds every sequel in memory until it comes to the whole list. */
+  private static final long MOST_SEQUEL_BYTES = 32 << 20;
+
+  private static final long BYTES_AN_EDIT = 128;
 
   private record Place(String file, Extent end) {}
 
@@ -35,10 +41,13 @@ public final class LoggedLists {
   /** Where the file ends that has those lists. Null during a step, which may be given up. */
   private @Nullable Place place;
 
+  private final AtomicLong sequelBytes = new AtomicLong();
+
   /** Before a step that appends to a file's durable part. */
   public void begin(String file, Extent durable) {
-    if (!new Place(file, durable).equals(place)) {
+    if (!new Place(file, durable).equals(place) || sequelBytes.get() > MOST_SEQUEL_BYTES) {
       lists.clear();
+      sequelBytes.set(0);
     }
     place = null;
   }
@@ -69,6 +78,8 @@ public final class LoggedLists {
       if (change.isPresent()) {
         own.addFirst(new BulkCalls.Edit(0, version.version(), change.get()));
         file.add(new Piece.Sequel(id, own));
+        own.forEach(
+            it -> sequelBytes.addAndGet(BYTES_AN_EDIT + (long) Long.BYTES * it.change().size()));
       } else {
         edits.addAll(Sequels.basedOn(wholes.size(), own));
         wholes.add(version);

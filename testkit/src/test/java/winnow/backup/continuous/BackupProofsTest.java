@@ -18,6 +18,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -35,6 +36,7 @@ import winnow.client.WinnowClient;
 import winnow.model.Position;
 import winnow.model.PositionsSeen;
 import winnow.model.message.LedgerCalls;
+import winnow.model.message.Safeguards;
 import winnow.platform.Folders;
 import winnow.store.BulkCalls;
 import winnow.testkit.TestCluster;
@@ -385,6 +387,23 @@ class BackupProofsTest {
     Files.delete(path.resolve(catalog().stretches().getFirst().objectsFile(0)));
 
     assertThat(live.client().status().getBackupTid()).isLessThan(newest().lastCommit());
+  }
+
+  @Test
+  void aWindowThatIsLengthenedJustAfterItWasReadIsNotTakenForUnchanged() {
+    AtomicLong changedAt = new AtomicLong();
+
+    DatedSafeguards dated =
+        DatedSafeguards.read(
+            () -> newest(),
+            () -> {
+              Safeguards before = visit.askLedger(new Safeguards.Get());
+              live.client().operator().setGrace(Duration.ofMillis(before.graceMs() + 1_000));
+              changedAt.set(commit());
+              return before;
+            });
+
+    assertThat(dated.end().lastCommit()).isLessThan(changedAt.get());
   }
 
   private void runOnce(Backup.Retention retention) {

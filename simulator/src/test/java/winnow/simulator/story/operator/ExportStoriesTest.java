@@ -7,10 +7,12 @@ import java.util.Arrays;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import winnow.model.Role;
+import winnow.model.log.Notice;
 import winnow.runtime.Promise;
 import winnow.simulator.oracle.Exported;
 import winnow.simulator.story.Story;
 import winnow.simulator.workload.Exporter;
+import winnow.store.BulkCalls;
 import winnow.transfer.Pass;
 import winnow.transfer.TransferClient;
 
@@ -53,6 +55,20 @@ class ExportStoriesTest {
     finish(export);
     assertThat(named).isTrue();
     assertThat(story.status().holds()).isEmpty();
+  }
+
+  @Test
+  void anExportGoesOnIfEveryStoreRestartsAfterItsMarker() {
+    story.world.wires().delay(it -> it.request() instanceof BulkCalls.GetReclaimed ? 3_600_000 : 0);
+    Promise<Exported> export = start(_ -> {});
+    story.runUntil(record -> record instanceof Notice.Marker);
+    rewriteAll();
+    story.world.runFor(20_000);
+
+    story.restart(story.fleet.nodes(Role.STORE));
+    story.world.wires().delay(_ -> 0);
+
+    assertThat(finish(export).objects()).hasSize(1 + kept.length);
   }
 
   private Promise<Exported> start(Consumer<Pass> afterEachBatch) {
