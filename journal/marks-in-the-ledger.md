@@ -20,8 +20,14 @@ The ledger cannot tell when a commit's last orphan has gone, since it has no ind
 Sometimes a mark cannot say all. The objects then become tops of the question, which the gate keeps whatever their marks are, so they need both approvals. That is done for:
 
 - a question that was asked inside a move, whose orphans a replay gives to the cut;
-- a question from before cluster version 5 that lacks orphans;
-- a question that a higher limit has put aside, if some commits were never judged.
+- a question that gives up its marks because some commits were never judged.
+
+## In an upgrade
+
+The history begins at cluster version 5, and a gap would give an object to an older commit. So it tells nothing until `OlderMarks` has copied the index's earlier marks into it, or a replay has judged them again.
+A build before that still guesses. The leader then keeps the approval of a guessed question from the collectors until no guessed question stands, and the status says so. That needs no new format.
+
+Making the unknown garbage a question's tops was tried first. An independent tester (a model) showed that an edit which keeps the count hid the loss, and that an undone question then held unrelated garbage for good.
 
 ## What it costs
 
@@ -36,4 +42,4 @@ None of this was timed.
 - One verdict must hold all of a build's marks. So beside the questions, only the newest 64 large detaches keep their commits, and small ones up to 100,000 objects or 16,384 tops. With over 16 partitions there are fewer tops: 256 with 1,024.
   The others count as one made-up commit, which needs no approval.
 - If commits left the window unjudged, any of them may have linked an older orphan and detached it again. Only standing questions then keep their orphans.
-- The history begins when the upgrade to cluster version 5 is finalized. The old guess stays for earlier questions.
+- Copied marks do not say whether their commit lay inside a move.

@@ -4,7 +4,7 @@
 - **How it showed.** A detach awaited approval, a later commit dropped an object from inside it, and the index was rebuilt. The object was counted for another question, and went with that approval.
 - **Cause.** The ledger kept only a question's tops and its count. The object hung from none of those tops, and the edit was older than the build's base.
 - **Fix.** [The ledger keeps what each commit orphaned](../marks-in-the-ledger.md), and a build gives old garbage those marks again. That entry has the options and the costs.
-  A question from before cluster version 5 has no such record. If it lacks orphans, the garbage of no known commit needs its approval too.
+  A build before the upgrade is finalized has no such record, so the approvals of its questions wait for each other. `QuestionsInAnUpgradeStoriesTest` has those cases, which failed before.
 - **Tests.** `RebuiltQuestionStories.whatHasLeftTheTopsWaitsForTheApprovalOfItsOwnDetach`, which runs at both versions, and `LastingQuestionStoriesTest.soDoesWhatHasLeftItsTops`. Both failed before.
   The oracle's `Protections` has lost its excuse, so an object of a standing question may go only with that question's own approval.
 
@@ -12,3 +12,8 @@
 
 It was not known whether the product or the oracle was wrong in history 439 of `ProtectionHistoriesTest`. The oracle was right.
 A commit detached ten objects under a limit of three. After edits of the trash, a rebuild gave one of them to its made-up commit, and the operator approved that. The history is kept as a test.
+
+## Open
+
+Below cluster version 5, a detach inside a cut and paste can be asked about under a lowered limit. A replay gives its orphans to the cut, and only its known tops protect them. What has left those can go unasked, or with the cut's approval.
+`QuestionsInAnUpgradeStoriesTest.aQuestionThatWasAskedInsideAMoveKeepsWhatHasLeftItsTops` is expected to fail.

@@ -51,9 +51,11 @@ final class FormerMarks {
   record Detach(Size size, boolean isMadeUp, List<Orphans> groups, ReferenceSet dropped) {
     /** Returns how many groups that adds. */
     private int add(long top, IdSet ids) {
-      if (!groups.isEmpty() && (groups.getLast().top() == top || groups.size() == MOST_GROUPS)) {
-        groups.getLast().ids().addAll(ids);
-        return 0;
+      for (int i = 0; i < groups.size(); i++) {
+        if (groups.get(i).top() == top || i == MOST_GROUPS - 1) {
+          groups.get(i).ids().addAll(ids);
+          return 0;
+        }
       }
       groups.add(new Orphans(size.commit(), top, ids));
       return 1;

@@ -96,8 +96,8 @@ final class OldGarbage {
       }
       note(sizeOf(question));
     }
-    for (Question question : build.unjudged() ? questions : standing) {
-      if (!terms.approves(question.commit()) && found(question.commit()) < question.mostObjects()) {
+    for (Question question : questions) {
+      if (build.unjudged() && !terms.approves(question.commit())) {
         protect(unknown, question);
       }
     }
@@ -233,7 +233,9 @@ final class OldGarbage {
         : anotherLacks || lacks(question) < 0;
   }
 
-  /** What the question lacks may be among the made-up commit's, so those need both approvals. */
+  /**
+   * Its orphans are among the made-up commit's, so without these tops it could end while they wait.
+   */
   private void protect(long unknown, Question question) {
     IdSet entries = new IdSet();
     groups.get(unknown).forEach(group -> entries.addAll(group.ids().and(tops)));

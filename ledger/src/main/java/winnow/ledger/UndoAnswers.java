@@ -59,6 +59,7 @@ final class UndoAnswers {
         MarkCalls.GetMarks.class,
         MarkCalls.GetMarks::need,
         (table, request) -> table.state().marks().answer(request, table.drops(), loop));
+    router.serve(MarkCalls.GetGap.class, _ -> 0, (table, _) -> table.state().marks().gap());
     router.serve(
         CommitCalls.Relink.class,
         _ -> 0,

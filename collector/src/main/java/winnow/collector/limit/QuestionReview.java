@@ -61,6 +61,7 @@ public final class QuestionReview {
   private final IndexClient copies;
   private final Approvals approvals;
   private final DetachCensus census;
+  private final OlderMarks olderMarks;
   private final int pieceIds;
 
   /** The last setting of the limit for which older commits have been looked at. */
@@ -74,6 +75,7 @@ public final class QuestionReview {
     this.copies = copies;
     this.approvals = approvals;
     this.pieceIds = pieceIds;
+    olderMarks = new OlderMarks(replica, marks, copies, pieceIds);
     census = new DetachCensus(replica, marks, copies);
     replica.network().serve(GetRemains.class, replica.partition(), this::remains);
     replica.network().serve(FindPast.class, replica.partition(), this::past);
@@ -83,6 +85,7 @@ public final class QuestionReview {
   public void start() {
     replica.loop().repeat(LimitCalls.POLL_MS, this::run);
     census.start();
+    olderMarks.start();
   }
 
   private void run() {

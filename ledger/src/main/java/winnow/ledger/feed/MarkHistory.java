@@ -9,6 +9,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import winnow.ledger.state.LedgerState;
+import winnow.model.ForgottenSizes;
 import winnow.model.IdSet;
 import winnow.model.ReferenceSet;
 import winnow.model.codec.Codec;
@@ -35,22 +37,33 @@ import winnow.runtime.Unavailable;
  *
  * <p>It need not follow what is linked again. An object that is garbage belongs to the last commit
  * that orphaned it, which is the newest one that lists it here. That takes a history with no gap,
- * so the history has either every commit after some TID, or none.
+ * so after an upgrade it tells nothing until the older marks have been copied or judged again.
  */
 public final class MarkHistory {
-  private static final byte[] START_KEY = Keys.of('J');
-  private static final Codec<Start> START = Codec.of(Start.class);
+  private static final byte[] EXTENT_KEY = Keys.of('J');
+  private static final Codec<Extent> EXTENT = Codec.of(Extent.class);
   private static final int FEW_DROPPED = 256;
+
+  /** Stands for the attempt of copied marks. */
+  private static final long COPYING = 1;
+
   private static final long POLL_MS = 50;
   private static final long SAVE_PATIENCE_MS = 3_000;
 
   /**
-   * The history has the commits after a TID.
+   * How much the history knows.
    *
-   * @param builtAt the marker of the last build since it began, or 0
+   * @param gapThrough it lacks commits through this TID, which are from before cluster version 5
+   * @param guessedThrough the base of the last build that ended without the history, or 0
+   * @param builtAt the marker of the last build, or 0
+   * @param sawBuildBegin whether it has every record of that build's index
    */
-  private record Start(long after, long builtAt) {
-    static final Start NOT_YET = new Start(Long.MAX_VALUE, 0);
+  private record Extent(long gapThrough, long guessedThrough, long builtAt, boolean sawBuildBegin) {
+    static final Extent NOT_BEGUN = new Extent(Long.MAX_VALUE, 0, 0, false);
+
+    Extent whole() {
+      return new Extent(0, guessedThrough, builtAt, sawBuildBegin);
+    }
   }
 
   /** What the record at a TID does to the rows. */
@@ -62,27 +75,55 @@ public final class MarkHistory {
   /** How many of the unsaved steps are being written. */
   private int saving;
 
-  private Start start;
+  private Extent extent;
 
   public MarkHistory(KeyValueReader table) {
     rows = new MarkRows(table);
-    byte[] saved = table.get(START_KEY);
-    start = saved == null ? Start.NOT_YET : START.decode(saved);
+    byte[] saved = table.get(EXTENT_KEY);
+    extent = saved == null ? Extent.NOT_BEGUN : EXTENT.decode(saved);
   }
 
-  /** For each record, from cluster version 5 on, with what had been judged before it. */
-  public void apply(long tid, LogRecord record, Judged judged) {
-    start = start.equals(Start.NOT_YET) ? new Start(tid, 0) : start;
-    long builtAt = start.builtAt();
-    long after = Math.max(judged.through(), start.after());
+  public MarkCalls.Gap gap() {
+    return new MarkCalls.Gap(extent.gapThrough());
+  }
+
+  /** A build has had to guess the orphans of the questions through this TID. */
+  public long guessedThrough(ForgottenSizes forgotten) {
+    return extent.gapThrough() == 0 ? extent.guessedThrough() : forgotten.through();
+  }
+
+  /** For each record, from cluster version 5 on, with the state before it. */
+  public void apply(long tid, LogRecord record, LedgerState state) {
+    if (extent.equals(Extent.NOT_BEGUN)) {
+      long base = state.sweepTerms().forgotten().through();
+      extent =
+          new Extent(
+              Math.max(base, state.newest().lastCommit()), base, state.rebuild().marker(), false);
+    }
+    Judged judged = state.judged();
+    long builtAt = extent.builtAt();
+    long after = Math.max(judged.through(), extent.sawBuildBegin() ? 0 : extent.gapThrough());
     switch (record) {
-      case Notice.Rebuild _ -> start = new Start(0, tid);
+      case Notice.Rebuild _ ->
+          extent = new Extent(extent.gapThrough(), extent.guessedThrough(), tid, true);
+      case LedgerRecord.CopiedMarks copied
+          when extent.gapThrough() != 0 && copied.builtAt() >= builtAt -> {
+        unsaved.add(new Step(tid, edit -> add(tid, copied, edit)));
+        extent = copied.groups().isEmpty() ? extent.whole() : extent;
+      }
       case JudgeRecord.Piece piece
           when piece.orphans().commit() > after && !piece.orphans().ids().isEmpty() ->
-          unsaved.add(new Step(tid, edit -> edit.addPiece(tid, piece.attempt(), piece.orphans())));
+          unsaved.add(
+              new Step(tid, edit -> edit.addPiece(tid, piece.attempt(), List.of(piece.orphans()))));
       case Verdict verdict
-          when judged.isFollowedBy(verdict) && verdict.result().through() > after ->
-          unsaved.add(new Step(tid, edit -> add(verdict, after, builtAt, edit)));
+          when judged.isFollowedBy(verdict) && verdict.result().through() > after -> {
+        unsaved.add(new Step(tid, edit -> add(verdict, after, builtAt, edit)));
+        if (extent.sawBuildBegin()
+            && extent.gapThrough() != 0
+            && verdict.result().through() >= extent.gapThrough()) {
+          extent = new Extent(0, state.sweepTerms().forgotten().through(), builtAt, true);
+        }
+      }
       case LedgerRecord.DetachesLeft left when left.builtAt() >= builtAt ->
           unsaved.add(
               new Step(tid, edit -> edit.keepOnly(left.commits(), left.after(), left.through())));
@@ -107,6 +148,22 @@ public final class MarkHistory {
     }
   }
 
+  private static void add(long tid, LedgerRecord.CopiedMarks copied, MarkRows.Edit edit) {
+    Multimaps.index(copied.groups(), LedgerRecord.CopiedMarks.Group::size)
+        .asMap()
+        .forEach(
+            (size, groups) -> {
+              boolean isMadeUp = groups.stream().anyMatch(LedgerRecord.CopiedMarks.Group::isMadeUp);
+              edit.put(
+                  new MarkRows.Head(
+                      size, isMadeUp ? Origin.MADE_UP : Origin.JUDGED, COPYING, List.of()));
+              edit.addPiece(
+                  tid,
+                  COPYING,
+                  groups.stream().map(LedgerRecord.CopiedMarks.Group::orphans).toList());
+            });
+  }
+
   private static Origin origin(long commit, Verdict verdict) {
     if (verdict.ofBuild().madeUp().contains(commit)) {
       return Origin.MADE_UP;
@@ -119,6 +176,9 @@ public final class MarkHistory {
 
   /** In a fiber. */
   public MarkCalls.Page answer(MarkCalls.GetMarks request, DropHistory history, Loop loop) {
+    if (extent.gapThrough() != 0) {
+      return new MarkCalls.Page(List.of(), MarkCalls.Place.END);
+    }
     long untilMs = loop.millis() + SAVE_PATIENCE_MS;
     while (!unsaved.isEmpty() && unsaved.getFirst().tid() <= request.need()) {
       if (loop.millis() > untilMs) {
@@ -156,8 +216,8 @@ public final class MarkHistory {
   public Runnable save(Consumer<KeyValues.Change> changes) {
     List<Step> steps = List.copyOf(unsaved);
     saving = steps.size();
-    if (!start.equals(Start.NOT_YET)) {
-      changes.accept(new KeyValues.Change(START_KEY, START.encode(start)));
+    if (!extent.equals(Extent.NOT_BEGUN)) {
+      changes.accept(new KeyValues.Change(EXTENT_KEY, EXTENT.encode(extent)));
     }
     return () -> {
       MarkRows.Edit edit = rows.new Edit();

@@ -29,7 +29,7 @@ final class MarkRows {
   private static final char PIECES = 'I';
   private static final String WHAT = "the history of marks";
   private static final Codec<Head> HEAD = Codec.of(Head.class);
-  private static final Codec<Orphans> PIECE = Codec.of(Orphans.class);
+  private static final Codec<Piece> PIECE = Codec.of(Piece.class);
   private static final int PAGE_BYTES = 256 << 10;
   private static final int PAGE_PARTS = 256;
 
@@ -42,6 +42,8 @@ final class MarkRows {
       return new Part(size, origin, some, ReferenceSet.NONE);
     }
   }
+
+  private record Piece(List<Orphans> groups) {}
 
   private final KeyValueReader table;
 
@@ -71,7 +73,7 @@ final class MarkRows {
                 pieceKey(commit, head.attempt(), after + 1),
                 pieceKey(commit, head.attempt(), Long.MAX_VALUE))) {
           while (pieces.next()) {
-            parts.add(head.part(List.of(PIECE.decodeVersioned(pieces.value(), WHAT))));
+            parts.add(head.part(PIECE.decodeVersioned(pieces.value(), WHAT).groups()));
             bytes += pieces.value().length;
             if (bytes >= PAGE_BYTES || parts.size() >= PAGE_PARTS) {
               return new Page(parts, new Place(commit, Keys.number(pieces.key(), 2)));
@@ -92,8 +94,10 @@ final class MarkRows {
       added.put(key(HEADS, head.size().commit()), HEAD.encodeVersioned(head));
     }
 
-    void addPiece(long tid, long attempt, Orphans orphans) {
-      added.put(pieceKey(orphans.commit(), attempt, tid), PIECE.encodeVersioned(orphans));
+    void addPiece(long tid, long attempt, List<Orphans> groups) {
+      added.put(
+          pieceKey(groups.getFirst().commit(), attempt, tid),
+          PIECE.encodeVersioned(new Piece(groups)));
     }
 
     /** Removes the other commits after one TID and through another. */

@@ -69,6 +69,7 @@ final class Submissions {
               LedgerRecord.WithdrawQuestion _,
               LedgerRecord.Recount _,
               LedgerRecord.DetachesLeft _,
+              LedgerRecord.CopiedMarks _,
               LedgerRecord.LimitReviewed _,
               LedgerRecord.ClaimBuild _,
               LedgerRecord.Rebuilt _ ->

@@ -173,7 +173,7 @@ public final class LedgerState {
       position = entry.tid();
       questions.apply(entry, clockMs());
       if (topology().clusterVersion() >= 5) {
-        marks.apply(position, entry.record(), judged());
+        marks.apply(position, entry.record(), this);
       }
       handovers.apply(position, entry.record(), openSets);
       switch (entry.record()) {
@@ -292,6 +292,7 @@ public final class LedgerState {
           LedgerRecord.AskApproval _,
           LedgerRecord.Recount _,
           LedgerRecord.DetachesLeft _,
+          LedgerRecord.CopiedMarks _,
           LedgerRecord.LimitReviewed _,
           LedgerRecord.WithdrawQuestion _ -> {}
       case Analysed next ->

@@ -187,6 +187,18 @@ public sealed interface LedgerRecord extends LogRecord {
   record DetachesLeft(long builtAt, long after, long through, IdSet commits)
       implements LedgerRecord {}
 
+  /**
+   * Marks of the commits from before cluster version 5. The last such record has none.
+   *
+   * @param builtAt the marker of the build whose index has them, or 0
+   */
+  @Since(5)
+  @Tag(54)
+  record CopiedMarks(long builtAt, List<Group> groups) implements LedgerRecord {
+    /** Some of one commit's orphans. */
+    public record Group(JudgeRecord.Size size, boolean isMadeUp, JudgeRecord.Orphans orphans) {}
+  }
+
   /** These tops of a question are reachable again, or reclaimed. */
   @Tag(78)
   record WithdrawQuestion(long commit, IdSet tops) implements LedgerRecord {}

@@ -19,6 +19,13 @@ public final class MarkCalls {
   @RequestId(0x9d41c6f27be3085aL)
   public record GetMarks(long need, Place from, long oldest) implements Request<Page> {}
 
+  @Since(5)
+  @RequestId(0xc81e47a9306bd5f2L)
+  public record GetGap() implements Request<Gap> {}
+
+  /** The ledger lacks the marks of the commits through this TID, or of none if it is 0. */
+  public record Gap(long through) {}
+
   /** A commit, and the TID of the last of its pieces that has been read, or 0. */
   public record Place(long commit, long afterPiece) {
     public static final Place END = new Place(0, 0);

@@ -43,10 +43,12 @@ final class ProtectionMutants {
               new Mutant(
                   "one_question", swap(OLD, "|| mayHaveTakenFromAnother(question, lacking)", "")),
               UPGRADE,
-              "anApprovalDoesNotTakeWhatHasLeftTheTopsOfAnotherQuestion",
+              "norDoesAQuestionThatAHigherLimitHasEnded",
               "PAST_THE_LIMIT"),
           new Told(
-              new Mutant("old_questions", drop(OLD, "protect(unknown, question);")),
+              new Mutant(
+                  "guessed_approvals_wait",
+                  drop("ledger/leader/reclaim/AwaitedApprovals", ".without(deferred(state))")),
               UPGRADE,
               "whatHasLeftTheTopsWaitsForTheApprovalOfItsOwnDetach",
               "PAST_THE_LIMIT"),

@@ -1,8 +1,10 @@
 package winnow.ledger.leader.reclaim;
 
 import java.util.List;
+import java.util.Optional;
 import winnow.ledger.leader.LeadershipCheck;
 import winnow.ledger.state.LedgerState;
+import winnow.model.IdSet;
 import winnow.model.message.LimitCalls;
 import winnow.model.message.Request;
 import winnow.model.message.Status;
@@ -13,7 +15,42 @@ public record AwaitedApprovals(LedgerState state, OpenSweeps sweeps, LeadershipC
   public LimitCalls.Terms terms(LimitCalls.GetTerms request) {
     leadership.confirm();
     LimitCalls.Terms terms = state.sweepTerms();
-    return terms.version() == request.knownVersion() ? terms.withQuestions(List.of()) : terms;
+    return new LimitCalls.Terms(
+        terms.limit(),
+        terms.limitSetAt(),
+        terms.mayBind(),
+        IdSet.of(terms.approved()).without(deferred(state)).toArray(),
+        terms.version(),
+        terms.version() == request.knownVersion() ? List.of() : terms.questions(),
+        terms.forgotten());
+  }
+
+  /**
+   * The approvals that do not act yet. A build that had to guess may have given one question's
+   * orphans to another, so those wait until none of them stands.
+   */
+  public static IdSet deferred(LedgerState state) {
+    LimitCalls.Terms terms = state.sweepTerms();
+    long guessed = state.marks().guessedThrough(terms.forgotten());
+    return terms.standing().stream().noneMatch(question -> question.commit() <= guessed)
+        ? new IdSet()
+        : IdSet.of(
+            terms.questions().stream()
+                .mapToLong(LimitCalls.Question::commit)
+                .filter(commit -> commit <= guessed && terms.approves(commit))
+                .toArray());
+  }
+
+  /** For the status. */
+  public static Optional<String> describeDeferred(LedgerState state) {
+    return Optional.of(deferred(state))
+        .filter(commits -> !commits.isEmpty())
+        .map(
+            commits ->
+                "the approved sweeps "
+                    + commits
+                    + " wait until the others from before the rebuild are approved or undone,"
+                    + " since a rebuild during the upgrade could not tell their orphans apart");
   }
 
   /** In a fiber. */

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static winnow.simulator.story.Story.ROOT;
 
 import java.util.Arrays;
-import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import winnow.model.Role;
 import winnow.model.SweepLimit;
@@ -67,20 +66,7 @@ class LastingQuestionStoriesTest extends RebuiltQuestionStories {
 
   @Test
   void soDoesWhatHasLeftItsTops() {
-    story.order(new Order.SetGrace(10_000));
-    long moved = story.folder(2, 1)[0];
-    long[] folder = story.folder(10, 1);
-    story.commit(draft -> draft.unlink(ROOT, folder[0]).link(moved, folder[0]));
-    long dropped = duringAMoveOf(moved, () -> story.unlink(moved, folder[0]));
-    story.order(new Order.SetSweepLimit(8));
-    story.unlink(folder[0], folder[1]);
-    story.world.runFor(3_000);
-
-    rebuild();
-    story.world.runFor(LONG_ENOUGH_MS);
-    approveAllBut(dropped);
-
-    assertThat(story.present(folder)).hasSize(folder.length);
+    assertAQuestionInAMoveKeepsEditedTrash();
   }
 
   @Test
@@ -273,19 +259,6 @@ class LastingQuestionStoriesTest extends RebuiltQuestionStories {
     story.order(new Order.SetSweepLimit(A_QUARTER));
 
     assertWaiting(dropped, objects);
-  }
-
-  /** The judge sees the cut, the commit and the paste together. Returns the commit's TID. */
-  private long duringAMoveOf(long folder, LongSupplier commit) {
-    story.world.runFor(1_000);
-    Machine judge = story.judge().machine();
-    judge.pause();
-    story.unlink(ROOT, folder);
-    long tid = commit.getAsLong();
-    long paste = story.link(ROOT, folder);
-    judge.resume();
-    story.world.runUntil(() -> story.oracle.verdicts().judged().through() >= paste);
-    return tid;
   }
 
   private long cutAndPasteWithoutItsFolders(long[] project) {

@@ -25,7 +25,8 @@ import winnow.simulator.workload.Draft;
 
 /**
  * Random histories in which questions stand for long, among rebuilds, partial relinks, moves, edits
- * of the trash, pauses and changes of the window. {@code -Dhistories=N} tries more.
+ * of the trash, pauses and changes of the window. {@code -Dhistories=N} tries more, and {@code
+ * -DclusterVersion=4} begins each in an upgrade.
  */
 class ProtectionHistoriesTest {
   private static final int STEPS = 60;
@@ -49,12 +50,14 @@ class ProtectionHistoriesTest {
   private static final class History {
     private final Dice dice;
     private final Story story;
+    private final boolean isUpgraded;
 
     /** Objects that have lost a reference, oldest first. */
     private final List<Long> dropped = new ArrayList<>();
 
     History(int seed, int clusterVersion) {
       dice = new Dice(new SplittableRandom(seed));
+      isUpgraded = clusterVersion < Codec.SCHEMA;
       Layout layout = new Layout(1, 0, 1, 2, 1, 3, window(), CollectorTuning.STANDARD);
       story = new Story(seed, layout.atClusterVersion(clusterVersion));
     }
@@ -62,6 +65,9 @@ class ProtectionHistoriesTest {
     void run() {
       setLimit();
       for (int step = 0; step < STEPS; step++) {
+        if (step == STEPS / 2 && isUpgraded) {
+          story.order(new Order.FinalizeUpgrade(Codec.SCHEMA));
+        }
         step();
         story.world.runFor(dice.oneOf(0, 0, 300, 1_500));
       }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static winnow.model.Ids.ROOT;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.collector.index.CollectorTuning;
 import winnow.model.message.Order;
@@ -39,19 +41,77 @@ class QuestionsInAnUpgradeStoriesTest extends RebuiltQuestionStories {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/rebuild-in-a-pause-asked-about-small-detaches.md",
-      withExceptions = AssertionError.class)
   void aDetachFromBeforeTheUpgradeKeepsItsCommitThroughARebuild() {
     story.order(new Order.Pause("checking"));
     long document = story.child(ROOT);
     long detach = story.unlink(ROOT, document);
     story.world.runFor(LONG_ENOUGH_MS);
 
-    story.order(new Order.FinalizeUpgrade(5));
+    finalizeUpgrade();
     rebuild();
 
     assertThat(story.ask(() -> story.client.explain(document)).detachment().commit())
         .isEqualTo(detach);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEditThatKeepsTheCountGivesNothingToAnotherApproval(boolean isFinalized) {
+    story.order(new Order.SetSweepLimit(10));
+    long[] folder = story.folder(20, 1);
+    long detach = story.unlink(ROOT, folder[0]);
+    long fresh = story.newId();
+    story.commit(draft -> draft.create(fresh).link(folder[0], fresh).unlink(folder[0], folder[1]));
+    story.world.runFor(LONG_ENOUGH_MS);
+    if (isFinalized) {
+      finalizeUpgrade();
+    }
+
+    rebuild();
+    assertThat(waiting()).hasSize(isFinalized ? 1 : 2);
+    approveAllBut(detach);
+    finalizeUpgrade();
+    rebuild();
+    story.world.runFor(LONG_ENOUGH_MS);
+
+    assertThat(story.present(folder)).hasSize(folder.length);
+    story.order(new Order.Approve(detach));
+    story.world.runFor(LONG_ENOUGH_MS);
+    assertThat(story.present(folder)).isEmpty();
+  }
+
+  @Test
+  void anApprovalThatWaitedActsOnceTheOtherDetachIsUndone() {
+    story.order(new Order.SetSweepLimit(10));
+    story.order(new Order.Pause("checking"));
+    long other = story.child(ROOT);
+    long[] folder = story.folder(20, 1);
+    story.unlink(ROOT, other);
+    long detach = story.unlink(ROOT, folder[0]);
+    story.link(ROOT, folder[1]);
+    story.world.runFor(LONG_ENOUGH_MS);
+    rebuild();
+    story.order(new Order.Resume(0));
+    approveAllBut(detach);
+    assertThat(story.status().blockers()).anyMatch(line -> line.contains("the approved sweeps"));
+
+    story.link(ROOT, folder[0]);
+    story.world.runFor(LONG_ENOUGH_MS);
+
+    assertThat(waiting()).isEmpty();
+    assertThat(story.present(other)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/another-approval-takes-edited-trash.md",
+      withExceptions = AssertionError.class)
+  void aQuestionThatWasAskedInsideAMoveKeepsWhatHasLeftItsTops() {
+    assertAQuestionInAMoveKeepsEditedTrash();
+  }
+
+  private void finalizeUpgrade() {
+    story.order(new Order.FinalizeUpgrade(5));
+    story.world.runFor(3_000);
   }
 }

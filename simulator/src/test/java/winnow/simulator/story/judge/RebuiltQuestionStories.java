@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.tuple;
 import static winnow.simulator.story.Story.ROOT;
 
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import winnow.model.message.Order;
 import winnow.model.message.Status;
 import winnow.simulator.story.Story;
+import winnow.world.Machine;
 
 /** A rebuild gives each question its own orphans, at every cluster version. */
 abstract class RebuiltQuestionStories extends SweepLimitStories {
@@ -80,7 +82,7 @@ abstract class RebuiltQuestionStories extends SweepLimitStories {
 
     story.order(new Order.Resume(0));
     approveAllBut(detach);
-    assertThat(story.present(folder)).hasSize(20);
+    assertThat(story.present(folder)).hasSize(clusterVersion() < 5 ? 21 : 20);
     story.order(new Order.Approve(detach));
     story.world.runFor(LONG_ENOUGH_MS);
     assertThat(story.present(folder)).isEmpty();
@@ -124,6 +126,26 @@ abstract class RebuiltQuestionStories extends SweepLimitStories {
   }
 
   @Test
+  void norDoesAQuestionThatAHigherLimitHasEnded() {
+    story.order(new Order.SetSweepLimit(10));
+    story.order(new Order.Pause("checking"));
+    long small = story.folder(20, 1)[0];
+    long[] large = story.folder(30, 1);
+    story.link(small, large[1]);
+    story.unlink(ROOT, small);
+    story.unlink(ROOT, large[0]);
+    story.unlink(large[0], large[1]);
+    story.world.runFor(LONG_ENOUGH_MS);
+    story.order(new Order.SetSweepLimit(25));
+
+    rebuild();
+    story.order(new Order.Resume(0));
+    story.world.runFor(LONG_ENOUGH_MS);
+
+    assertThat(story.present(large)).hasSize(large.length);
+  }
+
+  @Test
   void whatHasLeftTheTopsWaitsAmongOtherOldGarbage() {
     long[] folder = story.folder(20, 1);
 
@@ -161,6 +183,36 @@ abstract class RebuiltQuestionStories extends SweepLimitStories {
     story.order(new Order.Resume(0));
     story.world.runFor(LONG_ENOUGH_MS);
     return detach;
+  }
+
+  void assertAQuestionInAMoveKeepsEditedTrash() {
+    story.order(new Order.SetGrace(10_000));
+    long moved = story.folder(2, 1)[0];
+    long[] folder = story.folder(10, 1);
+    story.commit(draft -> draft.unlink(ROOT, folder[0]).link(moved, folder[0]));
+    long dropped = duringAMoveOf(moved, () -> story.unlink(moved, folder[0]));
+    story.order(new Order.SetSweepLimit(8));
+    story.unlink(folder[0], folder[1]);
+    story.world.runFor(3_000);
+
+    rebuild();
+    story.world.runFor(LONG_ENOUGH_MS);
+    approveAllBut(dropped);
+
+    assertThat(story.present(folder)).hasSize(folder.length);
+  }
+
+  /** The judge sees the cut, the commit and the paste together. Returns the commit's TID. */
+  long duringAMoveOf(long folder, LongSupplier commit) {
+    story.world.runFor(1_000);
+    Machine judge = story.judge().machine();
+    judge.pause();
+    story.unlink(ROOT, folder);
+    long tid = commit.getAsLong();
+    long paste = story.link(ROOT, folder);
+    judge.resume();
+    story.world.runUntil(() -> story.oracle.verdicts().judged().through() >= paste);
+    return tid;
   }
 
   private int clusterVersion() {
