@@ -18,3 +18,12 @@
   `aStoreWhoseSaveIsUnderWayWaitsToo` and `readsGoOnWhileTheOnlyMemberWaitsForSpace` are expected to fail.
 - **Tests.** `ExhaustedDiskStoriesTest` failed before. `FileSystemsTest.aRunningNodeOutlastsWhateverTookItsLastByte` uses a real file system.
   On real processes under load, a program took every free byte for 20 s, twice: from a store, from a member, and from a whole cluster. No node stopped, and no commit was lost.
+
+## The fix caused two bugs
+
+Another independent tester (a model) found both. Each has a story in `ExhaustedDiskStoriesTest` that failed before.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| One of four stores stayed at zero. Its partitions moved away, but uploads stayed refused, and its bodies were never erased | It waited for space before deleting too, since a deletion first wrote to the table | It waits only while the partition belongs there. On an exhausted disk the whole table goes first, which takes no write |
+| Two of three stores stayed at zero, and after 15 s every commit was refused | The leader still measured the stores' lag by their copies | It leaves them out there too |

@@ -20,6 +20,7 @@ import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.model.message.Heartbeat;
 import winnow.model.message.Heartbeat.Progress;
+import winnow.runtime.Disk;
 import winnow.runtime.Loop;
 
 /**
@@ -143,6 +144,11 @@ public final class NodeReports {
         .toList();
   }
 
+  /** Such a node waits for space, and the others go on without it if they can. */
+  public static boolean isExhausted(Heartbeat node) {
+    return Disk.isExhausted(node.freeBytes(), node.counter(Heartbeat.DISK_RESERVE_BYTES));
+  }
+
   public @Nullable Heartbeat last(String name) {
     Heard heard = nodes.get(name);
     return heard == null ? null : heard.heartbeat;
@@ -197,8 +203,8 @@ public final class NodeReports {
   }
 
   /**
-   * Ascending, for each copy that serves on a node that is up: where its clock would be by now, if
-   * it has kept pace since its report.
+   * Ascending, for each copy that serves on a node that is up and has space: where its clock would
+   * be by now, if it has kept pace since its report.
    */
   public LongList servingClocksMs(Topology topology, Role role, int partition) {
     long now = loop.millis();
@@ -207,7 +213,10 @@ public final class NodeReports {
     for (int holder : holders) {
       Heard heard = heardFrom(topology, holder);
       Progress progress = servingCopy(heard, partition);
-      if (heard != null && progress != null && now - heard.atMs < DOWN_MS) {
+      if (heard != null
+          && progress != null
+          && now - heard.atMs < DOWN_MS
+          && !isExhausted(heard.heartbeat)) {
         clocks.add(progress.clockMs() + now - heard.atMs);
       }
     }

@@ -118,6 +118,7 @@ final class ReplicaLifecycle<S> {
     // The partition can come back during any wait, even while its folder is being deleted.
     do {
       hold();
+      awaitSpaceUnlessTakenAway();
       if (!held.belongsHere()) {
         copyRoom.end();
       }
@@ -133,14 +134,13 @@ final class ReplicaLifecycle<S> {
       Stop reason = follow(opened);
       copyRoom.release();
       reportNotServing(0);
-      // Whatever comes next opens a table, which writes to it.
-      while (disk.isExhausted()) {
-        loop.sleep(RETRY_MS);
-      }
       if (reason == Stop.GIVEN_UP) {
         giveUp(opened);
         loop.sleep(RETRY_MS);
         return;
+      }
+      if (!awaitSpaceUnlessTakenAway() && reason != Stop.DIVERGED) {
+        break;
       }
       if (reason == Stop.DAMAGED && lane.role() == Role.STORE) {
         loop.awaitOffloaded(opened.folder()::markDamaged);
@@ -162,10 +162,23 @@ final class ReplicaLifecycle<S> {
     }
   }
 
+  /** Opening a table writes to it, but deleting one does not. Returns whether there is space. */
+  private boolean awaitSpaceUnlessTakenAway() {
+    for (; disk.isExhausted(); loop.sleep(RETRY_MS)) {
+      if (!held.belongsHere()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** A generation that was catching up goes back to what it was, and a new one is deleted. */
   private void giveUp(Generation.Opened opened) {
     if (!opened.isCatchingUp()) {
       loop.awaitOffloaded(opened.folder()::delete);
+      return;
+    }
+    if (!awaitSpaceUnlessTakenAway()) {
       return;
     }
     if (held.isDamaged()) {

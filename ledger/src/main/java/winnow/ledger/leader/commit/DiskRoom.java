@@ -10,6 +10,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import winnow.ledger.CommitCalls.Propose;
+import winnow.ledger.placement.NodeReports;
 import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.model.log.Commit;
@@ -17,7 +18,6 @@ import winnow.model.log.RequestKey;
 import winnow.model.log.Write;
 import winnow.model.message.Api;
 import winnow.model.message.Heartbeat;
-import winnow.runtime.Disk;
 import winnow.store.objects.HeaderPage;
 import winnow.store.objects.ListEdits;
 
@@ -110,8 +110,10 @@ final class DiskRoom {
             .map(it -> it.member().name())
             .findFirst()
             .orElse("");
-    holders.stream().filter(node -> !isExhausted(node)).forEach(this::note);
-    holders.stream().filter(node -> isExhausted(node) && isNeeded(node)).forEach(this::note);
+    holders.stream().filter(node -> !NodeReports.isExhausted(node)).forEach(this::note);
+    holders.stream()
+        .filter(node -> NodeReports.isExhausted(node) && isNeeded(node))
+        .forEach(this::note);
     lists.durableBefore(everywhere);
   }
 
@@ -234,11 +236,6 @@ final class DiskRoom {
   /** Changing an object writes its whole page of headers again, and only stores know its size. */
   private static long bytesOnDisk(Commit commit) {
     return commit.bytes() + HeaderPage.mostBytesRewrittenBy(commit.writes());
-  }
-
-  /** Such a node waits for space, and the others go on without it if they can. */
-  private static boolean isExhausted(Heartbeat node) {
-    return Disk.isExhausted(node.freeBytes(), node.counter(Heartbeat.DISK_RESERVE_BYTES));
   }
 
   private boolean isNeeded(Heartbeat node) {

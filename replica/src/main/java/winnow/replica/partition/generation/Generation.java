@@ -219,13 +219,21 @@ public record Generation(Disk disk, int partition, long generation) {
 
   /** The bookmark goes first, since a crash may leave any part of the rest. */
   public void delete() {
+    if (disk.isExhausted()) {
+      disk.delete(rows());
+    } else {
+      removeBookmark();
+    }
+    disk.delete(path());
+  }
+
+  private void removeBookmark() {
     try (KeyValues table = openTable()) {
       table.write(
           List.of(new KeyValues.Change(AppliedPosition.key(), null), RevertibleTable.finish()));
     } catch (Damaged e) {
       // A table that cannot be opened does not count either.
     }
-    disk.delete(path());
   }
 
   private Optional<Opened> open(Predicate<Opened> wanted) {

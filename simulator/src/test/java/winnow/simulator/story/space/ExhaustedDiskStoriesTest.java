@@ -14,7 +14,7 @@ import winnow.simulator.story.Story;
 
 /** Something else takes every byte of a disk, again and again. */
 class ExhaustedDiskStoriesTest {
-  private final Story story = new Story();
+  private Story story = new Story();
   private final long child = story.child(Story.ROOT);
 
   @ParameterizedTest
@@ -49,6 +49,33 @@ class ExhaustedDiskStoriesTest {
     story.folder(8, 10_000);
     story.world.runFor(2_000);
     assertOutlastDisksAtZero(List.of(store));
+  }
+
+  @Test
+  void oneSoundStoreGoesOnTakingDetachesWhileTwoWait() {
+    long other = story.child(Story.ROOT);
+    List<Node> two = story.fleet.nodes(Role.STORE).subList(0, 2);
+    assertOutlastDisksAtZero(two);
+    story.unlink(Story.ROOT, child);
+    assertOutlastDisksAtZero(two);
+
+    story.tryOnce(story.transaction(1, draft -> draft.unlink(Story.ROOT, other)));
+
+    assertThat(story.status().windowStopped()).isEmpty();
+    assertHealthyOnceThereIsRoom(two);
+  }
+
+  @Test
+  void aStoreThatWaitsStillDeletesThePartitionsThatHaveMovedAway() {
+    story = new Story(1, 4, 3);
+    story.folder(8, 100);
+    story.world.runFor(5_000);
+    Node store = story.fleet.nodes(Role.STORE).getFirst();
+
+    assertOutlastDisksAtZero(List.of(store));
+
+    assertThat(store.machine().disk().list("partitions")).isEmpty();
+    story.tryOnce(story.transaction(1_000, draft -> draft.create(story.newId())));
   }
 
   private void assertOutlastDisksAtZero(List<Node> nodes) {
