@@ -23,7 +23,6 @@ Each was read in the code, unless it says seen.
 **Nodes**
 
 - A collector whose calls to its peers are cut one way raised the lag to 12.6 s (seen once).
-- `ReplicaLifecycle.locate` may let a forced recovery count a copy that is damaged, has erased early, or is from before an import's end.
 - `up` gives up ballast only for the nodes that it starts. `DamageNote` creates a file, which a disk at zero may refuse. The node then stops before the write that would hide the damage.
 - Not run: power cuts, moving a member, open transactions across `rotate`, and faults at 4,000 commits/s.
 
@@ -44,9 +43,9 @@ Each was read in the code, unless it says seen.
 
 **Backups**
 
-- A hung assistant can claim a gap's scan too. A step of the log is bounded in ids and not in bytes. An export may fail if all three stores restart after its marker.
-- `Sequels.waiting` holds all of a log file's edits in the heap. `Backup.follow` reads the safeguards before the newest TID, so a change in between is dated too late. Wide lists across an upgrade or an expiry were not run.
-- `restore-subtree` can take lost versions after a forced recovery that the backup never saw.
+- A hung assistant can claim a gap's scan too.
+- A step of the log is bounded in ids and not in bytes. It streams, so that costs no memory, but a file can pass its size, and a step that outlasts the window leaves a gap.
+- Wide lists across an upgrade or an expiry were not run.
 
 ## Checks that are still looser than they were
 

@@ -33,7 +33,7 @@ A copy that misses one batch takes its whole partition again, so leaving one out
 | Leave out a copy that answers seconds after the others | Whenever the stores are the limit, the queue gathers at the slowest. It would be left out, and then the next slowest |
 | **Leave it out if it was busy for 90% of 10 s, and two whole copies for under 60%** | Built. In the simulator, 40 batches past a store that takes 4 s for each end in under 40 s. One that is a third slower than its peers is waited for |
 
-Each process decides for itself. If two leave out different copies of a partition, the finish is refused, and the import must be run again.
+Each process decides for itself. If two leave out different copies of a partition, the finish [fills them from each other](bugs/senders-left-out-different-copies.md).
 
 ## Other changes to imports
 

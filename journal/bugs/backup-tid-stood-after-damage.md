@@ -20,4 +20,11 @@
 - **Cost.** Up to a tenth of one thread and of the disk's time. `--once` reads up to two bases more.
 - **Tests.** Three in `BackupProofsTest` that flip a bit, and two in `BackedUpStateTest` that remove `rescued`. All five failed before.
 
+## Why the rest cannot be fixed
+
+Take two runs that are the same until a file was last read. In one of them, the file is then damaged. No process of Winnow sees any difference until it reads that file again, so the status is the same in both.
+It can be right in the second only by giving up that TID in the first too. Every file was last read at some time in the past, so it would have to say 0 always.
+
+What can be chosen is how old a reading may be. A status of 0 for every stopped backup would pass the test below, but would be false for each sound `backup --once`, and would still miss damage between two rounds. So it was not built.
+
 `BackupProofsTest.theStatusDoesNotVouchForAStoppedBackupThatHasLostAFile` shows what is left, and is expected to fail.

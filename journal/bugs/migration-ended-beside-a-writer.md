@@ -15,4 +15,4 @@ Every session counts, since a DSN may give a client any name. For a monitor or a
 
 **What no check can see.** A job may connect after the end, with any storage. Another `--finish` then reports its commits, but cannot copy them.
 
-**Tests.** `test_only_a_primary_that_is_left_alone_ends_it`, `test_an_idle_client_of_relstorage_stops_it` for SQLite, and `test_an_idle_client_is_seen_until_it_leaves` for PostgreSQL.
+**Tests.** `test_only_a_primary_that_is_left_alone_ends_it`, `test_an_idle_client_of_relstorage_stops_it` for SQLite, and `test_an_idle_client_is_seen_until_it_leaves` for PostgreSQL. MySQL 9.6 was tried by hand, with and without the privilege. Oracle and a standby were not.

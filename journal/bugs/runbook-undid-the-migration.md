@@ -9,6 +9,7 @@ The garbage is detached by `--release`, which prints its TID. The alert may fire
 
 **Not chosen.** Releasing in many small commits would hide from the alert, but also from the sweep limit.
 
-**Limit.** A migration that 0.3.0 ended can still be undone during its first window.
+**A migration that 0.3.0 ended** has no keeper. So the gateway also refuses any undo that would put the migration's marker back into the root. That is all it knows of ZODB.
+The storage could have written the root again at its start, but only at sites whose Python package is upgraded too. Refusing every undo from before the declaration would have refused sound ones.
 
-**Test.** `test_all_is_kept_until_it_is_released_and_no_rescue_harms_it`.
+**Tests.** `test_all_is_kept_until_it_is_released_and_no_rescue_harms_it` and `test_the_end_of_a_migration_without_a_keeper_is_not_undone`.

@@ -7,6 +7,11 @@
 - **Fix.** One command takes up to 1,000 tops, with one map and one linking commit. `FormerParents` reads the backup's history: a parent is an object that referred to a top, and was held from outside for as long as any top was. It refuses, and names them. One state serves all tops, so it also refuses if that state is stale for one.
 - **Tests.** In `SubtreeRestoreTest`: `twoFoldersComeBackInOneCommitWithOneCopyOfWhatTheyShare`, `aParentPointerDoesNotBringBackADeletedFolderUnasked`, `aDocumentThatWasMovedInIsNotTakenForAParent`.
 
-What is left: a folder that dropped the top before the backup's base began, and that the top still points to, looks like any shared object, and comes back. A catalog that listed the children until the detach makes them look like parents, which costs a flag.
+## A parent that dropped the top before the base
 
-`SubtreeRestoreTest.aParentThatDroppedTheTopBeforeTheBaseDoesNotComeBackUnasked` shows what is left, and is expected to fail.
+Such a folder looks exactly like a shared object: the top points to it, and something else held it too. Both histories give the same backup, so no rule can refuse the one and take the other. The command therefore asks about both.
+An object counts if a top pointed to it by the end of the base or of the last gap, and it was held from outside for as long as any top was.
+
+That costs `--with-parents` for a document that another deleted folder shared, and for children that a catalog listed until the detach.
+
+`SubtreeRestoreTest.aParentThatDroppedTheTopBeforeTheBaseDoesNotComeBackUnasked` failed before.
