@@ -220,3 +220,11 @@ def test_a_long_poll_is_not_taken_for_silence(cluster: Cluster) -> None:
                 return False
 
     until(is_answered)
+
+
+def test_a_call_finds_the_one_gateway_among_many_silent_ones(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("random.sample", lambda endpoints, _: endpoints)
+    with serving(SILENT) as url, cluster.client([*[url] * 10, cluster.urls[0]]) as client:
+        assert client.read([]).tid

@@ -38,7 +38,8 @@ class Attachments:
         file = io.BytesIO(source) if isinstance(source, bytes) else source
         manifest = Write(id=self._client.new_id())
         length = 0
-        with contextlib.closing(_KeepAlive(self._client, [manifest.id])) as keep_alive:
+        keep_alive = _KeepAlive(self._client, [manifest.id])
+        with contextlib.closing(keep_alive), contextlib.ExitStack() as at_the_end:
             while not manifest.data:
                 chunks: list[Write] = []
                 while len(chunks) < _CHUNKS_A_CALL and not manifest.data:
@@ -49,6 +50,10 @@ class Attachments:
                     if len(chunk) < _CHUNK_BYTES:
                         manifest.data = _MANIFEST + b"%d" % length
                 manifest.refs.extend(chunk.id for chunk in chunks)
+                if manifest.data and manifest.version:
+                    # A new id, which cannot be linked if a recovery loses this last commit.
+                    manifest.id, manifest.version = self._client.new_id(), 0
+                    at_the_end.enter_context(self.keeping([manifest.id]))
                 sent = time.monotonic()
                 if not manifest.version and not manifest.data:
                     keep_alive.start()

@@ -102,12 +102,16 @@ class Calls:
             except TimeoutError:
                 failure, doubt = TimeoutError("silent"), Doubt.CALL_UNANSWERED
                 silence *= 2
+                # Others may be frozen too, and trying each in turn would use up the time.
+                for other in self._gateways.get():
+                    if other is not gateway:
+                        other.probe_if_due()
             except (OSError, DecodeError) as error:
                 failure = error
             if isinstance(failure, _OutcomeHiddenError):
                 raise _unknown(str(failure), request)
             if isinstance(failure, UnavailableError) and failure.forgotten:
-                raise _unknown(str(failure), request, forgotten=True)
+                raise _about(request, failure)
             if isinstance(failure, WinnowError) and not isinstance(failure, UnavailableError):
                 raise failure
             may_have_acted |= writes and not isinstance(failure, NotSentError)
@@ -181,9 +185,11 @@ def _refusal(response: Response, may_have_acted: bool) -> Exception:
     return error
 
 
-def _unknown(reason: str, request: Message, *, forgotten: bool = False) -> UnavailableError:
-    error = UnavailableError(reason)
-    error.forgotten = forgotten
+def _unknown(reason: str, request: Message) -> UnavailableError:
+    return _about(request, UnavailableError(reason))
+
+
+def _about(request: Message, error: UnavailableError) -> UnavailableError:
     error.request_id = getattr(request, "request_id", "")
     return error
 

@@ -17,7 +17,7 @@ from winnow._operator import Operator, milliseconds
 from winnow._parts import needs_parts, split
 from winnow._per_process import PerProcess
 from winnow._prepared import Prepared
-from winnow._request_dates import RequestDates, request_id_after
+from winnow._request_dates import LONG_AGO, RequestDates, request_id_after
 from winnow._snapshots import NEWEST, HasSnapshot
 from winnow._subscription import Subscription
 from winnow._token import TokenSource
@@ -226,9 +226,13 @@ class Client:
         )
         return self._calls.call("stage", request, api.StageReply, writes=True).part
 
-    def finish(self, request_id: str) -> api.CommitReply:
-        """Commits a prepared transaction, or raises `ExpiredError`. It may be repeated."""
-        request = api.FinishRequest(request_id=request_id)
+    def finish(self, request_id: str, *, recovery: int = 0) -> api.CommitReply:
+        """Commits a prepared transaction, or raises `ExpiredError`. It may be repeated.
+
+        After a forced recovery it raises `UnavailableError`. Unless you have aborted the
+        transaction, call it again with that error's `recovery`.
+        """
+        request = api.FinishRequest(request_id=request_id, recovery=recovery)
         return self._calls.call("finish", request, api.CommitReply, writes=True)
 
     def abort(self, request_id: str) -> int | None:
@@ -261,7 +265,7 @@ class Client:
         if not needs_parts(writes, checks):
             prepare = partial(self.prepare, request_id, writes, checks, lease=lease)
             prepare()
-            return prepare
+            return partial(prepare, after=LONG_AGO)
         try:
             parts = [self.stage(request_id, *part, lease=lease) for part in split(writes, checks)]
             prepare = partial(self.prepare, request_id, (), parts=parts, lease=lease)
@@ -270,7 +274,7 @@ class Client:
             if not isinstance(error, UnavailableError):
                 self.abort(request_id)  # A refusal leaves the parts until their lease ends.
             raise
-        return prepare
+        return partial(prepare, after=LONG_AGO)
 
     def declare_bodies_hold_ids(self) -> None:
         """Tells the database, for good, that bodies name objects by id, as pickles do. It then

@@ -19,7 +19,8 @@ class WinnowError(Exception):
 
 
 class InvalidError(WinnowError):
-    """The request is malformed, or creates an id that was never handed out."""
+    """The request is malformed, creates an id above all that were handed out or skipped, or
+    reuses a request id with other content."""
 
 
 class UnauthenticatedError(WinnowError):
@@ -63,6 +64,9 @@ class UnavailableError(WinnowError):
     forgotten = False
     """Whether the cluster itself cannot know the outcome. Only reading the objects then tells."""
 
+    recovery = 0
+    """The forced recovery that may have lost a prepared transaction's abort. See `finish`."""
+
 
 _BY_NUMBER: dict[int, type[WinnowError]] = {
     Failure.INVALID: InvalidError,
@@ -83,5 +87,5 @@ def error_of(failure: Failure) -> WinnowError:
     """An error that is newer than this client is a plain `WinnowError`."""
     error = _BY_NUMBER.get(failure.error, WinnowError)(failure.message, failure.ids)
     if isinstance(error, UnavailableError):
-        error.forgotten = failure.forgotten
+        error.forgotten, error.recovery = failure.forgotten, failure.recovery
     return error

@@ -4,12 +4,25 @@ from collections.abc import Callable
 from datetime import timedelta
 from typing import TYPE_CHECKING, Generic, TypeVar
 
+from winnow._errors import UnavailableError
 from winnow.v1 import winnow_pb2 as api
 
 if TYPE_CHECKING:
     from winnow._client import Client
 
 T = TypeVar("T")
+
+
+def finish_unaborted(client: "Client", request_id: str) -> api.CommitReply:
+    """For the transaction's owner, who knows that a forced recovery has lost no abort of it."""
+    recovery = 0
+    while True:
+        try:
+            return client.finish(request_id, recovery=recovery)
+        except UnavailableError as error:
+            if error.recovery in (0, recovery):
+                raise
+            recovery = error.recovery
 
 
 class Prepared(Generic[T]):
@@ -22,6 +35,7 @@ class Prepared(Generic[T]):
         self._client = client
         self._prepare_again = again
         self._decided = False
+        self._aborted = False
         self.request_id = request_id
         """With it, any client can finish or abort the transaction."""
         self.value = value
@@ -34,11 +48,13 @@ class Prepared(Generic[T]):
     def finish(self) -> api.CommitReply:
         """Commits. After `UnavailableError` the outcome is open: call it again."""
         self._decided = True
-        return self._client.finish(self.request_id)
+        if self._aborted:
+            return self._client.finish(self.request_id)
+        return finish_unaborted(self._client, self.request_id)
 
     def abort(self) -> int | None:
         """Gives the TID if the transaction has committed already."""
-        self._decided = True
+        self._decided = self._aborted = True
         return self._client.abort(self.request_id)
 
     def __enter__(self) -> "Prepared[T]":

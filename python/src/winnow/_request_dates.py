@@ -11,6 +11,9 @@ from collections.abc import Callable
 # The ledger keeps request ids 5 s longer than it promises.
 _REUSE_SECONDS = 4
 
+LONG_AGO = 1
+"""A renewal's date. It is too old to prepare anything anew, such as what a recovery has lost."""
+
 
 class RequestDates:
     def __init__(self, read_newest: Callable[[], int]) -> None:

@@ -12,6 +12,8 @@ from ZODB import POSException
 import winnow
 from winnow import api
 from winnow._parts import needs_parts, split
+from winnow._prepared import finish_unaborted
+from winnow._request_dates import LONG_AGO
 from winnow_zodb._bodies import serial_in
 from winnow_zodb._database import Database
 from winnow_zodb._errors import UnfinishedCommitError
@@ -49,7 +51,7 @@ class Commit:
         self._blob_writes: list[api.Write] = []
         self._inline_bytes = 0
         self._uploads: list[int] = []
-        self._vote = Vote(self.writes.keys(), self.checks.keys(), self._prepare)
+        self._vote = Vote(self.writes.keys(), self.checks.keys(), self._renew)
         self._request_id = ""
         self._history = ""
         self._parts: list[int] = []
@@ -106,7 +108,7 @@ class Commit:
         self._clean_up()
         try:
             if self._finishing:
-                self._client.finish(self._request_id)
+                finish_unaborted(self._client, self._request_id)
             else:
                 self._unlock()
         except winnow.WinnowError as error:
@@ -126,12 +128,6 @@ class Commit:
         with self._uploading(), path.open("rb") as file:
             id = attachments.write(file)
         self._keep_uploads([id])
-        # A recovery may keep the upload's first commits and lose the others, even before this read.
-        manifest = self._client.get(id)
-        if not manifest.data:
-            self._database.refuse_reclaimed([id])
-            raise POSException.ReadConflictError(_UPLOAD_LOST)
-        self.checks[id] = api.Check(id=id, version=manifest.version)
         return id
 
     def _upload_inline_blobs(self) -> None:
@@ -166,7 +162,11 @@ class Commit:
                 for part in split(*self._content())
             ]
 
-    def _prepare(self) -> api.PrepareReply:
+    def _renew(self) -> None:
+        self._client.read([])  # A small call finds out sooner that its gateway is frozen.
+        self._prepare(after=LONG_AGO)
+
+    def _prepare(self, after: int = 0) -> api.PrepareReply:
         writes, checks = self._content()
         if self._parts:  # These take the place of the staged writes to the same objects.
             writes, checks = [self.writes[id] for id in self._rebased], []
@@ -178,6 +178,7 @@ class Commit:
             lease=self._database.lease,
             keep_locks=True,
             metadata=metadata_of(self.transaction),
+            after=after,
         )
 
     def _try_to_prepare(self) -> list[int]:
@@ -241,7 +242,7 @@ class Commit:
         tries = 0
         while True:
             try:
-                return self._client.finish(self._request_id)
+                return finish_unaborted(self._client, self._request_id)
             except winnow.WinnowError as error:
                 tries += 1
                 left = forgotten - time.time()

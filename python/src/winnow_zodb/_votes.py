@@ -61,7 +61,10 @@ class Votes:
                     self._renewing = False
                     return
             for vote in slow:
-                self._renew(vote)
+                # A renewal may wait for longer than a lease, and must hold up no other.
+                threading.Thread(
+                    target=self._renew, args=[vote], name="winnow-lease", daemon=True
+                ).start()
 
     def _renew(self, vote: Vote) -> None:
         try:

@@ -1,7 +1,9 @@
 """Connections that stay open while the cluster loses commits."""
 
+import contextlib
 import shutil
 from pathlib import Path
+from typing import Any
 from unittest import mock
 
 import pytest
@@ -10,7 +12,15 @@ from persistent.mapping import PersistentMapping
 from ZODB.blob import Blob
 from ZODB.POSException import ReadConflictError
 
+import winnow
 from storage.databases import Databases, Partner, id_of
+from winnow import api
+from winnow_zodb import UnfinishedCommitError
+
+
+def copy_running(cluster: Cluster, older: Path) -> None:
+    with cluster.frozen("collector-1"), cluster.frozen("store-1"), cluster.frozen("ledger-1"):
+        shutil.copytree(cluster.folder, older)
 
 
 def go_back(cluster: Cluster, older: Path) -> None:
@@ -60,8 +70,7 @@ def test_a_loss_is_noticed_before_the_next_commit_and_by_a_transaction_in_parts(
         writer = databases.session()
         writer.put(paid=PersistentMapping(), shipped=PersistentMapping())
         # With no restart, the last commit that is kept has the same history as the lost one.
-        with cluster.frozen("collector-1"), cluster.frozen("store-1"), cluster.frozen("ledger-1"):
-            shutil.copytree(cluster.folder, tmp_path / "older")
+        copy_running(cluster, tmp_path / "older")
         with writer.manager:
             writer.root["paid"]["coins"] = 5
         copier = databases.session()
@@ -74,21 +83,42 @@ def test_a_loss_is_noticed_before_the_next_commit_and_by_a_transaction_in_parts(
     shutil.rmtree(tmp_path)
 
 
-def test_an_upload_that_lost_its_last_commit_is_not_linked(databases: Databases) -> None:
-    session, client = databases.session(), databases.client
-    session.put(file=Blob(b"old"))
-    start = client.read([])
+@pytest.mark.timeout(900)
+def test_neither_a_lost_vote_nor_an_upload_that_lost_its_end_commits(tmp_path: Path) -> None:
+    with Cluster(tmp_path / "db", offset=150) as cluster, Databases(cluster) as databases:
+        session = databases.session()
+        session.put(file=Blob(b"old"))
+        database = session.db.storage._database
+        commit = database.client.commit
 
-    def make_the_manifest_unfinished() -> None:
-        first, *_, last = client.changes(start).commits
-        (manifest,) = set(first.written) & set(last.written)
-        client.transact(lambda it: it.write(manifest, b"", it.get(manifest).refs[:4]))
+        def lose_the_last_commit(writes: list[api.Write], *more: Any, **named: Any) -> Any:
+            if not writes[-1].data:
+                return commit(writes, *more, **named)
+            copy_running(cluster, tmp_path / "older")
+            reply = commit(writes, *more, **named)
+            go_back(cluster, tmp_path / "older")
+            return reply
 
-    early = Partner(make_the_manifest_unfinished)
-    session.root["file"] = Blob(bytes(5 << 20))
-    session.manager.get().join(early)
-    with mock.patch.object(early, "sortKey", return_value=""), pytest.raises(ReadConflictError):
-        session.manager.commit()
+        session.root["file"] = Blob(bytes(5 << 20))
+        with (
+            mock.patch.object(database.client, "commit", lose_the_last_commit),
+            pytest.raises(ReadConflictError),
+        ):
+            session.manager.commit()
+        session.manager.abort()
+
+        def lose_the_vote_and_renew_it() -> None:
+            go_back(cluster, tmp_path / "older")
+            (vote,) = database.votes.get()._open
+            with contextlib.suppress(winnow.UnavailableError):
+                vote.renew()
+
+        copy_running(cluster, tmp_path / "older")
+        session.root["shipped"] = True
+        session.manager.get().join(Partner(lose_the_vote_and_renew_it))
+        with pytest.raises(UnfinishedCommitError):
+            session.manager.commit()
+    shutil.rmtree(tmp_path)
 
 
 def test_an_object_loads_again_once_its_sweep_is_lost(databases: Databases) -> None:

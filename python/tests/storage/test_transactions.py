@@ -1,6 +1,8 @@
 """Snapshots, conflicts and two-phase commits."""
 
+import threading
 import time
+from functools import partial
 from typing import Any
 from unittest import mock
 
@@ -18,6 +20,7 @@ import winnow
 from storage.databases import Databases, Partner, Session, id_of
 from winnow import _parts
 from winnow_zodb import DisconnectedError, UnfinishedCommitError, _cache
+from winnow_zodb._votes import Vote, Votes
 
 
 def spy(method: str, effect: object = None) -> Any:
@@ -163,6 +166,38 @@ def test_the_lease_is_renewed_while_a_partner_votes(databases: Databases) -> Non
         transaction.join(Partner(lambda: until(renewed)))
 
     assert databases.session().root["a"] == 1
+
+
+def test_a_failed_renewal_is_logged(databases: Databases, caplog: pytest.LogCaptureFixture) -> None:
+    session, client = databases.session(), databases.client
+
+    def end_the_vote() -> None:
+        client.abort(client.status().prepared[0].request_id)
+        until(lambda: "could not renew its lease" in caplog.text)
+
+    session.root["a"] = 1
+    session.manager.get().join(Partner(end_the_vote))
+    with pytest.raises(UnfinishedCommitError):
+        session.manager.commit()
+
+
+def test_a_renewal_that_waits_holds_up_no_other() -> None:
+    votes, released = Votes(lease=0.4), threading.Event()
+    begun = [threading.Event(), threading.Event()]
+
+    def renew(own: threading.Event) -> None:
+        own.set()
+        released.wait()
+
+    both = [Vote(set(), set(), partial(renew, it)) for it in begun]
+    try:
+        for vote in both:
+            votes.add(vote)
+        assert all(it.wait(60) for it in begun)
+    finally:
+        for vote in both:
+            votes.remove(vote)
+        released.set()
 
 
 def test_a_failed_finish_is_not_an_invitation_to_try_again(databases: Databases) -> None:

@@ -1,6 +1,7 @@
 package winnow.client;
 
 import io.grpc.ChannelCredentials;
+import io.grpc.Context;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.MethodDescriptor;
 import io.grpc.TlsChannelCredentials;
@@ -14,6 +15,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -80,6 +82,7 @@ final class Gateway {
   private final AtomicInteger turn = new AtomicInteger();
   private final LongCallConnections longCalls;
   private final AtomicReference<Doubt> doubt = new AtomicReference<>(Doubt.NONE);
+  private final AtomicBoolean probing = new AtomicBoolean();
 
   Gateway(URI url, WinnowClient.Builder settings) {
     this.url = url;
@@ -202,9 +205,8 @@ final class Gateway {
       public void failed(Failure failure, boolean timedOut) {
         if (failure.getError() == Failure.Error.UNAVAILABLE) {
           onUnavailable.run();
-          if (raise(timedOut ? Doubt.CALL_UNANSWERED : Doubt.CALL_FAILED) == Doubt.NONE) {
-            AFTER_PROBE_PAUSE.execute(Gateway.this::probe);
-          }
+          raise(timedOut ? Doubt.CALL_UNANSWERED : Doubt.CALL_FAILED);
+          beginProbing(AFTER_PROBE_PAUSE);
         }
         onFailure.failed(failure, timedOut);
       }
@@ -214,6 +216,13 @@ final class Gateway {
         return onFailure.remainingMs();
       }
     };
+  }
+
+  /** Probes until one is answered, unless that has begun already. */
+  void beginProbing(Executor start) {
+    if (!probing.getAndSet(true)) {
+      start.execute(Context.ROOT.wrap(this::probe));
+    }
   }
 
   /**
@@ -250,13 +259,15 @@ final class Gateway {
         });
   }
 
-  /** Only an answered probe lowers the doubt. Returns what it was. */
-  private Doubt raise(Doubt to) {
-    return Objects.requireNonNull(doubt.getAndUpdate(old -> old.compareTo(to) > 0 ? old : to));
+  /** Only an answered probe lowers the doubt. */
+  private void raise(Doubt to) {
+    doubt.updateAndGet(old -> old.compareTo(to) > 0 ? old : to);
   }
 
   private void trust() {
     connections.forEach(Connection::redial);
+    // In this order, so that no doubt is left without a probe.
+    probing.set(false);
     doubt.set(Doubt.NONE);
   }
 

@@ -260,6 +260,8 @@ final class Gateways {
       failures++;
       if (timedOut) {
         attemptMs *= 2;
+        // Others may be frozen too, and trying each in turn would use up the time.
+        gateways.forEach(other -> other.beginProbing(Runnable::run));
       }
       long ceilingMs = Math.min(MAX_PAUSE_MS, 2L << Math.min(failures, 10));
       long pauseMs = failures == 1 ? 0 : ThreadLocalRandom.current().nextLong(ceilingMs);

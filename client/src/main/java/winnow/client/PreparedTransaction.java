@@ -11,10 +11,14 @@ import winnow.v1.PrepareRequest;
  * can keep it from committing. For one thread.
  */
 public final class PreparedTransaction<T> implements AutoCloseable {
+  /** A renewal's date. It is too old to prepare anything anew, such as what a recovery has lost. */
+  private static final long LONG_AGO = 1;
+
   private final WinnowClient client;
   private final PrepareRequest request;
   private final T value;
   private boolean decided;
+  private boolean aborted;
 
   private PreparedTransaction(WinnowClient client, PrepareRequest request, T value) {
     this.client = client;
@@ -71,18 +75,29 @@ public final class PreparedTransaction<T> implements AutoCloseable {
 
   /** Starts the lease again, up to 5 minutes in all. Returns how long it now lasts. */
   public Duration renew() {
-    return Duration.ofMillis(client.prepare(request).getLeaseMs());
+    return Duration.ofMillis(
+        client.prepare(request.toBuilder().setAfter(LONG_AGO).build()).getLeaseMs());
   }
 
   /** Commits and gives the TID. After {@code UNAVAILABLE} the outcome is open: call it again. */
   public long finish() {
     decided = true;
-    return client.finish(requestId());
+    for (long recovery = 0; ; ) {
+      try {
+        return client.finish(requestId(), recovery);
+      } catch (WinnowException e) {
+        if (aborted || e.recovery() == 0 || e.recovery() == recovery) {
+          throw e;
+        }
+        recovery = e.recovery();
+      }
+    }
   }
 
   /** Gives the TID if the transaction has committed already. */
   public OptionalLong abort() {
     decided = true;
+    aborted = true;
     return client.abort(requestId());
   }
 

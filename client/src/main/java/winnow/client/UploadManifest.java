@@ -2,7 +2,9 @@ package winnow.client;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -27,7 +29,7 @@ final class UploadManifest implements AutoCloseable {
   private static final int MOST_OPEN_CALLS = 16;
 
   private final WinnowClient client;
-  private final long id;
+  private final Set<Long> kept = new CopyOnWriteArraySet<>();
   private final Write.Builder manifest;
   private final Semaphore questions = new Semaphore(MOST_OPEN_CALLS);
   private final Semaphore uses = new Semaphore(MOST_OPEN_CALLS);
@@ -40,15 +42,20 @@ final class UploadManifest implements AutoCloseable {
 
   UploadManifest(WinnowClient client) {
     this.client = client;
-    id = client.newId();
-    manifest = Write.newBuilder().setId(id);
+    manifest = Write.newBuilder().setId(client.newId());
   }
 
-  /** Commits the last chunks and the manifest's body, and returns its id. */
+  /**
+   * Commits the last chunks and the finished manifest, and returns its id. That is a new one, so
+   * that it cannot be linked if a recovery loses this commit.
+   */
   long finish(List<Write> chunks, ByteString body) {
+    if (manifest.getVersion() != 0) {
+      manifest.setId(client.newId()).clearVersion();
+    }
     manifest.setData(body);
     append(chunks);
-    return id;
+    return manifest.getId();
   }
 
   @Override
@@ -60,7 +67,7 @@ final class UploadManifest implements AutoCloseable {
   void append(List<Write> chunks) {
     chunks.forEach(chunk -> manifest.addRefs(chunk.getId()));
     long sentNanos = System.nanoTime();
-    if (manifest.getVersion() == 0) {
+    if (kept.add(manifest.getId()) && kept.size() == 1) {
       usedNanos = sentNanos;
       // A small upload has mostly ended by then, and needs no status.
       keepAliveAfter(PAUSE_WHILE_WINDOW_UNKNOWN_MS);
@@ -81,7 +88,11 @@ final class UploadManifest implements AutoCloseable {
       pauseMs = PAUSE_WHILE_WINDOW_UNKNOWN_MS;
     } else if (pauseMs <= 0) {
       usedNanos = System.nanoTime();
-      begin(uses, () -> client.newIdAsync().thenCompose(this::createReferrer));
+      // Each has a commit of its own, since the newer may not exist yet.
+      for (long id : kept) {
+        begin(
+            uses, () -> client.newIdAsync().thenCompose(referrer -> createReferrer(referrer, id)));
+      }
       pauseMs = everyMs;
     }
     keepAliveAfter(Math.min(pauseMs, MAX_PAUSE_MS));
@@ -93,7 +104,7 @@ final class UploadManifest implements AutoCloseable {
   }
 
   /** Its outcome does not matter, so it waits for no date. */
-  private CompletableFuture<?> createReferrer(long referrer) {
+  private CompletableFuture<?> createReferrer(long referrer, long id) {
     return client.commitAsync(
         CommitRequest.newBuilder()
             .setRequestId(client.newRequestId())

@@ -291,7 +291,17 @@ public final class WinnowClient implements AutoCloseable {
    * repeated.
    */
   public long finish(String requestId) {
-    FinishRequest request = FinishRequest.newBuilder().setRequestId(requestId).build();
+    return finish(requestId, 0);
+  }
+
+  /**
+   * The same after a forced recovery, for a transaction that you have not aborted.
+   *
+   * @param recovery from {@link WinnowException#recovery}
+   */
+  public long finish(String requestId, long recovery) {
+    FinishRequest request =
+        FinishRequest.newBuilder().setRequestId(requestId).setRecovery(recovery).build();
     return Gateways.await(gateways.call(WinnowGrpc.getFinishMethod(), request), requestId).getTid();
   }
 

@@ -81,6 +81,11 @@ public final class WinnowException extends RuntimeException {
     return failure.getForgotten();
   }
 
+  /** The forced recovery that may have lost the abort of a transaction that is prepared, or 0. */
+  public long recovery() {
+    return failure().getRecovery();
+  }
+
   public Failure failure() {
     return failure;
   }

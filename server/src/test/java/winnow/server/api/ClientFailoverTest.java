@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
@@ -30,6 +31,7 @@ import winnow.gateway.Refusal;
 import winnow.model.message.Api;
 import winnow.v1.ChangesRequest;
 import winnow.v1.CommitRequest;
+import winnow.v1.Edit;
 import winnow.v1.Failure;
 import winnow.v1.WinnowGrpc;
 import winnow.v1.Write;
@@ -103,6 +105,20 @@ class ClientFailoverTest {
     try (ServerSocket frozen = new ServerSocket(0, 5, InetAddress.getLoopbackAddress());
         WinnowClient client = connect("http://127.0.0.1:" + frozen.getLocalPort(), second.url())) {
       assertThat(client.commit(COMMIT)).isLessThan(client.commit(COMMIT));
+    }
+  }
+
+  @Test
+  void aCallFindsTheOneGatewayAmongManyThatNeverSpeak() throws IOException {
+    try (ServerSocket frozen = new ServerSocket(0, 500, InetAddress.getLoopbackAddress())) {
+      String[] urls = new String[20];
+      Arrays.fill(urls, "http://127.0.0.1:" + frozen.getLocalPort());
+      urls[0] = second.url();
+      // An edit of the root begins at the second URL.
+      var edit = CommitRequest.newBuilder().addEdits(Edit.newBuilder().setId(0).addDrop(8));
+      try (WinnowClient client = connect(urls)) {
+        assertThat(client.commit(edit.build())).isPositive();
+      }
     }
   }
 
@@ -262,13 +278,23 @@ class ClientFailoverTest {
           () -> commits.stream().anyMatch(commit -> commit.writes().size() == 1));
       first.database.releaseBodies();
 
-      assertThat(upload)
-          .succeedsWithin(Duration.ofMinutes(1))
-          .satisfies(
-              manifest ->
-                  assertThat(commits)
-                      .filteredOn(commit -> commit.writes().size() == 1)
-                      .allMatch(commit -> commit.writes().getFirst().refs()[0] == manifest));
+      long manifest = upload.get(1, TimeUnit.MINUTES);
+      List<Long> manifests =
+          commits.stream()
+              .filter(commit -> commit.writes().size() > 1)
+              .map(commit -> commit.writes().getLast().id())
+              .toList();
+      assertThat(commits)
+          .filteredOn(commit -> commit.writes().size() == 1)
+          .map(commit -> commit.writes().getFirst().refs()[0])
+          .startsWith(manifests.getFirst())
+          .isSubsetOf(manifests.getFirst(), manifest);
+      assertThat(commits)
+          .map(commit -> commit.writes().getLast())
+          .filteredOn(put -> put.id() == manifest)
+          .as("the versions of the id that is returned")
+          .isNotEmpty()
+          .allMatch(put -> put.body().length > 0);
     }
   }
 

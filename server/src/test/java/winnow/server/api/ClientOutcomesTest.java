@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import winnow.client.WinnowClient;
 import winnow.client.WinnowException;
 import winnow.gateway.Refusal;
+import winnow.model.HistoryId;
 import winnow.model.message.Api;
 import winnow.model.message.RequestIds;
 import winnow.v1.CommitRequest;
@@ -80,6 +81,20 @@ class ClientOutcomesTest {
     assertThat(failure.error()).isEqualTo(Failure.Error.UNAVAILABLE);
     assertThat(failure.isForgotten()).isTrue();
     assertThat(failure.requestId()).isEqualTo(id);
+  }
+
+  @Test
+  void noEditIsSentToAGatewayThatWouldIgnoreIt() {
+    gateway.database.namedAs = HistoryId.NONE;
+
+    for (CommitRequest edit :
+        List.of(EDIT, EDIT.toBuilder().setRequestId("own").setAfter(1).build())) {
+      assertThat(catchThrowable(() -> client.commit(edit)))
+          .hasMessageContaining("older than 0.3.0");
+      assertThat(catchThrowable(client.commitAsync(edit)::join))
+          .hasMessageContaining("older than 0.3.0");
+    }
+    assertThat(commits).isEmpty();
   }
 
   @Test

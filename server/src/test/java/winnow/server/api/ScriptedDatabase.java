@@ -51,6 +51,7 @@ public final class ScriptedDatabase implements Database, Loop, AutoCloseable {
   /** Those that came with reads and with calls for the feed. */
   final Queue<HistoryId> histories = new ConcurrentLinkedQueue<>();
 
+  volatile HistoryId namedAs = HISTORY;
   final List<Api.Transaction> commits = new CopyOnWriteArrayList<>();
   final List<Order> orders = new CopyOnWriteArrayList<>();
   final Map<Long, Long> auditsBeganMs = new ConcurrentHashMap<>();
@@ -200,7 +201,7 @@ public final class ScriptedDatabase implements Database, Loop, AutoCloseable {
 
   @Override
   public <T> Named<T> named(Supplier<T> repeatableCall, ToLongFunction<T> tid) {
-    return new Named<>(repeatableCall.get(), HISTORY);
+    return new Named<>(repeatableCall.get(), namedAs);
   }
 
   @Override
