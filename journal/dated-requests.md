@@ -10,6 +10,6 @@ The ledger remembers a request id for ten minutes, and a backup has none. So an 
 | A refusal or abort is forgotten only with a later commit | Until then, its late copy has the same date as a new request | Dating by the log's position, which released clients do not send |
 | After 10,000 overdue ids, the leader logs a commit that writes nothing | It bounds that memory in a database that only refuses | |
 | An abort in doubt is an `Aborted` record with a reserved content hash | Its repeats must stay in doubt, and members of 0.3.0 derive the same state from it | A new record |
-| An undated `abort` is certain if the leader has just seen a `prepare` of that id | The ZODB storage of 0.3.0 aborts each refused vote | |
+| An undated `abort` is certain if the leader has just been given a date for that id, which a gateway can [work out](bugs/late-repeat-was-taken-for-new.md#requests-without-a-date) | The ZODB storage of 0.3.0 aborts each refused vote | |
 
-Until an upgrade is finalized, only proposals carry the date to the ledger. A late copy is then not applied, but one that fails validation is still told that refusal.
+Until an upgrade is finalized, only proposals have a field for the date. A gateway sends it in a call of its own before any other step that needs it.

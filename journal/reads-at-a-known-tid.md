@@ -15,7 +15,7 @@ All were at one snapshot, and yet each asked the ledger's leader, which asked a 
 | Whether an import is open | remembers the leader's last answer |
 | What has been reclaimed | does not know. If any object asked for is missing it becomes a plain read, so no answer shows half of a sweep among those |
 
-A gateway and a store that have both not heard of a recovery may still answer at a lost TID. The answer is then true of the history that was named.
+A gateway and a store may both not have heard of a recovery, so [the leader's last answer lasts for one second](bugs/fetch-answered-at-a-lost-tid.md).
 
 ## Choices
 

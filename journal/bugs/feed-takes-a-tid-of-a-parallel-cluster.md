@@ -13,6 +13,8 @@
   - A flag in `Gap` would have changed the backup's catalog, which stores gaps with no version. So the topology lists the outages apart, and the gaps of 0.2.0 stay in doubt.
 - **A race.** A reply from a history that is lost a moment later must not get the new history's name. So a gateway repeats a call during which the term changed. That costs each call that spans an election one more round.
   It also replaces the leader's own test of the feed's TID, which could not know the name.
-- **What is left.** A TID older than the last 64 terms is judged by its founding, and then as a bare number. An export's TID, a ticket and `preview --since` have no history.
+- **What is left.** A TID older than the last 64 terms is judged by its founding, and then as a bare number, except that it is refused inside any gap, where it may have been lost unseen (`aLostTidIsRefusedAfterItsTermIsForgottenThoughNoNodeWasSeenInIt`).
+  A bare `at` of another cluster is the same number as a time of day, at which reads are promised, so nothing can refuse the one and answer the other. `FetchStoriesTest` has the test that is expected to fail.
+  An export's TID, a ticket and `preview --since` have no history.
   After a restore of every node's folders, a bare lost TID now reads as a time of day, where 0.2.0 refused it.
 - **Tests.** `HistoryStoriesTest`, from `aTidThatNamesAnotherDatabaseIsRefusedEverywhere` on, and `HistoryFieldTest`. The simulator's client sends half of its TIDs with their history.

@@ -8,19 +8,28 @@
 - **Cost.** A client reads a date at most once a second (Java) or every 4 s (Python). Programs that send bare edits must add `after`. An `abort` of an undated id that the cluster has not seen no longer gives 0.
 - **Wrong guess.** Dating by the log's position looked necessary. But the clients of 0.3.0 send the newest commit's TID, which stands still in an idle database, so they would have been refused there for ever.
 
+## Requests without a date
+
+- **Found by** two more independent testers (models).
+- **How it showed.** The late copy of an undated commit got `CONFLICT`. After the late repeat of an undated `prepare` or `stage`, `abort` gave 0 for the stored transaction. Before an upgrade was finalized, dated requests fared the same, and the `abort` of a new one was `forgotten`.
+- **Cause.** The leader took a recent attempt or a staged part as proof that an id was new. Either may be a late copy. At cluster version 4, only proposals could carry a date.
+- **Fix.** Only a date, or a proposal that is valid, counts as proof. Before a gateway reports a refusal of an undated request, `LateCopyCheck` works out a date from its content.
+  A request did not commit before a version that it names, nor while an object that it writes still had the version that it replaces. If that leaves a doubt, the answer is `forgotten`.
+  The date goes in a `Renew` with no lease, which 0.3.0 ignores, so the same call serves dated requests at version 4. A gateway of 0.3.0 still gets 0 for the abort of what it has just tried.
+- **Tests.** `OutcomeStoriesTest` and `UpgradeOutcomeStoriesTest`.
+- **Cost.** An undated refusal or part takes one more trip to the leader, and in an old database up to 64 reads of versions. So does a dated `finish` or `abort` at version 4, without the reads.
+  A first attempt with no date is `forgotten`, in place of `CONFLICT`, if all that it writes was changed over 10 minutes or a window ago. A client of 0.3.0 repeats that until its timeout.
+- **Wrong guess.** We first held that versions are no date, since they may be years old. But the moment at which a version was replaced is one, and in an ordinary conflict it is recent.
+
+| option | why not |
+| --- | --- |
+| Require a date | It refuses every commit of a 0.3.0 client |
+| Doubt every undated abort | The ZODB storage of 0.3.0 aborts each refused vote, and would wait for its timeout each time |
+| Doubt only if the object has the request's content | A later write hides that |
+
 ## What stays open
 
-A request with writes and no date cannot be told from its own late copy. It commits at most once, but the copy of a committed one gets `CONFLICT`, and that of an aborted one can commit.
-Requiring a date would refuse every commit of a 0.3.0 client. The versions that the request names are no date, since they may be years old. `OutcomeStoriesTest` has the test that is expected to fail.
+The copy of an undated request can commit over 10 minutes after its abort or refusal. `aLateCopyOfAnAbortedUndatedWriteDoesNotCommit` is expected to fail.
+An abort changes no object, so once its id is forgotten the database is just as if the request were new. Only remembering every such id for ever, or refusing all undated requests, would stop it. A filter of fixed size fills up, and then refuses new requests.
 
-A forced recovery that loses a transaction's end leaves it prepared. Its abort or lapse is then reported as forgotten. But a late copy of a `finish` still commits one whose abort was lost, because no record tells the two apart.
-Ending all prepared transactions at the recovery would stop that, and would tear every transaction that really was waiting for its `finish`. That is the common case, so it was rejected. The same class has the test.
-
-## A late repeat before the end
-
-Another tester (a model) repeated a `prepare` after its id was forgotten, and then ended the id. `abort` and `finish` both denied the stored transaction, because the leader took a recent attempt or a staged part as proof that the id was new.
-Two cases are fixed. A `finish` ignores refused attempts. A `prepare` that is answered `forgotten` ends its staged parts in doubt, at the cost of one record.
-
-The rest stays open: if neither the id nor the `prepare` has a date, the `abort` after the late repeat still gives 0. Parts that are staged again under an undated id mislead `abort` and `finish` in the same way, unless a dated `prepare` follows.
-The ledger cannot tell that from a new request that was refused. Doubting them all was rejected, since the ZODB storage of 0.3.0 aborts each refused vote, and would repeat every such abort until its timeout.
-`anAbortAfterALateUndatedPrepareDoesNotDenyTheCommit` is expected to fail.
+An election between a refusal and an undated `abort` makes that `forgotten` without need. The same holds for parts that were staged under an undated id.

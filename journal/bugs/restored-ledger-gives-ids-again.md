@@ -44,3 +44,6 @@ what was detached between the restore and the first heartbeat of a lost node.
 
 **Tests.** `HistoryStoriesTest`: `idsThatTheLostHistoryGaveOutAreNotGivenAgain` and the six after it.
 `IdsAfterRestoreTest` has the restores. It shows the order of the ids, not an id that is given twice.
+
+**Why a wrong clock stays open.** A restore knows only its file, its clock and chance. Two restores of one file whose clocks show the same time go on at the same id, and a billion ids overlap if the clocks are within a second.
+A random jump at every restore would make that unlikely, but would give up the certain order of restores whose clocks are right. `twoRestoresWhoseClocksShowTheSameTimeGoOnInDifferentPlaces` is expected to fail.
