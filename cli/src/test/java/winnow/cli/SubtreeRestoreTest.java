@@ -572,7 +572,7 @@ class SubtreeRestoreTest extends BackedUpCluster {
               "--dir",
               dir(),
               "--timeout",
-              "5m");
+              "30s");
       isDone.set(true);
       assertThat(run.out()).as(run.err()).contains("Restored");
     }
