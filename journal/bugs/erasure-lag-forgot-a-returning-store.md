@@ -20,7 +20,8 @@ Another independent tester (a model) saw 31 s for a true 149 s. The simulator th
 | No heartbeat until the tables are open | A store whose disk is slow, or whose table is damaged, would hold bodies and not count |
 | The leader takes an unopened copy to be as old as the database | Every restart would raise the alert |
 
-- **Cost.** A store creates and deletes an empty file every ten seconds. Until its tables are open, the figure can be ten seconds too low. A disk that 0.3.0 wrote has no note.
+- **Cost.** A store creates and deletes an empty file every ten seconds. Until its tables are open, the figure can be ten seconds too low. A disk from before an upgrade was finalized has no note.
+- **The fix caused a bug,** which another independent tester (a model) found. A store that went back to 0.3.0 kept a stale note, and raised the alert at its next upgrade. It is now written only from cluster version 5 on, and `noNoteIsLeftThatTheOlderProgramWouldLetGrowStale` failed before.
 - **Test.** `ErasureLagStoriesTest.aStoreThatReturnsWithAnOldDiskCountsFromThatDisksAge` failed before, with the tables open and unopened.
 
 ## Elections restarted the log's wait
