@@ -6,6 +6,7 @@ import static winnow.model.Ids.ROOT;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.collector.index.CollectorTuning;
 import winnow.model.log.Notice;
 
@@ -93,6 +94,47 @@ class BacklogCostTest {
     jumpAboutARing(10_000, 40);
 
     assertThat(scene.counter("index_rows_read")).isLessThan(10L * 10_000);
+  }
+
+  /** Its rehearsal takes the note for reachable, and so links the whole folder again. */
+  @Test
+  void aCommitThatOnlySeemsLargeStaysInItsBatch() {
+    scene.ledger.append(new Notice.Pause("the folder must stay in the trash"));
+    long note = scene.plant(ROOT, 1, 1, false)[0];
+    long folder = scene.plant(ROOT, 2_200, 2_200, false)[0];
+    scene.edit().unlink(ROOT, folder).commit();
+    scene.world.runFor(2_000);
+    assertThat(scene.counter("commits_judged_alone")).isOne();
+
+    scene.edit().unlink(ROOT, note).commit();
+    scene.edit().link(note, folder).commit();
+    scene.ledger.append(new Notice.Resume());
+    scene.settle();
+
+    assertThat(scene.counter("commits_judged_alone")).isOne();
+  }
+
+  /**
+   * Each document hangs from two folders, which two commits drop. Neither's rehearsal orphans it,
+   * so the real pass reads what lies below each, one after another.
+   */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/tangle-outruns-the-judge.md",
+      withExceptions = AssertionError.class)
+  void commitsThatDependOnEachOtherShareTheirRoundTripsToo() {
+    long[] folders = scene.plant(ROOT, 201, 200, false);
+    for (int i = 1; i < folders.length; i += 2) {
+      scene.edit().link(folders[i + 1], scene.plant(folders[i], 4, 1, false)[0]).commit();
+    }
+    scene.settle();
+
+    for (int i = 1; i < folders.length; i++) {
+      scene.edit().unlink(folders[0], folders[i]).commit();
+    }
+    scene.settle();
+
+    assertThat(scene.counter("judge_rounds")).isLessThan(folders.length / 4);
   }
 
   /** Its rows fit a batch, where the walks cost only processor time. */

@@ -240,8 +240,20 @@ class SlowShapesTest {
   /** Half of the ring needs new ranks, and the commit's orphan waits for that. */
   @Test
   void aPointerThatJumpsAcrossARing() {
+    jumpAcrossARing(20_000);
+  }
+
+  /** With so few candidates a sweep, a path is read in bulk only up to 2,048 links. */
+  @Test
+  @ExpectedToFail(value = OPEN, withExceptions = AssertionError.class)
+  void aLivePathThatIsTooLongToHold() {
+    begin(new CollectorTuning(64, 256, 4, 16_384, 50_000, 32_768, 131_072, 16_384, 2 << 20));
+    jumpAcrossARing(20_000);
+  }
+
+  private void jumpAcrossARing(int size) {
     long orphan = scene.plant(holder, 1, 1, false)[0];
-    long[] links = chain(20_000, 1);
+    long[] links = chain(size, 1);
     scene.edit().link(links[links.length - 1], links[0]).commit();
     scene.settle();
     delayRequests();
@@ -258,7 +270,7 @@ class SlowShapesTest {
     long[] pictures = LongStream.generate(() -> create(edit)).limit(250).toArray();
     long[] folders = LongStream.of(pictures).map(picture -> create(edit, picture)).toArray();
     for (long folder : folders) {
-      edit.link(folder, LongStream.generate(() -> create(edit)).limit(12).toArray());
+      edit.link(folder, LongStream.generate(() -> create(edit)).limit(20).toArray());
     }
     edit.link(holder, folders).commit();
     scene.edit().link(scene.plant(ROOT, 1, 1, false)[0], pictures).commit();
@@ -277,6 +289,7 @@ class SlowShapesTest {
     scene.world.runFor(SmallLedger.GRACE_MS + folders.length / 4 * recordMs);
 
     assertThat(scene.graph.garbage().size()).as("orphans that are left").isZero();
+    assertThat(scene.counter("sweeps_executed")).isLessThan(folders.length / 10);
   }
 
   /** With so few candidates a sweep, a sift gives up after 8,192 rows. */

@@ -38,6 +38,10 @@ final class CommitBatch {
   private final boolean mayPin;
   private final Pass real;
   private final List<JudgeRecord.Size> sizes = new ArrayList<>();
+
+  /** Commits whose rehearsal was too large, perhaps only for not knowing of the earlier ones. */
+  private final IdSet seemLarge = new IdSet();
+
   private long reachable;
   private boolean repeatsItself;
 
@@ -75,9 +79,9 @@ final class CommitBatch {
     return holdsMoreThan(1) && agenda.commitsThrough(agenda.through()).size() > COMMITS_A_TURN;
   }
 
-  /** How many of its decisions about objects a later commit of the batch has overturned. */
+  /** If it ended for walking the same ways again and again: how many ranks it gave in vain. */
   long overturned() {
-    return real.changedAgain();
+    return repeatsItself ? real.changedAgain() : 0;
   }
 
   boolean orphansInUse() {
@@ -117,9 +121,10 @@ final class CommitBatch {
       } catch (TooLarge e) {
         if (memory.isSpent()) {
           context.replica().counters().get("rehearsals_cut_short").increment();
-          break;
+        } else {
+          seemLarge.add(next);
         }
-        agenda.endBeforeLarge(next);
+        break;
       }
     }
     return true;
@@ -132,10 +137,10 @@ final class CommitBatch {
       return;
     }
     try {
-      long earlier = overturned();
-      SmallCommit commit = real.judgeNext();
-      repeatsItself =
-          overturned() - earlier >= LONG_WAY && overturned() > context.limits().quickRows();
+      long earlier = real.changedAgain();
+      SmallCommit commit = seemLarge.contains(tid) ? real.judgeNextBriefly() : real.judgeNext();
+      long again = real.changedAgain();
+      repeatsItself = again - earlier >= LONG_WAY && again > context.limits().quickRows();
       if (!commit.isConsistent()) {
         throw new Inconsistent(tid);
       }

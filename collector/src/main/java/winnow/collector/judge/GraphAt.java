@@ -84,6 +84,12 @@ final class GraphAt {
     return other;
   }
 
+  /** Before it is used. Rows that are there already cost nothing of what this divides. */
+  void divideShare(int parts) {
+    rowsLeft /= parts;
+    waitsLeft /= parts;
+  }
+
   long tid() {
     return tid;
   }

@@ -20,6 +20,8 @@ final class Pass {
   /** Of the commits that link an object later in the batch, so many are tried as its paste. */
   private static final int PASTES_TRIED = 4;
 
+  private static final int BRIEF_PARTS = 16;
+
   private final SearchContext context;
   private final BatchRows rows;
   private final Agenda agenda;
@@ -65,11 +67,20 @@ final class Pass {
 
   /** In a fiber. If it throws {@link TooLarge}, nothing of the commit has been decided. */
   SmallCommit judgeNext() {
+    return judgeNext(1);
+  }
+
+  /** The same, for a commit whose rehearsal has used up its share of rows and round trips. */
+  SmallCommit judgeNextBriefly() {
+    return judgeNext(BRIEF_PARTS);
+  }
+
+  private SmallCommit judgeNext(int parts) {
     Map.Entry<Long, LongSet> next = agenda.commitsThrough(Long.MAX_VALUE).pollFirstEntry();
     long tid = next.getKey();
     LongList touched = new LongArrayList(next.getValue());
-    Optional<SmallCommit> move = mayPin ? asAMove(tid, touched) : Optional.empty();
-    SmallCommit commit = move.orElseGet(() -> judge(tid, touched, pins));
+    Optional<SmallCommit> move = mayPin ? asAMove(tid, touched, parts) : Optional.empty();
+    SmallCommit commit = move.orElseGet(() -> judge(tid, touched, pins, parts));
     GraphAt graph = commit.graph();
     changedAgain += graph.changed().keySet().longStream().filter(changed::containsKey).count();
     changed.putAll(graph.changed());
@@ -77,11 +88,12 @@ final class Pass {
     return commit;
   }
 
-  private SmallCommit judge(long tid, LongList touched, List<Pin> holding) {
+  private SmallCommit judge(long tid, LongList touched, List<Pin> holding, int parts) {
     SmallCommit commit =
         new SmallCommit(
             new GraphAt(tid, rows, changed, holding, context.limits(), memory),
             context.replica().loop());
+    commit.graph().divideShare(parts);
     commit.judge(touched);
     return commit;
   }
@@ -91,7 +103,7 @@ final class Pass {
    * only if the commit then orphans nothing: otherwise the sweep limit must count all that it cut
    * off.
    */
-  private Optional<SmallCommit> asAMove(long tid, LongList touched) {
+  private Optional<SmallCommit> asAMove(long tid, LongList touched, int parts) {
     try {
       GraphAt graph = new GraphAt(tid, rows, changed, pins, context.limits(), memory);
       graph.fetch(touched);
@@ -106,7 +118,7 @@ final class Pass {
       }
       List<Pin> all = new ArrayList<>(pins);
       all.addAll(pasted);
-      SmallCommit commit = judge(tid, touched, all);
+      SmallCommit commit = judge(tid, touched, all, parts);
       if (commit.orphans() > 0) {
         return Optional.empty();
       }

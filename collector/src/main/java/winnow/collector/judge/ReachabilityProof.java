@@ -44,7 +44,8 @@ final class ReachabilityProof {
   private long rangesHeld;
   private long met;
   private long rowsRead;
-  private long otherWork;
+  private long changesRead;
+  private long rangesPassed;
 
   /** For the commits from {@code first} through that of the context's lens. */
   ReachabilityProof(SearchContext context, long first) {
@@ -56,7 +57,7 @@ final class ReachabilityProof {
 
   /** The rows, changes and ranges of TIDs that it has handled. */
   long work() {
-    return rowsRead + otherWork;
+    return rowsRead + changesRead + rangesPassed;
   }
 
   /**
@@ -76,9 +77,11 @@ final class ReachabilityProof {
     return (shown == null ? first : shown.upperEndpoint()) - 1;
   }
 
+  /** A change begins or ends one range. In a tangle, each range is passed on very many times. */
   private boolean isWithin(long mostRows) {
     return rowsRead <= mostRows
-        && otherWork <= mostRows + 2 * context.limits().followLinks()
+        && changesRead <= mostRows + context.limits().followLinks()
+        && rangesPassed <= mostRows + 2 * changesRead
         && rangesHeld <= context.limits().quickRows();
   }
 
@@ -87,7 +90,7 @@ final class ReachabilityProof {
       Range<Long> there = Range.closedOpen(span.from(), span.until());
       for (Range<Long> tids : List.copyOf(visit.tids().subRangeSet(there).asRanges())) {
         extend(span.referrer(), tids);
-        if (!tids.equals(all) && ++otherWork % context.limits().paging().linkIds() == 0) {
+        if (!tids.equals(all) && ++rangesPassed % context.limits().paging().linkIds() == 0) {
           context.replica().loop().giveWay();
         }
       }
@@ -135,7 +138,7 @@ final class ReachabilityProof {
 
   private void hold(JudgeCalls.Spans reply) {
     rowsRead += reply.rows().size();
-    otherWork += reply.changesRead();
+    changesRead += reply.changesRead();
     for (JudgeCalls.Referred row : reply.rows()) {
       if (!finished.contains(row.id()) && rows.put(row.id(), row.spans()) == null) {
         spansHeld += 1 + row.spans().size();

@@ -1,9 +1,11 @@
 package winnow.collector.sweep;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import winnow.collector.index.Index;
@@ -58,6 +60,7 @@ final class LargeGroups {
   /** Takes the tops of large groups out of a job's due candidates, and returns a job for each. */
   List<Job> takeFrom(IdSet candidates, Job job) {
     List<Job> jobs = new ArrayList<>();
+    Map<Long, IdSet> small = new HashMap<>();
     for (long id : candidates.toArray()) {
       Mark mark = index.marks().trash().largeMarkOf(id);
       Row row =
@@ -67,12 +70,38 @@ final class LargeGroups {
       if (row != null
           && row.used() <= index.horizon()
           && !isPrepared(id)
+          && !small.computeIfAbsent(mark.commit(), this::smallTops).contains(id)
           && takenWhenDue.add(new Group(mark.commit(), id))) {
         candidates.remove(id);
         jobs.add(job.only(IdSet.of(id)).whole(mark.commit()));
       }
     }
     return jobs;
+  }
+
+  /**
+   * A large commit may be many small groups. One search of those is quicker than a set for each.
+   */
+  private IdSet smallTops(long commit) {
+    IdSet tops = new IdSet();
+    index
+        .marks()
+        .trash()
+        .find(commit)
+        .ifPresent(
+            detach -> {
+              List<Detach.Group> own =
+                  detach.groups().stream()
+                      .filter(group -> group.ids().contains(group.top()))
+                      .toList();
+              if (own.size() > index.limits().sweeping().laneSweeps()
+                  && !isLarge(detach.size().objects() / own.size())) {
+                own.stream()
+                    .filter(group -> !isLarge(group.ids().size() * replica.partitions()))
+                    .forEach(group -> tops.add(group.top()));
+              }
+            });
+    return tops;
   }
 
   private Set<Group> groups() {

@@ -11,12 +11,14 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.model.Role;
 import winnow.model.log.SweepRecord;
 import winnow.model.message.Order;
 import winnow.model.message.Status;
 import winnow.simulator.story.Story;
 import winnow.simulator.workload.Draft;
+import winnow.world.RequestNames;
 
 /** The reclaim lag is not above the true one. The oracle checks that it is not below. */
 class ReclaimLagStoriesTest {
@@ -133,6 +135,26 @@ class ReclaimLagStoriesTest {
     watchFor(10_000);
 
     story.commit(draft -> draft.write(tree[3]));
+
+    watchFor(10_000);
+  }
+
+  /** Only a walk can learn that the use keeps the top, and this one takes ten seconds. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/old-orphans-dated-new-sets.md",
+      withExceptions = AssertionError.class)
+  void soDoesOneThatTakesLongToWalk() {
+    long[] list = story.treeWithParentPointers(200, 1);
+    pause();
+    story.unlink(ROOT, list[0]);
+    story.world.runFor(15_000);
+    story
+        .world
+        .wires()
+        .delay(it -> it.reply() == null && RequestNames.is("Visit", it.request()) ? 100 : 0);
+
+    story.commit(draft -> draft.write(list[199]));
 
     watchFor(10_000);
   }
