@@ -237,6 +237,19 @@ class SlowShapesTest {
     assertGoneInRoundTrips(links.length, documents[0]);
   }
 
+  @Test
+  void survivorsThatHangFromALiveListInTheOrderOfTheirIds() {
+    long[] documents = scene.plant(holder, 2_101, 2_100, false);
+    long[] links = chain(42_000, 1);
+    Scene.Edit edit = scene.edit();
+    for (int i = 1; i < documents.length; i++) {
+      edit.link(links[20 * i - 1], documents[i]);
+    }
+    edit.commit();
+
+    assertGoneInRoundTrips(links.length / 4, documents[0]);
+  }
+
   /** Half of the ring needs new ranks, and the commit's orphan waits for that. */
   @Test
   void aPointerThatJumpsAcrossARing() {

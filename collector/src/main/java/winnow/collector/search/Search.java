@@ -1,6 +1,9 @@
 package winnow.collector.search;
 
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
@@ -185,7 +188,7 @@ public final class Search {
   private boolean climbFrom(IdSet candidates) {
     IdSet undecided = candidates;
     for (int climbs = 1; !undecided.isEmpty(); climbs *= 2) {
-      if (!extend(Extend.UNBOUNDED) || !exhaust(undecided.take(climbs)).isEmpty()) {
+      if (!extend(Extend.UNBOUNDED) || !exhaust(takeAtRandom(undecided, climbs)).isEmpty()) {
         return false;
       }
       undecided = confirmInBatches(undecided);
@@ -251,6 +254,16 @@ public final class Search {
     UnboundedConfirm.Verdict verdict = UnboundedConfirm.candidate(context, findings, candidate);
     climbing = OptionalLong.empty();
     return verdict;
+  }
+
+  /** Ids often ascend along a path, and climbs in that order would all be too short to jump. */
+  private static IdSet takeAtRandom(IdSet ids, int count) {
+    long[] all = ids.toArray();
+    LongArrays.unstableSort(
+        all, (a, b) -> Long.compare(HashCommon.murmurHash3(a), HashCommon.murmurHash3(b)));
+    IdSet taken = IdSet.of(Arrays.copyOf(all, Math.min(count, all.length)));
+    ids.removeAll(taken);
+    return taken;
   }
 
   private IdSet confirmInBatches(IdSet candidates) {

@@ -36,6 +36,9 @@ final class UnboundedConfirm {
    */
   private static final int HINT_PATIENCE = 64;
 
+  /** Every later commit waits for the judge, and its jumps need no second flood. */
+  private static final int JUDGES_HINT_PATIENCE = 16;
+
   private final SearchContext context;
   private final Findings findings;
   private final long id;
@@ -125,7 +128,8 @@ final class UnboundedConfirm {
 
   /** Only a flood over all referrers can jump, so a very long chain of hints is left to that. */
   private void alongHints() {
-    long[] hopsLeft = {(long) HINT_PATIENCE * context.limits().spreading().roundTrips()};
+    long patience = context.view().judges() ? JUDGES_HINT_PATIENCE : HINT_PATIENCE;
+    long[] hopsLeft = {patience * context.limits().spreading().roundTrips()};
     flood(
         SearchCalls.Along.HINTS,
         reply -> {
