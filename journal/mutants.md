@@ -103,7 +103,7 @@ It ran at `de771af7` and just after, on a crowded machine, so most rules got 1,2
 | --- | --- | --- |
 | `newest_evidence` | those of about 13 minutes | It needs an Execute that arrives after its seal has lapsed and another has begun. `SealStoriesTest` forges that, and the mutant deletes a reachable object |
 | `confirmed_leader` | 1,200 | It once fell at seed 6; why it no longer does was not traced. `CommitPathStoriesTest` asks a deposed leader for its position |
-| `spread_acknowledged` | 6,000 | **Nothing catches it so far.** It was not given its 20,000 seeds, and has no story |
+| `spread_acknowledged` | 6,000 | A story catches it: [see below](#stories-for-the-survivors) |
 
 The two stories are narrower than a seed: they show that the rule acts, and not that the oracle would notice its loss.
 
@@ -144,3 +144,14 @@ These were tried, and are in no list. The machine was crowded, so the hunts were
 
 Not tried: the deposed judge's empty verdict, sweeps' lines during an unmarking, overtaking's test of later uses, and reading a hub from its lost support.
 Five older rules whose edits were refitted fall again by seed 8: the three `used_on`, `due_at_used` and `strictly_lower`. The other older ones were not hunted again. Those about ranks now act only in the trash, so some may need more seeds than before.
+
+## Stories for the survivors
+
+| rule | story | without the rule |
+| --- | --- | --- |
+| `spread_acknowledged` | A batch between workers is delayed during a climb of a live list | Live objects are marked |
+| `lines_adopt_no_pieces` | The judge restarts just before its verdict on a large relink | Marks are gone too soon |
+| `rows_before_verdict`, `lens_before_verdict` | A copy of a request arrives after its commit has been judged | It is answered. These two show that the rule acts, and not what harm its loss does |
+| `overtake_unused` | An orphan is written during a long walk | It is condemned, and the witnesses spare it |
+
+`chain_gaps` stopped failing once paths were read in bulk, which fills the gaps. The mutant now removes that too.

@@ -28,11 +28,32 @@ passes the commit where it began, and the judge passed about one a second. With 
 
 **Test.** `RingPointerTest`, on real processes with the least memory. Its collector dies without the fix. The simulator cannot see this, since its nodes share one heap.
 
-## Still open: each jump walks the ring
+## Each jump walked the ring
 
-A jump drops the support of the whole ring, so the judge climbs from the old entry to the new one, and gives that half of the ring new ranks. A large ring that jumps many times a second therefore
-outruns the judge. Small orphans overtake it and go, but a large detach, or any under a limit that is a share, waits for the backlog, and the trash shows none of them meanwhile.
-`BacklogCostTest.aPointerThatJumpedAboutALargeRingCostsAFewWalksOfIt` is expected to fail. No fix has been built. Two were considered:
+A jump drops the support of the whole ring, so the judge climbed from the old entry to the new one, and gave that half of the ring new ranks. A large ring that jumped many times a second therefore
+outran the judge. Small orphans overtook it, but a large detach waited for the whole backlog, and the trash showed nothing new.
 
-- Pin the old entry until a much later commit at which the root reaches it, as for a move. That takes one walk for the whole backlog, but a pin hides real detaches in between from the sweep limit.
-- Record that the ring is strongly connected, and treat it as one object until a member is written. That is exact, but is a new kind of fact in the index.
+**Fix.** `ReachabilityProof` climbs once over the references of the whole backlog. Each reference comes with the TIDs at which it was there, and each object gets the TIDs at which it reaches the old entry.
+If the root gets all of them up to some TID, the entry is pinned until then. The ring goes on resting on it, so later jumps drop no support, and the ring is walked once when the pin ends.
+Such a pin says only what is true. It hides no detach, and the oracle checks every verdict as if it were not there.
+
+`Lookahead` decides when to try. A proof is wasted on a real detach, so proofs may read eight rows for each rank that the judge has had to give since it last kept up.
+
+| option | built | verdict |
+| --- | --- | --- |
+| Pin the old entry until a later commit at which the root reaches it, as for a move | no | It hides real detaches in between from the sweep limit |
+| Record that the ring is strongly connected, until a member is written | no | It is a new kind of fact in the index, and each added entry would void it |
+| Follow only references that never change, and look at the pointer for each commit | no | It fails once the ring is edited, or the pointer is replaced by a new object |
+| **Pass sets of TIDs up the referrers** | yes | It is exact for any shape, and the log's records keep their form |
+
+**Wrong on the way.**
+
+- The first version took a missing date for a judged commit, but an object's creation leaves none. The proof failed at each try, and the judge stood still. A proof that fails now forfeits all credit.
+- In a tangle one proof took 4.3 s, since each range of TIDs was passed on very many times. That work is now bounded by the changes that it has read.
+- A small ring fits a batch, where no proof is tried. A batch that keeps giving the same objects new ranks now ends there. Real processes did not need this at the rate of one client, with a ring of 1,800.
+
+**Result.** With the tester's 3,000 jumps about 50,000 entries, all were judged and the orphan was gone 1 s after its window, in one run on four crowded cores.
+
+**Cost.** One new request between collectors, so proofs begin only once an upgrade is finalized. Until then a ring still outruns the judge. A judge that is behind may waste a proof before each large commit.
+
+**Tests.** `BacklogCostTest.aPointerThatJumpedAboutALargeRingCostsAFewWalksOfIt` and `aSmallRingIsPinnedToo` fail without it. `JumpingPointerTest` also edits, breaks and cuts off the ring, under the oracle.

@@ -62,3 +62,29 @@ The judge then looked for supports for the survivors, which hang from a chain of
 So a fix needs both sifts that are spread over the collectors, and a path that is found among the visited rows after reading them in bulk. Neither was built.
 
 `aHistoryThatIsTooLargeForASift` still fails, but no longer sifts at all. With four candidates a batch, the judge finds that history by many short climbs, one after another.
+
+## The survivors of that history
+
+We ran the same history again, with a profile. The sifts took 3.5 minutes, and the rest went to the survivors. The guess that sifts had to be spread was wrong at this size.
+
+| cause | fix | test that fails without it |
+| --- | --- | --- |
+| All survivors were first confirmed in vain, since the live main line was too long. Each then had a climb and a record of its own | A batch is finished before the next begins, and its rest is confirmed again after 1, 2, 4 and more climbs. Short paths share a record | `theSurvivorsOfAHistoryShareTheirRecords` |
+| A climb that had jumped was made again without jumps, and its path was then found going down. That is three round trips a link | `BulkPathFinder` reads the visited rows in bulk, fills the gaps side by side, and finds the path in memory | `aPointerThatJumpsAcrossARing` |
+| Where ids ascend along the list, every climb was too short to jump | The climbs are in random order, and the judge gives up hints after 8,192 hops | `survivorsThatHangFromALiveListInTheOrderOfTheirIds` |
+| The job that proposes the marked group waited for a quick sweep of the other branches' tips. That took 20 s with 1.1M orphans, and is the likely cause of a gap of 90 s with 4.3M | It starts at once | None: the simulator charges nothing for the rows that made that sweep slow |
+
+With the first two fixes, the 4.3M orphans went **477 s** after their window, and 1.1M went after 131 s. Each is one run with one store, on four cores that also ran builds, and for a while another cluster.
+The two were not timed apart, and the last two came later.
+
+**The dead chain of 200,000 links** that took 146 s was slow to load, and not to reclaim. The benchmark loads it from the bottom up, so the judge had to give a whole chain its ranks. The detach itself is judged in 2 s.
+Before the third fix it had not gone after 130 s, and with it after 90 s, on crowded cores. The judge still gives each link about three ranks.
+
+**Cost.** The judge holds about 50 bytes for each link of a path, up to a million links. A live list of over 8,192 links is now surveyed for jumps, which scans a small index.
+
+### Still open
+
+- **The time is linear in the history,** and one collector leads each sift, which reads the dead about three times. At the rate above, ten minutes hold about 5 million orphans. A window that is longer than the walk hides it, but later large detaches wait.
+  Spreading the sifts was not built. `aHistoryThatIsTooLargeForASift` is still expected to fail, though it shows another slowness: its judge confirms four shared objects at a time. Larger batches in `Extend` alone did not make it pass.
+- **A live path of over a million links** that changes partition at each link is still lowered a link at a time. `aLivePathThatIsTooLongToHold` is expected to fail.
+  A fix would keep only the sampled links of the path, and read the pieces between them again as it lowers them.

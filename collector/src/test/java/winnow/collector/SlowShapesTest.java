@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -223,11 +224,12 @@ class SlowShapesTest {
   }
 
   /** What the dead leave behind hangs from all along the live part of the main line. */
-  @Test
-  void theSurvivorsOfAHistoryShareTheirRecords() {
-    begin(new CollectorTuning(64, 256, 128, 512, 50_000, 32_768, 131_072, 16_384, 2 << 20));
+  @ParameterizedTest
+  @CsvSource({"256, 3000", "128, 6000"})
+  void theSurvivorsOfAHistoryShareTheirRecords(int batch, int length) {
+    begin(new CollectorTuning(64, 256, batch, 512, 50_000, 32_768, 131_072, 16_384, 2 << 20));
     long[] documents = scene.plant(holder, 3_000, 3_000, false);
-    long[] links = chain(6_000, 1);
+    long[] links = chain(length, 1);
     Scene.Edit edit = scene.edit();
     for (int i = 1; i < documents.length; i++) {
       edit.link(links[random.nextInt(links.length)], documents[i]);

@@ -12,6 +12,9 @@
  * each link to a leaf of a detached tree therefore walks that tree, and a graph that is loaded
  * bottom-up is walked twice. {@link Moves} refuses the pins that would mislead the sweep limit.
  *
+ * <p>{@link Lookahead} also pins objects, but only those that the root is proven to reach all the
+ * time. Such a pin spares walks, and changes no mark.
+ *
  * <p>While a large commit is searched, a small one that falls due may overtake it, unless the sweep
  * limit is a share.
  */
