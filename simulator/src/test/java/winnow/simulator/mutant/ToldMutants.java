@@ -46,7 +46,10 @@ final class ToldMutants {
               new Mutant(
                   "chain_gaps",
                   never("collector/search/PartitionedWalk", "flood.mayHaveJumped()"),
-                  never("collector/search/UnboundedConfirm", "context.view().judges()")),
+                  swap(
+                      "collector/search/UnboundedConfirm",
+                      "path = context.view().judges()",
+                      "path = false")),
               "sweep.ChainStoriesTest",
               "aListThatIsHeldAtItsFarEndIsSettledAtTheFirstTry",
               "searches tried again"),
