@@ -5,5 +5,5 @@
 - **Cause.** Only five minutes of silence, or of a hung disk, had a node replaced. Each start sends a heartbeat.
 - **Fix.** `CrashLoops` follows each node's starts. Five minutes of starts that are under a minute apart count like five minutes of silence.
 - **Not chosen.** Replacing every copy that has not caught up for five minutes. A large new copy takes longer than that.
-- **Limit.** A new leader counts from its election. A slower loop is not replaced, since its copies do catch up in between.
+- **Limit.** A new leader counts from its election. A node that starts every one to five minutes is not replaced, however briefly it runs.
 - **Test.** `DrainStoriesTest.aHolderThatKeepsCrashingIsReplacedAlthoughEachStartIsHeard` failed before.

@@ -20,6 +20,7 @@ final class ErasureNote {
   static void keep(Disk disk, Loop loop, Membership membership, List<Integer> partitions) {
     // A note is behind by up to one turn, which must not count as lag.
     disk.list(FOLDER).stream()
+        .filter(name -> name.matches("[0-9]{1,18}"))
         .mapToLong(name -> Long.parseLong(name) + EVERY_MS)
         .max()
         .ifPresent(ms -> partitions.forEach(it -> membership.reportOldFiles(it, ms)));

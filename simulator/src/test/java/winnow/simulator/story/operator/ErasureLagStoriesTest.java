@@ -19,6 +19,7 @@ class ErasureLagStoriesTest {
   @ValueSource(booleans = {false, true})
   void aStoreThatReturnsWithAnOldDiskCountsFromThatDisksAge(boolean opensItsTables) {
     story.world.runFor(30_000);
+    store.machine().disk().openFile("erased/.stray").close();
     MemoryDisk.Backup old = store.machine().disk().backUp();
     story.unlink(Story.ROOT, folder[0]);
     story.world.runFor(150_000);
