@@ -9,7 +9,7 @@ Each was read in the code or seen once, by a model. None has a test. Remove a li
 - Random seeds have no restore or recovery that loses commits, because the oracle knows one history.
 - `Redial` on starved cores; `SmallestHeap`'s refusal may stop being true; a member left on an old release; moving a member; gateways that reach only a relay.
 - The ledger's memory under many large pulls at once.
-- Elections about once a second all but stop the window's clock. The `ageMs` of sweeps and questions leaves out time with no leader.
+- The `ageMs` of sweeps and questions leaves out time with no leader.
 - Commits once stopped for 72 s after a member lost power, on starved cores.
 - A commit in the 100 ms before a new leader's first tick is charged with the stop before it. Moving one of three members paused commits for 25 and 39 s, on starved cores. An overtaken candidacy may raise the term once more.
 

@@ -20,5 +20,6 @@ A build therefore takes [their marks from the ledger](../marks-in-the-ledger.md)
 ## Open
 
 - The ledger has no marks until the upgrade to cluster version 5 is finalized. In a rebuild before that, due detaches lose their commit, and wait beside any question.
+  `QuestionsInAnUpgradeStoriesTest.aSmallDetachBesideAQuestionNeedsNoApprovalAfterARebuild` is expected to fail.
 - They still ask after an upgrade from 0.2.0, which is the first tester's case. That release counted a commit only when it swept it, so nothing has compared these with the limit, and the versions that would show it are pruned.
   Thirty small detaches then look like one emptied folder, and asking is the only safe answer. The same holds for commits that leave their window while there is no index.

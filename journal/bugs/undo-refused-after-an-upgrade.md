@@ -16,3 +16,4 @@ The feed does not tell created objects from rewritten ones. Past the window, an 
   Trusting any commit that is kept was rejected: a lower limit can ask about one whose versions are being pruned, and half of it would be undone.
 - **Tests.** `AdoptedCommitStoriesTest`, of which the two undos failed before. The third story checks that a version which was let go still refuses.
 - **Open.** It needs the upgrade to be finalized. Outside a pause, it also needs the question to be that of the first index and the first limit. `relink` gets the orphans back in the other cases.
+  `AdoptedCommitStoriesTest.andAlsoAfterARebuild` is expected to fail.

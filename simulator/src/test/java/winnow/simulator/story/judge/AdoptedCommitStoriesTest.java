@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.model.Ids.ROOT;
 
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.ledger.feed.ChangeHistory;
 import winnow.ledger.feed.DropHistory;
 import winnow.ledger.feed.FeedTuning;
@@ -31,6 +32,18 @@ class AdoptedCommitStoriesTest extends SweepLimitStories {
     story.order(new Order.SetSweepLimit(10));
 
     undo(replaceTheFolderUnderTheOldRelease());
+
+    assertThat(story.oracle.graph().isReachable(top)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/undo-refused-after-an-upgrade.md")
+  void andAlsoAfterARebuild() {
+    story.order(new Order.SetSweepLimit(10));
+    long commit = replaceTheFolderUnderTheOldRelease();
+    rebuild();
+
+    undo(commit);
 
     assertThat(story.oracle.graph().isReachable(top)).isTrue();
   }

@@ -110,6 +110,22 @@ class QuestionsInAnUpgradeStoriesTest extends RebuiltQuestionStories {
     assertAQuestionInAMoveKeepsEditedTrash();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/rebuild-in-a-pause-asked-about-small-detaches.md",
+      withExceptions = AssertionError.class)
+  void aSmallDetachBesideAQuestionNeedsNoApprovalAfterARebuild() {
+    story.order(new Order.Pause("checking"));
+    story.unlink(ROOT, story.child(ROOT));
+    story.order(new Order.SetSweepLimit(10));
+    long large = story.unlink(ROOT, story.folder(20, 1)[0]);
+    assertWaiting(large, 21);
+
+    rebuild();
+
+    assertWaiting(large, 21);
+  }
+
   private void finalizeUpgrade() {
     story.order(new Order.FinalizeUpgrade(5));
     story.world.runFor(3_000);
