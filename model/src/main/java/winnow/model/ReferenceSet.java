@@ -66,6 +66,11 @@ public record ReferenceSet(long[] ids, long[] parents) {
         : IntStream.range(first, ids.length).takeWhile(at -> ids[at] == id);
   }
 
+  @Override
+  public String toString() {
+    return Arrays.toString(parents) + "->" + Arrays.toString(ids);
+  }
+
   public boolean mayBeFrom(int place, LongPredicate isParent) {
     return parents.length == 0 || isParent.test(parents[place]);
   }
