@@ -86,7 +86,9 @@ class ReclaimingPageTest extends OperatorsPage {
 
     client.operator().setGrace(Duration.ofSeconds(2));
     SharedCluster.await("it is due", () -> client.status().getSweeps(0).getDueInMs() == 0);
-    confirm(CHANGED);
+    page.click("#confirm");
+    awaitDialog(CHANGED);
+    assertThat(page.textOf("problem")).contains(CHANGED);
 
     assertThat(page.textOf("effects")).contains("reclaimed at once");
     assertThat(client.status().getSweeps(0).getAwaitsApproval()).isTrue();

@@ -37,15 +37,25 @@ record LaterWork(Graph graph) {
         : life.at(life.wasRewrittenAt(tid) ? tid - 1 : at).orElseThrow().refs();
   }
 
-  /** Whether a commit moved the object, and later ones dropped it from each of its new places. */
-  boolean leftItsNewPlaces(long id, long tid) {
+  /**
+   * Whether a commit moved the object, and each of its new places has lacked it since a position.
+   */
+  boolean leftItsNewPlaces(long id, long tid, long since) {
     List<Life> places = newPlaces(id, tid);
-    return !places.isEmpty() && places.stream().allMatch(it -> droppedAfter(it, tid).contains(id));
+    return !places.isEmpty()
+        && places.stream()
+            .allMatch(
+                it ->
+                    droppedAfter(it, tid).contains(id) && hasLacked(it, id, Math.max(tid, since)));
+  }
+
+  private static boolean hasLacked(Life life, long id, long since) {
+    return life.isReclaimed() || !refers(life, id, since) || droppedAfter(life, since).contains(id);
   }
 
   /** Whether that was so by a position, and none of those places has had it since. */
   boolean staysAwayFromItsNewPlaces(long id, long tid, long since) {
-    return leftItsNewPlaces(id, tid)
+    return leftItsNewPlaces(id, tid, since)
         && newPlaces(id, tid).stream()
             .noneMatch(it -> RescueEffects.hadAll(it, List.of(id), Math.max(tid, since)));
   }

@@ -30,7 +30,9 @@ record RescueEffects(Graph graph) {
         List<Long> linked = write == null ? List.of() : Graph.list(write.refs());
         dropped.removeAll(LaterWork.droppedAfter(life, undo.tid()));
         dropped.removeIf(
-            id -> !linked.contains(id) && new LaterWork(graph).leftItsNewPlaces(id, undo.tid()));
+            id ->
+                !linked.contains(id)
+                    && new LaterWork(graph).leftItsNewPlaces(id, undo.tid(), since));
       }
       if (write == null
           ? !hadAll(life, dropped, Math.max(undo.tid(), since))

@@ -29,7 +29,7 @@ record RescueRefusals(Graph graph) {
                   id ->
                       wasDropped(id, rewritten, tid)
                           || wasDropped(id, graph.all(), since)
-                          || new LaterWork(graph).leftItsNewPlaces(id, tid))
+                          || new LaterWork(graph).leftItsNewPlaces(id, tid, since))
               : names(
                       refusal,
                       id -> rewritten.contains(graph.get(id)) && graph.get(id).newest().tid() > tid)
