@@ -17,3 +17,9 @@ A commit detached ten objects under a limit of three. After edits of the trash, 
 
 Below cluster version 5, a detach inside a cut and paste can be asked about under a lowered limit. A replay gives its orphans to the cut, and only its known tops protect them. What has left those can go unasked, or with the cut's approval.
 `QuestionsInAnUpgradeStoriesTest.aQuestionThatWasAskedInsideAMoveKeepsWhatHasLeftItsTops` is expected to fail.
+
+A build that has to guess also finds nothing for a question with no known tops, because they are back or not yet logged. That question ends, and its orphans wait for the approval of the made-up commit instead.
+`aQuestionWhoseTopsAreBackKeepsItsOwnCommit` is expected to fail.
+
+Of 1,000 histories that begin at version 4 and are finalized halfway, 7 fail. Five were traced: one is the first case, and four are the second. Histories 826 and 983 were not traced.
+At version 5, 2 of the first 1,200 failed, each for a real bug that is fixed: [a later share](share-counted-a-cut-folder.md), and a question that a higher limit had put aside. The next 2,000 passed.

@@ -110,9 +110,10 @@ class DetachStatusStoriesTest {
   }
 
   @Test
-  void whatARebuildFindsDetachedIsNotShownAsTheWorkOfACommit() {
+  void whatARebuildFindsDetachedWithNoVerdictIsNotShownAsTheWorkOfACommit() {
     long top = story.folder(DOCUMENTS, 3)[0];
     story.order(new Order.Pause("a test"));
+    story.world.wires().drop(message -> SweepLimitStories.is("GetEvents", message.request()));
     story.unlink(ROOT, top);
     story.world.runFor(2 * WINDOW_MS);
 

@@ -126,6 +126,26 @@ class QuestionsInAnUpgradeStoriesTest extends RebuiltQuestionStories {
     assertWaiting(large, 21);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/another-approval-takes-edited-trash.md",
+      withExceptions = AssertionError.class)
+  void aQuestionWhoseTopsAreBackKeepsItsOwnCommit() {
+    story.order(new Order.SetSweepLimit(10));
+    story.order(new Order.Pause("checking"));
+    story.unlink(ROOT, story.child(ROOT));
+    long[] project = project(1, 20);
+    long detach = story.unlink(ROOT, project[0]);
+    assertWaiting(detach, 22);
+    story.commit(draft -> draft.unlink(project[0], project[1]).link(ROOT, project[0]));
+    assertWaiting(detach, 21);
+
+    rebuild();
+    story.world.runFor(LONG_ENOUGH_MS);
+
+    assertThat(waiting()).anyMatch(question -> question.id() == detach);
+  }
+
   private void finalizeUpgrade() {
     story.order(new Order.FinalizeUpgrade(5));
     story.world.runFor(3_000);
