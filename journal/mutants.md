@@ -155,3 +155,7 @@ Five older rules whose edits were refitted fall again by seed 8: the three `used
 | `overtake_unused` | An orphan is written during a long walk | It is condemned, and the witnesses spare it |
 
 `chain_gaps` stopped failing once paths were read in bulk, which fills the gaps. The mutant now removes that too.
+
+Four more edits were tried on 16 histories. Taking a sweep's lines during an unmarking is caught, but only by one of them, so it is in no list.
+**Three still survive:** a large commit's lines may raise ranks, its check of supports ignores ranks, and a suspect is due with its use.
+Not tried again: an early sweep that passes the judge, the deposed judge's empty verdict, and reading a hub from its lost support.
