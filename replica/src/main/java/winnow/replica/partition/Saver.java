@@ -27,6 +27,7 @@ import winnow.runtime.Promise;
 public final class Saver {
   private static final Logger LOG = LoggerFactory.getLogger(Saver.class);
   private static final long ROOM_POLL_MS = 100;
+  private static final long STALLED_MS = 10_000;
   private static final long BUSY_INTERVAL_MS = 1_000;
   private static final long AWAITED_INTERVAL_MS = 200;
 
@@ -69,6 +70,7 @@ public final class Saver {
   private long durable;
   private long durableMs;
   private long lastBegunAt;
+  private long writingSince;
   private boolean lacksRoom;
   private boolean heldBack;
 
@@ -125,6 +127,11 @@ public final class Saver {
   /** Whether no save is under way. */
   boolean isIdle() {
     return queue.isEmpty();
+  }
+
+  /** Whether the save that is under way has taken so long that no snapshot is to be expected. */
+  public boolean isStalled() {
+    return !isIdle() && loop.millis() - writingSince > STALLED_MS;
   }
 
   /** While it is held back, only a {@link #snapshot} begins a save. */
@@ -192,6 +199,7 @@ public final class Saver {
     awaited = null;
     queue.add(cut(source.flush(), isAwaited, written));
     if (queue.size() == 1) {
+      writingSince = loop.millis();
       loop.spawn(this::writeOldest);
     }
     return written;
@@ -233,6 +241,7 @@ public final class Saver {
 
   private void writeOldest() {
     Save save = queue.getFirst();
+    writingSince = loop.millis();
     IndexRoom room = source.indexRoom().orElse(null);
     if (room == null) {
       while (source.disk().isExhausted()) {

@@ -13,8 +13,11 @@ import winnow.replica.partition.Leases;
 import winnow.replica.partition.Saver;
 import winnow.replica.partition.generation.AppliedPosition;
 import winnow.runtime.KeyValueReader;
+import winnow.runtime.KeyValues;
 import winnow.runtime.Network;
+import winnow.runtime.Promise;
 import winnow.runtime.RowPage;
+import winnow.runtime.Unavailable;
 
 /** Lets peers copy a replica's rows, from a snapshot, while it goes on working. */
 public final class CopySource {
@@ -54,12 +57,19 @@ public final class CopySource {
   }
 
   private CopyCalls.Offer begin(CopyCalls.Begin request) {
-    leases.addIfAbsent(request.copy(), saver::snapshot);
+    leases.addIfAbsent(request.copy(), this::snapshot);
     return whileLeased(
         request.copy(),
         rows ->
             new CopyCalls.Offer(
                 Objects.requireNonNull(rows.get(AppliedPosition.key())), kind.seedOfACopy(rows)));
+  }
+
+  private Promise<KeyValues.Snapshot> snapshot() {
+    if (saver.isStalled()) {
+      throw new Unavailable("this copy cannot save, so another should be copied");
+    }
+    return saver.snapshot();
   }
 
   private CopyCalls.Listing listRows(CopyCalls.ListRows request) {
