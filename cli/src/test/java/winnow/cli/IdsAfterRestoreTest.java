@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.backup.Import;
 import winnow.collector.index.CollectorTuning;
 import winnow.model.IdLine;
@@ -74,6 +75,19 @@ class IdsAfterRestoreTest {
 
     assertThat(IdLine.afterRestore(100, tid, tid + 1, world.random()))
         .isNotCloseTo(IdLine.afterRestore(100, tid, tid + 1, world.random()), within(1L << 32));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/restored-ledger-gives-ids-again.md",
+      withExceptions = AssertionError.class)
+  void twoRestoresWhoseClocksShowTheSameTimeGoOnInDifferentPlaces() {
+    long tid = 1_800_000_000_000_000L;
+    long now = tid + 3_600_000_000L;
+
+    assertThat(IdLine.afterRestore(100, tid, now, world.random()))
+        .isNotCloseTo(
+            IdLine.afterRestore(100, tid, now + 500_000, world.random()), within(1L << 30));
   }
 
   /** The ledger does not restart in that time, so its next id falls behind its line. */

@@ -8,12 +8,16 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import winnow.gateway.Refusal;
+import winnow.model.codec.Codec;
 import winnow.model.message.ExplainCalls;
+import winnow.model.message.Order;
 import winnow.runtime.Loop;
 import winnow.runtime.Promise;
 import winnow.runtime.Unavailable;
 import winnow.simulator.cluster.Client;
 import winnow.simulator.cluster.Fleet;
+import winnow.simulator.cluster.Layout;
 import winnow.simulator.fault.Alarms;
 import winnow.simulator.fault.Fault;
 import winnow.simulator.fault.Nemesis;
@@ -63,13 +67,21 @@ public final class Simulation {
   /** In one seed in so many, every machine's page cache is emptied each second. */
   private static final int COLD_EVERY = 3;
 
+  /**
+   * A seed's millions add to the life that its other digits draw. With 1 or 3, it begins at the
+   * last release's cluster version, and finalizes in mid-run. With 2 or 3, it goes on after a
+   * recovery that loses commits.
+   */
+  private static final long MILLION = 1_000_000;
+
+  private static final long AFTER_A_LOSS_MS = 4_000;
   private static final long MISS_MICROS = 200;
 
   private Simulation() {}
 
   /** Throws {@link Failure}. The listener, if any, hears the whole story. */
   public static Result run(long seed, @Nullable Consumer<String> listener) {
-    World world = new World(seed);
+    World world = new World(seed % MILLION);
     try {
       return run(world, new Trace(world, listener), seed);
     } catch (RuntimeException | AssertionError | StackOverflowError e) {
@@ -77,19 +89,25 @@ public final class Simulation {
     }
   }
 
-  private static Result run(World world, Trace trace, long seed) {
+  private static Result run(World world, Trace trace, long wholeSeed) {
+    long seed = wholeSeed % MILLION;
     boolean manyRebuilds = seed % REBUILDING_EVERY == REBUILDING_EVERY - 1;
     Recipe recipe = Recipe.draw(new Dice(world.random()));
     trace.note(recipe::toString);
     recipe.tunings().forEach(world::tune);
-    Fleet fleet = new Fleet(world, recipe.layout(), recipe.heapBytes(), trace);
+    boolean upgrading = wholeSeed / MILLION % 2 == 1;
+    boolean losing = wholeSeed / MILLION % 4 >= 2;
+    Layout layout =
+        upgrading ? recipe.layout().atClusterVersion(Codec.SCHEMA - 1) : recipe.layout();
+    Fleet fleet = new Fleet(world, layout, recipe.heapBytes(), trace);
     Map<String, Long> records = new TreeMap<>();
     fleet
         .oracle()
         .watch(entry -> records.merge(entry.record().getClass().getSimpleName(), 1L, Long::sum));
-    Alarms.forbid(fleet, recipe.mischief());
     Client client = new Client(fleet);
     Rest rest = new Rest(fleet, client);
+    LostStretch loss = new LostStretch(fleet, client, rest);
+    Alarms.forbid(fleet, recipe.mischief(), loss::hasBegun);
 
     Workload workload =
         rest.within("the first ids", () -> new Workload(fleet, client, recipe.habits()));
@@ -99,6 +117,7 @@ public final class Simulation {
             fleet, client, manyRebuilds ? recipe.mischief().withManyRebuilds() : recipe.mischief());
     Promise<Boolean> export =
         fleet.dice().chance(EXPORT_SHARE) ? export(fleet, recipe) : Promise.of(true);
+    Promise<Boolean> upgrade = upgrading ? finalizeLater(fleet, client, recipe) : Promise.of(true);
     workload.start();
     nemesis.start();
     Set<String> reached = new TreeSet<>();
@@ -124,6 +143,7 @@ public final class Simulation {
 
     rest.await("the operator's answers", nemesis::isOver);
     rest.await("the export", export::isDone);
+    rest.await("the upgrade to be finalized", upgrade::isDone);
     if (fleet.dice().chance(0.5)) {
       rest.checkNothingIsLate();
     }
@@ -133,6 +153,14 @@ public final class Simulation {
     if (recipe.mischief().faults().contains(Fault.DAMAGE) && fleet.dice().chance(0.3)) {
       nemesis.replaceStoresInTurn(() -> rest.await("health", () -> client.status().healthy()));
       rest.check();
+    }
+    // Damage may lie unnoticed on the one store that the recovery leaves.
+    if (losing && !recipe.mischief().faults().contains(Fault.DAMAGE) && loss.play()) {
+      workload.resume();
+      world.runFor(AFTER_A_LOSS_MS);
+      workload.stop();
+      rest.check();
+      reached.add("commits_lost");
     }
     if (rebootMs >= 0) {
       rest.checkTotals();
@@ -151,6 +179,23 @@ public final class Simulation {
       rest.checkErasure();
     }
     return new Result(world.fingerprint(), world.steps(), world.millis(), records, reached);
+  }
+
+  private static Promise<Boolean> finalizeLater(Fleet fleet, Client client, Recipe recipe) {
+    long beginMs = fleet.dice().below((int) recipe.busyMs());
+    return client
+        .loop()
+        .fork(
+            () -> {
+              for (client.loop().sleep(beginMs); ; client.loop().sleep(500)) {
+                try {
+                  client.order(new Order.FinalizeUpgrade(Codec.SCHEMA));
+                  return true;
+                } catch (Unavailable | Refusal _) {
+                  // It is refused while a node is down.
+                }
+              }
+            });
   }
 
   /** While orphans wait and go. The client has each judged. */

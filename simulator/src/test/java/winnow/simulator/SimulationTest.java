@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import winnow.simulator.story.Story;
 
 class SimulationTest {
   @Test
@@ -20,6 +21,25 @@ class SimulationTest {
     assertThat(survey.reached())
         .containsKeys(
             "store_punches", "store_rewritten_bytes", "replicas_copied", "replicas_caught_up");
+  }
+
+  @Test
+  void seedsThatFinalizeAnUpgradeKeepEveryPromise() {
+    for (long seed = 1_000_000; seed < 1_000_010; seed++) {
+      assertThat(Simulation.run(seed, null).records()).containsKey("Ordered");
+    }
+  }
+
+  @Test
+  void nothingShowsOfCommitsAndSweepsThatARecoveryHasLost() {
+    Story story = new Story();
+    for (int i = 0; i < 5; i++) {
+      story.folder(5, 100);
+    }
+
+    assertThat(new LostStretch(story.fleet, story.client, story.rest).play()).isTrue();
+
+    story.settle();
   }
 
   @Test

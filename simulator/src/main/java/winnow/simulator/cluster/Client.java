@@ -440,6 +440,11 @@ public final class Client {
     return Retries.untilAnswered(loop, 50, call);
   }
 
+  /** A call that the oracle does not hear of. */
+  public <T> T unjudged(Function<Database, T> question) {
+    return call(TIMEOUT_MS, question);
+  }
+
   private <T> T call(long timeoutMs, Function<Database, T> question) {
     Node gateway = fleet.dice().among(fleet.nodes(Role.GATEWAY));
     if (!gateway.machine().isUp()) {

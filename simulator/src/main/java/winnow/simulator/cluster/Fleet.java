@@ -92,6 +92,11 @@ public final class Fleet {
     judged = false;
   }
 
+  /** For a log that has gone back to where the oracle was dismissed. */
+  public void recallOracle() {
+    judged = true;
+  }
+
   public List<Node> nodes() {
     return List.copyOf(nodes);
   }

@@ -1,6 +1,7 @@
 package winnow.simulator.fault;
 
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import winnow.model.Role;
 import winnow.model.log.CollectorRecord;
@@ -27,7 +28,7 @@ public final class Alarms {
 
   private Alarms() {}
 
-  public static void forbid(Fleet fleet, Mischief mischief) {
+  public static void forbid(Fleet fleet, Mischief mischief, BooleanSupplier hasLostCommits) {
     List<String> counters =
         mischief.faults().contains(Fault.DAMAGE)
             ? COUNTERS
@@ -39,6 +40,7 @@ public final class Alarms {
             entry -> {
               if (entry.record() instanceof Notice.Pause pause
                   && !pause.reason().contains(OPERATOR)
+                  && !(hasLostCommits.getAsBoolean() && pause.reason().contains("lost"))
                   && !(mischief.faults().contains(Fault.FORCED_RECOVERY)
                       && pause.reason().contains("forced recovery"))) {
                 throw new Violation(

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import winnow.gateway.Refusal;
 import winnow.gateway.Rescues;
 import winnow.gateway.commit.ContentHash;
@@ -55,8 +56,13 @@ public final class RescueOutcomes {
         return;
       }
       boolean blamesTicket = refusal.code() == Refusal.Code.CONFLICT && refusal.ids().length == 0;
+      // Until then the ledger cannot be asked which references were dropped.
+      boolean awaitsUpgrade =
+          since < finalizedAt
+              && Stream.of("finalize the upgrade", "may have lost their other paths")
+                  .anyMatch(refusal.getMessage()::contains);
       require(
-          !made && (blamesTicket ? isSpent() : isJustified.test(refusal)),
+          !made && (blamesTicket ? isSpent() : awaitsUpgrade || isJustified.test(refusal)),
           name + " is wrongly told " + refusal.code() + ": " + refusal.getMessage());
       refused = true;
     }
@@ -84,6 +90,7 @@ public final class RescueOutcomes {
   private long movesAreNotedAfter;
   private long clockMs;
   private long recoveredAt;
+  private long finalizedAt = Long.MAX_VALUE;
 
   RescueOutcomes(Graph graph) {
     this.graph = graph;
@@ -126,6 +133,9 @@ public final class RescueOutcomes {
   public void logged(Entry entry) {
     if (entry.record() instanceof Notice.Tick tick) {
       clockMs = tick.clockMs();
+    } else if (entry.record() instanceof LedgerRecord.Placement placement
+        && placement.topology().clusterVersion() >= 5) {
+      finalizedAt = Math.min(finalizedAt, entry.tid());
     } else if (entry.record() instanceof LedgerRecord.Epoch) {
       recoveredAt = entry.tid();
     } else if (entry.record() instanceof LedgerRecord.Aborted aborted) {

@@ -45,6 +45,13 @@ public final class Workload {
   }
 
   public void start() {
+    resume();
+    oracle.watch(this::react);
+  }
+
+  /** Goes on after a stop, once all is at rest. */
+  public void resume() {
+    stopped = false;
     for (int i = 0; i < habits.editors(); i++) {
       keepDoing(habits.thinkMs(), () -> submit(edits.any()));
     }
@@ -53,7 +60,6 @@ public final class Workload {
     keepDoing(1_000, client::status);
     keepDoing(500, this::follow);
     keepDoing(1_000, new Rescuer(oracle, dice, client, this::later)::step);
-    oracle.watch(this::react);
   }
 
   public void stop() {

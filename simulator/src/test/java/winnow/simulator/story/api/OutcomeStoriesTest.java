@@ -1,6 +1,7 @@
 package winnow.simulator.story.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.simulator.story.Story.ROOT;
 
 import java.nio.charset.StandardCharsets;
@@ -255,6 +256,23 @@ class OutcomeStoriesTest extends OutcomeStories {
 
     assertThat(direct.ask(inParts(own, part))).isEqualTo(new Api.Finished(tid));
     assertThat(answer(inParts(own, own))).as("with another part").isEqualTo("INVALID");
+  }
+
+  @Test
+  void anUploadsKeepAlivePassesAFullDisk() {
+    long[] upload = {folder};
+    var empty = new Api.Put(story.newId(), 0, upload, new byte[0]);
+    var withBody = new Api.Put(story.newId(), 0, upload, new byte[1]);
+    for (Node store : story.fleet.nodes(Role.STORE)) {
+      store.machine().disk().setTotalBytes(1L << 30);
+      store.machine().disk().fill(40 << 20);
+    }
+    story.world.runFor(2_000);
+
+    assertThat(story.tryOnce(new Api.Transaction("use", List.of(empty), List.of()))).isPositive();
+    assertThatThrownBy(
+            () -> story.tryOnce(new Api.Transaction("growth", List.of(withBody), List.of())))
+        .hasMessageContaining("disk");
   }
 
   @Test

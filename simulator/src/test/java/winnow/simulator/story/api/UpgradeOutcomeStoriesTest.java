@@ -1,13 +1,16 @@
 package winnow.simulator.story.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.ledger.CommitCalls;
 import winnow.ledger.PrepareCalls;
 import winnow.model.log.RequestKey;
 import winnow.model.message.Api;
+import winnow.model.message.Order;
 import winnow.simulator.story.Story;
 
 /** Dates tell new requests from late copies also before an upgrade is finalized. */
@@ -31,6 +34,19 @@ class UpgradeOutcomeStoriesTest extends OutcomeStories {
     assertThat(story.status().prepared().oldest()).as("those that hold locks").isEmpty();
     assertThat(answer(it -> it.stage(late, LEASE.ms()))).isEqualTo("FORGOTTEN");
     assertThat(answer(it -> it.abort(late.requestId()))).isEqualTo("FORGOTTEN");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/simulated-upgrades-and-losses.md",
+      withExceptions = AssertionError.class)
+  void anUndoThatOnlyPutsAnOrphanBackInTheTrashIsMade() {
+    long orphan = story.newId();
+    story.commit(draft -> draft.create(orphan));
+    var undo = new Api.Undo(story.link(folder, orphan), false, false);
+    Order.Ticket ticket = story.ask(story.client::newTicket);
+
+    assertThatNoException().isThrownBy(() -> story.ask(story.client.undo(ticket, undo)));
   }
 
   @Test
