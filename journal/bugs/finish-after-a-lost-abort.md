@@ -7,4 +7,5 @@
   An abort by another process is lost like any other acknowledged step. The rule holds from cluster version 5 on, and not for a ledger whose folders are restored, since that looks like a restart.
 - **Options.** Ending every prepared transaction at the recovery would tear those that really wait for their `finish`, which is the common case. Asking for a renewal first fails if that is a late copy too.
 - **Tests.** `OutcomeStoriesTest`: `aLateFinishDoesNotCommitWhatLostItsAbortInAForcedRecovery` and the next.
-- **Cost.** A field in `FinishRequest` and in `Failure`. A client of 0.3.0 cannot finish across a forced recovery: it reports an open outcome, and its lease ends.
+- **Cost.** A field in `FinishRequest` and in `Failure`.
+- **What is left.** The rule holds only for a request id with a date. At first it held for all, and another tester (a model) showed that a client of 0.3.0 could then never finish across a recovery.

@@ -32,4 +32,5 @@
 The copy of an undated request can commit over 10 minutes after its abort or refusal. `aLateCopyOfAnAbortedUndatedWriteDoesNotCommit` is expected to fail.
 An abort changes no object, so once its id is forgotten the database is just as if the request were new. Only remembering every such id for ever, or refusing all undated requests, would stop it. A filter of fixed size fills up, and then refuses new requests.
 
+A first attempt with no date is also `forgotten` if it writes only objects that are reclaimed. Another tester (a model) showed that, and that the walk gave up on an object with 70 new versions. It now tries an old snapshot too.
 An election between a refusal and an undated `abort` makes that `forgotten` without need. The same holds for parts that were staged under an undated id.

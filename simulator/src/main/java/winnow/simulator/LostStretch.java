@@ -52,7 +52,10 @@ final class LostStretch {
       return false;
     }
     begun = true;
-    Api.Transaction prepared = creating("prepared before the loss", ask(() -> client.allocate(1)));
+    Api.Transaction prepared =
+        creating(
+            "after/" + fleet.oracle().lastCommit() + "/before-the-loss",
+            ask(() -> client.allocate(1)));
     ask(() -> client.prepare(prepared, LEASE));
 
     Runnable goBack = branchOff(survivor.get());

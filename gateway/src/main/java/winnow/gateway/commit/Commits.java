@@ -166,7 +166,8 @@ public final class Commits {
   public long finish(String requestId, long recovery) {
     RequestKey key = keyOf(requestId);
     long after = dateOfEnd(key, RequestIds.dateOf(requestId));
-    return end(new PrepareCalls.Finish(key, after, isUpgraded() ? recovery : 0))
+    var finish = new PrepareCalls.Finish(key, after, isUpgraded() ? recovery : 0);
+    return end(confirmedIfUndated(cluster.askLedger(finish), key, after))
         .orElseThrow(Refusal::expired);
   }
 
@@ -176,7 +177,15 @@ public final class Commits {
 
   public OptionalLong abort(String requestId, long after) {
     RequestKey key = keyOf(requestId);
-    return end(new PrepareCalls.Abort(key, dateOfEnd(key, after)));
+    return end(cluster.askLedger(new PrepareCalls.Abort(key, dateOfEnd(key, after))));
+  }
+
+  /** A program of release 0.3.0 dates no request id, and cannot name a recovery. */
+  private CommitCalls.Verdict confirmedIfUndated(
+      CommitCalls.Verdict verdict, RequestKey key, long dateInId) {
+    return dateInId == 0 && verdict instanceof CommitCalls.Unconfirmed(long recovery)
+        ? cluster.askLedger(new PrepareCalls.Finish(key, 0, recovery))
+        : verdict;
   }
 
   /** The date for a finish or an abort to carry. If that cannot carry one yet, it is sent ahead. */
@@ -197,8 +206,7 @@ public final class Commits {
   }
 
   /** The TID at which the request id has committed, or nothing if it is aborted. */
-  private OptionalLong end(Request<CommitCalls.Verdict> request) {
-    CommitCalls.Verdict verdict = cluster.askLedger(request);
+  private OptionalLong end(CommitCalls.Verdict verdict) {
     OptionalLong tid = tidIn(verdict);
     if (tid.isEmpty() && !(verdict instanceof CommitCalls.Aborted)) {
       throw failureFor(verdict);
@@ -241,7 +249,9 @@ public final class Commits {
       Refusal refusal = outcome.refusal();
       CommitCalls.Verdict verdict = outcome.verdict();
       if (verdict instanceof CommitCalls.PreparedBefore) {
-        verdict = verdict(purpose.ifPrepared(key), key);
+        verdict =
+            confirmedIfUndated(
+                verdict(purpose.ifPrepared(key), key), key, RequestIds.dateOf(sent.requestId()));
       }
       switch (verdict) {
         case CommitCalls.Committed committed -> {

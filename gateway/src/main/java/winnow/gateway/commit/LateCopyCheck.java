@@ -10,6 +10,7 @@ import winnow.ledger.PrepareCalls;
 import winnow.model.HistoryId;
 import winnow.model.log.RequestKey;
 import winnow.model.message.Api;
+import winnow.model.message.LedgerCalls;
 import winnow.model.message.RequestIds;
 import winnow.model.message.StoreCalls;
 import winnow.replica.Cluster;
@@ -24,7 +25,8 @@ import winnow.replica.Cluster;
  */
 record LateCopyCheck(Cluster cluster, NewestPosition newestPosition, SnapshotReads reads) {
   private static final int MOST_WRITES_READ = 1_000;
-  private static final int MOST_SNAPSHOTS_READ = 64;
+  private static final int MOST_SNAPSHOTS_READ = 32;
+  private static final long REMEMBERED_MICROS = 540_000_000;
 
   /** Call it before a refusal or a conflict is reported. It throws if that would not be certain. */
   void requireNew(Api.Transaction transaction, RequestKey key) {
@@ -67,10 +69,21 @@ record LateCopyCheck(Cluster cluster, NewestPosition newestPosition, SnapshotRea
     return newestPosition.locate(new long[0]).newest().position();
   }
 
-  /** The newest TID at which one of the writes was not yet made, or 0 if no snapshot shows one. */
+  /** A recent TID at which one of the writes was not yet made, or 0 if no snapshot shows one. */
   private long lastUnwritten(List<Api.Put> writes) {
     long[] ids = writes.stream().limit(MOST_WRITES_READ).mapToLong(Api.Put::id).toArray();
-    long at = 0;
+    long found = walkBack(writes, ids, 0);
+    if (found != 0) {
+      return found;
+    }
+    // Busy objects have too many versions to walk. The margin is for the window's moving on.
+    LedgerCalls.Newest end = newestPosition.locate(new long[0]).newest();
+    long readable = end.oldestSnapshot() + (end.position() - end.oldestSnapshot()) / 10;
+    return walkBack(writes, ids, Math.max(readable, end.position() - REMEMBERED_MICROS));
+  }
+
+  private long walkBack(List<Api.Put> writes, long[] ids, long from) {
+    long at = from;
     for (int left = MOST_SNAPSHOTS_READ; left > 0 && at >= 0; left--) {
       Api.Snapshot snapshot;
       try {

@@ -16,6 +16,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.gateway.Database;
 import winnow.model.Role;
 import winnow.model.message.Api;
+import winnow.model.message.Order;
 import winnow.simulator.cluster.Node;
 import winnow.simulator.story.Story;
 
@@ -154,6 +155,7 @@ class OutcomeStoriesTest extends OutcomeStories {
 
   @Test
   void aLateUndatedCopyIsNotRefusedAndANewConflictIs() {
+    story.order(new Order.SetGrace(60_000));
     long overwritten = story.child(ROOT);
     long contested = story.child(ROOT);
     long created = story.newId();
@@ -167,7 +169,7 @@ class OutcomeStoriesTest extends OutcomeStories {
     late.forEach(story::tryOnce);
     story.world.runFor(UNTIL_FORGOTTEN_MS);
     Api.Transaction loser = story.transaction(16, draft -> draft.write(contested));
-    for (int i = 0; i < 3; i++) {
+    for (int i = 0; i < 70; i++) {
       story.commit(draft -> List.of(overwritten, contested).forEach(draft::write));
     }
 
@@ -236,9 +238,12 @@ class OutcomeStoriesTest extends OutcomeStories {
   @Test
   void aFinishThatNamesTheRecoveryCommitsWhatWasWaitingForIt() {
     Api.Transaction waiting = dated(story.transaction(16, draft -> draft.write(folder)));
+    Api.Transaction undated = story.transaction(16, draft -> draft.write(ROOT));
     story.ask(() -> story.client.prepare(waiting, LEASE));
+    story.ask(() -> story.client.prepare(undated, LEASE));
     direct.forceRecovery();
     story.world.runFor(1_000);
+    assertThat(answer(it -> it.finish(undated.requestId()))).isEqualTo("no error");
 
     long recovery = refusal(it -> it.finish(waiting.requestId())).recovery().orElseThrow();
 
