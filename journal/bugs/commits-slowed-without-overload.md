@@ -43,8 +43,10 @@ It counts only beyond two minutes, and not during a rebuild, a long walk, or a b
 | Slow commits only if most collectors are busy | It cannot help the serial judge, and a burst makes all busy too. Not built |
 | No brake at all | An index that can never catch up would fill the ledger's disks, and then be rebuilt without end |
 
-**Two more bugs came to light.**
+**Three more bugs came to light.**
 
+- On real processes, with all three collectors starved, the brake never started, though the analysis fell nine minutes behind. Starved collectors miss heartbeats, and each such gap wiped out the count.
+  A copy's last report now counts for a minute, and two copies are enough. A cluster with a single collector is never slowed.
 - No story had overloaded the analysis. The first one showed the limit holding it 8 s behind for ever, and a copy that is over a second behind reclaims nothing. The limit now stays low until it has caught up.
   In that story reclaiming then goes on, but slower than garbage is made, since the collector's own records share the starved log.
 - The stories' list of logged limits was always empty, because it came from an oracle that had been dismissed. Their second check, of the counters, did work.

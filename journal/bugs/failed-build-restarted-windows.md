@@ -2,12 +2,12 @@
 
 - **Found by** an independent tester (a model), who saw that the design contradicted the changelog. A second tester read the two smaller faults below in the code.
 - **How it showed.** After a new index had failed its audit, or three owners had lacked room for the window's commits, the next attempt started from the present. Every orphan then waited a whole window more.
-- **Cause.** One fallback served three different failures, and only one of them needs it.
+- **Cause.** One fallback served three different failures, at their first sign.
 
 | failure | fix | test, which failed before |
 | --- | --- | --- |
 | One wrong index, which may be a machine's fault | The next attempt replays the window too | `onlyASecondFailedAuditGivesUpTheWindow` |
-| The owner's disk is full | It hands the build over, however many have done so. With no deputy it waits for room | `withNoDeputyEitherTheBuildWaitsForRoomAndTheStatusSaysSo` |
+| The owner's disk is full | It hands the build over, until as many have tried as there are collectors. The last waits a minute for room | `withNoDeputyEitherTheBuildWaitsForRoomAndTheStatusSaysSo` |
 | The window fits no disk | It is sorted in stretches of TIDs. A stretch is halved when it outgrows a third of the free space, and the next is twice as long | `aWindowThatFitsNoDiskIsSortedInParts` |
 
 **What stays.** After two attempts that failed their audits, or found a reference dangling at the floor, the third starts from the present. The window's own old versions are then the likely fault,
@@ -17,6 +17,14 @@ The count is in the owner's memory, so a takeover can cost another attempt.
 **Cost.** Such a lasting fault costs one more build. The stores read their window once for each stretch, and once more for each that proves too long.
 
 **Options not built.** Sorting in memory needs no disk, but thousands of passes for a window of days. Waiting for room in every case would never end for a window that is larger than the disks.
+
+## The first fix made builds endless
+
+It removed the fallback for room altogether. An independent tester (a model) then showed a build that never ended, with 720,000 writes in the window and 26 or 45 MiB free.
+Stretches bound only the owner's table: each new copy still keeps its share of the whole window in a scratch file. We had overlooked that.
+
+So the fallback is back. The window is given up if the last owner's disk is full, or if a partition's copies ran out of room and none was made during the wait that follows.
+`aWindowThatEvenTheNewCopiesCannotHoldIsGivenUpAndTheStatusSaysSo` and `ifNoCollectorGetsRoomEveryWindowStartsAgainAndTheStatusSaysSo` pin that. Keeping the windows there would need copies that replay as they receive, which was not tried.
 
 ## Two smaller faults
 

@@ -33,7 +33,9 @@ final class BuildOwnership {
     /** The work is known to be lost, so this collector asks for a new marker. */
     LOST,
     /** The same, because the audit has found a fault. */
-    WRONG
+    WRONG,
+    /** The same, for a lasting lack of room, so the next attempt does without the window. */
+    CRAMPED
   }
 
   private static final long RETRY_MS = 1_000;

@@ -125,7 +125,10 @@ public final class IndexRebuild {
             new Fanout(loop, network, fanout.callsAtOnce()), marker, limits, slow::isSlow);
     table =
         new WindowTable(
-            place, DISK_PATIENCE_MS * takeovers, () -> ownership.handOver(this::progress));
+            place,
+            DISK_PATIENCE_MS * takeovers,
+            () -> ownership.handOver(this::progress),
+            this::leaveForRoom);
     window = new WindowSender(fanout, cluster, table, build, limits);
     begun = !from.receivers().isEmpty();
     receivers = new ArrayList<>(from.receivers());
@@ -149,11 +152,15 @@ public final class IndexRebuild {
     } catch (Unavailable e) {
       boolean moved = ownership.state() == State.MOVED;
       LOG.warn("building the index {}: {}", moved ? "has moved" : "starts again", e.getMessage());
-      if (ownership.isOwned()) {
-        room.after(marker);
-      }
-      ownership.end(failedItsAudit ? State.WRONG : State.LOST);
+      boolean cramped = table.ranOutOfRoom() || (ownership.isOwned() && room.after(marker));
+      ownership.end(failedItsAudit ? State.WRONG : cramped ? State.CRAMPED : State.LOST);
     }
+  }
+
+  /** Once as many owners have tried as there are collectors, none is likely to have room. */
+  private boolean leaveForRoom() {
+    return takeovers < cluster.topology().nodes(Role.COLLECTOR).size()
+        && ownership.handOver(this::progress);
   }
 
   private void whileOwned(Runnable chore) {

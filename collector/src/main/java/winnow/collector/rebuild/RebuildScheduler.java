@@ -2,6 +2,7 @@ package winnow.collector.rebuild;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -102,7 +103,7 @@ final class RebuildScheduler {
     if (own != null && own.state() == State.WRONG) {
       wrongMarkers.add(marker);
     }
-    if (own != null && (own.state() == State.LOST || own.state() == State.WRONG)) {
+    if (own != null && EnumSet.of(State.LOST, State.WRONG, State.CRAMPED).contains(own.state())) {
       return start(marker);
     }
     if (!first) {
@@ -126,7 +127,9 @@ final class RebuildScheduler {
   }
 
   private Optional<BuildOwnership> start(long replaces) {
-    boolean withoutWindow = wrongMarkers.size() >= WRONG_UNTIL_WITHOUT_WINDOW;
+    boolean withoutWindow =
+        wrongMarkers.size() >= WRONG_UNTIL_WITHOUT_WINDOW
+            || (own != null && own.state() == State.CRAMPED);
     var notice = new Notice.Rebuild(withoutWindow, BuildOwnership.isLogged(cluster) ? replaces : 0);
     return Optional.of(claimFromItsStart(new Attempt(cluster.submit(notice), Owner.NONE)));
   }

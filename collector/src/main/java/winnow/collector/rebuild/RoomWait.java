@@ -37,13 +37,16 @@ final class RoomWait {
     this.cluster = cluster;
   }
 
-  /** In a fiber, once an attempt has failed. An operator's order to rebuild ends the wait too. */
-  void after(long marker) {
+  /**
+   * In a fiber, once an attempt has failed. An operator's order to rebuild ends the wait too.
+   * Returns whether room is still lacking.
+   */
+  boolean after(long marker) {
     long endMs = loop.millis() + waitMs;
     OptionalInt cramped =
         IntStream.range(0, cluster.topology().partitions()).filter(this::lacksRoom).findFirst();
     if (cramped.isEmpty()) {
-      return;
+      return false;
     }
     int partition = cramped.getAsInt();
     LOG.warn("the build waits up to {} s for room for partition {}", waitMs / 1_000, partition);
@@ -51,6 +54,7 @@ final class RoomWait {
     while (loop.millis() < endMs && isStillWanted(marker) && lacksRoom(partition)) {
       loop.sleep(ASK_MS);
     }
+    return loop.millis() >= endMs;
   }
 
   /** A build has succeeded. */

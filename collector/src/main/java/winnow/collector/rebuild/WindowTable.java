@@ -22,8 +22,7 @@ final class WindowTable {
   private static final String NAME = "rebuild-window";
   private static final long POLL_MS = 100;
 
-  /** A full disk gets this much less patience than a stalled one. */
-  private static final int FULL_DISK_HASTE = 30;
+  private static final long ROOM_PATIENCE_MS = 60_000;
 
   /** The table's place on a collector's disk, which one build uses at a time. */
   static final class Place {
@@ -43,15 +42,22 @@ final class WindowTable {
   private final Disk disk;
   private final long patienceMs;
   private final BooleanSupplier leaves;
+  private final BooleanSupplier leavesForRoom;
   private final Promise<Boolean> earlierDeleted;
   private final Promise<Boolean> deleted = new Promise<>();
   private @Nullable Promise<KeyValues> opened;
   private int running;
   private boolean closed;
   private long bytes;
+  private boolean hadRoom;
+  private boolean ranOutOfRoom;
 
-  /** {@code leaves} is asked, in a fiber, each time that one step has taken {@code patienceMs}. */
-  WindowTable(Place place, long patienceMs, BooleanSupplier leaves) {
+  /**
+   * {@code leaves} is asked, in a fiber, each time that one step has taken {@code patienceMs}, and
+   * {@code leavesForRoom} while the disk is full.
+   */
+  WindowTable(Place place, long patienceMs, BooleanSupplier leaves, BooleanSupplier leavesForRoom) {
+    this.leavesForRoom = leavesForRoom;
     this.loop = place.loop;
     this.disk = place.disk;
     this.patienceMs = patienceMs;
@@ -72,25 +78,35 @@ final class WindowTable {
 
   /** Whether it may grow. It must leave room for its own rewriting, and for the new copies. */
   boolean hasRoom() {
-    return !disk.isFull() && disk.hasRoomToRewrite(bytes);
+    return disk.hasRoomToRewrite(bytes);
   }
 
-  /** In a fiber. While the disk is full, it waits, unless the build can leave. */
+  /**
+   * In a fiber. It fails if the disk is full, but first waits a while unless the build has filled
+   * it.
+   */
   void write(List<KeyValues.Change> rows) {
     await(earlierDeleted);
-    while (disk.isFull() && !closed) {
-      loop.sleep(patienceMs / FULL_DISK_HASTE);
-      if (leaves.getAsBoolean()) {
+    long more =
+        rows.stream().mapToLong(row -> row.key().length + requireNonNull(row.value()).length).sum();
+    long endMs = loop.millis() + (hadRoom ? 0 : ROOM_PATIENCE_MS);
+    for (; (disk.isFull() || disk.freeBytes() < more) && !closed; loop.sleep(POLL_MS)) {
+      if (leavesForRoom.getAsBoolean() || loop.millis() >= endMs) {
+        ranOutOfRoom = true;
         throw new Unavailable("this collector's disk has no room to sort the window's commits");
       }
     }
-    bytes +=
-        rows.stream().mapToLong(row -> row.key().length + requireNonNull(row.value()).length).sum();
+    hadRoom = true;
+    bytes += more;
     use(
         table -> {
           table.write(rows);
           return true;
         });
+  }
+
+  boolean ranOutOfRoom() {
+    return ranOutOfRoom;
   }
 
   /** In a fiber, while no other uses it. */

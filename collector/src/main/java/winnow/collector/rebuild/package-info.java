@@ -5,7 +5,8 @@
  * <p>A build sends the graph as of the floor, replays the window's commits, audits the result, and
  * gives each row its support by a walk from the root. Each copy also compares a sum of what it
  * wrote with a sum of what was sent. Once two attempts have failed their audits, or found a
- * reference that dangled at the floor, the next starts from the present. A second collector takes
- * over if the coordinator's reports stop, and {@link BuildOwnership} says who may end a build.
+ * reference that dangled at the floor, the next starts from the present. So it does after a lasting
+ * lack of room. A second collector takes over if the coordinator's reports stop, and {@link
+ * BuildOwnership} says who may end a build.
  */
 package winnow.collector.rebuild;

@@ -10,6 +10,9 @@ import winnow.model.message.Heartbeat.Progress;
 
 /** What the log and the heartbeats say of the analysis. */
 record AnalysisReports(LedgerState state, NodeReports roster) {
+  /** An overloaded collector misses heartbeats, so its last report counts for so long. */
+  private static final long GONE_MS = 60_000;
+
   /** How far most of the worst partition's copies are behind. One copy alone is never most. */
   long lagMs() {
     return byPartition()
@@ -18,19 +21,13 @@ record AnalysisReports(LedgerState state, NodeReports roster) {
         .reduce(0, Math::max);
   }
 
-  /** Whether a rebuild or a missing copy keeps the collectors from doing what they can. */
+  /** Whether a rebuild is under way, or some partition depends on a single machine. */
   boolean isHindered() {
-    return state.rebuild().wanted()
-        || IntStream.range(0, state.topology().partitions()).anyMatch(this::lacksACopy);
+    return state.rebuild().wanted() || byPartition().anyMatch(copies -> copies.size() < 2);
   }
 
   boolean isJudgeOnALongWalk() {
     return byPartition().flatMap(List::stream).anyMatch(it -> it.waits().longWalk());
-  }
-
-  private boolean lacksACopy(int partition) {
-    return state.topology().copies(Role.COLLECTOR, partition).stream()
-        .anyMatch(copy -> !roster.serves(copy.member().name(), partition));
   }
 
   private long lagOfMostMs(List<Progress> copies) {
@@ -39,7 +36,15 @@ record AnalysisReports(LedgerState state, NodeReports roster) {
   }
 
   private Stream<List<Progress>> byPartition() {
-    return IntStream.range(0, state.topology().partitions())
-        .mapToObj(partition -> roster.serving(state.topology(), Role.COLLECTOR, partition));
+    return IntStream.range(0, state.topology().partitions()).mapToObj(this::copiesOf);
+  }
+
+  private List<Progress> copiesOf(int partition) {
+    return state.topology().copies(Role.COLLECTOR, partition).stream()
+        .map(copy -> copy.member().name())
+        .filter(name -> roster.silentMs(name) < GONE_MS)
+        .flatMap(name -> Stream.ofNullable(roster.progress(name, partition)))
+        .filter(Progress::serving)
+        .toList();
   }
 }

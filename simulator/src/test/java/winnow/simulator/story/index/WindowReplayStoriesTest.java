@@ -374,14 +374,45 @@ class WindowReplayStoriesTest {
   }
 
   @Test
-  void aWindowThatFitsNoDiskIsSortedInParts() {
-    long[] documents = story.folder(500, 1);
-    story.runUntilFloorPasses(story.oracle.lastCommit());
+  void ifNoCollectorGetsRoomEveryWindowStartsAgainAndTheStatusSaysSo() {
     story.unlink(ROOT, folder[0]);
-    for (int save = 0; save < 60; save++) {
-      story.commit(1, draft -> Arrays.stream(documents).forEach(draft::write));
-    }
+    story.world.runFor(GRACE_MS - 20_000);
+    collectors.forEach(node -> node.machine().disk().fill(1L << 30));
+    rebuild();
+    collectors.forEach(node -> node.machine().disk().relent());
+    story.restart(story.fleet.nodes(Role.LEDGER));
     story.world.runFor(GRACE_MS / 2);
+
+    assertThat(story.present(folder)).hasSize(folder.length);
+    assertThat(story.status().healthy()).isTrue();
+    assertThat(story.status().windowsRestarted()).isTrue();
+    assertThat(story.status().blockers()).anyMatch(blocker -> blocker.contains("window again"));
+
+    story.world.runFor(GRACE_MS / 2 + 10_000);
+    assertThat(story.present(folder)).isEmpty();
+    assertThat(story.status().windowsRestarted()).isFalse();
+    assertThat(story.status().blockers()).isEmpty();
+  }
+
+  @Test
+  void aWindowThatEvenTheNewCopiesCannotHoldIsGivenUpAndTheStatusSaysSo() {
+    fillTheWindow();
+    for (Node node : collectors) {
+      MemoryDisk disk = node.machine().disk();
+      disk.setTotalBytes(SMALL_DISK_BYTES);
+      disk.fill(90 << 10);
+    }
+    story.order(new Order.Hold("so that the window stays as large", 3_600_000));
+
+    rebuild();
+
+    assertThat(story.status().windowsRestarted()).isTrue();
+    assertThat(story.status().blockers()).anyMatch(blocker -> blocker.contains("window again"));
+  }
+
+  @Test
+  void aWindowThatFitsNoDiskIsSortedInParts() {
+    fillTheWindow();
     collectors.forEach(node -> node.machine().disk().setTotalBytes(SMALL_DISK_BYTES));
     List<Long> attempts = story.watchBuildAttempts();
 
@@ -391,6 +422,16 @@ class WindowReplayStoriesTest {
     assertThat(attempts).as("builds begun").hasSize(1);
     assertThat(story.present(folder)).isEmpty();
     story.settle();
+  }
+
+  private void fillTheWindow() {
+    long[] documents = story.folder(500, 1);
+    story.runUntilFloorPasses(story.oracle.lastCommit());
+    story.unlink(ROOT, folder[0]);
+    for (int save = 0; save < 60; save++) {
+      story.commit(1, draft -> Arrays.stream(documents).forEach(draft::write));
+    }
+    story.world.runFor(GRACE_MS / 2);
   }
 
   private MemoryDisk coordinatorsDisk() {

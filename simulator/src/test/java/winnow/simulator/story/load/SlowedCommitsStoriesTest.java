@@ -42,6 +42,19 @@ class SlowedCommitsStoriesTest {
       assertThat(story.world.millis()).isLessThan(400_000);
     }
     assertThat(load.status().analysisLagMs()).isGreaterThan(120_000);
+
+    story.world.wires().heal();
+    while (limit() > 0 || load.status().reclaimLagMs() > 10_000) {
+      assertThat(load.lagsOver(5).getMax()).as("reclaim lag").isLessThan(600_000);
+      assertThat(story.world.millis()).as("ms until it has recovered").isLessThan(900_000);
+    }
+    load.stopAndSettle();
+  }
+
+  @Test
+  void theyAreSlowedThoughOneCollectorIsDown() {
+    story.fleet.nodes(Role.COLLECTOR).getLast().machine().crash();
+    overload();
   }
 
   @Test

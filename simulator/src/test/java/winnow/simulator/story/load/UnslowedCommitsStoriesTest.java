@@ -200,6 +200,9 @@ class UnslowedCommitsStoriesTest {
 
   private void assertALagAndNoSlowing() {
     long worstLagMs = load.lagsOver(50).getMax();
+    for (int second = 0; second < 100 && worstLagMs <= 12_000; second++) {
+      worstLagMs = load.lagsOver(1).getMax();
+    }
     assertNoSlowing();
     assertThat(worstLagMs).isGreaterThan(12_000);
     load.stopAndSettle();
