@@ -32,5 +32,7 @@
 The copy of an undated request can commit over 10 minutes after its abort or refusal. `aLateCopyOfAnAbortedUndatedWriteDoesNotCommit` is expected to fail.
 An abort changes no object, so once its id is forgotten the database is just as if the request were new. Only remembering every such id for ever, or refusing all undated requests, would stop it. A filter of fixed size fills up, and then refuses new requests.
 
-A first attempt with no date is also `forgotten` if it writes only objects that are reclaimed. Another tester (a model) showed that, and that the walk gave up on an object with 70 new versions. It now tries an old snapshot too.
+Another tester (a model) showed that a first attempt was `forgotten` if its object had 70 new versions, or had just been reclaimed. The check now tries an old snapshot too. Only stories have shown that to work.
 An election between a refusal and an undated `abort` makes that `forgotten` without need. The same holds for parts that were staged under an undated id.
+
+Versions vouch for a content, and not for an id. If an undated id committed with fewer writes than its first attempt had, a late copy of that attempt still makes `abort` give 0. `OutcomeStoriesTest` has the test, which is expected to fail.

@@ -3,11 +3,13 @@
 import contextlib
 import json
 import os
+import shutil
 import signal
 import socket
 import subprocess
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
 from pathlib import Path
 from typing import Any
@@ -106,6 +108,20 @@ class Cluster:
             yield
         finally:
             os.kill(pid, signal.SIGCONT)
+
+    def force_recovery(self) -> None:
+        """Two of three ledger members lose their disks. The other has the whole log."""
+        os.kill(self.node("ledger-3")["pid"], signal.SIGKILL)
+        with self.client() as client:
+            client.transact(lambda it: it.create())
+        self.command("down")
+        for name in "ledger-2", "ledger-3":
+            shutil.rmtree(self.node(name)["dir"])
+        force = [CHECKOUT / "winnow", "force-recovery", "--lose-commits", "--dir", self.folder]
+        with ThreadPoolExecutor() as pool:
+            pool.submit(self.command, "up")  # It may give up waiting, but leaves the nodes up.
+            until(lambda: subprocess.run([str(it) for it in force]).returncode == 0)
+        self.command("up")
 
     def java(self) -> list[str]:
         """The command that runs a Java program on the nodes' own libraries."""

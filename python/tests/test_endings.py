@@ -120,10 +120,26 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
 
 @pytest.fixture(scope="module")
 def java(cluster: Cluster) -> Iterator["subprocess.Popen[str]"]:
+    with java_for(cluster) as process:
+        yield process
+
+
+@contextlib.contextmanager
+def java_for(cluster: Cluster) -> Iterator["subprocess.Popen[str]"]:
     command = [*cluster.java(), str(Path(__file__).with_name("Steps.java")), cluster.token]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as it:
         yield it
         it.kill()
+
+
+def caller_in(
+    language: str, cluster: Cluster, java: "subprocess.Popen[str]", url: str, id: int
+) -> Caller:
+    if language == "java":
+        return JavaCaller(java, url, id)
+    if language == "python":
+        return PythonCaller(cluster.client(url), id)
+    return ZodbCaller(WinnowStorage(url, cluster.token, lease=300), id)
 
 
 def cases() -> Iterator[tuple[str, str, str, str]]:
@@ -155,12 +171,8 @@ def test_ending(
     marks = {"undo": api.UndoRequest(tid=tid), "relink": api.RelinkRequest(under=id)}
     proxy = Meddler(cluster.ports[0])
     with serving(proxy) as url, ThreadPoolExecutor() as pool:
-        callers: dict[str, Callable[[], Caller]] = {
-            "java": lambda: JavaCaller(java, url, id),
-            "python": lambda: PythonCaller(cluster.client(url), id),
-            "zodb": lambda: ZodbCaller(WinnowStorage(url, cluster.token, lease=300), id),
-        }
-        with contextlib.closing(callers[language]()) as caller:
+        caller = caller_in(language, cluster, java, url, id)
+        with contextlib.closing(caller):
             if step in ("finish", "abort"):
                 assert caller.take("prepare", tid) == "done"
             if fault == "aborted":
@@ -184,6 +196,26 @@ def test_ending(
     elif step not in marks and fault != "forgotten":
         assert made == ([learnt] if learnt else [])
     assert len(made) <= 1
+
+
+@pytest.mark.timeout(900)
+def test_each_owner_finishes_across_a_forced_recovery(tmp_path: Path) -> None:
+    with contextlib.ExitStack() as stack:
+        cluster = stack.enter_context(Cluster(tmp_path / "db", offset=200, copies=3))
+        client, java = stack.enter_context(cluster.client()), stack.enter_context(java_for(cluster))
+        callers = []
+        for language in "java", "python", "zodb":
+            id = client.transact(lambda it: it.create(b"created")).value
+            callers.append(caller_in(language, cluster, java, cluster.urls[0], id))
+            stack.callback(callers[-1].close)
+            assert callers[-1].take("prepare", 0) == "done"
+
+        cluster.force_recovery()
+
+        with pytest.raises(winnow.UnavailableError, match="may have lost its abort"):
+            client.finish(client.status().prepared[0].request_id)
+        assert [it.take("finish", 0) for it in callers] == ["done"] * 3
+    shutil.rmtree(tmp_path)
 
 
 def abort_all(client: winnow.Client) -> None:

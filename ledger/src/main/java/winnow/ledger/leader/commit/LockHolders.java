@@ -139,14 +139,13 @@ public final class LockHolders {
     return holder == null ? 0 : holder.untilMs();
   }
 
-  /** Lengthens the lease of each prepared transaction, and reports where it then ends. */
+  /** Lengthens every lease, and reports where each prepared transaction's then ends. */
   void postpone(long byMs, boolean pastTheLimit, ObjLongConsumer<RequestKey> report) {
     for (Map.Entry<RequestKey, Holder> entry : holders.entrySet()) {
       Holder old = entry.getValue();
+      long untilMs = Math.min(old.untilMs() + byMs, pastTheLimit ? Long.MAX_VALUE : lastMsOf(old));
+      entry.setValue(old.until(untilMs));
       if (old.record() != null) {
-        long untilMs =
-            Math.min(old.untilMs() + byMs, pastTheLimit ? Long.MAX_VALUE : lastMsOf(old));
-        entry.setValue(old.until(untilMs));
         report.accept(entry.getKey(), untilMs);
       }
     }

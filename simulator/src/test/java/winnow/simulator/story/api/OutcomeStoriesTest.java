@@ -225,11 +225,7 @@ class OutcomeStoriesTest extends OutcomeStories {
   @Test
   void aLateFinishDoesNotCommitWhatLostItsAbortInAForcedRecovery() {
     Api.Transaction aborted = dated(story.transaction(16, draft -> draft.write(folder)));
-    story.ask(() -> story.client.prepare(aborted, new Api.Lease(60_000, false)));
-    direct.copyLedger("store-3");
-    story.ask(() -> story.client.abort(aborted.requestId()));
-    direct.loseLedger();
-    direct.forceRecovery();
+    loseTheAbortOf(aborted);
 
     assertThat(answer(it -> it.finish(aborted.requestId()))).isEqualTo("FORGOTTEN");
     assertThat(answer(it -> it.commit(aborted))).isEqualTo("FORGOTTEN");
@@ -278,6 +274,66 @@ class OutcomeStoriesTest extends OutcomeStories {
     assertThatThrownBy(
             () -> story.tryOnce(new Api.Transaction("growth", List.of(withBody), List.of())))
         .hasMessageContaining("disk");
+  }
+
+  @Test
+  void locksThatAConflictKeptOutlastAnOutageOfTheGateways() {
+    Api.Transaction stale = story.transaction(16, draft -> draft.write(folder));
+    story.commit(draft -> draft.write(folder));
+    story.ask(() -> story.client.prepare(stale, new Api.Lease(4_000, true)));
+    assertThat(story.status().prepared().oldest()).as("before the outage").hasSize(1);
+    story.fleet.nodes(Role.GATEWAY).forEach(gateway -> gateway.machine().crash());
+    // After a longer outage the leader hands over, and such locks do not outlast a leader.
+    story.world.runFor(6_000);
+    direct.startEveryNode();
+    story.world.runFor(1_000);
+
+    assertThat(story.status().prepared().oldest()).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/finish-after-a-lost-abort.md",
+      withExceptions = AssertionError.class)
+  void aLateUndatedFinishDoesNotCommitWhatLostItsAbort() {
+    Api.Transaction bare = story.transaction(16, draft -> draft.write(folder));
+    loseTheAbortOf(bare);
+
+    assertThat(answer(it -> it.finish(bare.requestId()))).isNotEqualTo("no error");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/repeated-stage-was-invalid.md",
+      withExceptions = AssertionError.class)
+  void aNewPartOfAPreparedTransactionIsRefused() {
+    Api.Transaction whole = story.transaction(16, draft -> draft.write(folder));
+    story.ask(() -> story.client.prepare(whole, LEASE));
+    List<Api.Put> more = story.transaction(16, draft -> draft.write(ROOT)).writes();
+    var part = new Api.Transaction(whole.requestId(), more, List.of());
+
+    assertThat(answer(it -> it.stage(part, LEASE.ms()))).isEqualTo("INVALID");
+  }
+
+  @Test
+  void aNewUndatedWriteOfAReclaimedObjectIsToldSo() {
+    story.world.runFor(UNTIL_FORGOTTEN_MS);
+    Api.Transaction bare = story.transaction(16, draft -> draft.write(folder));
+    story.unlink(ROOT, folder);
+    story.settle();
+
+    assertThat(answer(it -> it.commit(bare))).isEqualTo("RECLAIMED");
+  }
+
+  @Test
+  @ExpectedToFail(value = OPEN, withExceptions = AssertionError.class)
+  void aLateUndatedAttemptDoesNotDenyWhatItsIdCommittedWithFewerWrites() {
+    var first = story.transaction(16, draft -> List.of(folder, ROOT).forEach(draft::write));
+    story.tryOnce(new Api.Transaction(first.requestId(), first.writes().subList(0, 1), List.of()));
+    story.world.runFor(UNTIL_FORGOTTEN_MS);
+    answer(it -> it.prepare(first, KEEPING_LOCKS));
+
+    assertThat(answer(it -> it.abort(first.requestId()))).isEqualTo("FORGOTTEN");
   }
 
   @Test
@@ -359,6 +415,14 @@ class OutcomeStoriesTest extends OutcomeStories {
     return it ->
         it.prepare(
             own, new long[] {it.stage(part, LEASE.ms()).part()}, LEASE, (_, work) -> work.get());
+  }
+
+  private void loseTheAbortOf(Api.Transaction aborted) {
+    story.ask(() -> story.client.prepare(aborted, new Api.Lease(60_000, false)));
+    direct.copyLedger("store-3");
+    story.ask(() -> story.client.abort(aborted.requestId()));
+    direct.loseLedger();
+    direct.forceRecovery();
   }
 
   private String finishedAndPreparedAgainLate() {
