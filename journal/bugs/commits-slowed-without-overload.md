@@ -47,6 +47,7 @@ It counts only beyond two minutes, and not during a rebuild, a long walk, or a b
 
 - On real processes, with all three collectors starved, the brake never started, though the analysis fell nine minutes behind. Starved collectors miss heartbeats, and each such gap wiped out the count.
   A copy's last report now counts for a minute, and two copies are enough. A cluster with a single collector is never slowed.
+  In the same run the limit then began at a lag of 137 s. The lag still rose to 314 s, and the limit ended by itself once we stopped starving the collectors.
 - No story had overloaded the analysis. The first one showed the limit holding it 8 s behind for ever, and a copy that is over a second behind reclaims nothing. The limit now stays low until it has caught up.
   In that story reclaiming then goes on, but slower than garbage is made, since the collector's own records share the starved log.
 - The stories' list of logged limits was always empty, because it came from an oracle that had been dismissed. Their second check, of the counters, did work.

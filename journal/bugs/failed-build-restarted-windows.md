@@ -24,7 +24,8 @@ It removed the fallback for room altogether. An independent tester (a model) the
 Stretches bound only the owner's table: each new copy still keeps its share of the whole window in a scratch file. We had overlooked that.
 
 So the fallback is back. The window is given up if the last owner's disk is full, or if a partition's copies ran out of room and none was made during the wait that follows.
-`aWindowThatEvenTheNewCopiesCannotHoldIsGivenUpAndTheStatusSaysSo` and `ifNoCollectorGetsRoomEveryWindowStartsAgainAndTheStatusSaysSo` pin that. Keeping the windows there would need copies that replay as they receive, which was not tried.
+`aWindowThatEvenTheNewCopiesCannotHoldIsGivenUpAndTheStatusSaysSo` and `ifNoCollectorGetsRoomEveryWindowStartsAgainAndTheStatusSaysSo` pin the first case. The second has no story: on real processes with 43 and 46 MiB free, the build ended that way after 170 and 140 s.
+Keeping the windows there would need copies that replay as they receive, which was not tried.
 
 ## Two smaller faults
 
