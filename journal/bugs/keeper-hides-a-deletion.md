@@ -8,6 +8,8 @@
 
 **Not chosen.** Doing without the keeper would lose what a mounted database refers to. A keeper of only the old garbage would lose such an object once the site deletes it. So a deletion shows in no preview before the release, when it also costs nothing.
 
+**A slip.** At first both commits wrote the keeper, so a mistaken release could not be undone. An independent tester (a model) found that. The second writes only a holder of the deleted tops, which an earlier commit makes.
+
 **Cost.** `--release` reads every reachable record once, and needs the migration's work folder. `--without-list` does without both.
 
 **Tests.** `test_the_preview_names_a_deletion_before_the_release`. `test_the_manuals_script_links_a_folder_that_no_undo_brings_back` runs the script's search.

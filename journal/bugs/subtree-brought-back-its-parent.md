@@ -12,6 +12,8 @@
 Such a folder looks exactly like a shared object: the top points to it, and something else held it too. Both histories give the same backup, so no rule can refuse the one and take the other. The command therefore asks about both.
 An object counts if a top pointed to it by the end of the base or of the last gap, and it was held from outside for as long as any top was.
 
-That costs `--with-parents` for a document that another deleted folder shared, and for children that a catalog listed until the detach.
+An independent tester (a model) showed that this refused a picture which a deleted sibling shared. So an object passes if nothing ever unlinked it and it leads to no other member, even if it was an emptied parent.
+
+That costs `--with-parents` for a shared object that has children of its own, and for children that a catalog listed until the detach.
 
 `SubtreeRestoreTest.aParentThatDroppedTheTopBeforeTheBaseDoesNotComeBackUnasked` failed before.

@@ -212,8 +212,10 @@ def test_the_preview_names_a_deletion_before_the_release(cluster: Cluster, tmp_p
         new.put(folder=None, other=PersistentMapping(moved=new.root["folder"]["moved"]))
         move.source = []
         assert "--without-list" in move.run("--release", "--work=elsewhere", code=1)
-        move.run("--release")
+        released = int(move.run("--release").partition("Commit ")[2].split()[0])
         assert move.listed("deleted") == {id_of(folder): "0x0"}
         preview = move.client.operator.preview
         until(lambda: (rows := preview().subtrees) and all(it.counted for it in rows))
         assert id_of(folder) in [it.top for it in preview().subtrees]
+        move.client.operator.undo(released)
+        assert "has detached" in move.run("--release")

@@ -24,21 +24,33 @@ def seal(client: winnow.Client) -> None:
 
 
 def keeps_objects(client: winnow.Client) -> bool:
-    return bool((keeper := _find(client)) and keeper.refs)
+    return bool((holder := _find_holder(client)) and holder.refs)
 
 
 def release_garbage(client: winnow.Client, find_deleted: Callable[[], Sequence[int]]) -> int | None:
-    """Goes on keeping only what the site has deleted. Returns the TID, if it made a commit."""
-    if (keeper := _find(client)) and keeper.refs and keeper.data != _ONLY_DELETED:
-        return _write(client, keeper, find_deleted(), _ONLY_DELETED)
-    return None
+    """Goes on keeping only what the site has deleted. Returns the TID, if it made a commit.
+
+    An object that is made first holds those, so their release does not stop an undo of this.
+    """
+    if not (keeper := _find(client)) or keeper.data == _ONLY_DELETED:
+        return None
+    holder = api.Write(refs=find_deleted(), id=client.new_id())
+    refs = [*keeper.refs, holder.id]
+    both = api.Write(id=keeper.id, version=keeper.version, refs=refs, data=_SEALED)
+    keeper.version = client.commit([both, holder]).tid
+    return _write(client, keeper, [holder.id], _ONLY_DELETED)
 
 
 def release_deleted(client: winnow.Client) -> int | None:
-    """The rest goes in a commit of its own, so that a preview names each deleted top."""
-    if (keeper := _find(client)) and keeper.refs and keeper.data == _ONLY_DELETED:
-        return _write(client, keeper, [], _ONLY_DELETED)
+    """Follows `release_garbage` in a commit of its own, so that a preview names each top."""
+    if (holder := _find_holder(client)) and holder.refs and not holder.data:
+        return _write(client, holder, [], b"")
     return None
+
+
+def _find_holder(client: winnow.Client) -> api.StoredObject | None:
+    keeper = _find(client)
+    return client.get(keeper.refs[0]) if keeper and keeper.data == _ONLY_DELETED else keeper
 
 
 def _write(

@@ -530,6 +530,19 @@ class SubtreeRestoreTest extends BackedUpCluster {
   }
 
   @Test
+  void aPictureThatADeletedSiblingSharedIsNotTakenForAParent() {
+    long site = child(0, "site");
+    long wanted = child(site, "wanted");
+    long picture = child(child(site, "sibling"), "picture");
+    client.update(tx -> tx.link(wanted, picture));
+    backUpOnce();
+    client.update(tx -> tx.unlink(0, site));
+    awaitReclaimed(picture);
+
+    assertThat(restoreSubtree(wanted).out()).contains("Restored 2 objects");
+  }
+
+  @Test
   void ofTwoRunsAtOnceUnderDifferentParentsOnlyOneLinks() {
     long archive = child(0, "archive");
     long top = reclaimedAfterABackup();

@@ -145,7 +145,8 @@ public final class Subtree {
               });
       graph.index();
       IdSet all = walk(client, graph, from, ids.objects(), new IdSet());
-      formerParents = new FormerParents(from, graph, IdSet.of(tops), all).find();
+      formerParents =
+          new FormerParents(from, graph, IdSet.of(tops), all, id -> lives(client, id)).find();
       IdSet strangers = leftOut.without(all);
       if (!strangers.isEmpty()) {
         throw new TransferFailure(
@@ -207,6 +208,11 @@ public final class Subtree {
       level = below;
     }
     return found;
+  }
+
+  private static boolean lives(WinnowClient client, long id) {
+    var request = ReadRequest.newBuilder().addIds(id).build();
+    return client.versions(request).getObjects(0).getState() == StoredObject.State.PRESENT;
   }
 
   private static void requireIn(BackedUpState state, IdSet inBackup, long id) {

@@ -159,7 +159,7 @@ public final class RestoreSubtreeCommand extends ClusterCommand {
         new EarlierCopies(client).requireNoneUnder(under, subtree);
       }
       return screen.refuse(
-          "the objects refer to %s, which may have been their parents. Those were deleted too, and would come back with all that was in them: %s in all. Leave them out with --without, or add --with-parents"
+          "the objects refer to %s, which may have been their parents, or only shared. Those were deleted too, and would come back with all that was in them: %s in all. Leave them out with --without, or add --with-parents"
               .formatted(
                   TransferFailure.some(subtree.formerParents()),
                   Figures.objects(subtree.objects())));

@@ -91,13 +91,19 @@ record WholeUndo(RescueReads reads, Api.Undo undo, long deadlineMs) implements U
 
   /** In release 0.3.0, no later commit stood in the way of that undo. */
   private void refuseMigrationsEnd(UndoCalls.Earlier version) {
-    if (version.id() == Ids.ROOT && Bytes.indexOf(version.body(), MIGRATION_MARKER) == 0) {
+    if (version.id() == Ids.ROOT
+        && isMarker(version.body())
+        && !isMarker(reads.parents(new long[] {Ids.ROOT}, 0).getFirst().body())) {
       throw new Refusal(
           Refusal.Code.INVALID,
           "commit "
               + undo.tid()
-              + " belongs to a ZODB migration, and its undo would take the site's root away. It detached only the old database's garbage; to keep that, pause reclaiming");
+              + " ended a ZODB migration, and its undo would take the site's root away. It detached only the old database's garbage; to keep that, pause reclaiming");
     }
+  }
+
+  private static boolean isMarker(byte[] body) {
+    return Bytes.indexOf(body, MIGRATION_MARKER) == 0;
   }
 
   private static long[] without(IdSet gone, long[] refs) {
