@@ -116,6 +116,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [The ZODB storage](zodb-storage.md)
 - [Migrating a ZODB database](zodb-migration.md)
 - [Dated requests](dated-requests.md)
+- [Upgrades and lost commits in the random simulation](simulated-upgrades-and-losses.md)
 
 ## Operators' tools
 
@@ -132,6 +133,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [Bases, restores and imports that need not wait for one machine](transfers-on-many-machines.md)
 - [Reading the stores without a ledger](salvage.md)
 - [A question outlasts the index that asked it](lasting-questions.md)
+- [The ledger keeps what each commit orphaned](marks-in-the-ledger.md)
 - [An undo and the work of later commits](undo-and-later-work.md)
 
 ## The runtime and the code

@@ -14,7 +14,20 @@ Every tester was a model, and worked on real processes. Three tried 0.3.0 for up
 | Fixes to backups and builds | 2 | Twelve wide lists, restored exactly after kills and gaps. Three builds with old and new collectors, though no fault hit their owner |
 
 Most finds in the last five rows were caused by the fixes. Three of them showed only around an upgrade from 0.3.0, since every test's cluster is young and starts at the newest version.
-The testers also found that several oracles had been loosened further than their fix needed. The simulator should run the older cluster version too.
+The testers also found that several oracles had been loosened further than their fix needed.
+
+Seven more testers followed. The first three tried the result of those fixes, and the others the next fixes.
+
+| part | finds | what held |
+| --- | --- | --- |
+| The core, with a checked record | 7 | Four records of 96,000 commits, at only 19 to 162 a second, had no lost commit, wrong read or early reclaim. Only one passed every rule. Moving members with open transactions |
+| The page, the runbook and rotation | 6 | Rotations that were killed, with TLS, prepared transactions and a backup, in about 17,000 commits |
+| Clients and ZODB across restores | 7 | Clients left running across a restore. 1,743 ZODB commits through an upgrade, back and forward |
+| Fixes to the guards, undo and `restore-subtree` | 3 | Questions in clusters that were founded at version 5. Runs of `restore-subtree` at once, and a frozen assistant |
+| Fixes to the judge, the stores and the brake | 4 | 24 rounds against an exact model of the judge, and 4,500 edits of wide lists. The brake was only read |
+| Fixes to outcomes, recovery and the migration | 6 | Imports with stores killed in turn, and `--finish` on PostgreSQL |
+@@15
+Nearly all finds of the later testers were again caused by the fixes. About half of the leads that anybody followed turned out to be bugs.
 
 ## Leads that nobody has followed
 
@@ -22,36 +35,45 @@ Each was read in the code, unless it says seen.
 
 **Nodes**
 
-- A collector whose calls to its peers are cut one way raised the lag to 12.6 s (seen once).
-- `up` gives up ballast only for the nodes that it starts. `DamageNote` creates a file, which a disk at zero may refuse. The node then stops before the write that would hide the damage.
-- Not run: power cuts, moving a member, open transactions across `rotate`, and faults at 4,000 commits/s.
+- A node that starts every one to five minutes is never replaced. A collector whose calls to its peers are cut one way raised the lag to 12.6 s (seen once).
+- `up` gives up ballast only for the nodes that it starts. `DamageNote` at zero bytes stops the node. `liveRowBytes` can be too low by half of the table.
+- After a forced recovery, stores that are ahead delete old data partition by partition. If the one copy then dies, salvage has no common snapshot. One body that is damaged in every copy may refuse the whole recovery.
+- A forced recovery misses a store that was away for a whole import which lies in the kept member's unapplied log. An import that begins at cluster version 4 keeps no digests.
+- `DeadRows` keeps an entry for each unreleased set, with no bound while releases lag. `keepsAlive` lets any single new empty object with references pass a full disk.
+- The reclaim lag was over 2 s too low near a fault in 21 of 1,036 statuses (seen). One of eight previews failed just after a collector was frozen (seen).
+- The simulator has one stored schema for all nodes, so it cannot see a node that writes before it has learnt the version.
+- Not run: power cuts, and faults at 4,000 commits/s.
 
 **Undo and the guards**
 
-- A whole undo that needs the index, during a rebuild that outlasts the window. An undo of links to a busy hub, which any drop of that hub refuses.
-- A ZODB parent after an undo that left out a reclaimed id, which its body still holds.
-- A longer window under a leader of 0.3.0. After going back to 0.3.0 and rebuilding, two commits that awaited approval could not be undone (seen once).
-- `winnow explain` advises `relink` where bodies hold ids, and `winnow resume` says that reclaiming goes on despite holds.
+- An undo of links to a busy hub, which any drop of that hub refuses. A bare `relink` with `onlyCopyOf` under a busy folder.
+- A longer window under a leader of 0.3.0, and a fast clock on the leader. After going back to 0.3.0 and rebuilding, two commits that awaited approval could not be undone (seen once).
+- `Backpressure.refusedRescueBytes` is lost at an election, so the window runs again. `RelinkWatch` takes the best copy's clock, even if gateways reach only another.
+- Refusals share the 2,048 places of `RecentOrders`, so many could push out an order that was carried out.
+- Once undo has expired, relinking a preview's rows misses the tops of a row that is marked "several".
+- `DropHistory.among` can return a commit twice around a save (seen). No test shows that `DetachCensus` frees the ledger's rows.
+- If a fleet's fourth `rotate` is skipped, the next rotation's first run says "done" and changes nothing.
 
 **Clients**
 
-- With a gateway of 0.3.0 and a new leader, the `abort` of a refused `prepare` was `UNAVAILABLE` (seen once). A lease of 4 s ended across a restart of the only gateway (seen on crowded cores).
-- Before finalizing, a late `prepare` with `keepLocks` conflicts with its own commit. `LeasePauses` does not extend staged parts.
-- `attachments.write` returns only an id, so after a forced recovery the commit that links it cannot check that it is whole.
-- `_parts._size` counts a reference as smaller than the cluster does. `Votes` renews one vote at a time, and one renewal may wait 60 s.
-- An upload's keep-alive under the overload brake, or on a full disk. Java pipes a read by its count of ids, and not by its size.
+- The clients' own `finish` with `recovery` has never run on real processes.
+- A window shorter than a transaction, or an election between a refused vote and its abort, may give 0.3.0's clients `forgotten`.
+- A lease may not be renewable after five minutes without gateways. On a full disk, a vote that resolved a conflict may keep its locks while it is refused.
+- An upload's keep-alive under the overload brake. Java pipes a read by its count of ids, and not by its size.
 
-**Backups**
+**Backups and ZODB**
 
-- A hung assistant can claim a gap's scan too.
-- A step of the log is bounded in ids and not in bytes. It streams, so that costs no memory, but a file can pass its size, and a step that outlasts the window leaves a gap.
-- Wide lists across an upgrade or an expiry were not run.
+- A step of a backup's log is bounded in ids and not in bytes. `restore-subtree` of 0.3.0 takes no turn beside a newer one.
+- `--release` walks a live site without a snapshot, so it may list a move as a deletion. Deleting a Plone page seems to purge its versions, which the manual's rescue would not bring back.
 
 ## Checks that are still looser than they were
 
-- The oracle's `TwoSteps` accepts a longer lease without checking that the gateways were away. `Client.toJudge` excuses "forgotten" for good after one forced recovery. The workload sends no undated edits beside writes.
+- The stories of the overload brake bound only the analysis lag. Their bounds on the reclaim lag [went with that part of the brake](bugs/commits-slowed-without-overload.md).
 - `EditDatesTest` went with the clients' dating of edits under a caller's own id. Bringing that back was built and not taken: a second client's late repeat would get a fresh date, and edit twice.
-- `aNewLeaderKeepsRoomForThePreparedEditOfAWideList` starts with 11 MiB free where it had 9, since an edit's charge doubled. Nobody else has checked that change.
+- `anAbortIsCertainIfItsIdIsDatedOrHasJustBeenTried` lost a case that is `forgotten` on purpose. The story of `fetch` without a ledger claims less.
+- The oracle accepts two needless refusals of an undo before finalizing. `StagedLeases` does not cap pauses, and `Answers.staged` hides [an open bug](bugs/answers-that-are-still-untrue.md).
+- `asked.objects()` in `OldGarbage` has no mutant. Most tests of the collector run only at cluster version 5.
+- `aBaseIsDoneWithoutAnAssistantThatHangs` waits 2 minutes. It waited 15 s while it was expected to fail.
 
 ## The record checker's own leads
 
@@ -59,10 +81,11 @@ Its rule about `reachableBefore` broke because the judge counts a folder as reac
 
 ## Tests that failed once
 
-At a load average of about 200 on 32 cores, three tests failed, and none of the causes was confirmed.
+At a load average of about 200 on 32 cores, four tests failed, and none of the causes was confirmed.
 
 | test | guess |
 | --- | --- |
 | `DiskTroubleTest.aLeaderWithASlowDiskHandsOver` | A leader is compared with its followers, which were then slow too |
 | `ClientTest.anUploadOutlastsTheWindowHoweverSlowItsSourceIs` | The keep-alive had just gained a round trip, which was then taken out again |
 | `ReleaseTest`'s fleet run, which timed out | None; its logs were lost. The same script passed in under four minutes once the load had fallen |
+| `CarriedStatesTest`, whose first backup found no ledger member | The only member was kept from running for the few seconds that a command waits at its start |

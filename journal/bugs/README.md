@@ -5,22 +5,28 @@ Each file records one bug, with its cause and what was done about it. The [known
 ## Backup, restore, import, export and salvage
 
 - [A backup's damaged file blocked restores that did not need it](backup-damage-blocked-other-restores.md)
+- [A backup could date a longer window too late](backup-dated-a-setting-too-late.md)
 - [A running backup exited when its newest log file was removed](backup-exits-when-its-log-is-removed.md)
 - [A backup joined two histories of a restored ledger](backup-joined-two-histories.md)
 - [The backup's lag began again at an election](backup-lag-began-again-at-an-election.md)
+- [A backup's log had a wide list whole four times a second](backup-log-kept-whole-lists.md)
 - [A backup's file names had the locale's digits](backup-names-followed-the-locale.md)
 - [`backup --once` never finished a later base](backup-once-never-finished-a-base.md)
 - [`backupTid` stood after damage inside a file](backup-tid-stood-after-damage.md)
 - [A backup that had lost a file went on reporting its TIDs](backup-trusted-its-catalog.md)
+- [`restore --check` vouched for files that it had not read](check-vouched-for-unread-files.md)
 - [A jump of the time of day deleted a backup's history](clock-jump-deleted-backups.md)
 - [A zstd file that was cut in a later frame passed as sound](cut-zstd-file-passed.md)
+- [One object that edits had grown blocked every import](edited-object-blocked-every-import.md)
 - [An export across a forced recovery held half a commit](export-across-a-recovery.md)
 - [An export that met an import wrote a part of it as the whole](export-during-an-import.md)
+- [An export failed if every store restarted just before its end](export-lost-its-marker.md)
 - [An export gave a body as lost that a store had](export-trusted-a-stale-mark.md)
 - [A base with holes was published after a failed fsync](failed-fsync-left-holes-in-a-base.md)
 - [The feed refused the TID of the cluster's own export](feed-refused-an-export-tid.md)
 - [A finished base named a TID that the backup did not cover](finished-base-named-an-uncovered-tid.md)
 - [A backup on a full disk could not delete what had expired](full-backup-disk-stayed-full.md)
+- [An assistant that hung held up a base](hung-assistant-holds-up-a-base.md)
 - [An import could be finished after a writer had failed](import-finished-after-a-failed-writer.md)
 - [An import stored dangling references](import-stores-dangling-references.md)
 - [An import took ids that clients already held](import-took-ids-that-were-handed-out.md)
@@ -28,20 +34,27 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [An interrupted restore could not be finished if the backup had gone on](interrupted-restore-could-not-finish.md)
 - [The Java `Import` took an id twice, and handed out reclaimed ids](java-import-leads.md)
 - [The Java `Import` took objects past the limits](java-import-passed-the-limits.md)
+- [One lost body kept a backup's full disk full](lost-body-kept-a-backup-disk-full.md)
 - [A lost body was restored as a sound, empty one](lost-body-was-restored-as-empty.md)
+- [`backupTid` stood after the backup had found its folder damaged](moved-backup-kept-its-old-tid.md)
 - [Reading the log of an import stopped a ledger member](old-log-of-an-import-stopped-the-ledger.md)
 - [One bad bit in the catalog made a whole backup useless](one-bit-spoiled-a-backup.md)
 - [A read at a time of day showed half an import](read-during-an-import.md)
 - [Three leads on restore and salvage that lose nothing](restore-and-salvage-leads.md)
 - [`restore --at` a lost TID gave the kept history's state](restore-at-a-tid-that-the-backup-never-saw.md)
 - [`restore --at` a time before a forced recovery gave an older state](restore-at-skipped-lost-commits.md)
+- [A restore held all of a log file's edits in memory](restore-held-all-edits-of-a-file.md)
 - [A restore gave a body as lost that the backup had](restore-missed-a-sound-body.md)
+- [An interrupted restore was refused once the backup had gone on](restore-rerun-missed-its-state.md)
 - [`restore-subtree`, run again after a kill, linked a second copy](restore-subtree-linked-twice.md)
 - [`restore-subtree` made a commit that was too large](restore-subtree-made-too-large-a-commit.md)
+- [`restore --at` installed the window and sweep limit of a later time](restored-moment-got-later-safeguards.md)
+- [`restore --at` lacked orphans that were readable at that moment](restored-moment-lacked-its-orphans.md)
 - [A restore that was run again freed reclaimed ids, and kept reclaimed bodies](resumed-restore-loaded-another-state.md)
 - [The lag of a retired backup grew for ever](retired-backup-lagged-for-ever.md)
 - [`salvage` and `up` gave wrong advice, and `backup` gave up at its start](salvage-and-up-gave-wrong-advice.md)
 - [Salvage dropped orphans that were inside their window](salvage-dropped-orphans.md)
+- [A salvage withdrew the declaration that bodies hold ids](salvage-dropped-the-declaration.md)
 - [One damaged table of three made salvage give up](salvage-gave-up-on-one-damaged-table.md)
 - [One lost body made salvage write nothing](salvage-gave-up-on-one-lost-body.md)
 - [`salvage` guessed the number of partitions](salvage-guessed-the-partitions.md)
@@ -51,39 +64,39 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [Salvage mixed two histories](salvage-mixed-two-histories.md)
 - [One damaged block stopped `salvage`](salvage-stopped-at-a-damaged-block.md)
 - [After salvage, ids could begin below those of the old cluster](salvage-went-on-below-earlier-ids.md)
+- [An import could not be finished if its senders left out different copies](senders-left-out-different-copies.md)
 - [`restore-subtree` brought back a deleted sibling, and copied shared objects twice](subtree-brought-back-its-parent.md)
 - [`restore-subtree` took a stale state, or none](subtree-came-back-stale.md)
+- [`restore-subtree` copied a document again with its folder](subtree-copied-a-member-twice.md)
+- [`restore-subtree` brought back what a restore had rolled back](subtree-from-an-abandoned-history.md)
 - [`restore-subtree` grafted from another database's backup](subtree-from-another-database.md)
+- [The guard against a second copy was slow, and claimed too much](subtree-guard-is-slow-and-too-wide.md)
+- [`restore-subtree` built a wide list anew for each of its edits](subtree-history-rebuilt-every-list.md)
 - [An interrupted `restore-subtree --map` could not be run again](subtree-map-blocked-the-next-run.md)
 - [Three faults of the check that links a subtree once](subtree-map-of-the-loser.md)
 - [`restore-subtree` missed a copy that had been moved](subtree-missed-a-moved-copy.md)
-- [A repeated undo said that it had left out objects which it had restored](undo-repeat-called-restored-objects-left-out.md)
-- [An audit of a wide level never ended, and so neither did an import](wide-level-kept-an-import-from-ending.md)
-- [A backup's log had a wide list whole four times a second](backup-log-kept-whole-lists.md)
-- [`restore --check` vouched for files that it had not read](check-vouched-for-unread-files.md)
-- [One object that edits had grown blocked every import](edited-object-blocked-every-import.md)
-- [An assistant that hangs holds up a base](hung-assistant-holds-up-a-base.md)
-- [One lost body kept a backup's full disk full](lost-body-kept-a-backup-disk-full.md)
-- [`backupTid` stood after the backup had found its folder damaged](moved-backup-kept-its-old-tid.md)
-- [An interrupted restore was refused once the backup had gone on](restore-rerun-missed-its-state.md)
-- [`restore --at` installed the window and sweep limit of a later time](restored-moment-got-later-safeguards.md)
-- [`restore --at` lacked orphans that were readable at that moment](restored-moment-lacked-its-orphans.md)
-- [A salvage withdrew the declaration that bodies hold ids](salvage-dropped-the-declaration.md)
-- [`restore-subtree` copied a document again with its folder](subtree-copied-a-member-twice.md)
-- [`restore-subtree` brought back what a restore had rolled back](subtree-from-an-abandoned-history.md)
-- [`restore-subtree` built a wide list anew for each of its edits](subtree-history-rebuilt-every-list.md)
 - [`restore-subtree` took a sibling for an earlier copy](subtree-took-a-sibling-for-its-copy.md)
 - [`restore-subtree` took a stale version of a shared document](subtree-took-a-stale-shared-member.md)
-- [The guard against a second copy is slow, and refuses too much (open)](subtree-guard-is-slow-and-too-wide.md)
+- [A repeated undo said that it had left out objects which it had restored](undo-repeat-called-restored-objects-left-out.md)
+- [An audit of a wide level never ended, and so neither did an import](wide-level-kept-an-import-from-ending.md)
 
 ## Preview, explain, undo and the status page
 
+- [A busy folder refused every relink](busy-folder-refused-rescues.md)
+- [Commands and the page gave advice that failed](commands-gave-advice-that-failed.md)
+- [A relink was stored, and answered with a conflict](election-ran-a-relink-twice.md)
 - [`explain` blamed a move into a detached folder, and called a build a commit](explain-blamed-a-move-or-a-build.md)
 - [`explain` called a dangling id reachable](explain-calls-a-dangling-id-reachable.md)
 - [`explain` dated what 0.1.0 had reclaimed to the moment of the upgrade](explain-dated-old-reclaims-to-the-upgrade.md)
+- [`explain` gave its advice only if the machine was fast enough](explain-depended-on-luck.md)
+- [A full disk took a detach, and refused every way back](full-disk-refused-every-way-back.md)
 - [`grace` took its ticket too late, and `relink` took any ticket from the future](grace-and-relink-tickets.md)
 - [A late `relink` undid a later detach](late-relink-undid-a-later-detach.md)
+- [Saving one long list blocked every relink](long-list-blocked-every-relink.md)
+- [One reclaimed object kept 5,999 others from being put back](one-reclaimed-object-blocked-an-undo.md)
 - [After an election, the status page gave a node that was down "0 B" free](page-gives-a-down-node-no-free-space.md)
+- [The page hid failures, and said things that were not true](page-hid-failures.md)
+- [The page's Resume trusted its plan for two minutes](page-trusted-an-old-plan.md)
 - [`preview` hid an accident in the row of an older orphan that linked to it](preview-absorbed-a-newer-detach.md)
 - [A preview read marks of different times](preview-across-verdicts.md)
 - [A complete preview counted objects that were never orphans](preview-counted-live-objects.md)
@@ -98,8 +111,12 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [`preview` miscounted objects that moved while it ran](preview-miscounted-moves.md)
 - [`preview` missed orphans that only a reclaimed object led to](preview-missed-unreleased-references.md)
 - [A complete preview left out what hung from an object that was reclaimed while it ran](preview-missed-what-a-reclaimed-top-held.md)
+- [Rows of `preview` still named a commit after its undo](preview-named-an-undone-commit.md)
+- [A row of the preview had a due time that was too late](preview-row-was-due-too-late.md)
 - [A preview since a TID of a lost history claimed to be complete](preview-since-a-lost-tid.md)
 - [A question stood on after its relink, or kept its first count](question-outlived-its-relink.md)
+- [Until an upgrade was finalized, a refused undo or relink was called forgotten](refused-rescue-was-called-forgotten.md)
+- [An undo that was refused was made afterwards](refused-undo-was-made.md)
 - [Partly open: what a partial relink left before the first count went without approval](relink-before-the-count.md)
 - [One `relink` committed twice, and undid a newer detach](relink-committed-twice.md)
 - [`relink` exited 0 for an object that stayed detached](relink-exited-0-while-detached.md)
@@ -108,33 +125,25 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [A set that was linked again stayed in the status](relinked-set-stayed-in-the-status.md)
 - [Many relinks under one wide parent stopped a gateway](relinks-filled-the-gateways-heap.md)
 - [The repeat of a stored relink was refused](repeat-of-a-relink-was-refused.md)
-- [The status page showed things that were false or stale](status-page-showed-stale-things.md)
-- [An undo between a cut and its paste](undo-inside-a-move.md)
-- [A busy folder refused every relink](busy-folder-refused-rescues.md)
-- [A relink was stored, and answered with a conflict](election-ran-a-relink-twice.md)
-- [`explain` gave its advice only if the machine was fast enough](explain-depended-on-luck.md)
-- [A full disk took a detach, and refused every way back](full-disk-refused-every-way-back.md)
-- [Saving one long list blocked every relink](long-list-blocked-every-relink.md)
-- [One reclaimed object kept 5,999 others from being put back](one-reclaimed-object-blocked-an-undo.md)
-- [Rows of `preview` still named a commit after its undo](preview-named-an-undone-commit.md)
-- [A row of the preview had a due time that was too late](preview-row-was-due-too-late.md)
-- [Until an upgrade was finalized, a refused undo or relink was called forgotten](refused-rescue-was-called-forgotten.md)
-- [An undo that was refused was made afterwards](refused-undo-was-made.md)
 - [Undos and relinks queued until their windows had ended](rescues-queued-past-their-windows.md)
 - [A resumed rotation took two steps](resumed-rotation-took-two-steps.md)
-- [The check of a whole undo can outlast the command (open)](undo-check-outlasts-the-command.md)
+- [The status page showed things that were false or stale](status-page-showed-stale-things.md)
+- [The check of a whole undo outlasted the command](undo-check-outlasts-the-command.md)
 - [An undo cut off a subtree that a later commit had left in the parent’s care](undo-cut-off-a-moved-subtree.md)
-- [An undo of a move's links takes back a delete at the new place (open)](undo-of-a-moves-links-takes-back-a-delete.md)
+- [A detach could not be undone, though its orphans were still kept](undo-ended-while-orphans-stayed.md)
+- [An undo in a pause was refused for work that did not exist](undo-in-a-pause-blamed-an-upload.md)
+- [An undo between a cut and its paste](undo-inside-a-move.md)
+- [An undo of a move's links took back a delete at the new place](undo-of-a-moves-links-takes-back-a-delete.md)
 - [An undo of links took the save of a wide list for a delete](undo-of-links-blamed-a-wide-save.md)
 - [An undo of links gave up the order without need](undo-of-links-gave-up-the-order.md)
 - [An undo of links took back a later delete and a later move](undo-of-links-took-back-a-later-delete.md)
 - [A pause did not keep what the commits of 0.2.0 had replaced](undo-refused-after-an-upgrade.md)
+- [An undo restored a body that named a reclaimed object](undo-restored-a-body-with-a-reclaimed-id.md)
 - [An undo threw away what later commits had put below a created object](undo-took-later-children.md)
-- [The page hid failures, and said things that were not true](page-hid-failures.md)
-- [The page's Resume trusted its plan for two minutes](page-trusted-an-old-plan.md)
 
 ## The sweep limit and the judge
 
+- [After an edit of the trash and a rebuild, another approval took a question's orphans](another-approval-takes-edited-trash.md)
 - [Approving one commit took the orphans of another](approval-took-another-commit.md)
 - [The 257th approval forgot the first](approvals-were-forgotten.md)
 - [Part of an approved detach was asked about again](approved-set-asked-again.md)
@@ -142,11 +151,14 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [The count for the sweep limit stopped after eight vain climbs](count-stopped-after-vain-climbs.md)
 - [The count for the sweep limit stopped on a long chain of another commit's orphans](count-stops-on-a-long-dead-chain.md)
 - [Under a sweep limit, an orphan waited for walks of a long live list](count-walked-a-live-list.md)
+- [Beside chains that were cut and B-trees that were rebuilt, small orphans waited](cut-chains-held-up-the-judge.md)
 - [A deposed leader told collectors the old sweep limit](deposed-leader-told-the-limit.md)
 - [An earlier commit's orphan hid a detach from the sweep limit](earlier-orphan-hid-a-large-detach.md)
 - [A detach was taken for an edit, once the path above it was forgotten](forgotten-path-hid-a-detach.md)
 - [The judge's copy could be a large set's only witness](judges-copy-was-the-only-witness.md)
+- [An order with no ticket took away the guard against emptying the database](late-order-dropped-the-default-guard.md)
 - [A lowered sweep limit did not stop a pending detach](lowered-limit-missed-early-sets.md)
+- [A small detach with many tops held the judge for a minute](many-tops-held-the-judge.md)
 - [Moving one document out of a detached folder let the detach pass the sweep limit](move-out-split-the-count.md)
 - [After a rebuild, a preview's row claimed one top where it had several](old-garbage-claimed-one-top.md)
 - [An upgrade under a pause forgot a pending approval, and a partial re-link then let the rest go](pause-hid-a-question.md)
@@ -154,23 +166,22 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [A large detach was not listed if a folder below its top had parent pointers](probe-took-undecided-for-small.md)
 - [While a question stood, every later candidate stayed in the queue](question-held-the-cursor.md)
 - [The status asked about sweep 0, whose objects were already reclaimed](question-with-the-id-0.md)
+- [A rebuild ended or shrank questions of the sweep limit](rebuild-ended-questions.md)
+- [A rebuild in a pause asked about many small detaches as one](rebuild-in-a-pause-asked-about-small-detaches.md)
 - [After a rebuild, an approval took a larger detach that nobody was asked about](rebuild-widened-an-approval.md)
 - [Saves inside a detached ring let its commit pass the sweep limit](ring-in-use-passed-the-limit.md)
+- [A pointer that jumped about a ring ran every collector out of heap](ring-pointer-stopped-the-collectors.md)
 - [One save kept a large detach out of the status](save-hid-a-large-detach.md)
 - [One save inside a detach let it pass the sweep limit](save-passed-the-limit.md)
+- [A second rebuild gave a question's orphans to a made-up commit](second-rebuild-moved-a-question.md)
 - [A detached set that moves kept in use was never named, and an election forgot its age](set-in-use-was-never-named.md)
 - [The leader's list of sets in use slowed commits](sets-in-use-slowed-commits.md)
+- [A limit that is a share counted a folder that was cut](share-counted-a-cut-folder.md)
 - [Short detaches were named as a detached set in use, and a folder that one document kept visiting was not](short-detaches-named-as-in-use.md)
 - [A sift joined unrelated detaches, which then waited for an approval that they did not need](sift-joined-unrelated-detaches.md)
 - [An upload under 4 MiB could return an id that was already reclaimed](small-upload-is-not-kept-in-use.md)
 - [A limit that was lowered just before a window ended did not count that detach](stale-limit-settled-a-detach.md)
-- [An order with no ticket took away the guard against emptying the database](late-order-dropped-the-default-guard.md)
-- [A rebuild ended or shrank questions of the sweep limit](rebuild-ended-questions.md)
-- [A rebuild in a pause asked about many small detaches as one](rebuild-in-a-pause-asked-about-small-detaches.md)
-- [A pointer that jumped about a ring ran every collector out of heap](ring-pointer-stopped-the-collectors.md)
-- [A limit that is a share counted a folder that was cut](share-counted-a-cut-folder.md)
-- [After an edit of the trash and a rebuild, another approval can take a question's orphans (open)](another-approval-takes-edited-trash.md)
-- [A second rebuild gave a question's orphans to a made-up commit](second-rebuild-moved-a-question.md)
+- [A tangled load can outrun the judge, above all after a rebuild](tangle-outruns-the-judge.md)
 
 ## The window, lags and orders
 
@@ -188,29 +199,36 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [Lags fell when a node restarted](lags-low-after-a-restart.md)
 - [A new leader understated the purge and erasure lags](lags-low-after-election.md)
 - [After a long stop, an idle database said that its windows were late](late-windows-in-an-idle-database.md)
+- [A longer window did not keep the orphans that were already due](longer-window-lost-the-trash.md)
+- [A longer window put the reclaim lag back to 0](longer-window-reset-the-lag.md)
 - [With `--json`, orders printed `{}`](orders-printed-empty-json.md)
 - [The purge lag grew for ever, with nothing left to purge](purge-lag-that-never-ended.md)
 - [A rebuild started every window again](rebuild-restarts-every-window.md)
 - [A rebuild shortened the reclaim lag](rebuild-shortened-the-lag.md)
+- [A refused order acted later, and an old one was called refused](refused-order-acted-later.md)
 - [`resume 0` ended whichever pause stood](resume-zero-ends-any-pause.md)
 - [An order with another order's ticket was answered with success and not carried out](ticket-for-another-order.md)
 - [A window could end in an outage that was not yet noticed](window-ends-in-an-unnoticed-outage.md)
 - [The window ran out while no gateway could reach a store](window-ran-in-an-outage.md)
-- [A longer window did not keep the orphans that were already due](longer-window-lost-the-trash.md)
-- [A longer window put the reclaim lag back to 0](longer-window-reset-the-lag.md)
+- [The window ran while the stores got no log, and stood still through elections](window-ran-while-stores-got-no-log.md)
 
 ## Sweeps, the index and the audit
 
 - [A live referent ended sifting](a-live-referent-ended-sifting.md)
 - [An audit read its marks while another thread added to them](audit-read-marks-while-they-grew.md)
+- [Open: orphans that fall due wait for the whole build](build-holds-back-due-orphans.md)
 - [A build's coordinator needed memory for the square of the partitions](build-needed-the-square-of-the-partitions.md)
 - [A build that lacked room started again and again, and the status named no disk](build-without-room-named-no-disk.md)
+- [One fault made a build of the index begin again, or never end](builds-began-again.md)
 - [Orphans went one level every 20 s, under "the promise is being kept"](cascade-of-releases.md)
 - [An upgrade threw the index away if converting it took 15 s](conversion-taken-for-lost-index.md)
 - [Copies could queue different candidates](copies-queued-different-candidates.md)
+- [One cut link from a collector to the leader stopped all reclaiming](cut-collector-stopped-reclaiming.md)
+- [A failed build started every window again](failed-build-restarted-windows.md)
 - [Building the index stopped the stores](index-build-stopped-the-stores.md)
 - [An index whose collectors were all lost was never built again](lost-index-was-never-placed.md)
 - [Under a steady load the lag grew, though the orphans went](old-orphans-dated-new-sets.md)
+- [An orphan that a prepared transaction linked was swept again and again](prepared-orphan-was-swept-again.md)
 - [A limit that was lowered around a rebuild missed the rest of an old detach](rebuild-forgets-sizes.md)
 - [After a rebuild, pending orphans counted as one commit](rebuild-merged-commits.md)
 - [After a rebuild, the ledger read the same log once for each lane](rebuild-read-the-log-once-for-each-lane.md)
@@ -222,31 +240,33 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [A small orphan waited for the walk of a long live list](small-orphan-waits-for-chain.md)
 - [A sweep that had to lower a long list failed for ever](way-down-never-ends.md)
 - [A quick sweep over many wide objects timed out for ever](wide-rows-time-out.md)
-- [Orphans that fall due wait for the whole build](build-holds-back-due-orphans.md)
-- [One fault made a build of the index begin again, or never end](builds-began-again.md)
-- [One cut link from a collector to the leader stopped all reclaiming](cut-collector-stopped-reclaiming.md)
 
 ## Disk space and erasure
 
 - [The ballast's surplus could keep a disk full](ballast-kept-a-disk-full.md)
 - [A collector stopped on a nearly full disk, and again at its restart](collector-stopped-on-a-nearly-full-disk.md)
 - [A compaction on a full disk stopped every store](compaction-used-up-the-reserve.md)
+- [The size of a new copy left out its references](copy-size-left-out-references.md)
+- [Edits overran a full disk](edits-overran-a-full-disk.md)
 - [An emptied store filled up with its own copies](emptied-store-filled-up.md)
 - [Holes that a copying tool had filled never came back](filled-holes-stayed-filled.md)
+- [Finalizing an upgrade stopped a gateway or relay whose disk was full](finalizing-stopped-a-full-gateway.md)
 - [On full disks, purging scattered objects stopped every store](full-disk-purge-rewrites-pages.md)
 - [The planner gave new copies to a node whose disk was full](full-node-got-new-copies.md)
 - [A set of hashed ids was purged at a fixed, slow rate](hashed-ids-are-purged-slowly.md)
 - [After an upgrade, a large set waited for all old regions to be erased](large-set-waited-for-old-erasure.md)
 - [A node whose disk was at zero bytes could not start](nodes-could-not-start-at-zero-bytes.md)
+- [A store or ledger member stopped when something else took its last byte](nodes-stopped-at-zero-bytes.md)
 - [An archive of schema 1 kept its bodies](old-archive-kept-bodies.md)
+- [A store's plans for large sets had no bound on memory](plans-had-no-bound.md)
 - [The purge after a plan allowed itself all ten minutes](purge-allowed-itself-ten-minutes.md)
+- [A returning store replayed the log until its disk had no byte left](returning-store-filled-its-disk.md)
 - [Saves on a full disk used up the reserve, and stopped every store](saves-used-up-the-reserve.md)
 - [A store with too small a disk stopped commits on a roomy cluster](small-store-stopped-commits.md)
 - [Tiny scattered bodies kept their space](specks-keep-their-space.md)
 - [A store with a stalled disk kept dead bodies in the ledger's log, and counted as healthy](stalled-store-keeps-bodies-in-the-log.md)
+- [After a forced recovery, stores without room for two generations never served again](stores-ahead-lacked-room.md)
 - [A ledger member that got no appends kept erased bodies, under an erasure lag of 0](stuck-member-kept-bodies-unreported.md)
-- [Edits overran a full disk](edits-overran-a-full-disk.md)
-- [A returning store replayed the log until its disk had no byte left](returning-store-filled-its-disk.md)
 - [With no free byte, `up` started nothing](up-started-nothing-on-a-full-disk.md)
 - [Uploads were taken while full stores were down](uploads-while-full-stores-were-down.md)
 
@@ -254,12 +274,14 @@ Each file records one bug, with its cause and what was done about it. The [known
 
 - [The manual advised emptying the only copies of the database](advice-to-empty-the-last-copies.md)
 - [One damaged byte put a store in a crash loop](check-of-all-bodies-looped-a-store.md)
+- [A node in a crash loop was never replaced](crash-loop-kept-its-copies.md)
 - [Damage that a peer's state copy met stopped the leader, and its table was kept](damage-met-by-a-state-copy.md)
 - [A store with a damaged table counted as a sound copy](damaged-table-counted-as-healthy.md)
 - [A drain dropped a partition's last current copy](drain-dropped-the-last-copy.md)
 - [A store that was down throughout its drain was filled again](drained-node-was-refilled.md)
 - [An empty generation hid a sound one for good](empty-generation-hid-a-sound-one.md)
 - [A bad bit in the change feed stopped the leader, again after its restart](feed-damage-stopped-the-leader.md)
+- [A store whose disk hung was given a lost copy, and never called off](hung-disk-was-given-copies.md)
 - [The last sound copy of a lost body expired from the backup](last-sound-body-expired.md)
 - [A late copy of an edit was applied again](late-copy-of-an-edit.md)
 - [The status undercounted the lost bodies that it did not name](lost-bodies-were-undercounted.md)
@@ -267,20 +289,22 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [A move deleted a partition's only copy on a rack](move-deleted-a-racks-only-copy.md)
 - [A move hid that a spare file had been cut short](move-hid-a-short-spare-file.md)
 - [A new copy kept stopping three damaged tables, and never finished](new-copy-stopped-three-damaged-tables.md)
+- [A new copy waited for the very store that it was to replace](new-copy-waited-for-a-hung-peer.md)
 - [A new copy counted before it was read back](new-copy-was-not-read-back.md)
 - [A store added to one of three racks stayed almost empty](new-store-stayed-empty.md)
 - [Placement by room left a rack unused, and moved a copy for ever](placement-by-room-regressions.md)
+- [Each read of a damaged row stopped its copy again](read-of-known-damage-stopped-a-copy.md)
 - [A copy forgot ids that it had just reclaimed](reclaimed-ids-forgotten.md)
 - [A removed segment was checked through its open handle](removed-segment-passed-its-check.md)
 - [A restart made a damaged table pass for sound](restart-forgot-a-damaged-table.md)
 - [A returning store deleted the last sound copy of a body](returning-store-deleted-the-last-body.md)
 - [An export named a body as lost that a returning store had](returning-store-kept-its-bodies-back.md)
+- [A catching up that was given up forgot that a file had been short](reverted-catching-up-forgot-a-short-file.md)
+- [An object that was written again still counted as lost](rewritten-object-stayed-lost.md)
 - [A store that caught up on large commits ran out of heap](saved-bodies-stayed-on-the-heap.md)
 - [After a power loss, a damaged table could go back unnoticed](table-went-back-after-a-power-loss.md)
 - [Three damaged tables never mended, and one bad row could stop a partition](three-damaged-tables-never-mended.md)
 - [Two drains never ended](two-drains-never-ended.md)
-- [A store whose disk hung was given a lost copy, and never called off](hung-disk-was-given-copies.md)
-- [A catching up that was given up forgot that a file had been short](reverted-catching-up-forgot-a-short-file.md)
 
 ## The ledger and its recovery
 
@@ -288,6 +312,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [The cache kept a lost commit for ever](cache-passed-a-lost-commit.md)
 - [A restored ledger took a commit that was validated in the lost history](commit-validated-in-a-lost-history.md)
 - [A leader that only its fellow members reached kept the lead](cut-off-leader-kept-the-lead.md)
+- [An empty ledger member stopped while it copied a peer's state](empty-member-stopped-on-a-newer-record.md)
 - [An empty member trusted a leader, or a log, that named no database](empty-member-trusted-an-unknown-leader.md)
 - [The feed passed over a forced recovery in silence](feed-passed-over-a-recovery.md)
 - [A TID that another cluster gave while this one ran](feed-takes-a-tid-of-a-parallel-cluster.md)
@@ -305,6 +330,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [A member that had lost part of the kept log counted as sound](member-proven-without-the-kept-log.md)
 - [One legal commit stopped every ledger member, again at each restart](one-commit-stopped-the-ledger.md)
 - [The ledger took a collector's record from a lost history](record-from-a-lost-history.md)
+- [A forced recovery relied on a damaged copy](recovery-trusted-a-damaged-store.md)
 - [Request ids filled the ledger's heap](request-ids-filled-the-heap.md)
 - [A restored cluster answered at the old database's TIDs](restored-cluster-answered-an-old-tid.md)
 - [A restored ledger gave the same TIDs again, and lost new commits](restored-ledger-gave-the-same-tids.md)
@@ -316,13 +342,23 @@ Each file records one bug, with its cause and what was done about it. The [known
 
 ## Gateways, clients and commits
 
+- [Four calls that the manual allows failed](allowed-calls-failed.md)
+- [Some answers about a request are still untrue or vague](answers-that-are-still-untrue.md)
+- [An attachment that had lost its end could be linked](attachment-cut-by-a-recovery-was-linked.md)
 - [The client's cache answered from before a pause](cache-fresh-after-a-pause.md)
 - [The cache showed an object as reclaimed after a recovery had brought it back](cache-kept-a-lost-sweep.md)
 - [The cache counted as fresh behind a slow feed](cache-was-fresh-behind-a-slow-feed.md)
+- [A call timed out although one gateway worked](calls-timed-out-among-frozen-gateways.md)
 - [Commits with many checks stopped every gateway](checks-filled-the-gateways-heap.md)
 - [Behind one address, clients stayed on a gateway that had lost the ledger](client-stayed-on-a-cut-gateway.md)
+- [Clients kept returning to a gateway that reached no store](clients-returned-to-a-gateway-without-stores.md)
 - [A pass over a cold index read its blocks one by one](cold-pass-read-row-by-row.md)
 - [A connection that never opened was not dialled again](connection-that-never-opened.md)
+- [Dead clients kept their connections for an hour](dead-clients-kept-connections.md)
+- [Adding a document to one of several wide folders loaded the whole list](edits-loaded-whole-lists.md)
+- [A fetch was answered at a lost TID](fetch-answered-at-a-lost-tid.md)
+- [A late finish committed a transaction whose abort was lost](finish-after-a-lost-abort.md)
+- [Previews had no bound, and the largest reads starved](floods-of-large-calls.md)
 - [A gateway that woke from a long freeze made an edit again](frozen-gateway-edited-twice.md)
 - [While one kind of call was refused, a frozen gateway went on getting a third of the rest](frozen-gateway-keeps-getting-calls.md)
 - [One frozen gateway got an upload reclaimed](frozen-gateway-lost-an-upload.md)
@@ -331,38 +367,41 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [A JSON read of long ids was refused far below the limit](json-read-of-long-ids-was-too-large.md)
 - [Small requests with large replies stopped the gateways](large-replies-stopped-the-gateways.md)
 - [The largest commit could stop a collector if it all fell in one partition](largest-commit-in-one-partition.md)
+- [A late repeat was taken for a new request](late-repeat-was-taken-for-new.md)
+- [A lease ended while the stores were away](lease-ended-while-stores-were-away.md)
 - [A long poll failed with its gateway, and never tried another](long-poll-never-failed-over.md)
 - [One read at an old snapshot stopped every store](old-snapshot-read-stopped-the-stores.md)
 - [Parts that could be staged but never prepared](parts-staged-past-the-limit.md)
+- [A running ZODB site did not follow its `trust` file](python-kept-the-old-authority.md)
 - [A commit that was refused for good could be stored later](refused-commit-stored-later.md)
+- [A refused prepare kept its locks, and a repeated refusal named no object](refused-prepare-kept-its-locks.md)
+- [A renewal prepared again what a recovery had lost](renewal-prepared-a-lost-vote.md)
+- [A stored transaction in parts was called invalid when it was repeated](repeated-stage-was-invalid.md)
 - [Waiting replies were bounded only for each connection](replies-were-bounded-only-by-connection.md)
 - [A `requestId`'s limit counts UTF-16 units](request-id-counts-utf-16-units.md)
+- [A request id gave an application an operator’s rights](request-id-made-an-operator.md)
 - [With one gateway frozen, half of all `preview`, `grace` and `audit` commands hung](slow-call-waits-on-a-frozen-gateway.md)
+- [One frozen gateway ended the lease of a large vote](slow-renewal-ended-votes.md)
 - [A commit that took over 20 s to validate was never made](slow-validation-never-commits.md)
 - [400 small commits stopped every store](small-commits-stopped-the-stores.md)
 - [A small gateway's TOO_LARGE was not final](small-gateways-refusal-was-not-final.md)
+- [Staged parts lost their lease while no gateway ran](staged-parts-lost-their-lease.md)
 - [After a rebuild, the status named a commit that never was](status-named-a-commit-that-never-was.md)
+- [Clients said that a stored commit was not stored](stored-commit-was-called-refused.md)
+- [In an upgrade, the repeat of a stored edit was called invalid](stored-edit-was-called-invalid-in-an-upgrade.md)
 - [A subscription never got past a reply that took over 3 s to arrive](subscription-restarts-a-slow-reply.md)
 - [Past 1,024 subscriptions to a gateway, every other call of that Java client failed](subscriptions-starve-other-calls.md)
 - [A commit was refused as TOO_LARGE and then stored](too-large-commit-was-stored.md)
 - [`transact` failed because an object that it only read had gone](transact-failed-on-what-it-only-read.md)
+- [A full disk let a running upload be reclaimed](upload-reclaimed-on-a-full-disk.md)
 - [A legal wide commit was never made, and blocked every store](wide-commit-blocked-the-stores.md)
 - [An append lost a blob's content, once its local copy had been trimmed](zodb-append-lost-a-trimmed-blob.md)
-- [Four calls that the manual allows failed](allowed-calls-failed.md)
-- [Clients kept returning to a gateway that reached no store](clients-returned-to-a-gateway-without-stores.md)
-- [A late repeat was taken for a new request](late-repeat-was-taken-for-new.md)
-- [A lease ended while the stores were away](lease-ended-while-stores-were-away.md)
-- [A running ZODB site did not follow its `trust` file](python-kept-the-old-authority.md)
-- [A refused prepare kept its locks, and a repeated refusal named no object](refused-prepare-kept-its-locks.md)
-- [A request id gave an application an operator’s rights](request-id-made-an-operator.md)
-- [Clients said that a stored commit was not stored](stored-commit-was-called-refused.md)
-- [In an upgrade, the repeat of a stored edit was called invalid](stored-edit-was-called-invalid-in-an-upgrade.md)
-- [Dead clients kept their connections for an hour](dead-clients-kept-connections.md)
 
 ## ZODB and its migration
 
 - [The blob cache filled its disk, and stayed full](blob-cache-filled-its-disk.md)
-- [An import or a restore resets `_p_mtime` (open)](import-resets-modification-times.md)
+- [An import or a restore resets `_p_mtime`](import-resets-modification-times.md)
+- [The keeper hid a deletion that was made before the release](keeper-hides-a-deletion.md)
 - [The migration checked its copy against the iterator that made it](migration-checked-itself.md)
 - [`--finish` ended the migration while a worker went on committing](migration-ended-beside-a-writer.md)
 - [What only a mounted database referred to was reclaimed after a migration](migration-lost-what-a-mount-used.md)
@@ -376,52 +415,51 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [A `.zexp` export silently left objects out](zodb-export-left-objects-out.md)
 - [Three things that the ZODB storage missed after a forced recovery](zodb-missed-what-a-recovery-lost.md)
 - [Three transactions that FileStorage takes were refused](zodb-refused-what-filestorage-takes.md)
-- [The keeper hides a deletion that is made before the release](keeper-hides-a-deletion.md)
 
 ## Nodes, commands and the rest
 
+- [Some of an operator's actions leave no record](actions-without-a-record.md)
 - [A collector could answer for the dead store whose address it had taken](another-role-answered-for-a-dead-node.md)
 - [The release archive lacked the upgrade steps](archive-lacked-the-changelog.md)
+- [Valid certificates were refused, and useless ones were issued](certificates-were-misjudged.md)
+- [Commits were slowed without an overload](commits-slowed-without-overload.md)
 - [A prepare with `keepLocks` could report conflicts without holding its locks](conflicts-came-without-their-locks.md)
 - [Five wrong assumptions about libraries and the kernel](disk-calls-that-differ-from-their-names.md)
 - [After a JDK update, `down` stopped nothing and exited 0](down-after-a-jdk-update.md)
 - [An empty `dir` made the working directory the node's folder](empty-dir-took-the-working-directory.md)
+- [Two failures that no node can see](failures-that-no-node-can-see.md)
+- [The migration's final check replaced a good copy with an old state](final-check-rolled-back-a-good-copy.md)
+- [A finished edit on a full disk stopped every store](finished-edit-stopped-every-store.md)
+- [The health and an alert hid trouble](health-hid-trouble.md)
 - [The status was healthy on the last word of a node that had been emptied](healthy-on-a-dead-nodes-word.md)
 - [An IPv6 node's default name is refused as `--name`](ipv6-default-name-is-refused.md)
 - [`add-hold` failed for ever if its JSON had the field `shorten`](json-shorten-always-failed.md)
+- [A secret that others could read or write was accepted](loose-secret-was-accepted.md)
+- [A volume's `lost+found` inside `data/` stopped a store](lost-and-found-stopped-a-store.md)
 - [A command whose output could not be written exited 0](lost-output-exited-0.md)
+- [Maintenance took steps that it should not have](maintenance-began-again.md)
 - [A gateway's name kept a dead store listed as up](name-kept-a-dead-store-up.md)
 - [newId failed long before its timeout](new-id-inherited-a-deadline.md)
+- [Nodes outgrew their memory, and the kernel killed stores](nodes-outgrew-their-memory.md)
 - [Nodes that swapped IP addresses stopped all commits](nodes-that-swap-addresses.md)
 - [A temporary folder mounted `noexec` stopped nodes with no word of why](noexec-temporary-folder.md)
 - [Copying a partition stopped the stores that it was copied from](old-lists-stopped-the-peers.md)
 - [Starting 0.1.0 once on upgraded folders destroyed the ledger](old-program-wiped-upgraded-folders.md)
 - [One cluster hid another's alerts, and the page showed old figures as new](one-cluster-hid-anothers-alerts.md)
+- [A large read was refused at the moment that memory came free for it](reads-were-refused-with-memory-free.md)
 - [Refusing a sweep destroyed the tops that were not yet relinked](refusal-lost-the-rest.md)
 - [A commit that was refused for a reused request id could be stored later](reused-id-refusal-lapsed.md)
 - [Settings that were ignored, or lost in a restore](settings-ignored-or-lost.md)
+- [Small edits ran every store out of heap, and again at each start](small-edits-killed-every-store.md)
 - [Open: stalls and growth that were seen once or twice](stalls-that-were-seen-once.md)
-- [Open: a sudden large overload takes the reclaim lag past a minute](sudden-overload.md)
-- [Commits were slowed without an overload](commits-slowed-without-overload.md)
+- [Open: steps that take more than they are charged for](steps-that-are-still-undercharged.md)
+- [Open: commits that outrun the judge take the reclaim lag past a minute](sudden-overload.md)
+- [A command sent the operator's token to whatever had taken a stopped cluster's port](token-went-to-a-stopped-clusters-port.md)
 - [A ledger host with `_` in its name was taken, and no cluster formed](underscore-in-a-host-name.md)
 - [`up` adopted another user's folder and secret](up-adopted-a-foreign-folder.md)
 - [An upgrade in the middle of a fold left dead rows in the index](upgrade-in-a-fold-left-dead-rows.md)
 - [An upgrade could not go on after two kinds of failure](upgrade-met-a-failure.md)
-- [Open: a rebuild, an audit and a purge wait for the slowest machine](waiting-for-the-slowest-machine.md)
-- [Valid certificates were refused, and useless ones were issued](certificates-were-misjudged.md)
-- [Two failures that no node can see](failures-that-no-node-can-see.md)
-- [A secret that others could read or write was accepted](loose-secret-was-accepted.md)
-- [A volume's `lost+found` inside `data/` stopped a store](lost-and-found-stopped-a-store.md)
-- [Nodes outgrew their memory, and the kernel killed stores](nodes-outgrew-their-memory.md)
-- [A large read was refused at the moment that memory came free for it](reads-were-refused-with-memory-free.md)
-- [Small edits ran every store out of heap, and again at each start](small-edits-killed-every-store.md)
-- [Open: steps that take more than they are charged for](steps-that-are-still-undercharged.md)
-- [A command sent the operator's token to whatever had taken a stopped cluster's port](token-went-to-a-stopped-clusters-port.md)
-- [The migration's final check replaced a good copy with an old state](final-check-rolled-back-a-good-copy.md)
-- [A finished edit on a full disk stopped every store](finished-edit-stopped-every-store.md)
-- [Some of an operator's actions leave no record](actions-without-a-record.md)
-- [The health and an alert hid trouble](health-hid-trouble.md)
-- [Maintenance took steps that it should not have](maintenance-began-again.md)
+- [Partly open: a rebuild, an audit and a purge wait for the slowest machine](waiting-for-the-slowest-machine.md)
 
 ## Tests and benchmarks
 
@@ -429,6 +467,6 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [The story of a rewrite during an evacuation depended on luck](evacuation-story-depended-on-luck.md)
 - [Tests that had been loosened, and rules that had none](loosened-tests.md)
 - [The manual contradicted itself in seventeen places](manual-contradicted-itself.md)
+- [A Python test lost its ports while its cluster was down](python-test-lost-its-ports.md)
 - [The server's tests logged a leaked buffer](tests-leaked-buffers.md)
 - [Tests could skip in silence in CI](tests-skipped-in-silence.md)
-- [A Python test lost its ports while its cluster was down](python-test-lost-its-ports.md)

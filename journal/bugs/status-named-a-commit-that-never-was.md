@@ -4,4 +4,4 @@
 - **How it showed.** A pause kept a detach past its window, and the index was rebuilt. `preview` said "not known" under DETACHED BY, but `status` gave a TID there that was not the detach's.
 - **Cause.** Old garbage is marked with the build's base. `preview` and `explain` hid that TID, and the status did not.
 - **Fix.** The status's entry has `foundByRebuild`, and the command and the page then say "not known". Giving 0 for `commit` would have lost the name that an approval needs.
-- **Test.** `DetachStatusStoriesTest.whatARebuildFindsDetachedIsNotShownAsTheWorkOfACommit`.
+- **Test.** `DetachStatusStoriesTest.whatARebuildFindsDetachedWithNoVerdictIsNotShownAsTheWorkOfACommit`.

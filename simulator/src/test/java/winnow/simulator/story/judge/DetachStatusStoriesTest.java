@@ -126,6 +126,22 @@ class DetachStatusStoriesTest {
   }
 
   @Test
+  void whatWasJudgedBeforeTheRebuildStillIs() {
+    long top = story.folder(DOCUMENTS, 3)[0];
+    story.order(new Order.Pause("a test"));
+    story.unlink(ROOT, top);
+    story.world.runFor(2 * WINDOW_MS);
+
+    story.order(new Order.Rebuild());
+    story.world.runFor(WINDOW_MS);
+
+    assertThat(summary().largest())
+        .singleElement()
+        .returns(top, Large::top)
+        .returns(false, Large::foundByRebuild);
+  }
+
+  @Test
   void theBytesOfALargeDetachFollowItsWritesAndPartialRelinks() {
     long[] folder = story.folder(6 * DOCUMENTS, 2);
     story.unlink(ROOT, folder[0]);
