@@ -12,4 +12,4 @@ Seeds from 1,000,000 begin at cluster version 4, and finalize in mid-run. Seeds 
 
 - Before finalizing, the ledger cannot be asked which references were dropped. So it refuses a harmless undo of a commit that linked an orphan, and some undos of links. The oracle accepts those two refusals until then. `anUndoThatOnlyPutsAnOrphanBackInTheTrashIsMade` is expected to fail.
 - In 2 of 30 seeds with a loss, the status showed a reclaim lag about 2 s below the oracle's. The cause is not known.
-- In 1 of 1,000 plain seeds, `GatewaySilence` found a lease lengthened while a gateway was heard. It is not known whether the leader or that check is wrong.
+- In 6 of 3,000 plain seeds, `GatewaySilence` found a lease lengthened while a gateway was heard. In two of the three traces that were read, a gateway had just been frozen or killed. The check dates a heartbeat by its reply, and the leader by its arrival, which may explain it.

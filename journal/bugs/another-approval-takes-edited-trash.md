@@ -23,3 +23,5 @@ A build that has to guess also finds nothing for a question with no known tops, 
 
 Of 1,000 histories that begin at version 4 and are finalized halfway, 7 fail. Five were traced: one is the first case, and four are the second. Histories 826 and 983 were not traced.
 At version 5, 2 of the first 1,200 failed, each for a real bug that is fixed: [a later share](share-counted-a-cut-folder.md), and a question that a higher limit had put aside. The next 2,000 passed.
+
+An independent tester (a model) showed two more ways on real processes, both after a rebuild before finalizing. A relink of only the top ends the guessed question, which frees a deferred approval of the rest. Under a leader of 0.3.0 no approval is deferred. Each time 60 orphans went unapproved. Neither has a test of its own.

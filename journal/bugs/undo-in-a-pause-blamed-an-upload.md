@@ -5,5 +5,6 @@
 - **Cause.** The index forgets a referrer that has been reclaimed, so `CutOffCheck` trusted it only inside the commit's window. But nothing is reclaimed in a pause.
 - **Fix.** The ledger keeps the floor at its last sweep. A commit above that floor is checked as if it were inside its window.
 - **Not chosen.** The floor at the start of the pause would not cover a hold, or collectors that are down.
-- **What stays.** While a question keeps the undo and other sweeps go on, Winnow cannot tell, and refuses without `--may-detach`.
+- **The fix caused a bug,** which another independent tester (a model) found. The window had also vouched that the ledger still knew every later drop. For a commit that only a question kept, it had forgotten them after ten minutes, so the undo could detach later work.
+  Such an undo is refused again without `--may-detach`. `aLaterMoveIsStillInTheWayOnceOnlyAQuestionKeepsTheUndo` shows it.
 - **Test.** `LaterWorkStoriesTest.anUploadThatTheCommitLinkedIsNotInTheWayAfterItsWindowHasEndedInAPause`, which failed before.

@@ -12,6 +12,7 @@ import winnow.ledger.feed.DropHistory;
 import winnow.ledger.feed.FeedCalls;
 import winnow.ledger.leader.Leader;
 import winnow.ledger.leader.window.VersionKeeper;
+import winnow.ledger.state.LedgerState;
 import winnow.ledger.state.LedgerTable;
 import winnow.model.IdSet;
 import winnow.model.ReferenceSet;
@@ -49,7 +50,7 @@ final class UndoAnswers {
     router.serve(
         UndoCalls.GetReclaimedThrough.class,
         UndoCalls.GetReclaimedThrough::need,
-        (table, _) -> new UndoCalls.ReclaimedThrough(table.state().reclaimedThrough()));
+        (table, _) -> forgottenThrough(table.state()));
     router.serve(UndoCalls.GetMoves.class, UndoCalls.GetMoves::tid, answers::moves);
     router.serve(
         UndoCalls.GetDrops.class,
@@ -110,6 +111,12 @@ final class UndoAnswers {
             kept.getFirst().unexamined()
                 && table.state().topology().clusterVersion() >= 5
                 && VersionKeeper.wasNeverLetGo(table.state(), tid));
+  }
+
+  /** The history of drops is whole only for the commits whose versions may be kept. */
+  private static UndoCalls.ReclaimedThrough forgottenThrough(LedgerState state) {
+    return new UndoCalls.ReclaimedThrough(
+        Math.max(state.reclaimedThrough(), state.clock().time().detachesKeptAfter()));
   }
 
   private ReferenceSet moves(LedgerTable table, UndoCalls.GetMoves request) {

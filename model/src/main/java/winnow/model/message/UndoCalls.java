@@ -108,7 +108,9 @@ public final class UndoCalls {
   @RequestId(0x3f8e51c7d49ab206L)
   public record GetMoves(long tid, long[] ids) implements Request<ReferenceSet> {}
 
-  /** Asks the leader for a TID such that nothing which was detached after it has been reclaimed. */
+  /**
+   * Asks the leader for a TID after which it knows every drop, and no orphan has been reclaimed.
+   */
   @Since(5)
   @RequestId(0x71b4d0e92c6f38a5L)
   public record GetReclaimedThrough(long need) implements Request<ReclaimedThrough> {}

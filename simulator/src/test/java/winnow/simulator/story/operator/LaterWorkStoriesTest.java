@@ -250,6 +250,19 @@ class LaterWorkStoriesTest extends RescueStories {
     assertThat(undo(tid, false).written()).containsExactly(parent);
   }
 
+  @Test
+  void aLaterMoveIsStillInTheWayOnceOnlyAQuestionKeepsTheUndo() {
+    long[] folder = awaitingApproval();
+    long tid = story.commit(draft -> draft.link(parent, moved).write(folder[0]).clear());
+    story.world.runFor(60_000);
+    story.unlink(other, moved);
+    story.world.runFor(60_000);
+    story.commit(draft -> draft.write(other));
+    story.world.runFor(800_000);
+
+    assertThat(inTheWayOf(tid, false)).containsExactly(moved);
+  }
+
   /** A folder that needs approval to be emptied, under a short window. */
   private long[] awaitingApproval() {
     story.order(new Order.SetSweepLimit(10));
