@@ -26,7 +26,7 @@ Seven more testers followed. The first three tried the result of those fixes, an
 | Fixes to the guards, undo and `restore-subtree` | 3 | Questions in clusters that were founded at version 5. Runs of `restore-subtree` at once, and a frozen assistant |
 | Fixes to the judge, the stores and the brake | 4 | 24 rounds against an exact model of the judge, and 4,500 edits of wide lists. The brake was only read |
 | Fixes to outcomes, recovery and the migration | 6 | Imports with stores killed in turn, and `--finish` on PostgreSQL |
-| The fixes for those finds in the guards and the stores | 2 | |
+| The fixes for those finds in the guards and the stores | 3 | Two records of 65,752 commits under faults had no loss or wrong read. Each failed on one refused undo that the checker could not explain |
 
 Nearly all finds of the later testers were again caused by the fixes. About half of the leads that anybody followed turned out to be bugs.
 

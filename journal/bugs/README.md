@@ -300,6 +300,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [A returning store deleted the last sound copy of a body](returning-store-deleted-the-last-body.md)
 - [An export named a body as lost that a returning store had](returning-store-kept-its-bodies-back.md)
 - [A catching up that was given up forgot that a file had been short](reverted-catching-up-forgot-a-short-file.md)
+- [A body that had just been mended was repaired again](rewritten-body-was-repaired-twice.md)
 - [An object that was written again still counted as lost](rewritten-object-stayed-lost.md)
 - [A store that caught up on large commits ran out of heap](saved-bodies-stayed-on-the-heap.md)
 - [After a power loss, a damaged table could go back unnoticed](table-went-back-after-a-power-loss.md)

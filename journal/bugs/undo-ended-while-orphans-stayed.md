@@ -11,3 +11,5 @@
 - **What it costs.** What detaches replaced is not erased during a rebuild, or while all collectors of a partition are down. A database that is large enough for the limit to bind already paid that for unjudged commits.
 - **Tests.** In `LastingQuestionStoriesTest`: `aLimitThatIsSetJustBeforeAResumeKeepsWhatThePauseKept`, `soDoesAHold`, `soDoCollectorsThatAreDown` and `soDoesARebuild`. All failed before.
 - **What is left.** A window that ends in the first 3 s of an outage lets the versions go. So does one whose orphans stay because they are in use, or because reclaiming lags. `relink` still works for those.
+
+**Still open.** Another independent tester (a model) killed the only collector 1.5 s before a window ended. The undo was lost, although the orphans stayed. No test shows that.

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.model.Topology;
@@ -37,6 +38,7 @@ public final class Bodies {
   private final Contents contents;
   private final Damage damage;
   private final StoreTuning.Checking tuning;
+  private long restorations;
 
   public Bodies(Replica replica, Contents contents) {
     this.replica = replica;
@@ -89,7 +91,10 @@ public final class Bodies {
    */
   void check(List<Header> headers, boolean spotCheck) {
     List<Integer> damaged =
-        findDamaged(headers, contents.segments().readAfresh(bodiesOf(headers)), spotCheck);
+        findDamaged(
+            headers,
+            pastRepairs(() -> contents.segments().readAfresh(bodiesOf(headers))),
+            spotCheck);
     for (List<Integer> some : Lists.partition(damaged, tuning.repairsAtOnce())) {
       repair(some.stream().map(headers::get).toList());
     }
@@ -157,7 +162,14 @@ public final class Bodies {
   }
 
   private byte[][] readUnchecked(List<Header> headers) {
-    return contents.segments().read(bodiesOf(headers));
+    return pastRepairs(() -> contents.segments().read(bodiesOf(headers)));
+  }
+
+  /** A read that a repair has overtaken would list the mended body as damaged again. */
+  private byte[][] pastRepairs(Supplier<byte[][]> read) {
+    long before = restorations;
+    byte[][] bytes = read.get();
+    return restorations == before ? bytes : read.get();
   }
 
   private static List<Body> bodiesOf(List<Header> headers) {
@@ -187,6 +199,7 @@ public final class Bodies {
     contents
         .segments()
         .restore(bodiesOf(headers), sound.stream().map(PeerBodies.Sound::bytes).toList());
+    restorations++;
     for (int i = 0; i < headers.size(); i++) {
       if (damage.remove(headers.get(i).id(), headers.get(i).version())) {
         replica.counters().get("store_repaired_bodies").increment();

@@ -325,7 +325,13 @@ class UndoStoriesTest extends RescueStories {
 
     story.world.runFor(LONG_MS);
 
-    assertThat(story.counted("store_repaired_bodies")).as("repaired bodies").isEqualTo(2);
+    assertThat(List.of(original, newest(parent)))
+        .as("repaired bodies")
+        .allMatch(
+            it ->
+                disk.files("").stream()
+                    .anyMatch(path -> Bytes.indexOf(disk.inspect(path), it.body()) >= 0));
+    assertThat(story.counted("store_repaired_bodies")).isEqualTo(2);
     assertUndone(tid);
   }
 
