@@ -74,6 +74,7 @@ Each was read in the code, unless it says seen.
 - `anAbortIsCertainIfItsIdIsDatedOrHasJustBeenTried` lost a case that is `forgotten` on purpose. The story of `fetch` without a ledger claims less.
 - The oracle accepts two needless refusals of an undo before finalizing. `StagedLeases` does not cap pauses, and `Answers.staged` hides [an open bug](bugs/answers-that-are-still-untrue.md).
 - `asked.objects()` in `OldGarbage` has no mutant. Most tests of the collector run only at cluster version 5.
+- `aWriteWhileItCatchesUpDropsNoHeaderWhoseBodyIsStillToFree` repeats its first detach until it leaves dead headers, which is a race. Nobody else has checked that change.
 - `aBaseIsDoneWithoutAnAssistantThatHangs` waits 2 minutes. It waited 15 s while it was expected to fail.
 
 ## The record checker's own leads

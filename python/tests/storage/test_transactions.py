@@ -53,8 +53,8 @@ def test_its_own_commit_stays_loaded_unless_another_follows_at_once(databases: D
     assert one.root._p_status == "saved"
     finish = winnow.Client.finish
 
-    def finish_and_be_overwritten(client: winnow.Client, request_id: str) -> object:
-        reply = finish(client, request_id)
+    def finish_and_be_overwritten(client: winnow.Client, request_id: str, recovery: int) -> object:
+        reply = finish(client, request_id, recovery=recovery)
         finishes.side_effect = finish
         other.put(a=3)
         return reply
@@ -218,8 +218,8 @@ def test_a_failed_finish_is_not_an_invitation_to_try_again(databases: Databases)
 def test_a_finish_whose_answers_are_all_lost_is_in_doubt(databases: Databases) -> None:
     session, finish = databases.session(), winnow.Client.finish
 
-    def lose_answer(client: winnow.Client, request_id: str) -> None:
-        finish(client, request_id)
+    def lose_answer(client: winnow.Client, request_id: str, recovery: int) -> None:
+        finish(client, request_id, recovery=recovery)
         raise winnow.UnavailableError("lost")
 
     with spy("finish", lose_answer), pytest.raises(UnfinishedCommitError, match="may or may not"):
