@@ -19,6 +19,6 @@ A copy that has not seen the log since its start serves nobody. It answers these
 
 **Cost.** Up to one copy of the database passes through the command's machine, while the cluster is down. That was not timed on a large database. A store that runs 0.3.0 can be read back only if it happens to serve, so it may have to be started on the newer program.
 
-**Not covered.** The one copy can still fail after the check. A store that was away for all of an import is not noticed if that import lies wholly in the part of the log that the kept member has not applied.
+**Fixed later.** The one copy could still [fail after the check](recovery-deleted-what-salvage-needed.md), or have been [away for all of an import](recovery-relied-on-a-store-that-missed-an-import.md).
 
 **Tests.** `ForceRecoveryTest.itRefusesToRelyOnACopyThatIsNotWhole`, and `ReadBackStoriesTest`.

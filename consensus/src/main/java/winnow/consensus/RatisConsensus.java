@@ -148,9 +148,7 @@ public final class RatisConsensus implements Consensus, Closeable {
           return new Request.Done();
         });
     network.serve(MemberCalls.GetNewestEntry.class, _ -> newest(Optional::of).orElse(new byte[0]));
-    network.serve(
-        MemberCalls.GetNewestCut.class,
-        _ -> newest(Losses::cutIn).orElse(new LedgerRecord.Cut(0, 0)));
+    network.serve(MemberCalls.GetNewestCut.class, _ -> newestCut());
     loop.spawn(
         () -> {
           long delivered = from.index();
@@ -168,6 +166,16 @@ public final class RatisConsensus implements Consensus, Closeable {
             lacksRoom = !closed && run.ranOutOfSpace();
           }
         });
+  }
+
+  /** In a fiber. */
+  private LedgerRecord.Cut newestCut() {
+    LedgerRecord.Cut cut =
+        newest(entry -> Losses.lastIn(entry, LedgerRecord.Cut.class))
+            .orElse(new LedgerRecord.Cut(0, 0));
+    return newest(entry -> Losses.lastIn(entry, LedgerRecord.Placement.class))
+        .map(placement -> Losses.afterImport(cut, placement.topology()))
+        .orElse(cut);
   }
 
   /** In a fiber. */

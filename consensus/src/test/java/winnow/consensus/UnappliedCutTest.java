@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import winnow.consensus.restart.Losses;
 import winnow.model.Member;
 import winnow.model.Position;
@@ -24,6 +26,7 @@ import winnow.replica.stream.StreamCalls;
 /** The member whose log a forced recovery would keep has a cut in it that it has yet to apply. */
 class UnappliedCutTest {
   @TempDir Path root;
+  private long appliedImport;
 
   @Test
   void aStoreBelowTheCutIsNoReasonToGoOn() throws IOException {
@@ -38,14 +41,33 @@ class UnappliedCutTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norIsAStoreThatWasAwayForAWholeImport(boolean applied) throws IOException {
+    try (Members members = new Members(root, 1)) {
+      Node source = members.start(0);
+      var imported = new LedgerRecord.Placement(Topology.unplaced(19, 1).withAmbiguityBelow(10));
+      appliedImport = applied ? 10 : 0;
+      members.commit(batch(19, applied ? new Notice.Marker() : imported));
+      members.commit(batch(20, new LedgerRecord.Cut(5, 5)));
+      members.commit(batch(21, new Notice.Marker()));
+
+      assertThat(strandedWithTheStoreAt(9, source, members.addresses.getFirst()))
+          .containsExactly(0);
+      assertThat(strandedWithTheStoreAt(10, source, members.addresses.getFirst())).isEmpty();
+    }
+  }
+
   private static byte[] batch(long tid, LogRecord record) {
     return new Batch(tid - 1, List.of(new Entry(tid, record))).encode();
   }
 
   /** The source also answers for its feed, and for the only store. */
-  private static List<Integer> strandedWithTheStoreAt(long tid, Node source, String address) {
+  private List<Integer> strandedWithTheStoreAt(long tid, Node source, String address) {
     var store = new Topology.Node(new Member("", Role.STORE, address, ""), true, false);
-    var topology = new Topology(1, 1, 1, List.of(store), List.of(new int[] {0}), List.of());
+    var topology =
+        new Topology(1, 1, 1, List.of(store), List.of(new int[] {0}), List.of())
+            .withAmbiguityBelow(appliedImport);
     var stranded = new CompletableFuture<List<Integer>>();
     source.loop.execute(
         () ->

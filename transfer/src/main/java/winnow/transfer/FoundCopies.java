@@ -1,5 +1,6 @@
 package winnow.transfer;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -20,13 +21,33 @@ import winnow.store.SavedObjects;
  */
 record FoundCopies(List<SavedCopy> sound, List<SavedCopy> spares) {
   private static final int SAMPLE_BLOCKS = 256;
+  private static final Comparator<SavedCopy> NEWEST_FIRST =
+      Comparator.comparingLong(SavedCopy::position).reversed();
 
   /** One for each partition, in their order. */
   static List<FoundCopies> in(List<Disk> stores, Consumer<Damaged> onDamage) {
-    List<SavedCopy> opened = open(stores, onDamage);
-    return byPartition(SavedHistories.chooseOne(opened, stores, onDamage), stores).stream()
+    List<SavedCopy> opened = new ArrayList<>(open(stores, onDamage));
+    List<SavedCopy> chosen = List.copyOf(opened);
+    if (!SavedHistories.shareASnapshot(chosen)) {
+      List<SavedCopy> earliest =
+          chosen.stream().map(copy -> earliestBeside(copy, opened)).sorted(NEWEST_FIRST).toList();
+      if (SavedHistories.shareASnapshot(earliest)) {
+        onDamage.accept(
+            new Damaged(
+                "the stores had replaced only some partitions, as after a forced recovery, so their earlier copies are read. The commits of the new copies are left out"));
+        chosen = earliest;
+      }
+    }
+    return byPartition(SavedHistories.chooseOne(chosen, stores, onDamage), stores).stream()
         .map(own -> new FoundCopies(own, sparesBeside(own, stores, opened)))
         .toList();
+  }
+
+  /** The oldest whole generation on the copy's disk. All that it opens join {@code opened}. */
+  private static SavedCopy earliestBeside(SavedCopy copy, List<SavedCopy> opened) {
+    List<SavedCopy> generations = SavedCopy.generations(copy.disk(), copy.partition(), opened);
+    opened.addAll(generations);
+    return generations.reversed().stream().filter(SavedCopy::whole).findFirst().orElse(copy);
   }
 
   SavedCopy newest() {
@@ -51,7 +72,7 @@ record FoundCopies(List<SavedCopy> sound, List<SavedCopy> spares) {
     }
     return stores.stream()
         .flatMap(disk -> SavedCopy.openAll(disk, onDamage).stream())
-        .sorted(Comparator.comparingLong(SavedCopy::position).reversed())
+        .sorted(NEWEST_FIRST)
         .toList();
   }
 

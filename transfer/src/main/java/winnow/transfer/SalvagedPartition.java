@@ -46,10 +46,7 @@ final class SalvagedPartition {
     this.lost = lost;
     this.onDamage = onDamage;
     partition = found.newest().partition();
-    holders =
-        found.sound().stream()
-            .filter(copy -> copy.oldestSnapshot() <= tid && tid <= copy.position())
-            .toList();
+    holders = found.sound().stream().filter(copy -> copy.holds(tid)).toList();
     if (holders.isEmpty()) {
       throw new TransferFailure(
           ("the partitions have no snapshot in common: one ends at TID %d, and partition %d begins"

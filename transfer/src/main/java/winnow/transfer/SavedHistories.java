@@ -1,6 +1,7 @@
 package winnow.transfer;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -23,12 +24,7 @@ final class SavedHistories {
    */
   static List<SavedCopy> chooseOne(
       List<SavedCopy> all, List<Disk> stores, Consumer<Damaged> onPassedOver) {
-    List<List<SavedCopy>> histories = new ArrayList<>();
-    for (SavedCopy copy : all) {
-      if (histories.stream().noneMatch(history -> history.getFirst().continues(copy))) {
-        histories.add(all.stream().filter(copy::continues).toList());
-      }
-    }
+    List<List<SavedCopy>> histories = historiesOf(all);
     if (histories.size() <= 1) {
       return all;
     }
@@ -52,6 +48,31 @@ final class SavedHistories {
                             + describe(history, stores)
                             + ", which is another history and lacks some partitions")));
     return whole.getFirst();
+  }
+
+  /** Whether some history of these copies, newest first, holds one TID in all their partitions. */
+  static boolean shareASnapshot(List<SavedCopy> all) {
+    return historiesOf(all).stream()
+        .anyMatch(history -> partitionsIn(holdersOfLastCommonTid(history)) == partitionsIn(all));
+  }
+
+  private static List<SavedCopy> holdersOfLastCommonTid(List<SavedCopy> history) {
+    long tid =
+        Collections.min(
+            history.stream()
+                .collect(Collectors.toMap(SavedCopy::partition, SavedCopy::position, Math::max))
+                .values());
+    return history.stream().filter(copy -> copy.holds(tid)).toList();
+  }
+
+  private static List<List<SavedCopy>> historiesOf(List<SavedCopy> all) {
+    List<List<SavedCopy>> histories = new ArrayList<>();
+    for (SavedCopy copy : all) {
+      if (histories.stream().noneMatch(history -> history.getFirst().continues(copy))) {
+        histories.add(all.stream().filter(copy::continues).toList());
+      }
+    }
+    return histories;
   }
 
   private static long partitionsIn(List<SavedCopy> copies) {

@@ -55,7 +55,8 @@ public record Losses(long keptTid, long newestTid, Copies stores, Copies index) 
     Topology topology = network.call(source, new RoutingCalls.AwaitTopology(0), TIMEOUT_MS).await();
     // The source still serves what lies below a cut that it will apply as soon as it leads.
     LedgerRecord.Cut cut = network.call(source, new MemberCalls.GetNewestCut(), TIMEOUT_MS).await();
-    Copies stores = probe(network, source, topology, Role.STORE, cut.stores(), kept);
+    long storesFrom = afterImport(cut, topology).stores();
+    Copies stores = probe(network, source, topology, Role.STORE, storesFrom, kept);
     Copies index = probe(network, source, topology, Role.COLLECTOR, cut.index(), kept);
     return new Losses(kept, Math.max(stores.newestTid(), index.newestTid()), stores, index);
   }
@@ -67,12 +68,20 @@ public record Losses(long keptTid, long newestTid, Copies stores, Copies index) 
         && stores.narrowed().equals(other.stores.narrowed());
   }
 
-  /** The last cut in an entry of the log. */
-  public static Optional<LedgerRecord.Cut> cutIn(byte[] entry) {
+  /**
+   * The log holds no imported objects, so it is as good as cut for a store that has not seen a
+   * finished import begin. The topology counts all TIDs before that beginning as ambiguous.
+   */
+  public static LedgerRecord.Cut afterImport(LedgerRecord.Cut cut, Topology topology) {
+    return new LedgerRecord.Cut(Math.max(cut.stores(), topology.ambiguousBelow()), cut.index());
+  }
+
+  /** The last record of a kind in an entry of the log. */
+  public static <T> Optional<T> lastIn(byte[] entry, Class<T> kind) {
     return Batch.decode(entry).entries().reversed().stream()
         .map(Entry::record)
-        .filter(LedgerRecord.Cut.class::isInstance)
-        .map(LedgerRecord.Cut.class::cast)
+        .filter(kind::isInstance)
+        .map(kind::cast)
         .findFirst();
   }
 

@@ -32,7 +32,10 @@ public final class MemberCalls {
   @RequestId(0xfe589c2a28b42b5eL)
   public record GetNewestEntry() implements Request<byte[]> {}
 
-  /** Asks for the newest cut after the saved state, committed or not, or else for one at 0. */
+  /**
+   * Asks for the newest cut after the saved state, committed or not, or else for one at 0. An
+   * import that has ended since counts as one, by {@link Losses#afterImport}.
+   */
   @RequestId(0x34c2c0284089dd3cL)
   public record GetNewestCut() implements Request<LedgerRecord.Cut> {}
 

@@ -60,6 +60,7 @@ public final class Lane<S> {
   private final NodeMemory memory;
   private final DiskReads diskReads = new DiskReads();
   private final IndexRoom indexRoom;
+  private final RecoveryProgress recovery = new RecoveryProgress(this);
   private final Follower<S> current;
   private final Follower<S> catchingUp;
   private final Map<Integer, ReplicaLifecycle<S>> keepers = new TreeMap<>();
@@ -297,6 +298,10 @@ public final class Lane<S> {
 
   IndexRoom indexRoom() {
     return indexRoom;
+  }
+
+  RecoveryProgress recovery() {
+    return recovery;
   }
 
   Chores chores() {

@@ -88,6 +88,7 @@ public final class PartitionRemoval {
             || disk.space() != Heartbeat.Space.AMPLE;
     return (held.siblings().areEnough(serving, held.position()) || blocksTheSecondCopy(serving))
         && heardAll
+        && !(lane.recovery().concerns(own, generations) && lane.recovery().keepsOldGenerations())
         && new LastCopies(lane, own, generations)
             .handOverTo(serving.stream().map(Sibling::address).toList());
   }

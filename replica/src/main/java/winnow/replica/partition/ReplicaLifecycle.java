@@ -269,7 +269,7 @@ final class ReplicaLifecycle<S> {
       held.setDamaged(false);
     }
     copyRoom.end();
-    running.deleteOlderGenerations();
+    deleteOlderGenerations(running, opened.folder());
     while (held.isDamaged()) {
       // Copies that all stopped at the same moment would find no peer.
       loop.sleep(REPAIR_RETRY_MS + loop.random().nextLong(REPAIR_RETRY_MS));
@@ -277,6 +277,18 @@ final class ReplicaLifecycle<S> {
         running.stop(Stop.DAMAGED);
       }
     }
+  }
+
+  /** In a fiber of the copy. A damaged one does not wait, since a recovery may need it cured. */
+  private void deleteOlderGenerations(LocalReplica<S> running, Generation folder) {
+    if (!running.isOnlyGeneration() && lane.recovery().concerns(running.loop(), folder.others())) {
+      for (; lane.recovery().keepsOldGenerations(); loop.sleep(RETRY_MS)) {
+        if (held.isDamaged()) {
+          return;
+        }
+      }
+    }
+    running.deleteOlderGenerations();
   }
 
   /**

@@ -55,6 +55,11 @@ public final class Siblings {
     return countSound(serving, position) >= Math.clamp(holders().size(), 1, 2);
   }
 
+  /** In a fiber: the same of all that are serving, this node's copy included. */
+  boolean areEnoughWithOwn(long position) {
+    return areEnough(probe(holders().stream().filter(Topology.Node::up).toList()), position);
+  }
+
   static long countSound(List<Sibling> serving, long position) {
     return serving.stream()
         .filter(peer -> !peer.standing().damaged() && peer.standing().position() >= position)

@@ -210,6 +210,17 @@ public record Generation(Disk disk, int partition, long generation) {
             });
   }
 
+  /** Whether a salvage could read it, and it was last saved before this TID. */
+  public boolean endsBefore(long tid) {
+    List<SavedCopy> saved = new ArrayList<>();
+    try {
+      whileOpen(opened -> saved.add(SavedCopy.of(opened)));
+    } catch (Damaged e) {
+      return false;
+    }
+    return saved.stream().anyMatch(copy -> copy.whole() && copy.position() < tid);
+  }
+
   /** One with files may have lost only its table, and stays until another generation is checked. */
   private void deleteIfBare() {
     if (disk.list(files()).isEmpty()) {

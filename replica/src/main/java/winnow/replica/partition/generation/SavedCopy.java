@@ -20,6 +20,7 @@ import winnow.runtime.KeyValueReader;
  * @param oldestSnapshot with {@code position}, the range of snapshots that it holds
  * @param lineage the terms through which it came to {@code position}
  * @param files the folder of the state's own files
+ * @param whole false if it is still being copied, or is a {@link StandIn}
  */
 public record SavedCopy(
     int partition,
@@ -29,7 +30,8 @@ public record SavedCopy(
     KeyValueReader rows,
     Reclaimed reclaimed,
     Disk disk,
-    String files) {
+    String files,
+    boolean whole) {
 
   /** Blocks. Opens the newest whole copy of each partition, and changes nothing. */
   public static List<SavedCopy> openAll(Disk disk, Consumer<Damaged> onDamage) {
@@ -71,6 +73,10 @@ public record SavedCopy(
     }
   }
 
+  public boolean holds(long snapshot) {
+    return oldestSnapshot <= snapshot && snapshot <= position;
+  }
+
   /** Whether the log that this copy followed passed through the other's position. */
   public boolean continues(SavedCopy other) {
     return lineage.passed(new Position(other.position, other.lineage.newest().id()), position);
@@ -92,6 +98,7 @@ public record SavedCopy(
         rows,
         new ReclaimedIds(rows),
         folder.disk(),
-        folder.files());
+        folder.files(),
+        opened.hasWholeRows() && !opened.standIn());
   }
 }

@@ -3,14 +3,21 @@ package winnow.simulator.story.failure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.primitives.Longs;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import winnow.model.Ids;
 import winnow.model.Role;
+import winnow.replica.partition.CopyCalls;
 import winnow.replica.routing.RoutingCalls;
 import winnow.replica.stream.StreamCalls;
+import winnow.runtime.Damaged;
+import winnow.runtime.Disk;
 import winnow.runtime.Host;
 import winnow.runtime.Loop;
 import winnow.simulator.cluster.Node;
@@ -21,6 +28,7 @@ import winnow.store.BulkCalls;
 import winnow.store.Kinds;
 import winnow.transfer.CopyReadBack;
 import winnow.transfer.Loading;
+import winnow.transfer.SalvageReader;
 import winnow.transfer.TransferClient;
 import winnow.world.MemoryDisk;
 
@@ -113,6 +121,56 @@ class ReadBackStoriesTest {
     story.world.runFor(120_000);
 
     assertThat(ahead).allMatch(store -> store.counter("replicas_copied") == Story.PARTITIONS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theOtherStoresCanBeSalvagedIfTheOneCopyDiesHalfway(boolean theyRestart) {
+    long[] folder = recoverAllButOnePartition();
+    List<Node> ahead = story.fleet.nodes(Role.STORE).subList(1, 3);
+    if (theyRestart) {
+      story.restart(ahead);
+      story.world.runFor(30_000);
+    }
+    survivor.wipe();
+    ahead.forEach(Node::retire);
+
+    List<Long> salvaged = new ArrayList<>();
+    List<Damaged> reported = new ArrayList<>();
+    new SalvageReader(ahead.stream().<Disk>map(it -> it.machine().disk()).toList(), reported::add)
+        .readObjects(items -> items.forEach(item -> salvaged.add(item.id())));
+
+    assertThat(salvaged).containsAll(Longs.asList(folder));
+    assertThat(reported).singleElement().asString().contains("their earlier copies");
+  }
+
+  @Test
+  void whatWasGivenUpGoesOnceEveryPartitionHasTwoCopies() {
+    recoverAllButOnePartition();
+    story.world.wires().heal();
+    story.world.runFor(60_000);
+
+    assertThat(story.fleet.nodes(Role.STORE))
+        .allMatch(it -> it.machine().disk().tables("partitions").size() == Story.PARTITIONS);
+  }
+
+  private long[] recoverAllButOnePartition() {
+    long[] folder = story.folder(12, 100);
+    story.world.runFor(30_000);
+    Rewind rewind = new Rewind(story);
+    rewind.copyLedger(survivor.name());
+    story.child(Story.ROOT);
+    story.world.runFor(30_000);
+    rewind.loseLedger();
+    story
+        .world
+        .wires()
+        .drop(it -> it.request() instanceof CopyCalls.Begin begin && begin.partition() == 3);
+    rewind.forceRecovery();
+    story.world.runFor(240_000);
+    assertThat(story.fleet.nodes(Role.STORE).subList(1, 3))
+        .allMatch(store -> store.counter("replicas_copied") == Story.PARTITIONS - 1);
+    return folder;
   }
 
   /** Leaves the survivor stopped. */
