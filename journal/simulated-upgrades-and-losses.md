@@ -11,5 +11,16 @@ Seeds from 1,000,000 begin at cluster version 4, and finalize in mid-run. Seeds 
 ## What they show
 
 - Before finalizing, the ledger cannot be asked which references were dropped. So it refuses a harmless undo of a commit that linked an orphan, and some undos of links. The oracle accepts those two refusals until then. `anUndoThatOnlyPutsAnOrphanBackInTheTrashIsMade` is expected to fail.
-- In 2 of 30 seeds with a loss, the status showed a reclaim lag about 2 s below the oracle's. The cause is not known.
-- In 6 of 3,000 plain seeds, `GatewaySilence` found a lease lengthened while a gateway was heard. In two of the three traces that were read, a gateway had just been frozen or killed. The check dates a heartbeat by its reply, and the leader by its arrival, which may explain it.
+
+At first 3, 10 and 24 of the first 250 seeds of the three ranges failed, and 8 of 3,000 plain ones.
+
+| symptom | who was wrong | change |
+| --- | --- | --- |
+| `HIDDEN_LAG` after a loss | [The leader](bugs/lost-history-hid-the-lag.md) | |
+| A lease is lengthened while a gateway is heard (2484) | [The leader](bugs/late-heartbeat-silenced-a-node.md) | |
+| The same in 709, 1225, 2032, 2199 and 2226 | The oracle. For a second only repeated or overtaken heartbeats had come, which a dead gateway's can be too | It counts a heartbeat only if its sequence is new to that member |
+| No store serves after the recovery. All had two relays | The script. It healed the last store's cut at the instant of the recovery, and that store took the lost records from a relay. `force-recovery` needs the stores to be reachable beforehand, and refuses if all are ahead | The cut from the relays lasts until the store knows of the recovery |
+| An acknowledged commit is not in the log (2000141) | The script. A client was still repeating a request when the oracle looked away | It waits for the clients |
+| A fetch at a lost TID is answered (3000040) | The script. Its ledger was stopped, restored, started and recovered in 0.8 s, and [a fetch relies on that taking a second](bugs/fetch-answered-at-a-lost-tid.md) | A second passes before the checks |
+
+A real store that `force-recovery` reaches, and whose link to a relay heals in the moment of the recovery, could stop in the same way. It keeps its data, which a salvage gets back.

@@ -154,6 +154,10 @@ public final class Simulation {
       nemesis.replaceStoresInTurn(() -> rest.await("health", () -> client.status().healthy()));
       rest.check();
     }
+    if (losing) {
+      rest.await("the clients' last requests", workload::isIdle);
+      rest.check();
+    }
     // Damage may lie unnoticed on the one store that the recovery leaves.
     if (losing && !recipe.mischief().faults().contains(Fault.DAMAGE) && loss.play()) {
       workload.resume();

@@ -338,6 +338,7 @@ public final class Leader {
     List<Heartbeat> beats = request.heartbeats();
     beats.stream()
         .filter(beat -> !roster.isNameTaken(beat.member(), state.topology()))
+        .map(histories::withoutLostCopies)
         .forEach(roster::hear);
     beats.forEach(beat -> beat.seen().forEach(histories::hear));
     return new Request.Done();

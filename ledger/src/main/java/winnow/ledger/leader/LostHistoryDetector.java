@@ -3,6 +3,7 @@ package winnow.ledger.leader;
 import it.unimi.dsi.fastutil.longs.LongArraySet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
+import java.util.function.Predicate;
 import winnow.ledger.leader.reclaim.OpenSweeps;
 import winnow.ledger.state.LedgerState;
 import winnow.model.Lineage;
@@ -12,6 +13,7 @@ import winnow.model.log.Commit;
 import winnow.model.log.LedgerRecord;
 import winnow.model.log.Notice;
 import winnow.model.log.RequestKey;
+import winnow.model.message.Heartbeat;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.LedgerCalls.Continuity;
 import winnow.runtime.Addressing;
@@ -81,6 +83,23 @@ final class LostHistoryDetector {
               .tid();
       controller.append(topology.withAmbiguityBelow(first));
     }
+  }
+
+  /**
+   * Leaves out the copies that say they serve, and are in a lost history. They say so until they
+   * next reach the log, and what they have analysed or saved there is not done here.
+   */
+  Heartbeat withoutLostCopies(Heartbeat beat) {
+    List<Position> lost = beat.seen().stream().filter(this::isLost).toList();
+    Predicate<Heartbeat.Progress> isKept =
+        copy ->
+            lost.stream()
+                .filter(furthest -> copy.position() <= furthest.tid())
+                .noneMatch(furthest -> isLost(new Position(copy.position(), furthest.term())));
+    return lost.isEmpty()
+        ? beat
+        : beat.withReplicas(
+            beat.replicas().stream().filter(copy -> !copy.serving() || isKept.test(copy)).toList());
   }
 
   /** A node that is ahead goes on saying so, also after the operator has resumed. */

@@ -2,15 +2,15 @@ package winnow.ledger.placement;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
-import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -36,12 +36,19 @@ public final class NodeReports {
   /** A node's newest heartbeat. Each node keeps one of these for the whole term. */
   private static final class Heard {
     final Int2ObjectMap<Progress> replicas = new Int2ObjectOpenHashMap<>(4);
-    final Set<Long> replaced = new HashSet<>();
+
+    /** The highest sequence that has come from each of the node's starts. */
+    final Long2LongMap sequences = new Long2LongOpenHashMap(1);
+
     Heartbeat heartbeat;
     long atMs;
 
+    /** When any of its starts last said something new. */
+    long spokeAtMs;
+
     Heard(Heartbeat first) {
       heartbeat = first;
+      sequences.defaultReturnValue(-1);
     }
   }
 
@@ -63,24 +70,27 @@ public final class NodeReports {
     startMs = loop.millis();
   }
 
-  /** Ignores a heartbeat that was overtaken: a restart voids all that the node said before. */
+  /**
+   * Ignores a heartbeat that was overtaken. A restart voids all that the node said before, and the
+   * start that is heard second is taken for the later one. That may be wrong, so the other still
+   * counts as a sign of life, and is believed again once the second has fallen silent.
+   */
   public void hear(Heartbeat heartbeat) {
     String name = heartbeat.member().name();
     Heard last = nodes.get(name);
-    if (last != null && last.heartbeat.incarnation() == heartbeat.incarnation()) {
-      if (heartbeat.sequence() <= last.heartbeat.sequence()) {
-        return;
-      }
-    } else if (last != null) {
-      if (last.replaced.contains(heartbeat.incarnation()) && isUp(name)) {
-        return;
-      }
-      last.replaced.add(last.heartbeat.incarnation());
-    }
     if (last == null) {
       last = new Heard(heartbeat);
       nodes.put(name, last);
       indexed = null;
+    }
+    long before = last.sequences.get(heartbeat.incarnation());
+    if (heartbeat.sequence() <= before) {
+      return;
+    }
+    last.sequences.put(heartbeat.incarnation(), heartbeat.sequence());
+    last.spokeAtMs = loop.millis();
+    if (before >= 0 && heartbeat.incarnation() != last.heartbeat.incarnation() && isUp(name)) {
+      return;
     }
     last.heartbeat = heartbeat;
     last.atMs = loop.millis();
@@ -117,7 +127,7 @@ public final class NodeReports {
 
   public long silentMs(String name) {
     Heard heard = nodes.get(name);
-    return loop.millis() - (heard == null ? startMs : heard.atMs);
+    return loop.millis() - (heard == null ? startMs : heard.spokeAtMs);
   }
 
   /** Takes over how long nodes had been down when the term began. */

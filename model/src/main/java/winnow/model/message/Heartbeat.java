@@ -95,6 +95,14 @@ public record Heartbeat(
   }
 
   Heartbeat withCounters(List<Counter> others) {
+    return with(replicas, others);
+  }
+
+  public Heartbeat withReplicas(List<Progress> others) {
+    return with(others, counters);
+  }
+
+  private Heartbeat with(List<Progress> copies, List<Counter> figures) {
     return new Heartbeat(
         member,
         incarnation,
@@ -102,8 +110,8 @@ public record Heartbeat(
         draining,
         space,
         freeBytes,
-        replicas,
-        others,
+        copies,
+        figures,
         seen,
         oldFilesMs);
   }

@@ -136,9 +136,11 @@ public final class Fleet {
   private void noteHeartbeat(Wires.Message message) {
     if (message.request() instanceof LedgerCalls.Heartbeats beats
         && message.reply() instanceof Request.Done
-        && beats.packed().stream().anyMatch(beat -> beat.rest().member().role() == Role.GATEWAY)
         && quorum.leader().filter(message.from()::equals).isPresent()) {
-      silence.heard();
+      beats.packed().stream()
+          .map(packed -> packed.rest())
+          .filter(beat -> beat.member().role() == Role.GATEWAY)
+          .forEach(beat -> silence.heard(message.from(), beat));
     }
   }
 

@@ -1,9 +1,12 @@
 package winnow.simulator.oracle;
 
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import java.util.function.LongSupplier;
 import winnow.model.log.Entry;
 import winnow.model.log.LedgerRecord;
 import winnow.model.log.Notice;
+import winnow.model.message.Heartbeat;
 
 /** Judges whether a leader may lengthen leases, by the heartbeats that it has really answered. */
 public final class GatewaySilence {
@@ -13,6 +16,10 @@ public final class GatewaySilence {
   private static final long LATE_MS = 1_000;
 
   private final LongSupplier trueMs;
+
+  /** The highest sequence that each member has heard from each start of a gateway. */
+  private final Table<String, Long, Long> newest = HashBasedTable.create();
+
   private long heardMs;
   private long clockMs;
   private long excusedUntilMs = -1;
@@ -21,8 +28,15 @@ public final class GatewaySilence {
     this.trueMs = trueMs;
   }
 
-  /** The leader answers a gateway's heartbeat. */
-  public void heard() {
+  /**
+   * The leader answers a gateway's heartbeat. One that it has had before, or that a later one has
+   * overtaken, does not show that the gateway is still there.
+   */
+  public void heard(String leader, Heartbeat beat) {
+    if (beat.sequence() <= newest.row(leader).getOrDefault(beat.incarnation(), 0L)) {
+      return;
+    }
+    newest.put(leader, beat.incarnation(), beat.sequence());
     if (isSilent()) {
       excusedUntilMs = clockMs + LATE_MS;
     }

@@ -218,6 +218,8 @@ public final class Oracle {
       case LedgerRecord.Hold hold -> window.hold(hold);
       case LedgerRecord.ReleaseHold release -> window.releaseHold(release.name());
       case LedgerRecord.Rebuilt built -> coverage.rebuilt(built.marker(), position);
+      case LedgerRecord.Analysed analysed when analysed.clockMs() > window.time().clockMs() ->
+          throw new Violation(Violation.Kind.HIDDEN_LAG, analysed + " is ahead of the log's clock");
       case LedgerRecord _ -> {}
     }
   }

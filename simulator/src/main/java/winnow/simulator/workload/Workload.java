@@ -32,6 +32,7 @@ public final class Workload {
   private final Coordinator coordinator;
   private long followed;
   private boolean stopped;
+  private int underWay;
 
   /** In a fiber of the client's loop. */
   public Workload(Fleet fleet, Client client, Habits habits) {
@@ -64,6 +65,11 @@ public final class Workload {
 
   public void stop() {
     stopped = true;
+  }
+
+  /** Whether every action has ended. One that began before a stop still repeats its requests. */
+  public boolean isIdle() {
+    return underWay == 0;
   }
 
   /** In a fiber: orphans every object, unless a late commit gets in the way. */
@@ -209,11 +215,14 @@ public final class Workload {
     loop.after(millis, () -> loop.spawn(() -> attempt(stopped ? () -> {} : action)));
   }
 
-  private static void attempt(Runnable action) {
+  private void attempt(Runnable action) {
+    underWay++;
     try {
       action.run();
     } catch (Unavailable | Refusal _) {
       // The oracle has judged the answer, and any that passes will do.
+    } finally {
+      underWay--;
     }
   }
 }

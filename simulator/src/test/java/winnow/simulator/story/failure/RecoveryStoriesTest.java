@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import winnow.model.Member;
 import winnow.model.Role;
 import winnow.model.Topology;
@@ -34,6 +36,31 @@ class RecoveryStoriesTest {
     assertThat(story.forge(new Status.Get()).healthy()).isTrue();
     assertThat(story.forge(new Status.Get()).pauses()).hasSize(1);
     assertThat(story.fleet.node("store-2").counter("replicas_copied")).isEqualTo(Story.PARTITIONS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void whatCollectorsDidInTheLostHistoryDoesNotHideTheirLag(boolean forced) {
+    long lostVersion = loseTheLogsEnd();
+    // They are heard, but learn nothing, and so do nothing in the new history.
+    story
+        .world
+        .wires()
+        .drop(
+            message ->
+                message.from().startsWith("collector")
+                    && !(message.request() instanceof LedgerCalls.Heartbeats
+                        || message.request() instanceof RoutingCalls.AwaitLeading));
+    if (forced) {
+      story.fleet.quorum().force(lostVersion + 60_000_000);
+    }
+    ledgers.forEach(Node::start);
+    oldStore.start();
+    story.world.runFor(6_000);
+
+    Status status = story.forge(new Status.Get());
+    assertThat(status.blockers()).noneMatch(line -> line.contains("collectors that are down"));
+    assertThat(status.reclaimLagMs()).as("8 s were lost, and 6 have passed").isGreaterThan(14_000);
   }
 
   @Test
