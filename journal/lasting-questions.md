@@ -27,4 +27,4 @@
 ## What is left
 
 An object that a later commit dropped from a waiting subtree hangs from none of its tops, so it [went with another approval](bugs/another-approval-takes-edited-trash.md).
-The first option was then built after all, [on the members' disks](marks-in-the-ledger.md). Rules 3 and 4 remain for questions from before cluster version 5.
+The first option was then built after all, [on the members' disks](marks-in-the-ledger.md). For questions from before cluster version 5, [one rule](bugs/another-approval-takes-edited-trash.md#questions-from-before-cluster-version-5) has replaced rule 4 and the taking back in rule 3.

@@ -25,7 +25,7 @@ Sometimes a mark cannot say all. The objects then become tops of the question, w
 ## In an upgrade
 
 The history begins at cluster version 5, and a gap would give an object to an older commit. So it tells nothing until `OlderMarks` has copied the index's earlier marks into it, or a replay has judged them again.
-A build before that still guesses. The leader then keeps the approval of a guessed question from the collectors until no guessed question stands, and the status says so. That needs no new format.
+A question from before that [keeps every orphan that could be its own](bugs/another-approval-takes-edited-trash.md#questions-from-before-cluster-version-5) once the index is rebuilt.
 
 Making the unknown garbage a question's tops was tried first. An independent tester (a model) showed that an edit which keeps the count hid the loss, and that an undone question then held unrelated garbage for good.
 

@@ -4,7 +4,6 @@
 - **How it showed.** A detach awaited approval, a later commit dropped an object from inside it, and the index was rebuilt. The object was counted for another question, and went with that approval.
 - **Cause.** The ledger kept only a question's tops and its count. The object hung from none of those tops, and the edit was older than the build's base.
 - **Fix.** [The ledger keeps what each commit orphaned](../marks-in-the-ledger.md), and a build gives old garbage those marks again. That entry has the options and the costs.
-  A build before the upgrade is finalized has no such record, so the approvals of its questions wait for each other. `QuestionsInAnUpgradeStoriesTest` has those cases, which failed before.
 - **Tests.** `RebuiltQuestionStories.whatHasLeftTheTopsWaitsForTheApprovalOfItsOwnDetach`, which runs at both versions, and `LastingQuestionStoriesTest.soDoesWhatHasLeftItsTops`. Both failed before.
   The oracle's `Protections` has lost its excuse, so an object of a standing question may go only with that question's own approval.
 
@@ -13,15 +12,31 @@
 It was not known whether the product or the oracle was wrong in history 439 of `ProtectionHistoriesTest`. The oracle was right.
 A commit detached ten objects under a limit of three. After edits of the trash, a rebuild gave one of them to its made-up commit, and the operator approved that. The history is kept as a test.
 
-## Open
+## Questions from before cluster version 5
 
-Below cluster version 5, a detach inside a cut and paste can be asked about under a lowered limit. A replay gives its orphans to the cut, and only its known tops protect them. What has left those can go unasked, or with the cut's approval.
-`QuestionsInAnUpgradeStoriesTest.aQuestionThatWasAskedInsideAMoveKeepsWhatHasLeftItsTops` is expected to fail.
+The ledger has no record of their orphans. A build guessed them from tops and counts, and the leader made the approvals of guessed questions wait for each other. That left four ways to lose an orphan:
 
-A build that has to guess also finds nothing for a question with no known tops, because they are back or not yet logged. That question ends, and its orphans wait for the approval of the made-up commit instead.
-`aQuestionWhoseTopsAreBackKeepsItsOwnCommit` is expected to fail.
+- A question that was asked inside a cut and paste lost to the cut what had left its tops.
+- A question with no known tops was given nothing, and ended.
+- A relink of only the top ended the question, which freed another approval. An independent tester (a model) showed this and the next on real processes.
+- A leader of 0.3.0 deferred no approval.
 
-Of 1,000 histories that begin at version 4 and are finalized halfway, 7 fail. Five were traced: one is the first case, and four are the second. Histories 826 and 983 were not traced.
-At version 5, 2 of the first 1,200 failed, each for a real bug that is fixed: [a later share](share-counted-a-cut-folder.md), and a question that a higher limit had put aside. The next 2,000 passed.
+**Cause.** A guess decided when a question ended, and what it kept.
 
-An independent tester (a model) showed two more ways on real processes, both after a rebuild before finalizing. A relink of only the top ends the guessed question, which frees a deferred approval of the rest. Under a leader of 0.3.0 no approval is deferred. Each time 60 orphans went unapproved. Neither has a test of its own.
+**Fix.** One fact is certain: after a build, such a question's orphans have marks no later than its commit or the build's base. `InheritedQuestions` counts every orphan with such a mark as the question's.
+None of them goes while it stands, and it ends only when none is left. The collectors apply the rule, and they are upgraded first, so it needs nothing of the leader. It does not matter who began the build.
+The build's rules about counts and the leader's deferring are deleted. What hangs from a question's tops is still listed under its commit, but no protection rests on that.
+
+| option | built | result |
+| --- | --- | --- |
+| Make every doubtful orphan a top | no | All old garbage would be in each ledger member's heap |
+| Replace the questions by one about all old garbage | no | The detach loses its undo, and a question inside the window is not covered |
+| Let the question lapse once its tops are back and the doubtful rest is within the limit | yes | The oracle wants whatever waited before a rebuild to go on waiting, and failed 6 of 1,000 histories. The oracle stayed as it was |
+
+**What it costs.** Older orphans wait for the answer too, and the status says so. An undone detach that was due at the build still needs an approval while any of them is left.
+A collector that runs 0.3.0 does not know the rule.
+
+**Tests.** In `QuestionsInAnUpgradeStoriesTest`, `aQuestionThatWasAskedInsideAMoveKeepsWhatHasLeftItsTops` and `aQuestionWhoseTopsAreBackKeepsItsOwnCommit` were expected to fail, and `aRelinkOfOnlyTheTopFreesNoOtherApproval` is new.
+`ProtectionHistoriesTest` now always runs histories that begin at version 4. Before the fix, 7 of the first 1,000 failed.
+
+At version 5, 2 of the first 1,200 histories failed, each for a real bug that is fixed: [a later share](share-counted-a-cut-folder.md), and a question that a higher limit had put aside. The next 2,000 passed.

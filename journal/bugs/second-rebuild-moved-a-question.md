@@ -15,3 +15,5 @@
 - **What it costs.** The second walk takes a round trip for each level of the detach, so a long chain slows such a build. That was not timed. A build in which no question has too many does not walk.
 - **Test.** `LastingQuestionStoriesTest.olderGarbageThatRefersIntoADetachDoesNotTakeItInLaterRebuilds`, with a pointer to the parent and with one to a sibling. Both failed before.
 - **What is left.** If the trash was also edited, the counts need not fit, and [a question's count can still be wrong](another-approval-takes-edited-trash.md).
+
+The taking back has since been [replaced by a rule that needs no counts](another-approval-takes-edited-trash.md#questions-from-before-cluster-version-5). The test is unchanged.

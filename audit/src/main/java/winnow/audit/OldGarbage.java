@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import winnow.model.IdSet;
 import winnow.model.Ids;
+import winnow.model.InheritedQuestions;
 import winnow.model.log.CollectorRecord;
 import winnow.model.log.JudgeRecord;
 import winnow.model.log.JudgeRecord.OfBuild;
@@ -35,8 +36,8 @@ import winnow.runtime.Promise;
  * could have had, and wait under the sweep limit just as it would.
  *
  * <p>The ledger has only the tops and the count of a question from before cluster version 5. What
- * hangs from those tops keeps that commit, unless it may include orphans that wait for another
- * approval. The counts show that: the other question then lacks some.
+ * hangs from those tops is listed under that commit. That need not be all of its orphans, nor only
+ * those, so {@link InheritedQuestions} keeps them whatever their marks are.
  */
 final class OldGarbage {
   private static final int COMMITS_AT_ONCE = 16;
@@ -76,8 +77,9 @@ final class OldGarbage {
             .filter(it -> it.commit() <= build.base() && !former.has(it.commit()))
             .toList();
     List<Question> standing = questions.stream().filter(this::stands).toList();
-    takeBelowQuestions(questions);
-    settleCounts(questions);
+    if (!build.unjudged() && terms.forgotten().inDoubt().objects() == 0) {
+      takeBelowQuestions(standing);
+    }
     long unknown = build.base();
     while (terms.approves(unknown) || terms.question(unknown).isPresent() || former.has(unknown)) {
       unknown--;
@@ -85,19 +87,9 @@ final class OldGarbage {
     madeUp.add(unknown);
     takeTheRest(unknown);
 
-    List<Question> lacking = standing.stream().filter(this::mayHaveLostSome).toList();
-    if (!build.unjudged() && lacking.size() == 1 && lacks(lacking.getFirst()) == found(unknown)) {
-      reassign(unknown, lacking.getFirst().commit());
-      lacking = List.of();
-    }
+    var inherited = new InheritedQuestions(terms, build.marker());
     for (Question question : questions) {
-      if (build.unjudged() || mayHaveTakenFromAnother(question, lacking)) {
-        reassign(question.commit(), unknown);
-      }
-      note(sizeOf(question));
-    }
-    for (Question question : questions) {
-      if (build.unjudged() && !terms.approves(question.commit())) {
+      if (build.unjudged() && !terms.approves(question.commit()) && !inherited.has(question)) {
         protect(unknown, question);
       }
     }
@@ -166,71 +158,10 @@ final class OldGarbage {
 
   /** An orphan may refer to what a later commit detached, so the newest question goes first. */
   private void takeBelowQuestions(List<Question> questions) {
-    questions.reversed().forEach(question -> takeBelow(question.commit(), question.tops()));
-  }
-
-  /**
-   * An earlier build's made-up commit is newer than its orphans, so it may have gone too soon. What
-   * one question gets back can make another's count fit, so this goes on until none changes.
-   */
-  private void settleCounts(List<Question> questions) {
-    for (boolean changed = true; changed; ) {
-      changed = false;
-      for (Question question : questions) {
-        changed |= stands(question) && lacks(question) > 0 && takeBack(question, questions);
-      }
+    for (Question question : questions.reversed()) {
+      takeBelow(question.commit(), question.tops());
+      note(sizeOf(question));
     }
-  }
-
-  /** Takes what it reaches from those that have too many, if that is exactly what it lacks. */
-  private boolean takeBack(Question question, List<Question> questions) {
-    List<Question> takers = questions.stream().filter(other -> lacks(other) < 0).toList();
-    IdSet spare = new IdSet();
-    for (Question taker : takers) {
-      groups.get(taker.commit()).forEach(group -> spare.addAll(group.ids()));
-      spare.removeAll(taker.tops());
-    }
-    long commit = question.commit();
-    IdSet lostTops = question.tops().and(spare);
-    List<Orphans> back = new ArrayList<>();
-    forEachGroup(
-        lostTops,
-        spare,
-        seeds -> back.add(new Orphans(commit, seeds.next(0), takeReached(seeds, spare))));
-    for (Orphans own : groups.get(commit)) {
-      back.add(new Orphans(commit, own.top(), takeReached(own.ids(), spare)));
-    }
-    if (count(back) != lacks(question)) {
-      return false;
-    }
-    for (Question taker : takers) {
-      for (Orphans group : groups.get(taker.commit())) {
-        back.forEach(taken -> group.ids().removeAll(taken.ids()));
-      }
-    }
-    groups.putAll(commit, back);
-    tops.addAll(lostTops);
-    return true;
-  }
-
-  /** The stores mark an object only once, so this walk takes a round trip for each level. */
-  private IdSet takeReached(IdSet seeds, IdSet among) {
-    IdSet reached = seeds.and(among);
-    among.removeAll(reached);
-    for (IdSet front = seeds; !front.isEmpty() && !among.isEmpty(); ) {
-      front = mark.referentsOf(front).and(among);
-      among.removeAll(front);
-      reached.addAll(front);
-    }
-    return reached;
-  }
-
-  /** What it has taken would go with its approval, or without any if it does not stand. */
-  private boolean mayHaveTakenFromAnother(Question question, List<Question> lacking) {
-    boolean anotherLacks = lacking.stream().anyMatch(other -> other.commit() != question.commit());
-    return stands(question)
-        ? anotherLacks && lacks(question) != 0
-        : anotherLacks || lacks(question) < 0;
   }
 
   /**
@@ -244,11 +175,6 @@ final class OldGarbage {
       moreTops.add(
           new AskApproval(question.commit(), question.mostObjects(), some, question.reachable()));
     }
-  }
-
-  /** The ledger keeps a question's tops itself, whatever their marks are. */
-  private boolean mayHaveLostSome(Question question) {
-    return lacks(question) > 0 && question.objects() > question.tops().size();
   }
 
   /** The largest detach of which the objects of no known commit may be the rest. */
@@ -281,21 +207,8 @@ final class OldGarbage {
     return terms.standing(question.commit()).isPresent();
   }
 
-  /** How many fewer orphans it has been given than the ledger counts. */
-  private long lacks(Question question) {
-    return question.objects() - found(question.commit());
-  }
-
   private long found(long commit) {
-    return count(groups.get(commit));
-  }
-
-  private static long count(List<Orphans> some) {
-    return some.stream().mapToLong(group -> group.ids().size()).sum();
-  }
-
-  private void reassign(long from, long to) {
-    groups.removeAll(from).forEach(it -> groups.put(to, new Orphans(to, it.top(), it.ids())));
+    return groups.get(commit).stream().mapToLong(group -> group.ids().size()).sum();
   }
 
   /**

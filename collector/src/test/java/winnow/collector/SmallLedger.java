@@ -248,7 +248,7 @@ final class SmallLedger implements GateLog {
   @Override
   public LimitCalls.Terms terms() {
     return new LimitCalls.Terms(
-        SweepLimit.DEFAULT, 0, false, new long[0], 0, List.of(), ForgottenSizes.NONE);
+        SweepLimit.DEFAULT, 0, false, new long[0], 0, List.of(), ForgottenSizes.NONE, 0);
   }
 
   @Override

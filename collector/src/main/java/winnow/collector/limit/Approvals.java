@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import winnow.model.InheritedQuestions;
 import winnow.model.message.LimitCalls;
 import winnow.replica.Replica;
 
@@ -14,11 +15,14 @@ import winnow.replica.Replica;
  */
 public final class Approvals {
   private final Replica replica;
+  private final long builtAt;
   private final Map<Long, List<Runnable>> parked = new TreeMap<>();
   private LimitCalls.@Nullable Terms terms;
   private long askedAtMs;
 
-  public Approvals(Replica replica) {
+  /** {@code builtAt} is the marker of the index's build, or 0. */
+  public Approvals(Replica replica, long builtAt) {
+    this.builtAt = builtAt;
     this.replica = replica;
     replica.loop().repeat(LimitCalls.POLL_MS, this::poll);
   }
@@ -29,7 +33,12 @@ public final class Approvals {
     return terms != null && recent ? terms : fetch();
   }
 
-  /** Starts a job once no question stands about this commit. */
+  /** In a fiber: what a sweep may take, under recent terms. */
+  public LimitCalls.Allowance allowance() {
+    return new InheritedQuestions(terms(), builtAt).allowance();
+  }
+
+  /** Starts a job once no question keeps this commit's orphans. */
   public void admit(long commit, Runnable start) {
     parked.computeIfAbsent(commit, _ -> new ArrayList<>()).add(start);
   }
@@ -58,8 +67,9 @@ public final class Approvals {
       return;
     }
     LimitCalls.Terms now = fetch();
+    long keptThrough = new InheritedQuestions(now, builtAt).keptThrough();
     for (long commit : List.copyOf(parked.keySet())) {
-      if (now.standing(commit).isEmpty()) {
+      if (commit > keptThrough && now.standing(commit).isEmpty()) {
         parked.getOrDefault(commit, List.of()).forEach(replica.loop()::execute);
         parked.remove(commit);
       }

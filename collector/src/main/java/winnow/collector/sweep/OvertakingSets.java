@@ -8,7 +8,6 @@ import winnow.collector.limit.Approvals;
 import winnow.collector.reading.IndexClient;
 import winnow.collector.search.SearchContext;
 import winnow.model.IdSet;
-import winnow.model.SweepLimit;
 import winnow.model.log.JudgeRecord;
 import winnow.model.log.SweepRecord;
 import winnow.model.message.LimitCalls;
@@ -39,9 +38,10 @@ final class OvertakingSets implements Judge.Reclaimer {
     if (!maySweep.getAsBoolean()) {
       return Optional.empty();
     }
-    allowance = approvals.terms().allowance();
-    SweepLimit limit = allowance.limit();
-    return Optional.of(size -> !limit.isPassedBy(size.objects(), size.reachable()));
+    LimitCalls.Allowance now = approvals.allowance();
+    allowance = now;
+    return Optional.of(
+        size -> !now.limit().isPassedBy(size.objects(), size.reachable()) && !now.waits(size));
   }
 
   @Override

@@ -28,7 +28,7 @@ record SearchContexts(Replica replica, Index index, IndexClient copies, Approval
     if (job.failures() > 0 && leftMs(index.horizon()) > 0) {
       throw new Unavailable("the window has been lengthened, so the ledger would refuse the set");
     }
-    LimitCalls.Allowance allowance = approvals.terms().allowance();
+    LimitCalls.Allowance allowance = approvals.allowance();
     var view = new Viewpoint(replica.position(), index.horizon(), job.thorough(), ticket.dueMs);
     return make(view.under(allowance), newName(), ticket.after, () -> true);
   }
@@ -40,8 +40,7 @@ record SearchContexts(Replica replica, Index index, IndexClient copies, Approval
   SearchContext forEarly(IdSet candidates, long due) {
     long leftMs = leftMs(due);
     var view = new Viewpoint(replica.position(), due, true, replica.time().clockMs() + leftMs);
-    return make(
-        view.under(approvals.terms().allowance()), newName(), due, anyUnused(candidates, due));
+    return make(view.under(approvals.allowance()), newName(), due, anyUnused(candidates, due));
   }
 
   /** Tells whether any of this partition's candidates is still unused since the horizon. */

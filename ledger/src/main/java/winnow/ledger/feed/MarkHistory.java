@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import winnow.ledger.state.LedgerState;
-import winnow.model.ForgottenSizes;
 import winnow.model.IdSet;
 import winnow.model.ReferenceSet;
 import winnow.model.codec.Codec;
@@ -22,6 +21,7 @@ import winnow.model.log.JudgeRecord.Verdict;
 import winnow.model.log.LedgerRecord;
 import winnow.model.log.LogRecord;
 import winnow.model.log.Notice;
+import winnow.model.message.LimitCalls;
 import winnow.model.message.MarkCalls;
 import winnow.model.message.MarkCalls.Origin;
 import winnow.model.message.MarkCalls.Part;
@@ -54,7 +54,8 @@ public final class MarkHistory {
    * How much the history knows.
    *
    * @param gapThrough it lacks commits through this TID, which are from before cluster version 5
-   * @param guessedThrough the base of the last build that ended without the history, or 0
+   * @param guessedThrough what it has of the commits through this TID comes from an older index, or
+   *     from a build that had no history
    * @param builtAt the marker of the last build, or 0
    * @param sawBuildBegin whether it has every record of that build's index
    */
@@ -87,18 +88,16 @@ public final class MarkHistory {
     return new MarkCalls.Gap(extent.gapThrough());
   }
 
-  /** A build has had to guess the orphans of the questions through this TID. */
-  public long guessedThrough(ForgottenSizes forgotten) {
-    return extent.gapThrough() == 0 ? extent.guessedThrough() : forgotten.through();
+  /** See {@link LimitCalls.Terms}. */
+  public long recordedFrom() {
+    return extent.equals(Extent.NOT_BEGUN) ? 0 : extent.guessedThrough() + 1;
   }
 
   /** For each record, from cluster version 5 on, with the state before it. */
   public void apply(long tid, LogRecord record, LedgerState state) {
     if (extent.equals(Extent.NOT_BEGUN)) {
-      long base = state.sweepTerms().forgotten().through();
-      extent =
-          new Extent(
-              Math.max(base, state.newest().lastCommit()), base, state.rebuild().marker(), false);
+      long gap = Math.max(state.sweepTerms().forgotten().through(), state.newest().lastCommit());
+      extent = new Extent(gap, gap, state.rebuild().marker(), false);
     }
     Judged judged = state.judged();
     long builtAt = extent.builtAt();
@@ -121,7 +120,8 @@ public final class MarkHistory {
         if (extent.sawBuildBegin()
             && extent.gapThrough() != 0
             && verdict.result().through() >= extent.gapThrough()) {
-          extent = new Extent(0, state.sweepTerms().forgotten().through(), builtAt, true);
+          long base = state.sweepTerms().forgotten().through();
+          extent = new Extent(0, Math.max(extent.guessedThrough(), base), builtAt, true);
         }
       }
       case LedgerRecord.DetachesLeft left when left.builtAt() >= builtAt ->

@@ -457,11 +457,11 @@ public final class LedgerState {
   }
 
   public Safeguards safeguards() {
-    return new Safeguards(clock.graceMs(), questions.terms().limit().toString());
+    return new Safeguards(clock.graceMs(), sweepTerms().limit().toString());
   }
 
   public LimitCalls.Terms sweepTerms() {
-    return questions.terms();
+    return questions.terms(marks.recordedFrom());
   }
 
   public DetachCalls.Summary detached() {

@@ -62,10 +62,17 @@ public final class Questions {
     forgotten = saved.forgotten().stream().findAny().orElse(ForgottenSizes.NONE);
   }
 
-  public LimitCalls.Terms terms() {
+  LimitCalls.Terms terms(long recordedFrom) {
     boolean mayBind = limit.isPassedBy(mostObjects, 0) || !questions.isEmpty();
     return new LimitCalls.Terms(
-        limit, limitSetAt, mayBind, approved, version, List.copyOf(questions.values()), forgotten);
+        limit,
+        limitSetAt,
+        mayBind,
+        approved,
+        version,
+        List.copyOf(questions.values()),
+        forgotten,
+        recordedFrom);
   }
 
   Saved save() {

@@ -80,6 +80,8 @@ public final class LimitCalls {
    * @param approved commits whose orphans may go however many they are
    * @param version a TID at which the questions were as they are now
    * @param questions by commit
+   * @param recordedFrom the ledger knows exactly what each commit from this TID on has orphaned. It
+   *     is 0 below cluster version 5, where it knows that of none
    */
   public record Terms(
       SweepLimit limit,
@@ -88,7 +90,8 @@ public final class LimitCalls {
       long[] approved,
       long version,
       List<Question> questions,
-      ForgottenSizes forgotten) {
+      ForgottenSizes forgotten,
+      @Since(5) long recordedFrom) {
     public boolean approves(long commit) {
       return Arrays.stream(approved).anyMatch(each -> each == commit);
     }
@@ -124,7 +127,8 @@ public final class LimitCalls {
     }
 
     public Terms withQuestions(List<Question> others) {
-      return new Terms(limit, limitSetAt, mayBind, approved, version, others, forgotten);
+      return new Terms(
+          limit, limitSetAt, mayBind, approved, version, others, forgotten, recordedFrom);
     }
 
     private boolean stands(Question question) {

@@ -38,17 +38,18 @@ final class ProtectionMutants {
               new Mutant("newest_question_first", swap(OLD, "questions.reversed()", "questions")),
               UPGRADE,
               "anEditedDetachKeepsWhatAnEarlierOneRefersTo",
-              "to contain exactly"),
+              "what both refer to"),
           new Told(
               new Mutant(
-                  "one_question", swap(OLD, "|| mayHaveTakenFromAnother(question, lacking)", "")),
+                  "inherited_count",
+                  never("collector/limit/QuestionReview", "inherited.has(question)")),
               UPGRADE,
-              "norDoesAQuestionThatAHigherLimitHasEnded",
+              "aRelinkOfOnlyTheTopFreesNoOtherApproval",
               "PAST_THE_LIMIT"),
           new Told(
               new Mutant(
-                  "guessed_approvals_wait",
-                  drop("ledger/leader/reclaim/AwaitedApprovals", ".without(deferred(state))")),
+                  "inherited_questions_keep",
+                  swap("model/InheritedQuestions", "this::latestMark", "_ -> 0")),
               UPGRADE,
               "whatHasLeftTheTopsWaitsForTheApprovalOfItsOwnDetach",
               "PAST_THE_LIMIT"),

@@ -5,6 +5,7 @@ import java.util.Optional;
 import winnow.ledger.leader.LeadershipCheck;
 import winnow.ledger.state.LedgerState;
 import winnow.model.IdSet;
+import winnow.model.InheritedQuestions;
 import winnow.model.message.LimitCalls;
 import winnow.model.message.Request;
 import winnow.model.message.Status;
@@ -15,42 +16,22 @@ public record AwaitedApprovals(LedgerState state, OpenSweeps sweeps, LeadershipC
   public LimitCalls.Terms terms(LimitCalls.GetTerms request) {
     leadership.confirm();
     LimitCalls.Terms terms = state.sweepTerms();
-    return new LimitCalls.Terms(
-        terms.limit(),
-        terms.limitSetAt(),
-        terms.mayBind(),
-        IdSet.of(terms.approved()).without(deferred(state)).toArray(),
-        terms.version(),
-        terms.version() == request.knownVersion() ? List.of() : terms.questions(),
-        terms.forgotten());
-  }
-
-  /**
-   * The approvals that do not act yet. A build that had to guess may have given one question's
-   * orphans to another, so those wait until none of them stands.
-   */
-  public static IdSet deferred(LedgerState state) {
-    LimitCalls.Terms terms = state.sweepTerms();
-    long guessed = state.marks().guessedThrough(terms.forgotten());
-    return terms.standing().stream().noneMatch(question -> question.commit() <= guessed)
-        ? new IdSet()
-        : IdSet.of(
-            terms.questions().stream()
-                .mapToLong(LimitCalls.Question::commit)
-                .filter(commit -> commit <= guessed && terms.approves(commit))
-                .toArray());
+    return terms.version() == request.knownVersion() ? terms.withQuestions(List.of()) : terms;
   }
 
   /** For the status. */
-  public static Optional<String> describeDeferred(LedgerState state) {
-    return Optional.of(deferred(state))
-        .filter(commits -> !commits.isEmpty())
-        .map(
-            commits ->
-                "the approved sweeps "
-                    + commits
-                    + " wait until the others from before the rebuild are approved or undone,"
-                    + " since a rebuild during the upgrade could not tell their orphans apart");
+  public static Optional<String> describeInherited(LedgerState state) {
+    var inherited = new InheritedQuestions(state.sweepTerms(), state.index().builtAt());
+    long[] commits = inherited.standing().stream().mapToLong(LimitCalls.Question::commit).toArray();
+    return commits.length == 0
+        ? Optional.empty()
+        : Optional.of(
+            "nothing that was detached through TID "
+                + inherited.keptThrough()
+                + " is reclaimed while the sweeps "
+                + IdSet.of(commits)
+                + " await approval. They are from before the upgrade was finalized, so the rebuilt"
+                + " index cannot tell which orphans are theirs");
   }
 
   /** In a fiber. */

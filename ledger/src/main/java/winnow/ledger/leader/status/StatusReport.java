@@ -245,7 +245,7 @@ public final class StatusReport {
   private void findWhatHoldsBackReclaiming() {
     state.pauses().forEach(pause -> blockers.add("reclaiming is paused: " + pause.reason()));
     blockers.addAll(VersionKeeper.describe(state));
-    AwaitedApprovals.describeDeferred(state).ifPresent(blockers::add);
+    AwaitedApprovals.describeInherited(state).ifPresent(blockers::add);
     if (state.windowsRestarted() && !state.rebuild().wanted()) {
       blockers.add(
           "the index was built without its window, as after an import, which started every orphan's window again");

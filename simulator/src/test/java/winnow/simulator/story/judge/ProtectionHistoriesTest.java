@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import winnow.collector.index.CollectorTuning;
 import winnow.gateway.Refusal;
 import winnow.model.SweepLimit;
@@ -25,8 +26,7 @@ import winnow.simulator.workload.Draft;
 
 /**
  * Random histories in which questions stand for long, among rebuilds, partial relinks, moves, edits
- * of the trash, pauses and changes of the window. {@code -Dhistories=N} tries more, and {@code
- * -DclusterVersion=4} begins each in an upgrade.
+ * of the trash, pauses and changes of the window. {@code -Dhistories=N} tries more.
  */
 class ProtectionHistoriesTest {
   private static final int STEPS = 60;
@@ -39,7 +39,19 @@ class ProtectionHistoriesTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void aProtectionLastsUntilAnOperatorEndsIt(int seed) {
-    new History(seed, Integer.getInteger("clusterVersion", Codec.SCHEMA)).run();
+    new History(seed, Codec.SCHEMA).run();
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void soItDoesInAnUpgrade(int seed) {
+    new History(seed, 4).run();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {826, 983})
+  void andInUpgradesWhoseRebuildsCannotTellWhoseAnOrphanIs(int seed) {
+    new History(seed, 4).run();
   }
 
   @Test

@@ -81,7 +81,7 @@ class QuestionsInAnUpgradeStoriesTest extends RebuiltQuestionStories {
   }
 
   @Test
-  void anApprovalThatWaitedActsOnceTheOtherDetachIsUndone() {
+  void anUndoneDetachKeepsWhatMayBeItsRestUntilThatIsApproved() {
     story.order(new Order.SetSweepLimit(10));
     story.order(new Order.Pause("checking"));
     long other = story.child(ROOT);
@@ -93,19 +93,34 @@ class QuestionsInAnUpgradeStoriesTest extends RebuiltQuestionStories {
     rebuild();
     story.order(new Order.Resume(0));
     approveAllBut(detach);
-    assertThat(story.status().blockers()).anyMatch(line -> line.contains("the approved sweeps"));
+    assertThat(story.status().blockers())
+        .anyMatch(line -> line.contains("nothing that was detached"));
 
     story.link(ROOT, folder[0]);
     story.world.runFor(LONG_ENOUGH_MS);
 
+    assertWaiting(detach, 1);
+    story.order(new Order.Approve(detach));
+    story.world.runFor(LONG_ENOUGH_MS);
     assertThat(waiting()).isEmpty();
     assertThat(story.present(other)).isEmpty();
+    assertThat(story.present(folder)).hasSize(folder.length);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/another-approval-takes-edited-trash.md",
-      withExceptions = AssertionError.class)
+  void itsQuestionEndsIfNothingThatOldIsLeft() {
+    story.order(new Order.SetSweepLimit(10));
+    long top = story.folder(20, 1)[0];
+    assertWaiting(story.unlink(ROOT, top), 21);
+    rebuild();
+
+    story.link(ROOT, top);
+    story.world.runFor(LONG_ENOUGH_MS);
+
+    assertThat(story.status().blockers()).isEmpty();
+  }
+
+  @Test
   void aQuestionThatWasAskedInsideAMoveKeepsWhatHasLeftItsTops() {
     assertAQuestionInAMoveKeepsEditedTrash();
   }
@@ -127,9 +142,6 @@ class QuestionsInAnUpgradeStoriesTest extends RebuiltQuestionStories {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/another-approval-takes-edited-trash.md",
-      withExceptions = AssertionError.class)
   void aQuestionWhoseTopsAreBackKeepsItsOwnCommit() {
     story.order(new Order.SetSweepLimit(10));
     story.order(new Order.Pause("checking"));
@@ -144,6 +156,42 @@ class QuestionsInAnUpgradeStoriesTest extends RebuiltQuestionStories {
     story.world.runFor(LONG_ENOUGH_MS);
 
     assertThat(waiting()).anyMatch(question -> question.id() == detach);
+  }
+
+  @Test
+  void aRelinkOfOnlyTheTopFreesNoOtherApproval() {
+    story.order(new Order.SetSweepLimit(10));
+    story.order(new Order.Pause("checking"));
+    story.unlink(ROOT, story.child(ROOT));
+    long[] project = project(1, 20);
+    long detach = story.unlink(ROOT, project[0]);
+    story.unlink(project[0], project[1]);
+    story.world.runFor(LONG_ENOUGH_MS);
+    rebuild();
+    story.order(new Order.Resume(0));
+    approveAllBut(detach);
+
+    story.link(ROOT, project[0]);
+    story.restart(story.fleet.nodes());
+
+    story.world.runFor(LONG_ENOUGH_MS);
+    assertThat(story.status().objectsReclaimed()).isZero();
+    story.order(new Order.Approve(detach));
+    story.world.runFor(LONG_ENOUGH_MS);
+    assertThat(story.status().objectsReclaimed()).isEqualTo(22);
+  }
+
+  @Test
+  void laterDetachesGoWhileAnInheritedQuestionStands() {
+    story.order(new Order.SetSweepLimit(10));
+    long large = story.unlink(ROOT, story.folder(20, 1)[0]);
+    assertWaiting(large, 21);
+    rebuild();
+
+    story.unlink(ROOT, story.child(ROOT));
+    story.world.runFor(LONG_ENOUGH_MS);
+
+    assertThat(story.status().objectsReclaimed()).isEqualTo(1);
   }
 
   private void finalizeUpgrade() {

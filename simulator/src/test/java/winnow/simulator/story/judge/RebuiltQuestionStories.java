@@ -104,7 +104,12 @@ abstract class RebuiltQuestionStories extends SweepLimitStories {
 
     assertThat(waiting())
         .extracting(Status.Sweep::id, Status.Sweep::objects)
-        .containsExactly(tuple(earlier, 21L), tuple(edited, 31L));
+        .startsWith(tuple(earlier, 21L), tuple(edited, 31L))
+        .as("with one for what has left the tops, if its commit is not known")
+        .hasSize(clusterVersion() < 5 ? 3 : 2);
+    assertThat(story.ask(() -> story.client.explain(second[1])).detachment().commit())
+        .as("the commit of what both refer to")
+        .isEqualTo(edited);
   }
 
   @Test
