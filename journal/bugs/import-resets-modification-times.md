@@ -1,17 +1,24 @@
-# An import or a restore resets `_p_mtime` (open)
+# An import or a restore reset `_p_mtime`
 
-**How we knew.** An independent tester (a model) exported a site and imported it. Every object that had been written in Winnow had the import's time. Migrated objects keep theirs.
+**How we knew.** An independent tester (a model) exported a site and imported it. Every object that had been written in Winnow had the import's time. Migrated objects kept theirs.
 
 **Cause.** The time is the object's version, and an import gives all objects one new version.
 
-**Why it is open.** A restore promises the same ids, references and bodies, and new versions. Those are all that a client can read of an object. The first three are fixed at the vote, before the TID is chosen. So no storage can work out the old TID, unless the database gains a field or gives up a promise.
-These options were worked through, and none was built.
+**Fix.** An imported version also has an original version: the TID that wrote it in the first database. It lies in the object's header, so it moves to new copies, stays with a replaced version, and goes with the object.
+Exports, salvage and backups carry it on, and reads give it. The storage treats such an object as migrated, with that time. Backups have always held each version, so those of earlier releases restore the times too.
+
+The same mistake had a second form. An operator's undo writes a migrated body again, with the old serial in it, and after an import that serial counted again. The keeper now says when the migration ended, so a later original version wins.
+
+**Cost.** Exports have format 7, which 0.3.0 cannot import. An imported header grows by up to 8 bytes. From cluster version 5 on, a backup's bases have format 4.
+
+**What cannot be mended.** An earlier release's export has no versions, and no row of cluster version 4 has room for one. A site that 0.3.0 migrated has no keeper, so there an undone object gets its migrated time back at an import.
 
 | option | why not |
 | --- | --- |
-| Keep each old version as the new one | It breaks that promise, and `Import.tid`. Stores also know an import's objects by their version |
+| Keep each old version as the new one | A restore promises new versions. Stores also know an import's objects, and what a returning copy lacks, by their versions |
 | Let the export append the time to each body | It changes bodies, and cannot tell a pickle from a piece of a blob |
-| Let the storage append the vote's time and the database's name, and use that time in any other database | The time would be near but not equal, and only for later writes. Every body grows, and clients of 0.3.0 would take those bytes for part of the record |
-| Give each object a second version that imports keep | This is the whole fix. It is a new feature of the API, the stores' rows, their copying and both export formats |
+| Let the storage append the vote's time | The time would be near but not equal, and only for later writes. Clients of 0.3.0 would take those bytes for part of the record |
+| Rows of their own for the original versions | Each read would need another row, and the purge and the copying would each need to know them |
+| A new kind of record in exports | It was built first. Giving the object's record the field took less code |
 
-**Test.** `test_an_import_keeps_the_time_of_a_later_write` is expected to fail.
+**Tests.** `test_imports_and_restores_keep_every_time` replaces a strict expected failure. `CarriedStatesTest` checks both exports, salvage and a backup. `originalVersionsOutlastWritesRestartsAndNewCopies` checks each copy, and the oracle checks every simulated export.

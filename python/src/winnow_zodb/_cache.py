@@ -38,9 +38,10 @@ class Record:
     replaced: int = _NEVER
 
     @staticmethod
-    def of(source: api.StoredObject | api.Write, version: int) -> "Record":
+    def of(source: api.StoredObject | api.Write, version: int, original: int = 0) -> "Record":
         body = source.data
-        return Record(version, serial_in(body, version), record_in(body), array("q", source.refs))
+        serial = serial_in(body, version, original)
+        return Record(version, serial, record_in(body), array("q", source.refs))
 
     def size(self) -> int:
         return len(self.data) + 8 * len(self.refs) + _BYTES_A_RECORD

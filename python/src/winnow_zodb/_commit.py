@@ -64,7 +64,8 @@ class Commit:
         self._write(id, self._reader.version_of(id, serial), serial, data)
 
     def store_over(self, newest: api.StoredObject, data: bytes) -> None:
-        self._write(newest.id, newest.version, serial_in(newest.data, newest.version), data)
+        serial = serial_in(newest.data, newest.version, newest.original_version)
+        self._write(newest.id, newest.version, serial, data)
 
     def store_blob(self, id: int, serial: bytes, data: bytes, file_name: str) -> None:
         path = self._blob_files[id] = self._database.blob_files.take(file_name)

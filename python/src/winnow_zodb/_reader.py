@@ -141,5 +141,5 @@ class Reader:
 
 def _record(stored: api.StoredObject) -> Record | None:
     """A new database's root is present but empty, and ZODB must find none."""
-    record = Record.of(stored, stored.version)
+    record = Record.of(stored, stored.version, stored.original_version)
     return record if record.data else None

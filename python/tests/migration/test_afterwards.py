@@ -1,6 +1,5 @@
 """Objects whose serials are not their versions."""
 
-import shutil
 from pathlib import Path
 
 import pytest
@@ -8,7 +7,6 @@ from BTrees.Length import Length
 from cluster import Cluster
 from persistent.mapping import PersistentMapping
 from persistent.timestamp import TimeStamp
-from storage.databases import id_of
 from ZODB.blob import Blob
 from ZODB.POSException import ConflictError, ReadConflictError
 
@@ -101,28 +99,32 @@ def test_the_end_of_a_migration_without_a_keeper_is_not_undone(cluster: Cluster)
             client.operator.undo(end.tid)
 
 
-@pytest.fixture(scope="module")
-def kept_by_an_import(tmp_path_factory: pytest.TempPathFactory) -> dict[str, bool]:
-    """For two kinds of object, whether an export and import keep its record and its time."""
-    folder = tmp_path_factory.mktemp("import")
-    with Cluster(folder / "a", offset=300) as cluster, Move("file", cluster, folder) as move:
-        move.finish_with(migrated=Length(), written=Length())
+def test_imports_and_restores_keep_every_time(tmp_path: Path) -> None:
+    """The second copy is made of the first, with objects that were imported and others."""
+    export, backup = tmp_path / "site.jsonl", tmp_path / "backup"
+    with Cluster(tmp_path / "a", offset=300) as cluster, Move("file", cluster, tmp_path) as move:
+        move.finish_with(migrated=Length(), written=Length(), undone=Length(), merged=Length())
         new = move.new()
-        with new.manager:
-            new.root["written"].change(1)
-        ids, before = {name: id_of(it) for name, it in new.root.items()}, contents(new)
-        cluster.command("export", folder / "site.jsonl")
-    with Cluster(folder / "b", offset=300) as cluster, Move("file", cluster, folder) as move:
-        cluster.command("import", folder / "site.jsonl")
-        after = contents(move.new())
-    shutil.rmtree(folder)
-    return {name: before[id] == after[id] for name, id in ids.items()}
+        new.put(file=Blob(b"content"))
+        for name in "written", "merged", "undone":
+            with new.manager:
+                new.root[name].change(1)
+        move.client.operator.undo(int(new.db.undoLog()[0]["id"]))
+        before = contents(new)
+        cluster.command("export", export)
 
+    with Cluster(tmp_path / "b", offset=300) as cluster, Move("file", cluster, tmp_path) as move:
+        cluster.command("import", export)
+        assert contents(move.new()) == before
+        editors = move.new(cache_size=0), move.new(cache_size=0)
+        for editor in editors:
+            editor.root["merged"].change(10)
+        for editor in editors:
+            editor.manager.commit()
+        assert move.new().root["merged"]() == 21
+        before = contents(move.new())
+        cluster.command("backup", "--once", "--to", backup)
 
-def test_an_import_keeps_a_migrated_time(kept_by_an_import: dict[str, bool]) -> None:
-    assert kept_by_an_import["migrated"]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an export carries no versions")
-def test_an_import_keeps_the_time_of_a_later_write(kept_by_an_import: dict[str, bool]) -> None:
-    assert kept_by_an_import["written"]
+    with Cluster(tmp_path / "c", offset=300) as cluster, Move("file", cluster, tmp_path) as move:
+        cluster.command("restore", "--from", backup)
+        assert contents(move.new()) == before

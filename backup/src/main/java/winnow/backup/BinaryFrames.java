@@ -28,6 +28,13 @@ final class BinaryFrames implements Format {
 
   private static final Codec<Frame> FRAME = Codec.of(Frame.class);
 
+  /**
+   * From version 7 on, the records are in this schema, in which an object has its original version.
+   */
+  private static final int SCHEMA = 5;
+
+  private volatile int schemaToRead = SCHEMA;
+
   static boolean begins(BufferedInputStream file) throws IOException {
     return Format.begins(file, SIGNATURE);
   }
@@ -35,7 +42,9 @@ final class BinaryFrames implements Format {
   @Override
   public Cutter cut(InputStream file) throws IOException {
     file.skipNBytes(SIGNATURE.length);
-    Format.requireKnown(file.read(), SIGNATURE.length);
+    int version = file.read();
+    Format.requireKnown(version, SIGNATURE.length);
+    schemaToRead = version < 7 ? Codec.BASE_SCHEMA : SCHEMA;
     long[] offset = {SIGNATURE.length + 1};
     return () -> {
       Chunk frame = readFrame(file, offset[0]);
@@ -53,7 +62,7 @@ final class BinaryFrames implements Format {
             chunk.place(),
             "a frame of %d records; the limit is %d".formatted(records, MAX_RECORDS));
       }
-      return FRAME.decode(chunk.bytes()).parts().stream()
+      return FRAME.decodeIn(schemaToRead, chunk.bytes()).parts().stream()
           .map(part -> new Placed(chunk.place(), part))
           .toList();
     } catch (Malformed e) {
@@ -81,7 +90,7 @@ final class BinaryFrames implements Format {
   }
 
   private static byte[] frame(List<Part> parts) {
-    byte[] records = FRAME.encode(new Frame(parts));
+    byte[] records = FRAME.encodeIn(SCHEMA, new Frame(parts));
     return ByteBuffer.allocate(HEAD_BYTES + records.length)
         .putInt(records.length)
         .putInt(checksum(records))

@@ -1,5 +1,6 @@
 package winnow.backup;
 
+import com.google.common.collect.ImmutableList;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -11,10 +12,13 @@ import org.jspecify.annotations.Nullable;
 /** A way to put {@link Part}s in a file. Only cutting it into chunks needs a single thread. */
 interface Format {
   /**
-   * What is written. Older ones are still read: version 1 had no digest, and 2 no settings. There
-   * is no 3, because one flipped bit would make it a 2.
+   * What is written. Older ones are still read: version 1 had no digest, 2 no settings, and 4 no
+   * original versions.
    */
-  int VERSION = 4;
+  int VERSION = 7;
+
+  /** No flipped bit turns one of these into another. */
+  ImmutableList<Long> KNOWN_VERSIONS = ImmutableList.of(1L, 2L, 4L, (long) VERSION);
 
   /** Room for the largest object, in either form. */
   int MAX_RECORD_BYTES = 80 << 20;
@@ -58,11 +62,11 @@ interface Format {
   }
 
   static void requireKnown(long version, long place) {
-    if (version < 1 || version > VERSION) {
+    if (!KNOWN_VERSIONS.contains(version)) {
       throw new Flaw(
           place,
-          "the file has format %d, and this version reads formats 1 to %d"
-              .formatted(version, VERSION));
+          "the file has format %d, and this version reads formats %s"
+              .formatted(version, KNOWN_VERSIONS));
     }
   }
 

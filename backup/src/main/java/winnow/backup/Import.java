@@ -169,21 +169,26 @@ public final class Import {
 
     /** Keeps the arrays. Waits while the stores are behind. */
     public void add(long id, long[] refs, byte[] body) {
-      add(id, refs, body, false);
+      add(new BulkCalls.Item(id, refs, body));
+    }
+
+    /** The same for an object that may have an original version. */
+    public void add(BulkCalls.Item item) {
+      add(item, false);
     }
 
     /** Adds an object whose body is lost. Reads of it fail until it is written again. */
     public void addLost(long id, long[] refs) {
-      add(id, refs, new byte[0], true);
+      add(new BulkCalls.Item(id, refs, new byte[0]), true);
     }
 
-    private void add(long id, long[] refs, byte[] body, boolean lost) {
+    private void add(BulkCalls.Item item, boolean lost) {
+      long id = item.id();
       int partition = Ids.partition(id, partitions);
       Batch batch = batches.get(partition);
-      BulkCalls.Item item = new BulkCalls.Item(id, refs, body);
       refuse(ImportLimits.toSize(item));
       checkId(id);
-      for (long ref : refs) {
+      for (long ref : item.refs()) {
         checkId(ref);
       }
       if (heldBytes == 0) {

@@ -118,7 +118,7 @@ public final class ImportFile {
                 if (placed.part() instanceof Part.Lost) {
                   writer.addLost(item.id(), item.refs());
                 } else {
-                  writer.add(item.id(), item.refs(), item.body());
+                  writer.add(item);
                 }
               }));
       writer.flush();

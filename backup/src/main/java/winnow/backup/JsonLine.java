@@ -32,6 +32,7 @@ final class JsonLine {
           .build();
 
   private static final String BODIES_HOLD_IDS = "bodiesHoldIds";
+  private static final String ORIGINAL_VERSION = "originalVersion";
   private static final String EXAMPLE = "{\"id\": \"7\", \"refs\": [\"8\"], \"data\": \"aGk=\"}";
   private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(StandardCharsets.UTF_8);
 
@@ -74,6 +75,9 @@ final class JsonLine {
       case Part.Stored(BulkCalls.Item item) -> {
         writeIdAndRefs(json, item.id(), item.refs());
         json.writeBinaryField("data", item.body());
+        if (item.originalVersion() != 0) {
+          json.writeStringField(ORIGINAL_VERSION, Long.toString(item.originalVersion()));
+        }
       }
       case Part.Lost lost -> {
         writeIdAndRefs(json, lost.id(), lost.refs());
@@ -160,7 +164,7 @@ final class JsonLine {
         repeated = numbers.put(name, 1L) != null;
         requireTrue(name);
       }
-      case "graceMs" -> repeated = numbers.put(name, number(name)) != null;
+      case "graceMs", ORIGINAL_VERSION -> repeated = numbers.put(name, number(name)) != null;
       case "sweepLimit" -> {
         repeated = sweepLimit != null;
         sweepLimit = json.getText();
@@ -203,13 +207,15 @@ final class JsonLine {
     }
     numbers.remove("version");
     long id = take("id");
+    long original = numbers.containsKey(ORIGINAL_VERSION) ? take(ORIGINAL_VERSION) : 0;
     long[] references = refs == null ? new long[0] : refs;
     if (lost && data != null) {
       throw flaw("an object whose body is lost has no \"data\"");
     }
     return lost
         ? new Part.Lost(id, references)
-        : new Part.Stored(new BulkCalls.Item(id, references, data == null ? new byte[0] : data));
+        : new Part.Stored(
+            new BulkCalls.Item(id, references, data == null ? new byte[0] : data, original));
   }
 
   private long take(String name) {

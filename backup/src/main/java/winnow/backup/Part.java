@@ -70,8 +70,12 @@ sealed interface Part {
   default long digest() {
     return switch (this) {
       case Start start -> digest(0, start.tid(), start.nextId(), new long[0], new byte[0]);
-      case Stored(BulkCalls.Item item) ->
-          digest(1, item.id(), item.refs().length, item.refs(), item.body());
+      case Stored(BulkCalls.Item item) -> {
+        long plain = digest(1, item.id(), item.refs().length, item.refs(), item.body());
+        yield item.originalVersion() == 0
+            ? plain
+            : digest(7, plain, item.originalVersion(), new long[0], new byte[0]);
+      }
       case Lost lost -> digest(6, lost.id(), lost.refs().length, lost.refs(), new byte[0]);
       case Gone gone -> digest(2, gone.first(), gone.count(), new long[0], new byte[0]);
       case Later later -> digest(5, later.tid(), later.nextId(), new long[0], new byte[0]);

@@ -35,7 +35,7 @@ class ImportFileTest {
       List.of(
           new Part.Start(99, 70_000),
           new Part.Stored(new BulkCalls.Item(0, new long[] {7, 7, 0}, new byte[0])),
-          new Part.Stored(new BulkCalls.Item(7, new long[0], new byte[] {-1, -2, 0, 1})),
+          new Part.Stored(new BulkCalls.Item(7, new long[0], new byte[] {-1, -2, 0, 1}, 98)),
           new Part.Later(100, 80_000),
           new Part.Gone(4_090, 10),
           new Part.End(2));
@@ -181,7 +181,8 @@ class ImportFileTest {
     ByteArrayOutputStream file = new ByteArrayOutputStream();
     format.writePreamble(file);
     file.writeBytes(format.encode(parts));
-    byte[] asOne = Codec.of(BinaryFrames.Frame.class).encode(new BinaryFrames.Frame(parts));
+    byte[] asOne =
+        Codec.of(BinaryFrames.Frame.class).encodeIn(Codec.SCHEMA, new BinaryFrames.Frame(parts));
 
     assertThat(check(file.toByteArray()).objects()).isEqualTo(2);
     assertThatThrownBy(() -> format.parse(new Format.Chunk(8, asOne)))

@@ -98,6 +98,10 @@ class CarriedStatesTest {
       }
 
       assertHasAll(fresh.client(), id -> id);
+      accepted.forEach(
+          (id, object) ->
+              assertThat(fresh.client().read(id).getOriginalVersion())
+                  .isEqualTo(object.getVersion()));
       if (!copy.startsWith("salvaged")) {
         assertThat(fresh.client().status().getGraceMs()).isEqualTo(GRACE.toMillis());
       }

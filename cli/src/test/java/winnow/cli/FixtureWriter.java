@@ -26,6 +26,7 @@ import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.message.Api;
 import winnow.server.local.LocalCluster;
+import winnow.store.BulkCalls;
 import winnow.testkit.TestCluster;
 import winnow.v1.CommitRequest;
 import winnow.v1.Edit;
@@ -98,8 +99,8 @@ final class FixtureWriter {
     writer.add(HUB, new long[] {HUB, 0, 0}, body(HUB, 100_000).toByteArray());
     writer.add(RECLAIMED, new long[] {HUB}, body(RECLAIMED, 50_000).toByteArray());
     writer.add(ORPHAN, new long[] {11}, new byte[] {0, -1});
-    writer.add(11, new long[] {ORPHAN}, new byte[0]);
-    writer.add(EDITED, new long[0], body(EDITED, 10).toByteArray());
+    writer.add(new BulkCalls.Item(11, new long[] {ORPHAN}, new byte[0], 2_000));
+    writer.add(new BulkCalls.Item(EDITED, new long[0], body(EDITED, 10).toByteArray(), 1_000));
     writer.add(FAR, new long[0], body(FAR, 10).toByteArray());
     writer.flush();
     load.finish(7, FAR + 1, IdSet.of(20, 21));

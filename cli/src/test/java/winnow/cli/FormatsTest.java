@@ -147,7 +147,7 @@ class FormatsTest {
     assertThat(objects).hasSizeGreaterThan(3_000);
     for (List<Long> ids : Iterables.partition(objects.keySet(), 1_000)) {
       assertThat(client.read(ReadRequest.newBuilder().addAllIds(ids).build()).getObjectsList())
-          .map(object -> object.toBuilder().clearVersion().build())
+          .map(object -> object.toBuilder().clearVersion().clearOriginalVersion().build())
           .containsExactlyElementsOf(ids.stream().map(objects::get).toList());
     }
   }

@@ -16,8 +16,29 @@ public final class BulkCalls {
 
   private BulkCalls() {}
 
-  /** An object as it moves between databases. Its version stays behind. */
-  public record Item(long id, long[] refs, byte[] body) {
+  /**
+   * An object as it moves between copies or databases.
+   *
+   * @param originalVersion the TID that wrote it in the database that it comes from, or 0
+   */
+  public record Item(long id, long[] refs, byte[] body, @Since(5) long originalVersion) {
+    public Item(long id, long[] refs, byte[] body) {
+      this(id, refs, body, 0);
+    }
+
+    public Item withBody(byte[] other) {
+      return new Item(id, refs, other, originalVersion);
+    }
+
+    public Item withOriginalVersion(long other) {
+      return new Item(id, refs, body, other);
+    }
+
+    /** As it leaves a database in which it has this version. An earlier original one stays. */
+    public Item leavingAt(long version) {
+      return originalVersion == 0 ? withOriginalVersion(version) : this;
+    }
+
     /** Roughly, in memory. */
     public long bytes() {
       return 64 + Write.bytes(refs, body.length);
@@ -95,6 +116,11 @@ public final class BulkCalls {
 
   /** {@code checksum} is the CRC-32C that the body was committed with. Backups store this. */
   public record Version(Item item, long version, int checksum) {
+    /** The object as another database is to get it. */
+    public Item forExport() {
+      return item.leavingAt(version);
+    }
+
     /**
      * Whether an answer with these versions and lost objects gives this one's body as lost. An
      * object may also have a version there that was written as empty, with a checksum of 0.
@@ -172,7 +198,13 @@ public final class BulkCalls {
 
   /** A replaced version, with its references as its row has them. */
   public record OldVersion(
-      long id, long version, long replacedAt, OldList refs, int checksum, byte[] body) {}
+      long id,
+      long version,
+      long replacedAt,
+      OldList refs,
+      int checksum,
+      byte[] body,
+      @Since(5) long originalVersion) {}
 
   /** {@code next} is empty at the end. */
   public record OldVersions(List<OldVersion> versions, byte[] next, Position position) {}

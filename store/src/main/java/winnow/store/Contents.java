@@ -66,8 +66,13 @@ public record Contents(
       edits.apply(
           Objects.requireNonNull(headers.get(write.id())), tid, body, OldList.Change.of(write));
     } else {
-      write(tid, write, body);
+      write(tid, 0, write, body);
     }
+  }
+
+  /** Writes a version that another database wrote at {@code originalVersion}. */
+  public void writeImported(long tid, long originalVersion, Write write) {
+    write(tid, originalVersion, write, segments.append(write.body()));
   }
 
   /** Whether a copy that is being filled has yet to get the newest version of an object. */
@@ -82,12 +87,12 @@ public record Contents(
    */
   public void writeLost(long tid, Write write) {
     Body body = new Body(segments.append(new byte[1]).address(), 1, Body.CHECKSUM_OF_NO_BYTE);
-    write(tid, write, body);
+    write(tid, 0, write, body);
     damage.addLost(new Header(write.id(), tid, body, null));
   }
 
-  private void write(long tid, Write write, Body body) {
-    Header previous = headers.write(write.id(), tid, body, write.refs());
+  private void write(long tid, long originalVersion, Write write, Body body) {
+    Header previous = headers.write(write.id(), tid, originalVersion, body, write.refs());
     if (previous == null) {
       totals.objects++;
     } else if (superseded.isInDoubt(previous)) {

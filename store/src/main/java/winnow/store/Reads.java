@@ -114,7 +114,9 @@ final class Reads {
         objects.add(StoreCalls.Stored.missing(id, missing(id)));
       } else {
         long[] refs = request.whole() ? header.refs(replica.rows()) : NO_REFS;
-        objects.add(new StoreCalls.Stored(id, State.PRESENT, header.version(), refs, NO_BODY));
+        objects.add(
+            new StoreCalls.Stored(
+                id, State.PRESENT, header.version(), refs, NO_BODY, header.originalVersion()));
         present.add(header);
       }
     }
@@ -125,11 +127,7 @@ final class Reads {
       } catch (Bodies.Lost e) {
         return new StoreCalls.Lost(String.valueOf(e.getMessage()));
       }
-      objects.replaceAll(
-          o ->
-              o.state() == State.PRESENT
-                  ? new StoreCalls.Stored(o.id(), o.state(), o.version(), o.refs(), bytes.next())
-                  : o);
+      objects.replaceAll(o -> o.state() == State.PRESENT ? o.withBody(bytes.next()) : o);
     }
     return new StoreCalls.Found(objects);
   }

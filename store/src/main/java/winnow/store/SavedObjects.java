@@ -38,15 +38,17 @@ public final class SavedObjects implements AutoCloseable {
    */
   public BulkCalls.Item read(long id, long snapshot, List<SavedObjects> bodies, IdSet lost) {
     Header header = requireAt(id, snapshot);
-    long[] refs = header.refs(copy.rows());
+    BulkCalls.Item empty =
+        new BulkCalls.Item(id, header.refs(copy.rows()), new byte[0], header.originalVersion())
+            .leavingAt(header.version());
     for (SavedObjects source : bodies) {
       byte[] body = source.soundBody(id, header.version());
       if (body != null && header.body().matches(body)) {
-        return new BulkCalls.Item(id, refs, body);
+        return empty.withBody(body);
       }
     }
     lost.add(id);
-    return new BulkCalls.Item(id, refs, new byte[0]);
+    return empty;
   }
 
   /** Throws as {@link #read} does. */

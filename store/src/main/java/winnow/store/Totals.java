@@ -89,13 +89,13 @@ public final class Totals {
   }
 
   /** Adds a version to {@link #importDigest}, if it is one of the import under way. */
-  public void digest(long id, long version, long[] refs, Body body) {
+  public void digest(BulkCalls.Item item, long version, Body body) {
     if (version != loading || importDigest.isEmpty()) {
       return;
     }
-    long hash = HashCommon.murmurHash3(id + 1);
+    long hash = HashCommon.murmurHash3(item.id() + 1) + item.originalVersion();
     hash = HashCommon.murmurHash3(hash + ((long) body.size() << Integer.SIZE) + body.checksum());
-    for (long ref : refs) {
+    for (long ref : item.refs()) {
       hash = HashCommon.murmurHash3(hash + ref + 1);
     }
     importDigest = OptionalLong.of(importDigest.getAsLong() + hash);

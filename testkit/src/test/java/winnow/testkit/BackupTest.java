@@ -51,6 +51,7 @@ class BackupTest {
     Path text = folder.resolve("backup.jsonl");
     long added;
     long exportedAt;
+    long writtenAt;
     long afterTheExport;
     try (LocalRun first = new LocalRun(folder.resolve("first"))) {
       ImportFile.check(adopted, QUIET).loadInto(first.visit);
@@ -59,6 +60,7 @@ class BackupTest {
       first.client.update(tx -> tx.link(900_000, 7));
       exportedAt = Export.write(first.visit, binary, true, QUIET).tid();
       Export.write(first.visit, text, false, QUIET);
+      writtenAt = first.client.read(900_000).getVersion();
       afterTheExport = first.client.allocate(1_000_000) + 1_000_000;
 
       assertThat(added).isGreaterThan(900_000);
@@ -69,7 +71,8 @@ class BackupTest {
     }
     assertThat(Files.readAllLines(text))
         .contains(
-            "{\"id\":\"900000\",\"refs\":[\"7\"],\"data\":\"\"}",
+            "{\"id\":\"900000\",\"refs\":[\"7\"],\"data\":\"\",\"originalVersion\":\"%d\"}"
+                .formatted(writtenAt),
             "{\"reclaimed\":\"8\",\"count\":2}")
         .hasSize(6);
 

@@ -74,7 +74,7 @@ public record LostBodyCheck(List<Version> versions, IdSet lost) {
   }
 
   private static Version mended(Version version, StoreCalls.Fetched fetched) {
-    Item item = new Item(version.item().id(), version.item().refs(), fetched.body());
+    Item item = version.item().withBody(fetched.body());
     return Body.checksum(fetched.body()) == version.checksum()
         ? new Version(item, version.version(), version.checksum())
         : version;

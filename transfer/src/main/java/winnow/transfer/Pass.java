@@ -80,7 +80,8 @@ public record Pass(long after, long tid, long nextId, PositionsSeen seen) {
       BiConsumer<List<BulkCalls.Item>, IdSet> receiver) {
     for (long from = 0; from >= 0; ) {
       BulkCalls.Objects page = read(transferClient, partition, from);
-      receiver.accept(page.versions().stream().map(BulkCalls.Version::item).toList(), page.lost());
+      receiver.accept(
+          page.versions().stream().map(BulkCalls.Version::forExport).toList(), page.lost());
       from = page.next();
     }
   }

@@ -173,7 +173,7 @@ record BackedUpState(
             "the backup has lost the body of object " + id + " since it was checked");
       }
       found.lost().add(id);
-      receiver.accept(List.of(version.item()));
+      receiver.accept(List.of(version.forExport()));
     }
     return found;
   }
@@ -282,7 +282,7 @@ record BackedUpState(
             if (page.isLost(version)) {
               lost.add(version);
             } else {
-              items.add(version.item());
+              items.add(version.forExport());
             }
           }
         }

@@ -268,7 +268,7 @@ public final class Restore {
     if (item.body().length == 0 && isLost(item.id())) {
       writer.addLost(item.id(), item.refs());
     } else {
-      writer.add(item.id(), item.refs(), item.body());
+      writer.add(item);
     }
   }
 

@@ -63,8 +63,7 @@ public final class FrameWriter implements AutoCloseable {
   /** The same. If the file is new, it may be given the format that {@link #takesSequels}. */
   public static FrameWriter after(Path folder, String name, Extent kept, boolean forSequels) {
     String actual = kept.bytes() == 0 ? name : LocalDigits.find(folder, name);
-    return new FrameWriter(
-        folder.resolve(actual), actual, kept, forSequels ? Frames.VERSION : Frames.USUAL_VERSION);
+    return new FrameWriter(folder.resolve(actual), actual, kept, format(forSequels));
   }
 
   /**
@@ -73,7 +72,13 @@ public final class FrameWriter implements AutoCloseable {
    * @param kept what {@link FrameReader#readUnpublished} has found
    */
   public static FrameWriter unpublished(Path folder, String name, Extent kept) {
-    FrameWriter file = new FrameWriter(partial(folder, name), name, kept, Frames.USUAL_VERSION);
+    return unpublished(folder, name, kept, false);
+  }
+
+  /** The same. If the file is new, it may be given the format that holds original versions. */
+  public static FrameWriter unpublished(
+      Path folder, String name, Extent kept, boolean forImported) {
+    FrameWriter file = new FrameWriter(partial(folder, name), name, kept, format(forImported));
     if (!file.isNew) {
       // The old mark may have been in the page cache alone, so it is written again.
       file.add(new Piece.Synced());
@@ -82,9 +87,9 @@ public final class FrameWriter implements AutoCloseable {
   }
 
   /** Begins such a file anew, apart from the one that another process may be writing. */
-  public static FrameWriter beside(Path folder, String name) {
+  public static FrameWriter beside(Path folder, String name, boolean forImported) {
     return new FrameWriter(
-        partial(folder, name + ".second"), name, Extent.NONE, Frames.USUAL_VERSION);
+        partial(folder, name + ".second"), name, Extent.NONE, format(forImported));
   }
 
   /** Once a file has its name: whoever else is writing it can then publish nothing. */
@@ -104,6 +109,10 @@ public final class FrameWriter implements AutoCloseable {
 
   static Path partial(Path folder, String name) {
     return folder.resolve(name + PARTIAL);
+  }
+
+  private static int format(boolean newest) {
+    return newest ? Frames.VERSION : Frames.USUAL_VERSION;
   }
 
   private static int versionOf(FileChannel file) throws IOException {

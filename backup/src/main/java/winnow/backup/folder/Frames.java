@@ -2,11 +2,9 @@ package winnow.backup.folder;
 
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.zip.CRC32C;
 import winnow.model.codec.Codec;
 import winnow.model.codec.Decoder;
-import winnow.model.codec.Encoder;
 
 /**
  * The layout of all a backup's files: a signature and the format's version, then frames of (length,
@@ -31,10 +29,7 @@ final class Frames {
   }
 
   static byte[] encode(Piece piece, int version) {
-    Encoder out = new Encoder().writeSchema(version + 1);
-    int start = out.size();
-    PIECE.write(out, piece);
-    return Arrays.copyOfRange(out.toArray(), start, out.size());
+    return PIECE.encodeIn(version + 1, piece);
   }
 
   /**

@@ -34,6 +34,7 @@ public final class RescuedBodies {
   }
 
   private final Set<Key> wanted = new HashSet<>();
+  private boolean anyIsImported;
 
   RescuedBodies() {}
 
@@ -58,7 +59,7 @@ public final class RescuedBodies {
       Consumer<BulkCalls.Item> receiver) {
     Map<Key, BulkCalls.Version> left = new LinkedHashMap<>();
     lost.forEach(version -> left.put(new Key(version), version));
-    Consumer<Piece> taker = taking(left.keySet(), sound -> receiver.accept(sound.item()));
+    Consumer<Piece> taker = taking(left.keySet(), sound -> receiver.accept(sound.forExport()));
     for (Stretch stretch : catalog.stretches()) {
       if (!left.isEmpty()) {
         new StretchFiles(folder, stretch, catalog.partitions())
@@ -72,6 +73,7 @@ public final class RescuedBodies {
   void noteLost(Piece piece) {
     if (piece instanceof Piece.Versions page) {
       page.versions().stream().filter(page::isLost).map(Key::new).forEach(wanted::add);
+      anyIsImported |= page.versions().stream().anyMatch(it -> it.item().originalVersion() != 0);
     }
   }
 
@@ -88,7 +90,8 @@ public final class RescuedBodies {
   }
 
   void save(Path folder, Stretch base, List<StretchFiles.Listed> holders, Runnable goOn) {
-    try (FrameWriter file = FrameWriter.unpublished(folder, base.rescuedFile(), Extent.NONE)) {
+    try (FrameWriter file =
+        FrameWriter.unpublished(folder, base.rescuedFile(), Extent.NONE, anyIsImported)) {
       holders.forEach(holder -> takeFrom(holder, wanted, goOn, version -> copy(version, file)));
       file.publishChecked(goOn);
     } catch (WriteFailed e) {

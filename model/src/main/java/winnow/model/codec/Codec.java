@@ -1,5 +1,7 @@
 package winnow.model.codec;
 
+import java.util.Arrays;
+
 /**
  * The binary form of a type, derived from its declaration, for messages and for the disk.
  *
@@ -48,6 +50,18 @@ public interface Codec<T> {
     Encoder out = new Encoder().writeSchema(schema);
     write(out, value);
     return out.toArray();
+  }
+
+  /** For a file that names its schema once, and not in each value. */
+  default byte[] encodeIn(int schema, T value) {
+    Encoder out = new Encoder().writeSchema(schema);
+    int start = out.size();
+    write(out, value);
+    return Arrays.copyOfRange(out.toArray(), start, out.size());
+  }
+
+  default T decodeIn(int schema, byte[] bytes) {
+    return readAll(new Decoder(bytes, schema));
   }
 
   default T decode(byte[] bytes) {

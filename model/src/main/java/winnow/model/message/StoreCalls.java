@@ -1,6 +1,7 @@
 package winnow.model.message;
 
 import java.util.List;
+import winnow.model.codec.Since;
 import winnow.model.codec.Tag;
 
 /** What gateways ask a store. It answers once it has applied the log through {@code need}. */
@@ -16,8 +17,27 @@ public final class StoreCalls {
     RECLAIMED
   }
 
-  /** An object at one snapshot. Unless it is present, all but its id and state is zero or empty. */
-  public record Stored(long id, State state, long version, long[] refs, byte[] body) {
+  /**
+   * An object at one snapshot. Unless it is present, all but its id and state is zero or empty.
+   *
+   * @param originalVersion for an imported version, the TID that wrote it in another database.
+   *     Otherwise 0
+   */
+  public record Stored(
+      long id,
+      State state,
+      long version,
+      long[] refs,
+      byte[] body,
+      @Since(5) long originalVersion) {
+    public Stored(long id, State state, long version, long[] refs, byte[] body) {
+      this(id, state, version, refs, body, 0);
+    }
+
+    public Stored withBody(byte[] other) {
+      return new Stored(id, state, version, refs, other, originalVersion);
+    }
+
     public static Stored missing(long id, State state) {
       return new Stored(id, state, 0, new long[0], new byte[0]);
     }

@@ -28,6 +28,7 @@ public record Exported(
       if (item != null) {
         Life.Version version = expected.orElseThrow();
         require(version.refs().equals(Graph.list(item.refs())), life, "has other references");
+        require(item.originalVersion() == version.tid(), life, "has another original version");
         require(objects.keySet().containsAll(version.refs()), life, "refers to a missing object");
         require(
             lost.contains(life.id()) || Arrays.equals(version.body(), item.body()),

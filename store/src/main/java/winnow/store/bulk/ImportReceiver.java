@@ -75,14 +75,22 @@ public final class ImportReceiver {
         present == null
             ? Write.creating(item.id(), item.refs(), item.body())
             : Write.replacing(item.id(), present.refs(replica.rows()), item.refs(), item.body());
+    long original = lost ? 0 : originalVersionOf(item, tid);
     if (lost) {
       contents.writeLost(tid, write);
     } else {
-      contents.write(tid, write);
+      contents.writeImported(tid, original, write);
     }
     Body body = Objects.requireNonNull(contents.headers().get(item.id())).body();
-    contents.totals().digest(item.id(), tid, item.refs(), body);
+    contents.totals().digest(item.withOriginalVersion(original), tid, body);
     return true;
+  }
+
+  /** No row of cluster version 4 can hold one, and no object was written after its import. */
+  private long originalVersionOf(BulkCalls.Item item, long tid) {
+    boolean beganAtVersion5 = contents.totals().importDigest.isPresent();
+    long given = item.originalVersion();
+    return beganAtVersion5 && 0 < given && given < tid ? given : 0;
   }
 
   /** A restore that is run again may have found a body that it had lost, or the reverse. */

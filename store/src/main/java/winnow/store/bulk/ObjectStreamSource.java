@@ -253,7 +253,8 @@ public final class ObjectStreamSource {
               old.replacedAt(),
               old.list(),
               header.body().checksum(),
-              header.version() > since ? bytes.next() : new byte[0]));
+              header.version() > since ? bytes.next() : new byte[0],
+              header.originalVersion()));
     }
     return versions;
   }
@@ -266,7 +267,9 @@ public final class ObjectStreamSource {
     List<BulkCalls.Version> versions = new ArrayList<>();
     for (int i = 0; i < bytes.length; i++) {
       Header header = headers.get(i);
-      var item = new BulkCalls.Item(header.id(), header.refs(replica.rows()), bytes[i]);
+      var item =
+          new BulkCalls.Item(
+              header.id(), header.refs(replica.rows()), bytes[i], header.originalVersion());
       versions.add(new BulkCalls.Version(item, header.version(), header.body().checksum()));
     }
     return versions;

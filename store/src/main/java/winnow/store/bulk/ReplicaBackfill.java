@@ -257,8 +257,10 @@ public final class ReplicaBackfill {
       if (!replica.reclaimed().contains(item.id())
           && (had == null || had.version() < version.version())) {
         Body body = append(item.id(), version.version(), item.body(), version.checksum());
-        contents.headers().write(item.id(), version.version(), body, item.refs());
-        contents.totals().digest(item.id(), version.version(), item.refs(), body);
+        contents
+            .headers()
+            .write(item.id(), version.version(), item.originalVersion(), body, item.refs());
+        contents.totals().digest(item, version.version(), body);
         if (had == null) {
           contents.totals().objects++;
         } else {
@@ -291,7 +293,7 @@ public final class ReplicaBackfill {
           && !replica.reclaimed().contains(old.id())
           && !kept.has(old.id(), old.replacedAt())) {
         bodyOf(old)
-            .map(body -> new Header(old.id(), old.version(), body, null))
+            .map(body -> new Header(old.id(), old.version(), old.originalVersion(), body, null))
             .map(header -> new OldVersions.Listed(header, old.replacedAt(), old.refs()))
             .ifPresent(kept::keepCopied);
       }

@@ -11,6 +11,8 @@ import winnow.store.Kinds;
 /**
  * One version of an object, without the bytes of its body.
  *
+ * @param originalVersion for an imported version, the TID that wrote it in another database.
+ *     Otherwise 0
  * @param inlineRefs null if they are in rows of their own
  * @param edited whether {@link EditRows} follow the newest version's row of references
  * @param replaced for an old version whose references are not inline, where to find them
@@ -18,6 +20,7 @@ import winnow.store.Kinds;
 public record Header(
     long id,
     long version,
+    long originalVersion,
     Body body,
     long @Nullable [] inlineRefs,
     boolean edited,
@@ -28,7 +31,12 @@ public record Header(
   private static final Codec<long[]> REFS = Codec.of(long[].class);
 
   public Header(long id, long version, Body body, long @Nullable [] inlineRefs) {
-    this(id, version, body, inlineRefs, false, null);
+    this(id, version, 0, body, inlineRefs);
+  }
+
+  public Header(
+      long id, long version, long originalVersion, Body body, long @Nullable [] inlineRefs) {
+    this(id, version, originalVersion, body, inlineRefs, false, null);
   }
 
   static byte[] wideKey(long id) {
@@ -78,7 +86,7 @@ public record Header(
 
   /** A header that holds its references, and so outlasts a wait. */
   public Header withRefs(KeyValueReader rows) {
-    return new Header(id, version, body, refs(rows));
+    return new Header(id, version, originalVersion, body, refs(rows));
   }
 
   private byte[] readWideRow(KeyValueReader rows) {

@@ -39,12 +39,19 @@ public final class HeaderPage {
    */
   private static final int EDITED = 2 * SLOTS;
 
+  /**
+   * Added to the tag if an original version follows the version. Rows have it from cluster version
+   * 5 on.
+   */
+  private static final int IMPORTED = 2 * EDITED;
+
   // What is kept for each slot that the row has. A wide object's references end where they start.
   private static final int VERSION = 0;
   private static final int ADDRESS = 1;
   private static final int SIZE_AND_CHECKSUM = 2;
   private static final int REFS_START_AND_END = 3;
-  private static final int FIELDS = 4;
+  private static final int ORIGINAL_VERSION = 4;
+  private static final int FIELDS = 5;
 
   private final long number;
   private final byte[] row;
@@ -64,14 +71,18 @@ public final class HeaderPage {
     this.row = row;
     fields = new long[row.length == 0 ? 0 : FIELDS * SLOTS];
     Decoder in = new Decoder(row);
-    for (long version = 0, address = 0; in.remaining() > 0; ) {
+    for (long version = 0, original = 0, address = 0; in.remaining() > 0; ) {
       int flagged = (int) in.number();
       int tag = flagged % EDITED;
-      edited |= (flagged / EDITED) << (tag / 2);
+      edited |= (flagged % IMPORTED / EDITED) << (tag / 2);
       int at = FIELDS * (tag / 2);
       present |= 1 << (tag / 2);
       version += in.signed();
       fields[at + VERSION] = version;
+      if (flagged >= IMPORTED) {
+        original += in.signed();
+        fields[at + ORIGINAL_VERSION] = original;
+      }
       int size = (int) in.number();
       if (size > 0) {
         fields[at + ADDRESS] = address + in.signed();
@@ -244,6 +255,7 @@ public final class HeaderPage {
     }
     Encoder out = new Encoder(32 * SLOTS);
     long lastVersion = 0;
+    long lastOriginal = 0;
     long address = 0;
     for (int slot = 0; slot < SLOTS; slot++) {
       if (!has(slot)) {
@@ -251,11 +263,18 @@ public final class HeaderPage {
       }
       Header header = changed[slot];
       long version = header == null ? fields[FIELDS * slot + VERSION] : header.version();
+      long original =
+          header == null ? fields[FIELDS * slot + ORIGINAL_VERSION] : header.originalVersion();
       Body body = bodyIn(slot);
       long id = number * SLOTS + slot;
-      out.number(slot * 2L + (isWide(id) ? 0 : 1) + (isEdited(id) ? EDITED : 0));
-      out.signed(version - lastVersion).number(body.size());
+      int flags = (isEdited(id) ? EDITED : 0) + (original == 0 ? 0 : IMPORTED);
+      out.number(slot * 2L + (isWide(id) ? 0 : 1) + flags).signed(version - lastVersion);
       lastVersion = version;
+      if (original != 0) {
+        out.signed(original - lastOriginal);
+        lastOriginal = original;
+      }
+      out.number(body.size());
       if (body.size() > 0) {
         out.signed(body.address() - address).signed(body.checksum());
         address = body.end();
@@ -281,7 +300,15 @@ public final class HeaderPage {
     Decoder in = new Decoder(row);
     in.skip(refsStart(slot));
     long[] refs = isWide(id) ? null : in.numbers(id);
-    return new Header(id, fields[FIELDS * slot + VERSION], bodyIn(slot), refs, isEdited(id), null);
+    int at = FIELDS * slot;
+    return new Header(
+        id,
+        fields[at + VERSION],
+        fields[at + ORIGINAL_VERSION],
+        bodyIn(slot),
+        refs,
+        isEdited(id),
+        null);
   }
 
   private Body bodyIn(int slot) {

@@ -53,9 +53,10 @@ public final class Headers {
   }
 
   /** Makes this the object's newest version, and returns the one that it replaces. */
-  public @Nullable Header write(long id, long version, Body body, long[] refs) {
+  public @Nullable Header write(
+      long id, long version, long originalVersion, Body body, long[] refs) {
     boolean wide = refs.length > MAX_INLINE_REFS;
-    Header previous = set(id, new Header(id, version, body, wide ? null : refs));
+    Header previous = set(id, new Header(id, version, originalVersion, body, wide ? null : refs));
     if (previous != null && previous.edited()) {
       totals.removedRowBytes += EditRows.remove(rows, id);
     }
@@ -79,7 +80,7 @@ public final class Headers {
     if (previous.inlineRefs() != null) {
       rows.put(Header.wideKey(previous.id()), Header.wideRow(previous.inlineRefs()));
     }
-    set(previous.id(), new Header(previous.id(), version, body, null, true, null));
+    set(previous.id(), new Header(previous.id(), version, 0, body, null, true, null));
   }
 
   /** Points the newest version at another copy of its body. */
@@ -87,7 +88,13 @@ public final class Headers {
     set(
         newest.id(),
         new Header(
-            newest.id(), newest.version(), body, newest.inlineRefs(), newest.edited(), null));
+            newest.id(),
+            newest.version(),
+            newest.originalVersion(),
+            body,
+            newest.inlineRefs(),
+            newest.edited(),
+            null));
   }
 
   /** Returns the body that the header named, if there was one. */

@@ -104,7 +104,7 @@ public final class ListEdits {
       inMemory.keep(this, id, tid, list);
     } else {
       long[] refs = list.toArray();
-      headers.write(id, tid, body, refs);
+      headers.write(id, tid, 0, body, refs);
       if (isWide(list)) {
         remember(id, ListShape.whole(tid, refs.length));
         inMemory.keep(this, id, tid, new EditableList(refs));
@@ -130,7 +130,7 @@ public final class ListEdits {
   public void mend(Header newest, long[] refs) {
     inMemory.forget(this, newest.id());
     shapes.remove(newest.id());
-    headers.write(newest.id(), newest.version(), newest.body(), refs);
+    headers.write(newest.id(), newest.version(), newest.originalVersion(), newest.body(), refs);
   }
 
   /** Whether trying the edit takes the object's whole list. */

@@ -14,6 +14,9 @@ import winnow.store.Kinds;
 /**
  * The row of a replaced version. Its references may take megabytes, and are decoded only when they
  * are asked for.
+ *
+ * <p>The row is a {@link Whole}. From cluster version 5 on, an imported version's row begins with
+ * its original version before that, negated, so that it cannot pass for a version.
  */
 public final class OldRow {
   /**
@@ -38,6 +41,8 @@ public final class OldRow {
   private final long id;
   private final long replacedAt;
   private final byte[] bytes;
+  private final long originalVersion;
+  private final int wholeAt;
   private final Start start;
   private final int middleAt;
 
@@ -47,7 +52,10 @@ public final class OldRow {
     id = Keys.number(key, 0);
     replacedAt = Keys.number(key, 1);
     bytes = scan.value();
-    Decoder in = new Decoder(bytes);
+    Decoder first = new Decoder(bytes);
+    originalVersion = Math.max(0, -first.number());
+    wholeAt = originalVersion == 0 ? 0 : bytes.length - first.remaining();
+    Decoder in = at(wholeAt);
     start = START.read(in);
     middleAt = bytes.length - in.remaining();
   }
@@ -63,6 +71,9 @@ public final class OldRow {
 
   static byte[] encode(Header header, OldList refs) {
     Encoder out = new Encoder();
+    if (header.originalVersion() != 0) {
+      out.number(-header.originalVersion());
+    }
     int shared = 0;
     for (OldList.Shared run : refs.shared()) {
       shared += run.length();
@@ -90,7 +101,7 @@ public final class OldRow {
 
   /** It cannot give references. */
   public Header header() {
-    return new Header(id, start.version(), start.body(), null);
+    return new Header(id, start.version(), originalVersion, start.body(), null);
   }
 
   /** The size of the body and the list. */
@@ -104,7 +115,7 @@ public final class OldRow {
   }
 
   public OldList list() {
-    Decoder in = new Decoder(bytes);
+    Decoder in = at(wholeAt);
     Write.Splice splice = WHOLE.read(in).refs();
     DroppedLinks dropped = in.remaining() == 0 ? DroppedLinks.UNKNOWN : DROPPED.read(in);
     if (in.remaining() == 0) {
@@ -141,8 +152,12 @@ public final class OldRow {
   }
 
   private Decoder atMiddle() {
+    return at(middleAt);
+  }
+
+  private Decoder at(int offset) {
     Decoder in = new Decoder(bytes);
-    in.skip(middleAt);
+    in.skip(offset);
     return in;
   }
 }

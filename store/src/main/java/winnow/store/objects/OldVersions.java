@@ -179,6 +179,7 @@ public final class OldVersions {
       return new Header(
           newest.id(),
           row.header().version(),
+          row.header().originalVersion(),
           row.header().body(),
           inline ? row.list().own() : null,
           false,

@@ -125,6 +125,9 @@ public final class ReadingCalls {
       if (stored.state() == StoreCalls.State.PRESENT) {
         object.setVersion(stored.version());
       }
+      if (stored.originalVersion() != 0) {
+        object.setOriginalVersion(stored.originalVersion());
+      }
       for (long ref : stored.refs()) {
         object.addRefs(ref);
       }

@@ -22,6 +22,7 @@ import winnow.model.message.Api;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.Order;
 import winnow.model.message.Status;
+import winnow.model.message.StoreCalls;
 import winnow.replica.partition.generation.SavedCopy;
 import winnow.runtime.Keys;
 import winnow.runtime.Promise;
@@ -157,6 +158,42 @@ class TransferStoriesTest {
     story.fleet.node("store-2").retire();
     story.fleet.node("store-3").retire();
     assertThat(story.present(ids())).hasSize(40);
+  }
+
+  @Test
+  void originalVersionsOutlastWritesRestartsAndNewCopies() {
+    items.replaceAll(item -> item.withOriginalVersion(1_000_000 - item.id()));
+    Loading loading = begin();
+    sendOneByOneAndFinish(loading, items);
+    story.order(new Order.SetGrace(600_000));
+    long written = items.getLast().id();
+    story.child(written);
+    story.world.runFor(1_000);
+    story.restart(story.fleet.nodes(Role.STORE));
+    Node emptied = story.fleet.node("store-1");
+    emptied.wipe();
+    emptied.start();
+    story.world.runUntil(() -> emptied.counter("replicas_copied") == Story.PARTITIONS);
+
+    for (Node store : story.fleet.nodes(Role.STORE)) {
+      for (Item item : items) {
+        assertThat(originalVersionOn(store, item, loading.tid())).isEqualTo(item.originalVersion());
+        assertThat(originalVersionOn(store, item, story.oracle.lastCommit()))
+            .isEqualTo(item.id() == written ? 0 : item.originalVersion());
+      }
+    }
+  }
+
+  private long originalVersionOn(Node store, Item item, long at) {
+    var read =
+        new StoreCalls.Read(
+            partitionOf(item),
+            story.oracle.lastCommit(),
+            at,
+            new long[] {item.id()},
+            Api.MAX_READ_BYTES);
+    var answer = call(() -> transferClient.network().call(store.name(), read, 5_000).await());
+    return ((StoreCalls.Found) answer).objects().getFirst().originalVersion();
   }
 
   @Test
