@@ -174,6 +174,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [Earlier figures](earlier-figures.md)
 - [What limits commits on one machine](throughput.md)
 - [What the fixes since fd991a4 cost](cost-of-the-fixes.md)
+- [What the fixes since 0.3.0 cost](cost-of-the-fixes-since-0.3.0.md)
 - [What each failure cost](cost-of-failures.md)
 - [Time to space on one machine, against 0.2.0](time-to-space-on-one-machine.md)
 - [The first run on separate machines](first-fleet-run.md)
@@ -181,5 +182,4 @@ Bugs have [an index of their own](bugs/README.md).
 - [The judge on 64 machines, and 200 million objects on 1,000 nodes](fleet-runs-with-the-judge.md)
 - [Two billion objects on 64 machines](two-billion-objects.md)
 - [What would gain most after 0.3.0](after-0.3.0.md)
-- [Two billion objects on 64 machines](two-billion-objects.md)
 - [Counters for diagnosis, as of 0.3.0](counters.md)
