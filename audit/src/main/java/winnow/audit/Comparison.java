@@ -153,7 +153,7 @@ final class Comparison {
   private long takeVerdicts(Witness copy) {
     Calls.Verdicts own = copy.ask(new Calls.GetVerdicts(copy.partition(), auditCopies.marker()));
     verdicts.unjudged().addAll(own.pinned());
-    verdicts.detached().addAll(own.largeDetaches());
+    auditCopies.tuning().collect(own.largeDetaches(), verdicts.detached());
     long[] hash = {0};
     own.largeDetaches().forEachWord((word, mask) -> hash[0] += Hashes.edge(word, mask));
     return hash[0];
@@ -169,8 +169,8 @@ final class Comparison {
       rows += slice.rows();
       edges += slice.edges();
       marks += slice.marks();
-      verdicts.detached().addAll(slice.detached());
-      verdicts.unjudged().addAll(slice.unjudged());
+      auditCopies.tuning().collect(slice.detached(), verdicts.detached());
+      auditCopies.tuning().collect(slice.unjudged(), verdicts.unjudged());
       ranks.add(slice.sample());
       for (Calls.Unreleased share : slice.unreleased()) {
         unreleased.get(share.partition()).referrers().addAll(share.referrers());
@@ -228,7 +228,7 @@ final class Comparison {
       // A parked release will queue nothing, so it covers no orphan.
       willVisit.addAll(found.targets().and(toBeReleased));
     }
-    covered.addAll(willVisit);
+    auditCopies.tuning().collect(willVisit, covered);
     if (totals.rows() != expectedRows[partition]) {
       return indexMismatches.add(
           "the objects or referents of index " + copy + " differ from the stores");

@@ -21,6 +21,10 @@ final class Inbound {
         });
   }
 
+  long bytes() {
+    return (long) Long.BYTES * wordsAndMasks.size();
+  }
+
   boolean isEmpty() {
     return wordsAndMasks.isEmpty();
   }

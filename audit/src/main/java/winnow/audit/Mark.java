@@ -4,6 +4,8 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import winnow.model.IdSet;
@@ -131,14 +133,12 @@ final class Mark {
   /** In a fiber. */
   IdSet unmarked() {
     return gather(
-        store -> {
-          IdSet ids = new IdSet();
+        (store, found) -> {
           for (long from = 0; from != Slices.END; ) {
             Calls.Unmarked slice = store.ask(new Calls.GetUnmarked(store.partition(), run, from));
-            ids.addAll(slice.ids());
+            found.accept(slice.ids());
             from = slice.next();
           }
-          return ids;
         });
   }
 
@@ -146,15 +146,12 @@ final class Mark {
   IdSet referentsOf(IdSet ids) {
     Map<Integer, IdSet> shares = ids.byPartition(partitions.size());
     return gather(
-        store -> {
-          IdSet referents = new IdSet();
+        (store, found) -> {
           for (IdSet rest = shares.getOrDefault(store.partition(), new IdSet());
               !rest.isEmpty(); ) {
             IdSet piece = takePiece(rest, tuning.requestIds());
-            referents.addAll(
-                store.ask(new Calls.GetReferents(store.partition(), run, piece)).ids());
+            found.accept(store.ask(new Calls.GetReferents(store.partition(), run, piece)).ids());
           }
-          return referents;
         });
   }
 
@@ -165,13 +162,14 @@ final class Mark {
   }
 
   /** Asks every partition at once, and joins the answers. */
-  private IdSet gather(Function<Witness, IdSet> question) {
+  private IdSet gather(BiConsumer<Witness, Consumer<IdSet>> question) {
     IdSet ids = new IdSet();
-    Promise.awaitAll(
-            partitions.stream()
-                .map(partition -> loop.fork(() -> question.apply(partition.store)))
-                .toList())
-        .forEach(ids::addAll);
+    Function<Partition, Boolean> ask =
+        partition -> {
+          question.accept(partition.store, some -> tuning.collect(some, ids));
+          return true;
+        };
+    Promise.awaitAll(partitions.stream().map(it -> loop.fork(() -> ask.apply(it))).toList());
     return ids;
   }
 
@@ -253,12 +251,13 @@ final class Mark {
       recipients = Arrays.stream(reply.large()).mapToObj(to -> partitions.get((int) to)).toList();
       marked += reply.objects();
       if (listed != null) {
-        listed.addAll(reply.ids());
+        tuning.collect(reply.ids(), listed);
       }
-      missing.addAll(reply.missing());
+      tuning.collect(reply.missing(), missing);
       for (Calls.Frontier frontier : reply.elsewhere()) {
         Partition other = partitions.get(frontier.partition());
         other.referenced.addAll(frontier.ids());
+        tuning.requireRoom(other.referenced.bytes());
         other.hops = Math.max(other.hops, partition.hops + 1);
         wake(other);
         if (onAChain) {

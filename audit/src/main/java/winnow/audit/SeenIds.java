@@ -8,14 +8,29 @@ import winnow.model.IdSet;
  * loop while the loop answers the search for shortcuts.
  */
 final class SeenIds {
-  private final IdBits ids = new IdBits();
+  private static final int RECENT_BYTES = 256 << 10;
+
+  /** For ids that are far apart, it takes a third of the memory that {@link #recent} would. */
+  private final IdSet earlier = new IdSet();
+
+  private IdBits recent = new IdBits();
+  private long earlierBytes;
 
   /** Returns whether the id is new. */
   synchronized boolean add(long id) {
-    return ids.add(id);
+    if (recent.bytes() > RECENT_BYTES) {
+      earlier.addAll(recent.toSet());
+      earlierBytes = earlier.bytes();
+      recent = new IdBits();
+    }
+    return !earlier.contains(id) && recent.add(id);
   }
 
   synchronized IdSet unseenAmong(IdBits candidates) {
-    return candidates.without(ids);
+    return candidates.without(recent).without(earlier);
+  }
+
+  synchronized long bytes() {
+    return earlierBytes + recent.bytes();
   }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import winnow.model.IdBits;
 import winnow.model.IdSet;
 import winnow.model.Ids;
@@ -16,6 +17,7 @@ import winnow.replica.Replica;
 import winnow.replica.Slices;
 import winnow.replica.chain.Joiner;
 import winnow.replica.chain.Shortcuts;
+import winnow.runtime.Gauge;
 import winnow.runtime.Promise;
 import winnow.runtime.Unavailable;
 
@@ -27,6 +29,7 @@ public final class StoreWitness {
   private static final int GLANCES_A_STEP = 512;
 
   private static final int OFFERS_AT_ONCE = 32;
+  private static final String MARK_BYTES = "audit_mark_bytes";
 
   /** One audit's marks in this partition. */
   private static final class Marking {
@@ -40,6 +43,7 @@ public final class StoreWitness {
     final Outbound outbound;
     final long memory;
     long step = -1;
+    long walkBytes;
     Promise<Calls.Marked> reply = new Promise<>();
 
     Marking(Calls.Run run, Outbound outbound, long memory) {
@@ -47,11 +51,20 @@ public final class StoreWitness {
       this.run = run;
       this.outbound = outbound;
     }
+
+    /** Only between steps. */
+    void measure() {
+      walkBytes = seen.bytes() + todo.bytes();
+    }
   }
 
   private final Replica replica;
   private final Function<Replica.Checkpoint, StoreView> view;
   private final Map<Long, Marking> markings = new TreeMap<>();
+  private final Gauge markBytes;
+
+  /** The last mark that was given up for want of memory. */
+  private Calls.@Nullable Run tooLarge;
 
   /** Rows that were read for shortcuts since those last took a turn of the pacer. */
   private long unpacedRows;
@@ -66,17 +79,40 @@ public final class StoreWitness {
     replica.network().serve(Calls.GetReferents.class, replica.partition(), witness::referents);
     replica.network().serve(Calls.GetSamples.class, replica.partition(), witness::samples);
     replica.network().serve(Calls.GetRefs.class, replica.partition(), witness::refs);
+    replica.whenStopped(() -> witness.markBytes.show(0));
     return witness;
   }
 
   private StoreWitness(Replica replica, Function<Replica.Checkpoint, StoreView> view) {
     this.replica = replica;
     this.view = view;
+    markBytes = new Gauge(replica.counters(), MARK_BYTES);
   }
 
   /** Drops the marks of an audit that is over. */
   public void forget(long marker) {
     markings.remove(marker);
+    showBytes();
+  }
+
+  private void showBytes() {
+    markBytes.show(
+        markings.values().stream().mapToLong(it -> it.walkBytes + it.offered.bytes()).sum());
+  }
+
+  /** Gives the mark up if the node's marks have outgrown their memory. */
+  private void requireRoom(Marking marking) {
+    showBytes();
+    if (replica.counters().get(MARK_BYTES).sum() > tuning().markBytes()) {
+      tooLarge = marking.run;
+      markings.remove(marking.run.marker(), marking);
+      showBytes();
+      throw lackOfMemory();
+    }
+  }
+
+  private static Unavailable lackOfMemory() {
+    return new Unavailable("the audit's marks do not fit on this store; raise its memory-mib");
   }
 
   private Calls.StoreSums sum(Calls.SumStore request) {
@@ -145,7 +181,9 @@ public final class StoreWitness {
   }
 
   private Request.Done accept(Calls.Offer offer) {
-    marking(offer.run()).offered.addAll(offer.referenced());
+    Marking marking = marking(offer.run());
+    marking.offered.addAll(offer.referenced());
+    requireRoom(marking);
     return new Request.Done();
   }
 
@@ -196,6 +234,8 @@ public final class StoreWitness {
             return !marking.todo.isEmpty();
           });
     }
+    marking.measure();
+    requireRoom(marking);
     marking.outbound.addAll(elsewhere.toSet());
     // While there is more to do, small shares may yet grow.
     List<Calls.Frontier> frontiers =
@@ -313,6 +353,9 @@ public final class StoreWitness {
   }
 
   private Marking marking(Calls.Run run) {
+    if (run.equals(tooLarge)) {
+      throw lackOfMemory();
+    }
     Marking marking = markings.get(run.marker());
     if (marking == null || !marking.run.equals(run)) {
       throw new Unavailable("this copy has lost the marks of the audit at " + run.marker());

@@ -49,6 +49,11 @@ public final class IdBits {
     return size;
   }
 
+  /** About how much of the heap it takes, with its table half full. */
+  public long bytes() {
+    return 4L * Long.BYTES * words.size();
+  }
+
   public IdSet toSet() {
     return collect(words::get);
   }

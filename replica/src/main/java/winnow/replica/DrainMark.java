@@ -13,6 +13,7 @@ import winnow.runtime.Loop;
  */
 final class DrainMark {
   private static final String FOLDER = "drained";
+  private static final long RETRY_MS = 1_000;
 
   private final Disk disk;
   private final Loop loop;
@@ -37,7 +38,7 @@ final class DrainMark {
     checkedVersion = topology.version();
     if (drains(topology)) {
       set = true;
-      loop.spawn(() -> loop.offload(this::save).await());
+      loop.spawn(this::save);
     }
     return set;
   }
@@ -49,8 +50,9 @@ final class DrainMark {
         || (usedBefore && topology.unheardDrains().stream().anyMatch(it -> it.isOf(self)));
   }
 
-  private boolean save() {
-    disk.openFile(FOLDER + "/mark").close();
-    return true;
+  private void save() {
+    while (!loop.offload(() -> disk.tryCreate(FOLDER + "/mark")).await()) {
+      loop.sleep(RETRY_MS);
+    }
   }
 }

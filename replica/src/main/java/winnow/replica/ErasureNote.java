@@ -46,8 +46,7 @@ final class ErasureNote {
   }
 
   private static void write(Disk disk, String name) {
-    if (!disk.isExhausted()) {
-      disk.openFile(FOLDER + "/" + name).close();
+    if (!disk.isExhausted() && disk.tryCreate(FOLDER + "/" + name)) {
       disk.list(FOLDER).stream()
           .filter(older -> !older.equals(name))
           .forEach(older -> disk.delete(FOLDER + "/" + older));

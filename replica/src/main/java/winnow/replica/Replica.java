@@ -25,6 +25,9 @@ public interface Replica {
 
   int partitions();
 
+  /** The action runs on the copy's loop, after its last task. */
+  void whenStopped(Runnable action);
+
   /**
    * A loop that lives as long as this copy: once the copy is closed, its tasks and fibers never run
    * again. A task that throws {@link Damaged} makes the node discard the copy and fetch another.

@@ -1,5 +1,6 @@
 package winnow.runtime;
 
+import java.io.UncheckedIOException;
 import java.util.List;
 import winnow.model.message.Heartbeat;
 
@@ -8,7 +9,8 @@ import winnow.model.message.Heartbeat;
  * opens.
  *
  * <p>Damage throws {@link Damaged}. Any other failure, such as a failed fsync, throws {@link
- * java.io.UncheckedIOException}, which stops the node unless it comes from reading a body.
+ * java.io.UncheckedIOException}, which stops the node unless it comes from reading a body, or a
+ * partition's copy {@link #ranOutOfSpace}.
  */
 public interface Disk {
   /** Opens the sorted table in this folder, creating it if need be. */
@@ -16,6 +18,19 @@ public interface Disk {
 
   /** Opens the file, durably creating it and its folders if need be. */
   DataFile openFile(String path);
+
+  /** Durably creates an empty file, unless it exists. False if there is no space even for that. */
+  default boolean tryCreate(String path) {
+    try {
+      openFile(path).close();
+      return true;
+    } catch (UncheckedIOException failure) {
+      if (ranOutOfSpace(failure)) {
+        return false;
+      }
+      throw failure;
+    }
+  }
 
   /** The names in a folder, sorted; none if it does not exist. */
   List<String> list(String path);
@@ -67,6 +82,11 @@ public interface Disk {
 
   static boolean isExhausted(long freeBytes, long reserveBytes) {
     return freeBytes < Math.min(reserveBytes / 64, 1 << 20);
+  }
+
+  /** Whether an operation failed only for want of space, so that its owner may wait for some. */
+  default boolean ranOutOfSpace(UncheckedIOException failure) {
+    return String.valueOf(failure.getCause()).contains("No space left on device");
   }
 
   default Heartbeat.Space space() {

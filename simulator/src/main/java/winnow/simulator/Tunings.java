@@ -122,7 +122,13 @@ final class Tunings {
     return either(
         dice,
         AuditTuning.STANDARD,
-        new AuditTuning(upTo(dice, 3), upTo(dice, 3), dice.oneOf(1_000L, 20_000L), 1, 2));
+        new AuditTuning(
+            upTo(dice, 3),
+            upTo(dice, 3),
+            dice.oneOf(1_000L, 20_000L),
+            1,
+            2,
+            AuditTuning.STANDARD.markBytes()));
   }
 
   static FeedTuning feed(Dice dice) {

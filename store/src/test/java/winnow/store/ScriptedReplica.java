@@ -334,6 +334,9 @@ final class ScriptedReplica implements Replica, Rows, Reclaimed, Cluster {
   }
 
   @Override
+  public void whenStopped(Runnable action) {}
+
+  @Override
   public int partitions() {
     return 1;
   }

@@ -150,7 +150,13 @@ public final class MemoryDisk implements Disk {
     totalBytes = bytes;
   }
 
-  /** Lets something else take all space but this much. A write that finds none stops the node. */
+  /** A step that overfills its disk must stop its node, so that the simulator notices. */
+  @Override
+  public boolean ranOutOfSpace(UncheckedIOException failure) {
+    return foreignBytes > 0 && freeBytes() == 0 && Disk.super.ranOutOfSpace(failure);
+  }
+
+  /** Lets something else take all space but this much. */
   public void fill(long bytesLeft) {
     foreignBytes += freeBytes() - bytesLeft;
   }
@@ -319,6 +325,7 @@ public final class MemoryDisk implements Disk {
   private Stored open(String path, Supplier<Stored> create) {
     access();
     if (!contents.containsKey(path)) {
+      claim(1);
       step();
       contents.put(path, create.get());
     }

@@ -87,8 +87,9 @@ public final class Index {
     dates = new Dates(stored, limits.paging().dateChanges(), 2L * limits.cacheBytes());
     marks = new Marks(replica, rows, links.referrers(), dates, limits, spare);
     queue = new CandidateQueue(replica, limits, dueTimes, this::horizon);
-    dead = new DeadRows(replica, DeadRows.UNRELEASED, limits.purgeIds());
-    released = new DeadRows(replica, DeadRows.RELEASED, limits.purgeIds());
+    dead = new DeadRows(replica.rows(), replica.counters(), DeadRows.UNRELEASED, limits.purgeIds());
+    released =
+        new DeadRows(replica.rows(), replica.counters(), DeadRows.RELEASED, limits.purgeIds());
     parking =
         new ReleaseParking(
             replica, parked, rows, marks, List.of(dead, released), limits.purgeIds());
@@ -217,7 +218,7 @@ public final class Index {
             .filter(each -> each.executedAt() == tid)
             .findAny()
             .orElseThrow();
-    dead.add(tid, clockMs, set, ids);
+    dead.add(tid, clockMs, set.due(), set.horizon(), ids);
     marks.reclaimed(ids);
     parking.deadRowsChanged();
     departures.reclaimed(tid, ids);

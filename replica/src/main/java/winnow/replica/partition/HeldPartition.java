@@ -2,6 +2,7 @@ package winnow.replica.partition;
 
 import static winnow.replica.partition.ReplicaLifecycle.RETRY_MS;
 
+import java.io.UncheckedIOException;
 import java.util.concurrent.atomic.LongAdder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -87,6 +88,15 @@ public final class HeldPartition {
     damaged = true;
     lane.host().counters().get("replicas_damaged").increment();
     LOG.error("Partition {} is damaged and will be copied from a peer", partition, damage);
+  }
+
+  /** Any other failure of the disk stops the node. */
+  void requireLackOfSpace(UncheckedIOException failure) {
+    if (!lane.host().disk().ranOutOfSpace(failure)) {
+      throw failure;
+    }
+    LOG.warn(
+        "Partition {} is closed until its disk has space: {}", partition, failure.getMessage());
   }
 
   /**

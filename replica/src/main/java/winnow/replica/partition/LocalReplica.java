@@ -1,5 +1,6 @@
 package winnow.replica.partition;
 
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -62,6 +63,7 @@ public final class LocalReplica<S> implements Replica, Saver.Source, Applier.Par
     DIVERGED,
     OUTDATED,
     GIVEN_UP,
+    OUT_OF_SPACE,
     TAKEN_AWAY
   }
 
@@ -94,7 +96,7 @@ public final class LocalReplica<S> implements Replica, Saver.Source, Applier.Par
     this.folder = opened.folder();
     this.onlyGeneration = Generation.all(folder.disk(), folder.partition()).size() == 1;
     this.table = opened.table();
-    this.scope = new Scope(lane.loop(), lane.network(), this::damaged);
+    this.scope = new Scope(lane.loop(), lane.network(), this::damaged, this::failed);
     this.rows = new Overlay(scope, table, lane::cacheLimit, this::fetchRows);
     this.saver = new Saver(scope, table, rows, this, opened.bookmark(), lane.host().counters());
     this.checkpoints = new Leases(scope, CHECKPOINT_LEASE_MS);
@@ -346,6 +348,17 @@ public final class LocalReplica<S> implements Replica, Saver.Source, Applier.Par
   private void damaged(Damaged damage) {
     held.noteDamage(damage);
     stop(Stop.DAMAGED);
+  }
+
+  /** It is not known what a failed write has left, so the copy starts again as after a crash. */
+  private void failed(UncheckedIOException failure) {
+    held.requireLackOfSpace(failure);
+    stop(Stop.OUT_OF_SPACE);
+  }
+
+  @Override
+  public void whenStopped(Runnable action) {
+    stopped.whenDone(action);
   }
 
   @Override

@@ -76,7 +76,14 @@ final class RebuildSession {
     this.marker = marker;
     this.base = base;
     session = lane.loop().random().nextLong();
-    scope = new Scope(lane.loop(), lane.network(), _ -> abandon());
+    scope =
+        new Scope(
+            lane.loop(),
+            lane.network(),
+            _ -> abandon(),
+            failure -> {
+              throw failure;
+            });
     inbox = new PartInbox(scope, lane.host().tuning(ReplicaTuning.STANDARD).scans());
     room = new BuildRoom(lane.indexRoom());
     heardAtMs = lane.loop().millis();

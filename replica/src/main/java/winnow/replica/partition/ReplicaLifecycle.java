@@ -1,5 +1,6 @@
 package winnow.replica.partition;
 
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -36,6 +37,7 @@ final class ReplicaLifecycle<S> {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaLifecycle.class);
   static final long RETRY_MS = 500;
   private static final int LOOKS_FOR_A_PEER = 6;
+  private static final int LOOKS_AT_SPACE = 4;
   private static final long REPAIR_RETRY_MS = 5_000;
 
   private final Lane<S> lane;
@@ -129,10 +131,14 @@ final class ReplicaLifecycle<S> {
 
   /** Follows the log until the partition is taken away, or stops and no peer can replace it. */
   private void hold() {
-    Generation.Opened opened = open();
+    Generation.Opened opened = openIfItFits();
     while (opened != null) {
       Stop reason = follow(opened);
       copyRoom.release();
+      if (reason == Stop.OUT_OF_SPACE) {
+        awaitLastingSpace();
+        return;
+      }
       reportNotServing(0);
       if (reason == Stop.GIVEN_UP) {
         giveUp(opened);
@@ -172,6 +178,21 @@ final class ReplicaLifecycle<S> {
     return true;
   }
 
+  /**
+   * Whatever took the space may take the ballast's too, and each opening spends some of that. An
+   * index copy that said it does not serve would be taken for lost, so that one says nothing.
+   */
+  private void awaitLastingSpace() {
+    if (lane.role() == Role.STORE) {
+      reportNotServing(0);
+    } else {
+      lane.membership().stopReporting(partition);
+    }
+    for (int looks = 0; looks < LOOKS_AT_SPACE && held.belongsHere(); loop.sleep(RETRY_MS)) {
+      looks = disk.isExhausted() ? 0 : looks + 1;
+    }
+  }
+
   /** A generation that was catching up goes back to what it was, and a new one is deleted. */
   private void giveUp(Generation.Opened opened) {
     if (!opened.isCatchingUp()) {
@@ -185,6 +206,16 @@ final class ReplicaLifecycle<S> {
       loop.awaitOffloaded(opened.folder()::markDamaged);
     }
     loop.awaitOffloaded(opened.folder()::giveUpCatchingUp);
+  }
+
+  private Generation.@Nullable Opened openIfItFits() {
+    try {
+      return open();
+    } catch (UncheckedIOException failure) {
+      held.requireLackOfSpace(failure);
+      awaitLastingSpace();
+      return null;
+    }
   }
 
   /** What the disk has, or else an empty generation. Null if the partition does not belong here. */

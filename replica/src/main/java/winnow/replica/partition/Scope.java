@@ -1,5 +1,6 @@
 package winnow.replica.partition;
 
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -26,6 +27,7 @@ final class Scope implements Loop, Network {
   private final Loop lane;
   private final Network network;
   private final Consumer<Damaged> onDamage;
+  private final Consumer<UncheckedIOException> onFailure;
   private final List<Handler> handlers = new ArrayList<>();
   private final Set<Promise<?>> answering = new LinkedHashSet<>();
   private final Promise<Boolean> quiet = new Promise<>();
@@ -34,7 +36,13 @@ final class Scope implements Loop, Network {
   private boolean serving;
   private boolean closed;
 
-  Scope(Loop lane, Network network, Consumer<Damaged> onDamage) {
+  /** {@code onFailure} must close the scope, or throw. */
+  Scope(
+      Loop lane,
+      Network network,
+      Consumer<Damaged> onDamage,
+      Consumer<UncheckedIOException> onFailure) {
+    this.onFailure = onFailure;
     this.lane = lane;
     this.network = network;
     this.onDamage = onDamage;
@@ -51,6 +59,8 @@ final class Scope implements Loop, Network {
     } catch (Damaged damage) {
       close();
       onDamage.accept(damage);
+    } catch (UncheckedIOException failure) {
+      onFailure.accept(failure);
     }
   }
 

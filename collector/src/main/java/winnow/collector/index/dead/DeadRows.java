@@ -1,21 +1,24 @@
 package winnow.collector.index.dead;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.List;
-import winnow.gate.OpenSet;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.TreeSet;
 import winnow.model.IdSet;
 import winnow.model.codec.Codec;
-import winnow.replica.Replica;
 import winnow.replica.Rows;
+import winnow.runtime.Counters;
 import winnow.runtime.Gauge;
 import winnow.runtime.KeyValueReader;
 import winnow.runtime.Keys;
 
-/** A queue of reclaimed objects whose rows are still there, in batches. */
+/**
+ * A queue of reclaimed objects whose rows are still there, in batches. Only the oldest are held in
+ * memory, and the next are read once those have left.
+ */
 public final class DeadRows {
   /**
    * Objects that one Execute reclaimed.
@@ -34,6 +37,11 @@ public final class DeadRows {
   /** The queue of rows that only have to be removed. */
   public static final char RELEASED = 'y';
 
+  /** About 100 bytes are held for each batch. */
+  private static final int IDS_TO_ONE_BATCH_HELD = 4;
+
+  private static final int LEAST_HELD = 8;
+
   private static final Codec<Saved> CODEC = Codec.of(Saved.class);
 
   private final Rows stored;
@@ -41,24 +49,20 @@ public final class DeadRows {
   private final char kind;
   private final int batchSize;
   private final Long2ObjectLinkedOpenHashMap<Batch> batches = new Long2ObjectLinkedOpenHashMap<>();
+  private final int mostHeld;
   private long rows;
+  private boolean holdsAll;
 
-  public DeadRows(Replica replica, char kind, int batchSize) {
+  public DeadRows(Rows stored, Counters counters, char kind, int batchSize) {
     this.kind = kind;
-    stored = replica.rows();
-    gauge = new Gauge(replica.counters(), "index_dead_rows");
+    this.stored = stored;
+    gauge = new Gauge(counters, "index_dead_rows");
     this.batchSize = batchSize;
-    List<Batch> found = new ArrayList<>();
-    try (KeyValueReader.Scan scan = stored.scan(Keys.of(kind), Keys.after(kind))) {
-      while (scan.next()) {
-        found.add(CODEC.decode(scan.value()).batch());
-      }
-    }
-    found.sort(Comparator.comparingLong(Batch::executedAt));
-    found.forEach(this::hold);
+    mostHeld = Math.max(LEAST_HELD, batchSize / IDS_TO_ONE_BATCH_HELD);
+    holdOldest();
   }
 
-  /** Oldest first. */
+  /** The oldest, oldest first. It is empty only if the queue is. */
   public Collection<Batch> batches() {
     return Collections.unmodifiableCollection(batches.values());
   }
@@ -69,45 +73,77 @@ public final class DeadRows {
 
   /** Empty once the batch has left this queue. */
   public IdSet ids(long name) {
-    byte[] value = stored.get(Keys.of(kind, name));
-    return value == null ? new IdSet() : CODEC.decode(value).ids();
+    return read(name).map(Saved::ids).orElseGet(IdSet::new);
   }
 
-  public void add(long tid, long clockMs, OpenSet set, IdSet reclaimed) {
+  public void add(long tid, long clockMs, long due, long horizon, IdSet reclaimed) {
     for (IdSet rest = reclaimed.copy(); !rest.isEmpty(); ) {
       IdSet ids = rest.take(batchSize);
-      put(new Batch(ids.next(0), tid, clockMs, (int) ids.size(), set.due(), set.horizon()), ids);
+      put(new Batch(ids.next(0), tid, clockMs, (int) ids.size(), due, horizon), ids);
     }
   }
 
   /** Does nothing if the batch has left already. */
   public void moveTo(DeadRows other, long name) {
-    Batch batch = batches.get(name);
-    if (batch != null) {
-      other.put(batch, ids(name));
-      remove(name);
-    }
+    read(name)
+        .ifPresent(
+            saved -> {
+              other.put(saved.batch(), saved.ids());
+              remove(saved.batch());
+            });
   }
 
-  void remove(long name) {
-    rows -= batches.remove(name).size();
-    gauge.show(rows);
-    stored.delete(Keys.of(kind, name));
+  void remove(Batch batch) {
+    stored.delete(Keys.of(kind, batch.name()));
+    batches.remove(batch.name());
+    count(-batch.size());
+    if (batches.isEmpty() && !holdsAll) {
+      holdOldest();
+    }
   }
 
   public void close() {
     gauge.show(0);
   }
 
+  private Optional<Saved> read(long name) {
+    return Optional.ofNullable(stored.get(Keys.of(kind, name))).map(CODEC::decode);
+  }
+
+  private void holdOldest() {
+    NavigableSet<Batch> found =
+        new TreeSet<>(Comparator.comparingLong(Batch::executedAt).thenComparingLong(Batch::name));
+    rows = 0;
+    holdsAll = true;
+    try (KeyValueReader.Scan scan = stored.scan(Keys.of(kind), Keys.after(kind))) {
+      while (scan.next()) {
+        Batch batch = CODEC.decode(scan.value()).batch();
+        count(batch.size());
+        found.add(batch);
+        if (found.size() > mostHeld) {
+          found.removeLast();
+          holdsAll = false;
+        }
+      }
+    }
+    found.forEach(this::hold);
+  }
+
   private void hold(Batch batch) {
     batches.put(batch.name(), batch);
-    rows += batch.size();
+  }
+
+  private void count(long change) {
+    rows += change;
     gauge.show(rows);
   }
 
   private void put(Batch batch, IdSet ids) {
-    hold(batch);
-
+    holdsAll &= batches.size() < mostHeld;
+    if (holdsAll) {
+      hold(batch);
+    }
+    count(batch.size());
     stored.put(Keys.of(kind, batch.name()), CODEC.encode(new Saved(batch, ids)));
   }
 }

@@ -131,8 +131,8 @@ public final class RowRemoval {
     private final Compaction.Trail trail = compaction.follow(rows);
     private final IdSet dead = new IdSet();
 
-    /** The names of the unfinished batches, by their last ids. */
-    private final NavigableMap<Long, Long> batches = new TreeMap<>();
+    /** The unfinished batches, by their last ids. */
+    private final NavigableMap<Long, DeadRows.Batch> batches = new TreeMap<>();
 
     private final Allowance allowance;
     private long oldestMs = replica.time().clockMs();
@@ -166,7 +166,7 @@ public final class RowRemoval {
       for (DeadRows.Batch batch : ofWhollyReleasedSets()) {
         IdSet ids = released.ids(batch.name());
         dead.addAll(ids);
-        batches.put(ids.last(), batch.name());
+        batches.put(ids.last(), batch);
         oldestMs = Math.min(oldestMs, batch.clockMs());
         if (dead.bytes() >= allowance.idBytes()) {
           return;
@@ -188,7 +188,7 @@ public final class RowRemoval {
       do {
         bound = rows.purgeBlock(rest, dead, removed);
       } while (!rest.isEmpty() && ahead.covers(rest.next(0)) && !cramped && slice.hasRoom());
-      Map<Long, Long> finished = batches.headMap(bound, true);
+      Map<Long, DeadRows.Batch> finished = batches.headMap(bound, true);
       finished.values().forEach(released::remove);
       finished.clear();
       trail.passed(first, bound);

@@ -7,8 +7,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.model.Role;
+import winnow.model.message.Api;
 import winnow.simulator.cluster.Node;
 import winnow.simulator.story.Story;
 
@@ -40,15 +40,63 @@ class ExhaustedDiskStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A save looks for room only before it begins",
-      withExceptions = AssertionError.class)
   void aStoreWhoseSaveIsUnderWayWaitsToo() {
     Node store = story.fleet.nodes(Role.STORE).getLast();
     store.machine().setSlowestOffload(20_000);
     story.folder(8, 10_000);
     story.world.runFor(2_000);
     assertOutlastDisksAtZero(List.of(store));
+
+    store.machine().setSlowestOffload(1);
+    assertHealthyOnceThereIsRoom(List.of(store));
+  }
+
+  @Test
+  void collectorsWhoseSavesAreUnderWayKeepTheirIndex() {
+    List<Node> collectors = story.fleet.nodes(Role.COLLECTOR);
+    List<Long> builds = story.watchBuildAttempts();
+    collectors.forEach(node -> node.machine().setSlowestOffload(20_000));
+    story.folder(8, 100);
+    story.world.runFor(2_000);
+    assertOutlastDisksAtZero(collectors);
+
+    collectors.forEach(node -> node.machine().setSlowestOffload(1));
+    assertHealthyOnceThereIsRoom(collectors);
+    assertThat(builds).isEmpty();
+  }
+
+  @Test
+  void aStoreWithNoSpaceToNoteItsDamageRepairsItLater() {
+    Node store = story.fleet.nodes(Role.STORE).getLast();
+    story.folder(8, 10_000);
+    story.world.runFor(30_000);
+    store.machine().disk().files("partitions").forEach(store.machine().disk()::lose);
+    assertOutlastDisksAtZero(List.of(store));
+
+    assertHealthyOnceThereIsRoom(List.of(store));
+  }
+
+  @Test
+  void emptyObjectsThatPassAFullDiskLeaveRoomForADetach() {
+    List<Node> stores = story.fleet.nodes(Role.STORE);
+    long[] upload = story.folder(200, 1);
+    for (Node store : stores) {
+      store.machine().disk().setTotalBytes(80 << 20);
+      store.machine().disk().fill(1_200 << 10);
+    }
+    story.world.runFor(2_000);
+
+    assertThatThrownBy(
+            () -> {
+              for (int use = 0; use < 10_000; use++) {
+                var empty = new Api.Put(story.newId(), 0, upload, new byte[0]);
+                story.tryOnce(new Api.Transaction("use-" + use, List.of(empty), List.of()));
+              }
+            })
+        .hasMessageContaining("has no room for a commit");
+
+    story.tryOnce(story.transaction(1, draft -> draft.unlink(Story.ROOT, child)));
+    assertThat(stores).allMatch(store -> store.machine().isUp());
   }
 
   @Test
