@@ -21,8 +21,16 @@ For a prepared transaction that a new leader inherits, `DiskRoom.reserve` still 
 `theRoomKeptForAnInheritedEditIsWhatAStoreWaitsFor` failed before.
 
 **That fix caused a bug,** which another independent tester (a model) found. Each inherited transaction kept 16 to 64 MB, so 80 that added one id to empty lists refused every commit on a disk with 4 GiB free.
-The record of a prepare now says how much room its lists need. Before an upgrade is finalized it cannot, and all such transactions share the room of the largest commit, where 0.3.0 kept none.
-So until then, several inherited edits of very wide lists can still need more than was kept (`DiskRoomTest.soItIsIfTheirWidthsCouldNotBeLogged` is expected to fail). Asking the stores for the widths would close that, but makes a new leader wait for them.
+The record of a prepare now says how much room its lists need.
 `inheritedEditsOfNarrowListsLeaveRoomForOtherCommits` failed before, at both versions.
 
 Reading this also showed that a prepare itself was charged for the widest lists until its record was durable. It no longer is.
+
+## Before an upgrade is finalized
+
+At cluster version 4 the record cannot say that. At first all inherited transactions shared the room of the largest commit, so five edits of the widest lists needed more than was kept.
+Each now counts as the widest until the new leader has asked a store (`InheritedLists`). That uses `TryEdits` with an empty edit, which 0.3.0 answers too.
+
+- **Option.** Limiting the widths that may be prepared at once would miss what a leader of 0.3.0 has admitted.
+- **Cost.** On a disk with less than 16 MB for each such edit, commits are refused after an election until a store of each list has answered.
+- **Tests.** `DiskRoomTest.soItIsIfTheirWidthsCouldNotBeLogged` failed before. Both stories of inherited edits run at both versions.

@@ -14,8 +14,7 @@
 | Open the log again as soon as there is room | Tried. With all nodes on one disk, the ballast's space was taken again in mid-opening, and a member stopped |
 
 - **Cost.** One `statvfs` for each save, and ten a second on a member. One of the three starts may be spent while the node runs.
-- **Limits.** A table's or a body's write that is under way at the very moment still stops the node. Nothing can be read while most members wait.
-  `aStoreWhoseSaveIsUnderWayWaitsToo` and `readsGoOnWhileTheOnlyMemberWaitsForSpace` are expected to fail.
+- **Limit.** Nothing can be read while most members wait. `readsGoOnWhileTheOnlyMemberWaitsForSpace` is expected to fail.
 - **Tests.** `ExhaustedDiskStoriesTest` failed before. `FileSystemsTest.aRunningNodeOutlastsWhateverTookItsLastByte` uses a real file system.
   On real processes under load, a program took every free byte for 20 s, twice: from a store, from a member, and from a whole cluster. No node stopped, and no commit was lost.
 
@@ -27,3 +26,17 @@ Another independent tester (a model) found both. Each has a story in `ExhaustedD
 | --- | --- | --- |
 | One of four stores stayed at zero. Its partitions moved away, but uploads stayed refused, and its bodies were never erased | It waited for space before deleting too, since a deletion first wrote to the table | It waits only while the partition belongs there. On an exhausted disk the whole table goes first, which takes no write |
 | Two of three stores stayed at zero, and after 15 s every commit was refused | The leader still measured the stores' lag by their copies | It leaves them out there too |
+
+## Writes that were under way
+
+A write that had begun when the last byte went still stopped its node. So did a `DamageNote`, since creating an empty file can need space.
+Asking first cannot close that gap, so the failure itself is handled. `Scope` closes the one copy, as a crash would. It is opened again once there has been room for two seconds, and so is a copy whose opening found no space.
+`ErasureNote` skips its turn, and `DrainMark` tries again. A closed index copy reports nothing, since the leader would otherwise take it for lost.
+
+| option | verdict |
+| --- | --- |
+| Repeat the failed write | RocksDB keeps a failure of its log, and a failed fsync may not be repeated |
+| The same handling in the simulator for any lack of space | It would no longer notice a step that overfills its disk. There it applies only if something else has left exactly nothing |
+
+- **Limits.** A closed copy answers no reads. A node still stops if the last byte goes while it builds an index, or fetches the first rows of a new copy. The failure is recognised by the English text of `ENOSPC`.
+- **Tests.** `aStoreWhoseSaveIsUnderWayWaitsToo`, `collectorsWhoseSavesAreUnderWayKeepTheirIndex` and `aStoreWithNoSpaceToNoteItsDamageRepairsItLater` failed with the handling switched off. The simulator's disk now needs a byte to create a file.

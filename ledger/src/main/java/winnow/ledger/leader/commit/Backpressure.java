@@ -202,6 +202,14 @@ public final class Backpressure {
     disks.reserve(commit, listBytes);
   }
 
+  boolean hasUnmeasuredLists(Commit commit) {
+    return disks.hasUnmeasuredLists(commit);
+  }
+
+  void measuredLists(Commit commit, long bytes) {
+    disks.measuredLists(commit, bytes);
+  }
+
   void releaseRoom(Commit commit) {
     disks.release(commit);
   }

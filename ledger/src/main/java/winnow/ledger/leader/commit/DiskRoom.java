@@ -148,17 +148,26 @@ final class DiskRoom {
     keepForLists(commit, listBytes);
     long edits = commit.writes().stream().filter(Write::isEdit).count();
     if (listBytes == 0 && edits > 0) {
-      unmeasuredEdits.add(commit.request(), Math.toIntExact(edits));
+      unmeasuredEdits.add(
+          commit.request(),
+          Math.toIntExact(Math.min(edits, Math.ceilDiv(Api.MAX_REPLACED_REFS, Api.MAX_REFS))));
     }
   }
 
-  /**
-   * Below cluster version 5, a new leader does not learn how wide the lists are. They share the
-   * room of the largest commit, since keeping that for each would fill any disk.
-   */
+  boolean hasUnmeasuredLists(Commit commit) {
+    return unmeasuredEdits.contains(commit.request());
+  }
+
+  /** Does nothing if the transaction has ended meanwhile. */
+  void measuredLists(Commit commit, long bytes) {
+    if (unmeasuredEdits.setCount(commit.request(), 0) > 0) {
+      keepForLists(commit, bytes);
+    }
+  }
+
+  /** Until {@link InheritedLists} has measured a list, it counts as the widest. */
   private long unmeasuredBytes() {
-    return ListEdits.mostDiskBytes(
-        Math.min((long) unmeasuredEdits.size() * Api.MAX_REFS, Api.MAX_REPLACED_REFS));
+    return ListEdits.mostDiskBytes((long) unmeasuredEdits.size() * Api.MAX_REFS);
   }
 
   private void keepForLists(Commit commit, long bytes) {

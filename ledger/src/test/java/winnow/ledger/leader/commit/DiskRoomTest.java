@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.model.Member;
 import winnow.model.Role;
 import winnow.model.Topology;
@@ -22,9 +21,6 @@ class DiskRoomTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Such edits share one commit's room",
-      withExceptions = AssertionError.class)
   void soItIsIfTheirWidthsCouldNotBeLogged() {
     assertEightEditsLeaveNoRoom(0);
   }

@@ -23,10 +23,21 @@ import winnow.world.MemoryDisk;
 class ReplayRoomStoriesTest {
   private static final long FREE_BYTES = 900_000;
 
-  private final Story story = new Story();
-  private final List<Node> stores = story.fleet.nodes(Role.STORE);
-  private final Node cramped = stores.getLast();
-  private final MemoryDisk disk = cramped.machine().disk();
+  private Story story;
+  private List<Node> stores;
+  private Node cramped;
+  private MemoryDisk disk;
+
+  ReplayRoomStoriesTest() {
+    begin(new Story());
+  }
+
+  private void begin(Story chosen) {
+    story = chosen;
+    stores = story.fleet.nodes(Role.STORE);
+    cramped = stores.getLast();
+    disk = cramped.machine().disk();
+  }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -84,8 +95,10 @@ class ReplayRoomStoriesTest {
     assertFinishIsAppliedAfterUploads(300);
   }
 
-  @Test
-  void theRoomKeptForAnInheritedEditIsWhatAStoreWaitsFor() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theRoomKeptForAnInheritedEditIsWhatAStoreWaitsFor(boolean upgrading) {
+    begin(upgrading ? Story.beforeFinalizing() : story);
     prepareEdit(700_000, 700_000, 30 << 20, 25 << 20);
     replaceLeader();
     assertFinishIsAppliedAfterUploads(300);

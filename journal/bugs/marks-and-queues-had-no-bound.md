@@ -1,0 +1,24 @@
+# An audit's marks, an import's last check and the queue of dead rows had no bound
+
+- **Found by** reading the code. None was seen to exhaust a heap.
+
+| what grew | with | fix | test |
+| --- | --- | --- | --- |
+| A store's marks, in an audit or a build | Its objects. An id far from all others took about 32 bytes, by calculation | Older marks move into an `IdSet`, which takes 8 to 12. Past a third of the heap, the store gives the mark up, and the audit fails with "raise its memory-mib" | `AuditMemoryStoriesTest.marksThatDoNotFitOnAStoreEndTheAudit` |
+| The auditor's sets of orphans, and its queue for each partition | The orphans | The same failure once one of them passes a ninth of the heap | `soDoOrphansThatDoNotFitOnTheCollector` |
+| `DeadRows` | The sets that wait for their release or removal | It holds the oldest 4,096 batches, and reads the next from its rows once those have left | `DeadRowsTest` |
+
+Each test failed with its bound switched off.
+
+| option | verdict |
+| --- | --- |
+| Marks on disk | The audit would then always end. But each reference would be a random read, and a full disk would need its own rule |
+| Stop sweeping while `DeadRows` is long | Other partitions' sweeps fill it too |
+
+- **Limits.** A build whose marks do not fit tries again until memory is added, and nothing is reclaimed meanwhile. The collector's log says why, and the status does not. The auditor's bound is for each set, and not for their sum.
+  Each refill of `DeadRows` scans its whole queue on the loop.
+
+## A lead that was no danger
+
+`keepsAlive` lets a single new empty object with references pass a full disk. The ledger charges it like any other link, so a flood of them stops at a quarter of the reserve, and a detach still fits.
+`ExhaustedDiskStoriesTest.emptyObjectsThatPassAFullDiskLeaveRoomForADetach` passed with no change.
