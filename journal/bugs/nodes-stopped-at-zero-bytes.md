@@ -40,3 +40,4 @@ Asking first cannot close that gap, so the failure itself is handled. `Scope` cl
 
 - **Limits.** A closed copy answers no reads. A node still stops if the last byte goes while it builds an index, or fetches the first rows of a new copy. The failure is recognised by the English text of `ENOSPC`.
 - **Tests.** `aStoreWhoseSaveIsUnderWayWaitsToo`, `collectorsWhoseSavesAreUnderWayKeepTheirIndex` and `aStoreWithNoSpaceToNoteItsDamageRepairsItLater` failed with the handling switched off. The simulator's disk now needs a byte to create a file.
+  On real processes under load, a program took one store's last bytes again and again. Copies were closed three times, the store stayed up, the audit was clean, and that store alone then gave the newest bodies.

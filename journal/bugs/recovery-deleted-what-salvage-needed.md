@@ -14,3 +14,4 @@
 - **Cost.** Up to twice the space during a recovery, and later erasure, which the status reports.
 - **Limits.** A store with less than twice its reserve free deletes as before. A partition of which no copy was ahead has no old generation, so it shares a snapshot with the others only for a window.
 - **Test.** `ReadBackStoriesTest.theOtherStoresCanBeSalvagedIfTheOneCopyDiesHalfway` failed before.
+  On real processes, the one store was killed when 18 of 32 partitions had been replaced. `salvage` then gave all 490 objects.
