@@ -157,5 +157,12 @@ Five older rules whose edits were refitted fall again by seed 8: the three `used
 `chain_gaps` stopped failing once paths were read in bulk, which fills the gaps. The mutant now removes that too.
 
 Four more edits were tried on 16 histories. Taking a sweep's lines during an unmarking is caught, but only by one of them, so it is in no list.
-**Three still survive:** a large commit's lines may raise ranks, its check of supports ignores ranks, and a suspect is due with its use.
+Three outlived them, and have stories in `RankStoriesTest`:
+
+| rule | story | without the rule |
+| --- | --- | --- |
+| `lines_only_fall` | One large commit drops two objects of different ages that share a path. They must be tops: within one search, the second climb knows the first one's ranks | The audit finds an object whose support ranks higher |
+| `support_ranks_lower_in_large` | A forged line of a sweep makes a ring of supports in a large set, which is linked again | A later detach of 51 objects is judged to detach none |
+| `suspect_due_with_mark` | A member of a set that is not due is named as a suspect | It is named again 12 times. The rule only saves work, which is why no oracle missed it |
+
 Not tried again: an early sweep that passes the judge, the deposed judge's empty verdict, and reading a hub from its lost support.

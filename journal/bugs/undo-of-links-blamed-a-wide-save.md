@@ -7,4 +7,10 @@
 - **Limit.** The stores cannot tell once those versions have left the window, and are asked about 200 commits at most. The undo then says that it is not known. After the finalizing, `--skip-conflicts` leaves out only the certain ones, since an object in doubt is better kept.
 - **Options.** Noting more at version 4 would make the members' tables differ from those of 0.3.0, and does not help with its commits. Ignoring such saves would take back real deletes unasked.
 - **Cost.** Several round trips for each later commit to the parents, in those cases only. It was not timed.
-- **Test.** `UndoInAnUpgradeTest`. The simulator runs only the newest version.
+- **Test.** `UndoInAnUpgradeTest`.
+
+## The same for a drop from another parent
+
+Seed 1000099 found it. Of a commit before the finalizing, the ledger notes which objects it rewrote and which it dropped, but not which lost which. One that saved the parent, and dropped the object elsewhere, was taken for a certain delete.
+The answer now says whether it is exact, and if not, the stores are asked. If they cannot tell, such a commit still counts as in the way.
+`UndoAcrossAnUpgradeStoriesTest.aLaterDropFromAnotherParentIsNotInTheWay` fails without the fix.

@@ -155,7 +155,7 @@ public final class Simulation {
       rest.check();
     }
     if (losing) {
-      rest.await("the clients' last requests", workload::isIdle);
+      rest.await("the last requests and audits", () -> workload.isIdle() && !nemesis.isAuditing());
       rest.check();
     }
     // Damage may lie unnoticed on the one store that the recovery leaves.

@@ -114,9 +114,13 @@ final class SeededLoop implements Loop {
     return program.machine().disk().cache().takeOwedNanos();
   }
 
-  /** Stands for the operating system taking the processor from an offloaded thread. */
+  /**
+   * Stands for the operating system taking the processor from an offloaded thread. One that holds
+   * the disk's monitor goes on, since waiting for that would stop the only thread.
+   */
   private void stall() {
-    if (program.machine().preempts() && random.nextInt(4) == 0) {
+    Machine machine = program.machine();
+    if (machine.preempts() && random.nextInt(4) == 0 && !Thread.holdsLock(machine.disk())) {
       Promise<Boolean> resumed = new Promise<>();
       afterOffloadDelay(() -> resumed.complete(true));
       resumed.await();

@@ -168,11 +168,11 @@ final class LinksUndo implements UndoPlanner {
       return found.orElseGet(BitSet::new);
     }
     RescueEvidence.Dropped noted = evidence.droppedAfter(undo.tid(), doubted, evidence.position());
-    if (noted.possible().equals(noted.certain())) {
+    if (noted.exact()) {
       return noted.certain();
     }
     Optional<BitSet> found = stored.find();
-    if (found.isEmpty() && !undo.despiteLaterWork()) {
+    if (found.isEmpty() && !undo.despiteLaterWork() && !noted.possible().equals(noted.certain())) {
       throw Refusal.naming(
           Refusal.Code.CONFLICT,
           noted.possible().stream().mapToLong(place -> doubted.ids()[place]).distinct().toArray(),

@@ -273,10 +273,12 @@ public final class DropHistory {
   private UndoCalls.Drops search(long after, ReferenceSet references, long enoughIds, Loop loop) {
     BitSet found = new BitSet();
     BitSet possible = new BitSet();
+    BitSet exact = new BitSet();
     Consumer<Drop> note =
         drop -> {
           if (drop.tid() > after) {
-            drop.note(references, drop.unexamined() ? possible::set : found::set);
+            BitSet known = drop.counts().length > 0 ? exact : found;
+            drop.note(references, drop.unexamined() ? possible::set : known::set);
           }
         };
     List<Drop> inMemory = List.copyOf(recent);
@@ -287,8 +289,10 @@ public final class DropHistory {
                   return readSaved(after, enoughIds, note);
                 })
             .await();
+    found.or(exact);
     possible.or(found);
-    return new UndoCalls.Drops(possible.stream().toArray(), found.stream().toArray(), next);
+    return new UndoCalls.Drops(
+        possible.stream().toArray(), found.stream().toArray(), possible.equals(exact), next);
   }
 
   /** Blocks. Returns the TID at which it had read enough, or 0 if it has read all. */

@@ -89,6 +89,10 @@ public final class Nemesis {
     return stopped && operator.isIdle();
   }
 
+  public boolean isAuditing() {
+    return operator.isAuditing();
+  }
+
   /** A node stops itself when it comes upon damage, which may be long after the fault. */
   private void supervise() {
     fleet.nodes().forEach(Node::start);

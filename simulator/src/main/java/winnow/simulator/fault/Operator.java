@@ -1,5 +1,6 @@
 package winnow.simulator.fault;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -32,6 +33,7 @@ final class Operator {
   private final Set<Long> nonces = new HashSet<>();
   private int pauses;
   private int newNodes;
+  private final List<Promise<?>> audits = new ArrayList<>();
   private int unanswered;
 
   Operator(Fleet fleet, Client client) {
@@ -97,7 +99,11 @@ final class Operator {
   }
 
   void audit() {
-    client.loop().fork(client::audit);
+    audits.add(client.loop().fork(client::audit));
+  }
+
+  boolean isAuditing() {
+    return !audits.stream().allMatch(Promise::isDone);
   }
 
   void addNode() {

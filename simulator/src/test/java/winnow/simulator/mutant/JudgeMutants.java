@@ -244,6 +244,30 @@ final class JudgeMutants {
               "support of lower rank"),
           new Told(
               new Mutant(
+                  "lines_only_fall",
+                  swap(MARKS, "seat(line, verdict.attempt() == 0)", "seat(line, true)")),
+              "sweep.RankStoriesTest",
+              "twoClimbsOfALargeCommitLeaveTheirSharedPathAtTheLowerRank",
+              "support of lower rank"),
+          new Told(
+              new Mutant(
+                  "support_ranks_lower_in_large",
+                  never(SERVICE, "!row.rank().maySupport(resting.rank())")),
+              "sweep.RankStoriesTest",
+              "aLargeRelinkTakesNoSupportThatRanksHigher",
+              "WRONG_VERDICT"),
+          new Told(
+              new Mutant(
+                  "suspect_due_with_mark",
+                  swap(
+                      SUSPECT_APPLIER,
+                      "Math.max(row.used(), marks.of(row).commit())",
+                      "row.used()")),
+              "sweep.RankStoriesTest",
+              "aSuspectIsNotLookedAtAgainAndAgainUntilItsDetachIsDue",
+              "named as a suspect again"),
+          new Told(
+              new Mutant(
                   "rerank_era", swap(INDEX, "reranks.position() >= marks.builtAt()", "true")),
               STORIES,
               "aSweepsLineFromBeforeABuildIsIgnored",

@@ -8,7 +8,8 @@ import winnow.runtime.Disk;
  *
  * <p>A write can hide damage, as when it makes a short file long again. The rows are saved only
  * afterwards, and go back if a catching up is given up, while the files stay as they are. So the
- * files keep this note themselves. It is thread-safe, and its methods block.
+ * files keep this note themselves. It is thread-safe, and its methods block. It locks the disk and
+ * not itself, since that is the one lock that the simulator knows of.
  */
 final class DamageNote {
   private static final String NAME = "unchecked";
@@ -28,15 +29,19 @@ final class DamageNote {
     return writes;
   }
 
-  synchronized void write() {
-    disk.openFile(folder + "/" + NAME).close();
-    writes++;
+  void write() {
+    synchronized (disk) {
+      disk.openFile(folder + "/" + NAME).close();
+      writes++;
+    }
   }
 
   /** Does nothing if it has been written more often than that. */
-  synchronized void removeAfter(long checkedWrites) {
-    if (writes == checkedWrites) {
-      disk.delete(folder + "/" + NAME);
+  void removeAfter(long checkedWrites) {
+    synchronized (disk) {
+      if (writes == checkedWrites) {
+        disk.delete(folder + "/" + NAME);
+      }
     }
   }
 }

@@ -9,11 +9,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import winnow.model.IdSet;
 import winnow.model.Rank;
 import winnow.model.log.CollectorRecord;
 import winnow.model.log.CollectorRecord.Lowered;
 import winnow.model.log.JudgeRecord;
 import winnow.model.log.LedgerRecord;
+import winnow.model.log.LogRecord;
 import winnow.model.log.Notice;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.Order;
@@ -25,6 +27,9 @@ import winnow.world.Wires;
 class RankStoriesTest {
   private static final int LINKS = 6_000;
   private static final int APPENDS = 400;
+
+  /** More than a batch takes. */
+  private static final int LARGE = 2_100;
 
   private final Story story = new Story();
 
@@ -224,6 +229,64 @@ class RankStoriesTest {
             new CollectorRecord.Rerank(story.oracle.position(), List.of(line), dropped)));
 
     story.settle();
+  }
+
+  /** Both climbs read the fork's old rank, and the second would leave it above the first's path. */
+  @Test
+  void twoClimbsOfALargeCommitLeaveTheirSharedPathAtTheLowerRank() {
+    long shelf = story.child(ROOT);
+    long folder = story.folder(LARGE, 1)[0];
+    long older = story.child(ROOT);
+    long between = story.child(shelf);
+    long newer = story.child(ROOT);
+    long fork = story.child(between);
+    story.link(story.child(story.child(fork)), older);
+    story.link(fork, newer);
+
+    story.commit(draft -> draft.unlink(ROOT, folder).unlink(ROOT, older).unlink(ROOT, newer));
+    story.settle();
+
+    assertThat(story.present(folder, older, newer)).containsExactly(older, newer);
+  }
+
+  /** Only a part of a sweep's lines may be logged, which can leave a ring of supports. */
+  @Test
+  void aLargeRelinkTakesNoSupportThatRanksHigher() {
+    story.order(new Order.SetGrace(60_000));
+    long[] tree = story.treeWithParentPointers(LARGE, 50);
+    var line = new Lowered(tree[1], Rank.born(story.oracle.lastCommit(), 2), tree[51]);
+    long dropped = awaitVerdict(story.unlink(ROOT, tree[0]));
+    story.forge(
+        new LedgerCalls.Submit(
+            new CollectorRecord.Rerank(story.oracle.position(), List.of(line), dropped)));
+    awaitVerdict(story.link(ROOT, tree[0]));
+
+    story.unlink(tree[0], tree[1]);
+    story.settle();
+
+    assertThat(story.present(tree[0], tree[1], tree[51])).containsExactly(tree[0]);
+  }
+
+  @Test
+  void aSuspectIsNotLookedAtAgainAndAgainUntilItsDetachIsDue() {
+    long[] folder = story.folder(2, 1);
+    story.runUntilFloorPasses(story.oracle.lastCommit());
+    awaitVerdict(story.unlink(ROOT, folder[0]));
+    story.forge(new LedgerCalls.Submit(new CollectorRecord.Suspect(IdSet.of(folder[1]))));
+    List<LogRecord> later = new ArrayList<>();
+    story.oracle.watch(entry -> later.add(entry.record()));
+
+    story.settle();
+
+    assertThat(later)
+        .as("named as a suspect again")
+        .filteredOn(CollectorRecord.Suspect.class::isInstance)
+        .isEmpty();
+  }
+
+  private long awaitVerdict(long commit) {
+    story.world.runUntil(() -> story.oracle.verdicts().judged().through() >= commit);
+    return commit;
   }
 
   /** What is older than the floor is not replayed, and so gets its supports from the build. */
