@@ -18,3 +18,14 @@
   An export's TID, a ticket and `preview --since` have no history.
   After a restore of every node's folders, a bare lost TID now reads as a time of day, where 0.2.0 refused it.
 - **Tests.** `HistoryStoriesTest`, from `aTidThatNamesAnotherDatabaseIsRefusedEverywhere` on, and `HistoryFieldTest`. The simulator's client sends half of its TIDs with their history.
+
+## Why a bare number cannot be refused
+
+The `.proto` of 0.3.0 promises that an `at` with no history "is taken for a time of day". Any time in the window is so a valid request, and every TID of a cluster that runs meanwhile is such a time.
+The two requests have the same bytes, and this cluster has the same state whether or not the other exists. The answer is also true: it is this database at that time, and the reply's `history` names this database.
+
+| option | why not |
+| --- | --- |
+| Require `history` with each `at` | It refuses every program of 0.3.0 that reads at a bare TID or a time |
+| Take only this log's own TIDs, as the feed does | It refuses reads at a time of day, and one foreign TID in 125 still passes |
+| Put a mark of the database into each TID's low bits | A time of day has any low bits |

@@ -8,4 +8,19 @@
 - **Options.** Ending every prepared transaction at the recovery would tear those that really wait for their `finish`, which is the common case. Asking for a renewal first fails if that is a late copy too.
 - **Tests.** `OutcomeStoriesTest`: `aLateFinishDoesNotCommitWhatLostItsAbortInAForcedRecovery` and the next.
 - **Cost.** A field in `FinishRequest` and in `Failure`.
-- **What is left.** The rule holds only for a request id with a date. At first it held for all, and another tester (a model) showed that a client of 0.3.0 could then never finish across a recovery.
+
+## Request ids without a date
+
+At first the rule held for all ids, and another tester (a model) showed that a client of 0.3.0 could then never finish across a recovery. So for an undated id the gateway names the recovery.
+
+It did so even for a `finish` that it had itself held since before the abort, while it was frozen or cut off. Now it names only a recovery that it knew of when the call arrived, and none just after a freeze.
+Otherwise the answer is a plain `UNAVAILABLE`, which a client of 0.3.0 repeats unless it has aborted. `anUndatedFinishThatAFrozenGatewayHeldDoesNotCommitWhatLostItsAbort` failed without that.
+
+**What no fix can reach** is a copy that a proxy or the network holds through the whole recovery. Compare two runs. In one, the client aborts, and its earlier `finish` arrives late. In the other it never aborts, and repeats its `finish`, as the manual of 0.3.0 tells it to.
+The recovered log and the bytes that arrive are the same, so both get the same answer. We commit, since refusing would tear every transaction of the second kind from its partner, and a forced recovery may lose any acknowledged step anyway.
+`aLateUndatedFinishDoesNotCommitWhatLostItsAbort` is expected to fail.
+
+| option | why not |
+| --- | --- |
+| Gateways or stores tell the new leader of the aborts that they saw | Those nodes may be lost too. Waiting for all of them would block every `finish`, and not waiting proves nothing |
+| Turn away the first `finish`, and take the second | A client's earlier attempts can be several late copies |

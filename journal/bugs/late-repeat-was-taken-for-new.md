@@ -27,12 +27,12 @@
 | Doubt every undated abort | The ZODB storage of 0.3.0 aborts each refused vote, and would wait for its timeout each time |
 | Doubt only if the object has the request's content | A later write hides that |
 
-## What stays open
+Later fixes made [an undated abort final](undated-copy-committed-after-its-abort.md), and kept versions from [vouching for an id](abort-denied-a-resolved-commit.md).
 
-The copy of an undated request can commit over 10 minutes after its abort or refusal. `aLateCopyOfAnAbortedUndatedWriteDoesNotCommit` is expected to fail.
-An abort changes no object, so once its id is forgotten the database is just as if the request were new. Only remembering every such id for ever, or refusing all undated requests, would stop it. A filter of fixed size fills up, and then refuses new requests.
+## Where a request without a date stays in doubt
 
-Another tester (a model) showed that a first attempt was `forgotten` if its object had 70 new versions, or had just been reclaimed. The check now tries an old snapshot too. Only stories have shown that to work.
-An election between a refusal and an undated `abort` makes that `forgotten` without need. The same holds for parts that were staged under an undated id.
+Another tester (a model) showed that a first attempt was `forgotten` if its object had 70 new versions, or [had been reclaimed](write-of-a-reclaimed-object-was-forgotten.md). The check now tries an old snapshot too.
 
-Versions vouch for a content, and not for an id. If an undated id committed with fewer writes than its first attempt had, a late copy of that attempt still makes `abort` give 0. `OutcomeStoriesTest` has the test, which is expected to fail.
+If all that a request writes was replaced over 10 minutes ago, its own commit would have left the same versions, so `forgotten` is the true answer. `aConflictWithALongPastCommitIsCertainOnlyWithADate` shows both sides.
+An election between a conflict and an undated `abort` makes that `forgotten` too, since only the old leader had seen the id's versions. The same holds for parts that were staged under an undated id.
+Logging each such proof would cost a record for each conflict, and would save only a wait: the answer is vague, but not false, and the id is barred either way.

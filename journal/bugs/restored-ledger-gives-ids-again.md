@@ -46,4 +46,14 @@ what was detached between the restore and the first heartbeat of a lost node.
 `IdsAfterRestoreTest` has the restores. It shows the order of the ids, not an id that is given twice.
 
 **Why a wrong clock stays open.** A restore knows only its file, its clock and chance. Two restores of one file whose clocks show the same time go on at the same id, and a billion ids overlap if the clocks are within a second.
-A random jump at every restore would make that unlikely, but would give up the certain order of restores whose clocks are right. `twoRestoresWhoseClocksShowTheSameTimeGoOnInDifferentPlaces` is expected to fail.
+No rule can prevent that for certain. Both restores run one program on the same input, so any id that the first can choose, the second can choose too. Only something that both can see would tell them apart.
+
+| option | why not |
+| --- | --- |
+| Note each restore in the backup's folder | Folders are copied, and may be read-only |
+| Ask the old cluster | It is usually gone, and does not know of other restores |
+| A random jump at every restore | It only makes the overlap less likely, and gives up the certain order of restores whose clocks are right |
+| A random jump, and then a wait until the line has passed it | That keeps the order, but a wait of a minute spreads the starts over only a minute of the line |
+| Random high bits for each history | The line already takes 61 of an id's 63 bits |
+
+`twoRestoresWhoseClocksShowTheSameTimeGoOnInDifferentPlaces` is expected to fail.

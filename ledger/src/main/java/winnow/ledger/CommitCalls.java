@@ -135,12 +135,18 @@ public final class CommitCalls {
    *
    * @param term that of the position at which the fault was found. Another's leader only recalls
    * @param atFault the objects that the refusal names
+   * @param undated whether the request may have no date, so that the refusal must last
    */
   @RequestId(0x5112ab6290373234L)
-  public record Refuse(RequestKey request, Ground ground, long term, @Since(5) long[] atFault)
+  public record Refuse(
+      RequestKey request,
+      Ground ground,
+      long term,
+      @Since(5) long[] atFault,
+      @Since(5) boolean undated)
       implements Request<Verdict> {
-    public Refuse(RequestKey request, Ground ground, long term) {
-      this(request, ground, term, new long[0]);
+    public Refuse(RequestKey request, Ground ground, long term, boolean undated) {
+      this(request, ground, term, new long[0], undated);
     }
   }
 

@@ -57,8 +57,9 @@ public final class PrepareCalls {
       implements Request<Verdict> {
     /**
      * Renews nothing, but tells the leader that the request's id did not commit before this TID.
-     * The answer is {@code TOO_OLD} if that leaves a doubt. The TID takes the content's place, so
-     * that this can be sent before an upgrade is finalized, and does nothing in release 0.3.0.
+     * The answer is {@code TOO_OLD} if that leaves a doubt, and {@code Aborted} if the id is barred
+     * and there is none. The TID takes the content's place, so that this can be sent before an
+     * upgrade is finalized, and does nothing in release 0.3.0.
      */
     public static Renew vouching(RequestKey request, long date) {
       return new Renew(request.withContent(date), 0, 0);

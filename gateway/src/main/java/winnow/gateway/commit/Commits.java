@@ -101,7 +101,7 @@ public final class Commits {
   /** Asks the ledger first, so that a renewal needs no store. Only a new request is validated. */
   Api.Vote prepare(RequestKey key, long after, Api.Lease lease, Supplier<Api.Vote> ifNew) {
     try {
-      var earlier = verdict(new PrepareCalls.Renew(key, lease.ms(), sendable(after)), key);
+      var earlier = verdict(new PrepareCalls.Renew(key, lease.ms(), sendable(after)), key, after);
       return earlier instanceof CommitCalls.NotCommitted ? ifNew.get() : voteFor(earlier);
     } catch (Refusal refusal) {
       if (lease.keepLocks()) {
@@ -145,7 +145,7 @@ public final class Commits {
       return;
     }
     long term = cluster.topology().term();
-    switch (cluster.askLedger(new CommitCalls.Refuse(key, Ground.ID_NOT_GIVEN, term))) {
+    switch (cluster.askLedger(new CommitCalls.Refuse(key, Ground.ID_NOT_GIVEN, term, false))) {
       case CommitCalls.Committed _, CommitCalls.PreparedBefore _ -> {}
       case CommitCalls.NotCommitted open when open.newest().term() == term ->
           throw new Refusal(
@@ -164,10 +164,11 @@ public final class Commits {
   }
 
   public long finish(String requestId, long recovery) {
+    long precededBy = recoveryBeforeThisCall();
     RequestKey key = keyOf(requestId);
-    long after = dateOfEnd(key, RequestIds.dateOf(requestId));
-    var finish = new PrepareCalls.Finish(key, after, isUpgraded() ? recovery : 0);
-    return end(confirmedIfUndated(cluster.askLedger(finish), key, after))
+    long after = RequestIds.dateOf(requestId);
+    var finish = new PrepareCalls.Finish(key, dateOfEnd(key, after), isUpgraded() ? recovery : 0);
+    return end(confirmedIfUndated(cluster.askLedger(finish), key, after, precededBy), key, after)
         .orElseThrow(Refusal::expired);
   }
 
@@ -177,15 +178,28 @@ public final class Commits {
 
   public OptionalLong abort(String requestId, long after) {
     RequestKey key = keyOf(requestId);
-    return end(cluster.askLedger(new PrepareCalls.Abort(key, dateOfEnd(key, after))));
+    return end(cluster.askLedger(new PrepareCalls.Abort(key, dateOfEnd(key, after))), key, after);
   }
 
-  /** A program of release 0.3.0 dates no request id, and cannot name a recovery. */
+  /**
+   * A program of release 0.3.0 dates no request id, and cannot name a recovery. So this gateway
+   * names it, unless the call may have waited here since before it. Such a program then repeats the
+   * call, if it has not aborted.
+   */
   private CommitCalls.Verdict confirmedIfUndated(
-      CommitCalls.Verdict verdict, RequestKey key, long dateInId) {
-    return dateInId == 0 && verdict instanceof CommitCalls.Unconfirmed(long recovery)
-        ? cluster.askLedger(new PrepareCalls.Finish(key, 0, recovery))
-        : verdict;
+      CommitCalls.Verdict verdict, RequestKey key, long dateInId, long precededBy) {
+    if (dateInId != 0 || !(verdict instanceof CommitCalls.Unconfirmed(long recovery))) {
+      return verdict;
+    }
+    if (recovery != precededBy) {
+      throw new Unavailable("this call may be from before a forced recovery");
+    }
+    return cluster.askLedger(new PrepareCalls.Finish(key, 0, recovery));
+  }
+
+  /** A forced recovery that certainly came before the call that arrives now, or 0. */
+  private long recoveryBeforeThisCall() {
+    return stalls.hasBacklog() ? 0 : cluster.topology().epoch();
   }
 
   /** The date for a finish or an abort to carry. If that cannot carry one yet, it is sent ahead. */
@@ -206,7 +220,8 @@ public final class Commits {
   }
 
   /** The TID at which the request id has committed, or nothing if it is aborted. */
-  private OptionalLong end(CommitCalls.Verdict verdict) {
+  private OptionalLong end(CommitCalls.Verdict answer, RequestKey key, long after) {
+    CommitCalls.Verdict verdict = lateCopies.withDate(answer, key, after);
     OptionalLong tid = tidIn(verdict);
     if (tid.isEmpty() && !(verdict instanceof CommitCalls.Aborted)) {
       throw failureFor(verdict);
@@ -239,6 +254,7 @@ public final class Commits {
   private Api.Vote decide(Api.Transaction sent, Purpose purpose, RequestKey key, long sentMs) {
     Api.Transaction transaction = sent.sentAfter(RequestIds.dateOf(sent));
     long deadline = loop.millis() + tuning.commitMs();
+    long precededBy = recoveryBeforeThisCall();
     Newest fresh = null;
     boolean askedForLocks = false;
     // Only a second validation can refuse, however long the first took.
@@ -251,7 +267,10 @@ public final class Commits {
       if (verdict instanceof CommitCalls.PreparedBefore) {
         verdict =
             confirmedIfUndated(
-                verdict(purpose.ifPrepared(key), key), key, RequestIds.dateOf(sent.requestId()));
+                verdict(purpose.ifPrepared(key), key, transaction.after()),
+                key,
+                RequestIds.dateOf(sent.requestId()),
+                precededBy);
       }
       switch (verdict) {
         case CommitCalls.Committed committed -> {
@@ -363,20 +382,28 @@ public final class Commits {
             throw new Unavailable("this gateway has been frozen; send the request again");
           }
           return Optional.of(
-              new Answer(verdict(request, key), refusal, request instanceof PrepareCalls.Prepare));
+              new Answer(
+                  verdict(request, key, transaction.after()),
+                  refusal,
+                  request instanceof PrepareCalls.Prepare));
         };
     return replacedRefs.run(loop, transaction, cluster.topology().partitions(), pass);
   }
 
-  private CommitCalls.Verdict verdict(Request<CommitCalls.Verdict> request, RequestKey key) {
-    return madeFinal(cluster.askLedger(request), key);
+  private CommitCalls.Verdict verdict(
+      Request<CommitCalls.Verdict> request, RequestKey key, long after) {
+    return madeFinal(cluster.askLedger(request), key, after);
   }
 
   /** The commit that had the id will be forgotten, so a refusal for its reuse is logged too. */
-  CommitCalls.Verdict madeFinal(CommitCalls.Verdict verdict, RequestKey key) {
-    return verdict instanceof CommitCalls.IdReused
-        ? cluster.askLedger(new CommitCalls.Refuse(key, Ground.ID_REUSED, 0))
-        : verdict;
+  CommitCalls.Verdict madeFinal(CommitCalls.Verdict verdict, RequestKey key, long after) {
+    return lateCopies.withDate(
+        verdict instanceof CommitCalls.IdReused
+            ? cluster.askLedger(
+                new CommitCalls.Refuse(key, Ground.ID_REUSED, 0, after == 0 && isUpgraded()))
+            : verdict,
+        key,
+        after);
   }
 
   /**
@@ -398,7 +425,11 @@ public final class Commits {
     return ground == null
         ? new CommitCalls.Recall(key)
         : new CommitCalls.Refuse(
-            key, ground, fresh.term(), isUpgraded() ? refusal.ids() : new long[0]);
+            key,
+            ground,
+            fresh.term(),
+            isUpgraded() ? refusal.ids() : new long[0],
+            transaction.after() == 0 && isUpgraded());
   }
 
   private static boolean expectsVersionAfter(Api.Transaction transaction, long tid) {
@@ -414,7 +445,8 @@ public final class Commits {
   /** In a fiber. */
   public void refuseAsTooLarge(RequestKey key) {
     long term = cluster.topology().term();
-    var verdict = cluster.askLedger(new CommitCalls.Refuse(key, Ground.TOO_LARGE, term));
+    var verdict =
+        cluster.askLedger(new CommitCalls.Refuse(key, Ground.TOO_LARGE, term, isUpgraded()));
     boolean barred =
         verdict instanceof CommitCalls.Aborted
             || (verdict instanceof CommitCalls.NotCommitted open && open.newest().term() == term);

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import winnow.gateway.Database;
+import winnow.gateway.Refusal;
 import winnow.gateway.RequestChecks;
 import winnow.ledger.CommitCalls;
 import winnow.ledger.PartCalls;
@@ -43,10 +44,16 @@ public record Parts(Cluster cluster, Commits commits) {
             leaseMs,
             commits.sendable(RequestIds.dateOf(part)));
     vouchFor(part, hashes);
-    return switch (cluster.askLedger(call)) {
+    return switch (commits
+        .lateCopies()
+        .withDate(cluster.askLedger(call), hashes, RequestIds.dateOf(part))) {
       case CommitCalls.Leased(long remainingMs) -> new Api.Staged(name, remainingMs);
-      // Its transaction is prepared or has committed. The prepare tells whether this is a repeat.
+      // A repeat, whose transaction is prepared or has committed.
       case CommitCalls.IdReused _ -> new Api.Staged(name, 0);
+      case CommitCalls.RefusedBefore late when late.ground() == CommitCalls.Ground.ID_REUSED ->
+          throw new Refusal(
+              Refusal.Code.INVALID,
+              "this requestId was prepared or committed without this part, which is not stored; stage all parts before the prepare");
       case CommitCalls.Verdict other -> throw Commits.failureFor(other);
     };
   }
@@ -78,7 +85,7 @@ public record Parts(Cluster cluster, Commits commits) {
           }
           return switch (cluster.askLedger(gather)) {
             case PartCalls.Decided(CommitCalls.Verdict verdict) ->
-                Commits.voteFor(commits.madeFinal(verdict, key));
+                Commits.voteFor(commits.madeFinal(verdict, key, RequestIds.dateOf(own)));
             case PartCalls.Ready(Amount total) ->
                 room.within(total, () -> prepareWhole(own, gather, lease));
           };

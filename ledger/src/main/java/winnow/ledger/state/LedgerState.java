@@ -28,6 +28,7 @@ import winnow.model.log.SweepRecord;
 import winnow.model.message.DetachCalls;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.LimitCalls;
+import winnow.model.message.RequestIds;
 import winnow.model.message.Safeguards;
 import winnow.model.message.Status;
 
@@ -184,7 +185,7 @@ public final class LedgerState {
           lastCommit = position;
           totals =
               new Totals(totals.commits() + 1, totals.objectsReclaimed(), totals.bytesReclaimed());
-          requests.add(commit.request(), position);
+          rememberCommit(commit.request());
           prepared.end(commit.request());
           staged.end(commit.request());
           metadata.add(position, commit.metadata());
@@ -199,6 +200,21 @@ public final class LedgerState {
         case CollectorRecord _ -> {}
       }
     }
+  }
+
+  /**
+   * A part that was left out changes no object, so only a date or memory shows a copy to be late.
+   */
+  private void rememberCommit(RequestKey request) {
+    Optional<LedgerRecord.Prepared> record =
+        prepared.find(request).map(PreparedRecords.Open::record);
+    long[] parts =
+        topology().clusterVersion() < 5
+            ? new long[0]
+            : staged.namesAtCommit(position, request, record);
+    boolean lasts =
+        parts.length > 0 && record.filter(it -> RequestIds.dateOf(it.requestId()) != 0).isEmpty();
+    requests.addCommit(request, position, lasts, parts);
   }
 
   private void apply(SweepRecord record) {
@@ -250,21 +266,20 @@ public final class LedgerState {
   private void apply(LedgerRecord record) {
     switch (record) {
       case LedgerRecord.Allocate allocate -> ids.apply(allocate);
-      case LedgerRecord.Refused(RequestKey request, int ground, long[] atFault) ->
-          requests.addRefusal(request, ground, atFault, position);
+      case LedgerRecord.Refused refusal -> requests.add(refusal, position);
       case LedgerRecord.Staged part -> staged.add(position, part);
       case LedgerRecord.Prepared transaction -> {
         prepared.add(position, transaction);
         staged.end(transaction.commit().request());
       }
       case LedgerRecord.Renewed lease -> {
-        prepared.renew(lease.request(), lease.untilMs());
-        staged.renew(lease.request(), lease.untilMs());
+        prepared.renew(lease);
+        staged.renew(lease);
       }
-      case LedgerRecord.Aborted(RequestKey request) -> {
-        requests.addAbort(request, position);
-        prepared.end(request);
-        staged.end(request);
+      case LedgerRecord.Aborted abort -> {
+        requests.add(abort, position);
+        prepared.end(abort.request());
+        staged.end(abort.request());
       }
       case LedgerRecord.SkipIds skip -> ids.apply(skip);
       case LedgerRecord.LostTerm lost -> lostTerms.add(lost.id());

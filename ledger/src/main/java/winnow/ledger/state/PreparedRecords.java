@@ -1,6 +1,7 @@
 package winnow.ledger.state;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -8,7 +9,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import winnow.model.codec.Codec;
+import winnow.model.codec.Since;
 import winnow.model.log.LedgerRecord.Prepared;
+import winnow.model.log.LedgerRecord.Renewed;
 import winnow.model.log.RequestKey;
 import winnow.runtime.KeyValueReader;
 import winnow.runtime.KeyValues;
@@ -29,10 +32,14 @@ public final class PreparedRecords {
   private static final Codec<Summary> SUMMARY = Codec.of(Summary.class);
 
   /** A transaction that was prepared at {@code tid}, and where its lease now ends. */
-  public record Open(long tid, Prepared record, long untilMs) {}
+  public record Open(long tid, Prepared record, long untilMs, long pausedMs) {}
 
-  /** What changes while the records do not. {@code untilMs} is in the order of their rows. */
-  private record Summary(long newest, long[] untilMs, long unerasedSinceMs) {}
+  /**
+   * What changes while the records do not. The arrays are in the order of their rows, and {@code
+   * pausedMs} is empty if no lease has stood still.
+   */
+  private record Summary(
+      long newest, long[] untilMs, long unerasedSinceMs, @Since(5) long[] pausedMs) {}
 
   private final RowErasure erasure;
 
@@ -57,7 +64,8 @@ public final class PreparedRecords {
     try (KeyValueReader.Scan scan = table.scan(Keys.of(RECORDS), Keys.after(RECORDS))) {
       while (scan.next()) {
         Prepared record = RECORD.decodeVersioned(scan.value(), "a prepared transaction");
-        put(new Open(Keys.number(scan.key(), 0), record, summary.untilMs()[open.size()]));
+        long pausedMs = summary.pausedMs().length == 0 ? 0 : summary.pausedMs()[open.size()];
+        put(new Open(Keys.number(scan.key(), 0), record, summary.untilMs()[open.size()], pausedMs));
       }
     }
   }
@@ -85,12 +93,17 @@ public final class PreparedRecords {
   void add(long tid, Prepared record) {
     newest = tid;
     changed = true;
-    put(new Open(tid, record, record.untilMs()));
+    put(new Open(tid, record, record.untilMs(), 0));
   }
 
-  void renew(RequestKey request, long untilMs) {
+  void renew(Renewed lease) {
     changed = true;
-    find(request).ifPresent(old -> put(new Open(old.tid(), old.record(), untilMs)));
+    find(lease.request())
+        .map(
+            old ->
+                new Open(
+                    old.tid(), old.record(), lease.untilMs(), old.pausedMs() + lease.pausedMs()))
+        .ifPresent(this::put);
   }
 
   /** For a commit or an abort. It does nothing unless the request was prepared. */
@@ -120,9 +133,11 @@ public final class PreparedRecords {
       }
     }
     long[] untilMs = open.values().stream().mapToLong(Open::untilMs).toArray();
-    rows.accept(
-        new KeyValues.Change(
-            SUMMARY_KEY, SUMMARY.encodeVersioned(new Summary(newest, untilMs, erasure.sinceMs()))));
+    long[] pausedMs = open.values().stream().mapToLong(Open::pausedMs).toArray();
+    boolean anyPaused = Arrays.stream(pausedMs).anyMatch(ms -> ms != 0);
+    var summary =
+        new Summary(newest, untilMs, erasure.sinceMs(), anyPaused ? pausedMs : new long[0]);
+    rows.accept(new KeyValues.Change(SUMMARY_KEY, SUMMARY.encodeVersioned(summary)));
     savedThrough = newest;
     changed = false;
   }

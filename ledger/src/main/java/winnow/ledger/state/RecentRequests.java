@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import winnow.model.codec.Codec;
+import winnow.model.log.LedgerRecord;
 import winnow.model.log.RequestKey;
 import winnow.runtime.KeyValueReader;
 import winnow.runtime.KeyValues;
@@ -25,6 +26,7 @@ import winnow.runtime.Loop;
  *
  * <p>Clients date a request by the newest commit. So a refusal or an abort is forgotten only with a
  * later commit: until then, a late copy of its request would have the same date as a new request.
+ * Those of requests with no date are also among the {@link LastingOutcomes}.
  */
 public final class RecentRequests {
   /** The most heap that an id takes. */
@@ -80,6 +82,7 @@ public final class RecentRequests {
 
   private final KeyValueReader table;
   private final ReadDamage damage;
+  private final LastingOutcomes lasting;
 
   /** By number, oldest first. */
   private final Int2ObjectLinkedOpenHashMap<Row> rows = new Int2ObjectLinkedOpenHashMap<>();
@@ -89,12 +92,14 @@ public final class RecentRequests {
   private List<Row> inLastSave = List.of();
   private int newestRow;
   private long count;
+  private long newestAdded;
   private long newestForgotten;
   private long overdue;
 
   RecentRequests(KeyValueReader table, ReadDamage damage) {
     this.table = table;
     this.damage = damage;
+    lasting = new LastingOutcomes(table);
     byte[] forgotten = table.get(FORGOTTEN_KEY);
     newestForgotten = forgotten == null ? 0 : Longs.fromByteArray(forgotten);
     try (KeyValueReader.Scan scan = table.scan(Keys.of(REQUESTS), Keys.after(REQUESTS))) {
@@ -135,6 +140,9 @@ public final class RecentRequests {
     private final IntSet read = new IntArraySet();
     private @Nullable Known found;
 
+    /** The id has no lasting outcome from this TID or before. */
+    private long noneLastsThrough;
+
     private Lookup(RequestKey key) {
       this.key = key;
     }
@@ -149,7 +157,13 @@ public final class RecentRequests {
         found = value.length == 0 ? null : search(STORED.decode(value).entries());
         read.add(number);
       }
-      return read.size() > before;
+      if (newestForgotten <= noneLastsThrough || !lasting.mayHave(key) || known() != null) {
+        return read.size() > before;
+      }
+      noneLastsThrough = Math.max(newestAdded, newestForgotten);
+      found = damage.guard(() -> loop.offload(() -> lasting.read(key)).await()).orElse(null);
+      readRows(loop);
+      return true;
     }
 
     /** Exact if the caller has not waited since {@link #readRows}. */
@@ -183,20 +197,29 @@ public final class RecentRequests {
     }
   }
 
-  void addRefusal(RequestKey request, int ground, long[] atFault, long tid) {
-    add(request.ofRefusal().withContent(ground), atFault.length == 0 ? 0 : ~atFault[0], tid);
+  void add(LedgerRecord.Refused refusal, long tid) {
+    long named = refusal.atFault().length == 0 ? 0 : ~refusal.atFault()[0];
+    add(refusal.request().ofRefusal().withContent(refusal.ground()), named, tid, refusal.lasts());
   }
 
-  void addAbort(RequestKey request, long tid) {
-    add(request, 0, tid);
+  void add(LedgerRecord.Aborted abort, long tid) {
+    add(abort.request(), 0, tid, abort.lasts());
   }
 
-  void add(RequestKey key, long tid) {
-    add(key, tid, tid);
+  /** The {@code parts} are those that were staged under its id. */
+  void addCommit(RequestKey key, long tid, boolean lasts, long... parts) {
+    add(key, tid, tid, lasts);
+    for (long part : parts) {
+      add(key.withContent(part).ofPart(), tid, tid, lasts);
+    }
   }
 
-  private void add(RequestKey key, long committedAt, long tid) {
-    if (unsaved.isEmpty() || unsaved.getLast().ids == IDS_A_ROW) {
+  private void add(RequestKey key, long committedAt, long tid, boolean lasts) {
+    if (lasts) {
+      lasting.add(key, new Known(key.content(), committedAt));
+    }
+    // A row is saved under its last TID, so one TID's entries stay together.
+    if (unsaved.isEmpty() || (unsaved.getLast().ids >= IDS_A_ROW && tid != newestAdded)) {
       unsaved.add(startRow());
       unsaved.getLast().entries = new LongArrayList();
     }
@@ -211,6 +234,7 @@ public final class RecentRequests {
   /** Hands over the rows of the next save, and forgets the old. The last save must be durable. */
   void save(long clockMs, Consumer<KeyValues.Change> changes) {
     inLastSave.forEach(row -> row.entries = null);
+    lasting.save(changes);
     long forgottenBefore = newestForgotten;
     long newestOldCommit = 0;
     overdue = 0;
@@ -254,6 +278,7 @@ public final class RecentRequests {
   private void addToNewestRow(Row row, long high, long low, long committedAt) {
     index.add(high, low, newestRow);
     row.newestCommit = Math.max(row.newestCommit, committedAt);
+    newestAdded = row.tid;
     row.ids++;
     count++;
   }

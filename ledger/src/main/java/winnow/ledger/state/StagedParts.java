@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import winnow.model.codec.Codec;
+import winnow.model.codec.Since;
 import winnow.model.log.Amount;
 import winnow.model.log.LedgerRecord;
 import winnow.model.log.RequestKey;
@@ -32,14 +33,18 @@ public final class StagedParts {
   /** A part that was staged at {@code tid}. */
   public record Part(long name, long tid, Amount amount) {}
 
-  /** All that is staged under one request id. Times are on the log's clock. */
+  /**
+   * All that is staged under one request id. Times are on the log's clock, and a pause of the lease
+   * moves both.
+   */
   public record Open(RequestKey request, long sinceMs, long untilMs, List<Part> parts) {
     public Optional<Part> part(long name) {
       return parts.stream().filter(part -> part.name() == name).findAny();
     }
   }
 
-  private record Summary(long newest, List<Open> open, long unerasedSinceMs) {}
+  private record Summary(
+      long newest, List<Open> open, long unerasedSinceMs, @Since(5) long namedFrom) {}
 
   private final KeyValues table;
   private final RowErasure erasure;
@@ -50,6 +55,7 @@ public final class StagedParts {
 
   private final List<Part> obsolete = new ArrayList<>();
   private long newest;
+  private long namedFrom;
   private long savedThrough;
   private boolean changed;
 
@@ -62,6 +68,7 @@ public final class StagedParts {
       summary.open().forEach(each -> open.put(each.request(), each));
       erasure.removedAt(summary.unerasedSinceMs());
       newest = summary.newest();
+      namedFrom = summary.namedFrom();
       savedThrough = newest;
     }
   }
@@ -73,6 +80,17 @@ public final class StagedParts {
   /** What is staged under this request's id. */
   public Optional<Open> find(RequestKey request) {
     return Optional.ofNullable(open.get(request.withoutContent()));
+  }
+
+  public long[] namesOf(RequestKey request) {
+    return find(request)
+        .map(it -> it.parts().stream().mapToLong(Part::name).toArray())
+        .orElse(new long[0]);
+  }
+
+  /** Whether the names of its parts were known when this TID was committed. */
+  public boolean wereNamedAt(long commit) {
+    return namedFrom != 0 && commit >= namedFrom;
   }
 
   /** In a fiber. It is empty if the part has gone meanwhile. */
@@ -106,10 +124,21 @@ public final class StagedParts {
     changed = true;
   }
 
-  void renew(RequestKey request, long untilMs) {
-    Open old = open.get(request.withoutContent());
+  /** Call it for each commit from cluster version 5 on, before {@link #end}. */
+  long[] namesAtCommit(long tid, RequestKey request, Optional<LedgerRecord.Prepared> prepared) {
+    boolean named = prepared.map(LedgerRecord.Prepared::namesItsParts).orElse(true);
+    if (namedFrom == 0 || !named) {
+      namedFrom = named ? tid : tid + 1;
+      changed = true;
+    }
+    return prepared.map(LedgerRecord.Prepared::parts).orElseGet(() -> namesOf(request));
+  }
+
+  void renew(LedgerRecord.Renewed lease) {
+    Open old = open.get(lease.request().withoutContent());
     if (old != null) {
-      open.put(old.request(), new Open(old.request(), old.sinceMs(), untilMs, old.parts()));
+      long sinceMs = old.sinceMs() + lease.pausedMs();
+      open.put(old.request(), new Open(old.request(), sinceMs, lease.untilMs(), old.parts()));
       changed = true;
     }
   }
@@ -134,7 +163,7 @@ public final class StagedParts {
       obsolete.clear();
       unsaved.forEach(
           (tid, content) -> rows.accept(new KeyValues.Change(Keys.of(CONTENTS, tid), content)));
-      var summary = new Summary(newest, List.copyOf(open.values()), erasure.sinceMs());
+      var summary = new Summary(newest, List.copyOf(open.values()), erasure.sinceMs(), namedFrom);
       rows.accept(new KeyValues.Change(SUMMARY_KEY, SUMMARY.encodeVersioned(summary)));
       savedThrough = newest;
       changed = false;

@@ -2,10 +2,15 @@ package winnow.ledger.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import winnow.model.log.LedgerRecord;
 import winnow.model.log.RequestKey;
 import winnow.runtime.Host;
 import winnow.runtime.KeyValues;
@@ -25,7 +30,7 @@ class RecentRequestsTest {
     List<RequestKey> keys = new ArrayList<>();
     for (int tid = 1; tid <= 50_000; tid++) {
       keys.add(new RequestKey(random.nextLong(), random.nextLong(), tid));
-      requests.add(keys.getLast(), tid);
+      requests.addCommit(keys.getLast(), tid, false);
       if (tid % 1_000 == 0) {
         save(tid / 1_000 * 31_000L);
       }
@@ -43,7 +48,7 @@ class RecentRequestsTest {
   @Test
   void idsThatTheIndexCannotTellApartAreToldApartByTheirRows() {
     for (int tid = 1; tid <= 4; tid++) {
-      requests.add(new RequestKey(7, tid, tid), tid);
+      requests.addCommit(new RequestKey(7, tid, tid), tid, false);
       save(tid);
     }
 
@@ -54,12 +59,40 @@ class RecentRequestsTest {
     assertThat(find(requests, new RequestKey(7, 5, 0))).isNull();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3, LastingOutcomes.MOST_FILTERED + 10})
+  void lastingOutcomesAreNeverForgotten(int aborts) {
+    for (int tid = 1; tid <= aborts; tid++) {
+      requests.add(new LedgerRecord.Aborted(numbered(tid), tid != 2), tid);
+    }
+    requests.addCommit(numbered(0), aborts + 1, false);
+    save(0);
+    save(700_000);
+
+    assertThat(requests.count()).isZero();
+    for (RecentRequests each : List.of(requests, new RecentRequests(table, new ReadDamage()))) {
+      assertThat(find(each, numbered(1))).isEqualTo(new RecentRequests.Known(0, 0));
+      assertThat(find(each, numbered(2))).isNull();
+      assertThat(find(each, numbered(aborts))).isEqualTo(new RecentRequests.Known(0, 0));
+    }
+  }
+
+  @Test
+  void aCommitAndMorePartsThanFitItsRowAreAllSaved() {
+    requests.addCommit(numbered(1), 1, false, LongStream.range(0, 256).toArray());
+    save(0);
+
+    RecentRequests restored = new RecentRequests(table, new ReadDamage());
+    assertThat(find(restored, numbered(1))).isNotNull();
+    assertThat(find(restored, numbered(1).withContent(255).ofPart())).isNotNull();
+  }
+
   @Test
   void anIdTakesNoMoreHeapThanTheLeaderCountsForIt() {
     int ids = 2_000_000;
     long before = liveBytes();
     for (int tid = 1; tid <= ids; tid++) {
-      requests.add(new RequestKey(random.nextLong(), random.nextLong(), tid), tid);
+      requests.addCommit(new RequestKey(random.nextLong(), random.nextLong(), tid), tid, false);
       if (tid % 10_000 == 0) {
         requests.save(0, _ -> {});
       }
@@ -67,6 +100,10 @@ class RecentRequestsTest {
 
     assertThat(liveBytes() - before)
         .isLessThan(requests.count() * RecentRequests.BYTES_EACH + (4 << 20));
+  }
+
+  private static RequestKey numbered(long number) {
+    return new RequestKey(number, HashCommon.mix(number), 0);
   }
 
   private static long liveBytes() {

@@ -25,9 +25,10 @@ public sealed interface LedgerRecord extends LogRecord {
    *
    * @param ground numbers the client's error
    * @param atFault at most one of the objects that the refusal named
+   * @param lasts whether it is never forgotten, since the request may have no date
    */
   @Tag(61)
-  record Refused(RequestKey request, int ground, @Since(5) long[] atFault)
+  record Refused(RequestKey request, int ground, @Since(5) long[] atFault, @Since(5) boolean lasts)
       implements LedgerRecord {}
 
   /**
@@ -37,6 +38,7 @@ public sealed interface LedgerRecord extends LogRecord {
    * @param locked the written ids, and then the checked
    * @param kept ascending: all that it writes, checks, links or unlinks. No sweep may seal them
    * @param listBytes the room that a store needs for the lists that it edits, or 0 if not recorded
+   * @param parts the names of all that was staged under its id, if it {@link #namesItsParts}
    */
   @Tag(64)
   record Prepared(
@@ -46,11 +48,17 @@ public sealed interface LedgerRecord extends LogRecord {
       long[] kept,
       long sinceMs,
       long untilMs,
-      @Since(5) long listBytes)
+      @Since(5) long listBytes,
+      @Since(5) long[] parts)
       implements LedgerRecord {
     Prepared withoutBodies() {
       return new Prepared(
-          requestId, commit.withoutBodies(), locked, kept, sinceMs, untilMs, listBytes);
+          requestId, commit.withoutBodies(), locked, kept, sinceMs, untilMs, listBytes, parts);
+    }
+
+    /** False if it was prepared below cluster version 5. */
+    public boolean namesItsParts() {
+      return listBytes != 0;
     }
 
     /** About as many bytes as its record takes. */
@@ -74,13 +82,22 @@ public sealed interface LedgerRecord extends LogRecord {
     }
   }
 
-  /** A staged or prepared transaction's lease now ends at this reading of the log's clock. */
+  /**
+   * A staged or prepared transaction's lease now ends at this reading of the log's clock.
+   *
+   * @param pausedMs more time that does not count toward the longest lease
+   */
   @Tag(65)
-  record Renewed(RequestKey request, long untilMs) implements LedgerRecord {}
+  record Renewed(RequestKey request, long untilMs, @Since(5) long pausedMs)
+      implements LedgerRecord {}
 
-  /** Nothing commits under this request id any more, whether it was prepared or not. */
+  /**
+   * Nothing commits under this request id any more, whether it was prepared or not.
+   *
+   * @param lasts as in {@link Refused}
+   */
   @Tag(66)
-  record Aborted(RequestKey request) implements LedgerRecord {}
+  record Aborted(RequestKey request, @Since(5) boolean lasts) implements LedgerRecord {}
 
   /** Some node has been in a part of this term that the log lacks, and reclaiming was paused. */
   @Tag(62)

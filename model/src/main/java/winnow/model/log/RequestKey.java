@@ -20,4 +20,9 @@ public record RequestKey(long high, long low, long content) {
   public RequestKey ofRefusal() {
     return new RequestKey(~high, low ^ content, content);
   }
+
+  /** The key under which it is remembered that a committed request id had this part. */
+  public RequestKey ofPart() {
+    return new RequestKey(high + 1, low ^ content, content);
+  }
 }

@@ -112,10 +112,10 @@ public final class Client {
     fleet.trace().note(() -> "a client stages " + Trace.describe(part));
     try {
       Api.Staged staged = call(TIMEOUT_MS, database -> database.stage(part, leaseMs));
-      answers.staged(asked, part.requestId(), leaseMs, staged);
+      answers.staged(asked, part, leaseMs, staged);
       return staged.part();
     } catch (Refusal refusal) {
-      answers.partRefused(part.requestId(), toJudge(part.requestId(), refusal));
+      answers.partRefused(part, toJudge(part.requestId(), refusal));
       throw refusal;
     }
   }

@@ -68,6 +68,9 @@ public final class Answers {
 
   public void sent(Api.Transaction transaction) {
     oracle.requests().sent(transaction);
+    if (oracle.topology().filter(it -> it.clusterVersion() < 5).isPresent()) {
+      oracle.requests().sentBeforeFinalizing(transaction.requestId());
+    }
   }
 
   public void acknowledged(Api.Transaction transaction, long tid) {
@@ -76,23 +79,25 @@ public final class Answers {
   }
 
   public void sentToPrepare(Api.Transaction transaction) {
-    oracle.requests().sentToPrepare(transaction);
+    sent(transaction);
+    oracle.requests().expectLocks();
   }
 
   public void sentPart(String requestId) {
     oracle.twoSteps().parts().sent(requestId);
   }
 
-  public void staged(Asked asked, String requestId, long leaseMs, Api.Staged staged) {
+  public void staged(Asked asked, Api.Transaction part, long leaseMs, Api.Staged staged) {
+    oracle.twoSteps().parts().acknowledged(part, staged.part());
     if (staged.remainingMs() > 0) {
-      oracle.twoSteps().parts().told(requestId, asked.clockMs(), leaseMs);
-    } else {
-      partRefused(requestId, new Refusal(Refusal.Code.INVALID, "it is given no lease"));
+      oracle.twoSteps().parts().told(part.requestId(), asked.clockMs(), leaseMs);
+    } else if (!oracle.requests().isPastStaging(part.requestId())) {
+      throw new Violation(WRONG_ANSWER, "a part of " + part.requestId() + " is given no lease");
     }
   }
 
-  public void partRefused(String requestId, Refusal refusal) {
-    oracle.requests().partRefused(requestId, refusal);
+  public void partRefused(Api.Transaction part, Refusal refusal) {
+    oracle.requests().partRefused(part, refusal);
   }
 
   public void voted(Asked asked, Api.Transaction transaction, Api.Lease lease, Api.Vote vote) {

@@ -56,6 +56,7 @@ final class Requests {
   private final Map<String, Long> firstSentMs = new HashMap<>();
   private final TwoSteps twoSteps;
   private final LongSupplier trueMs;
+  private final Set<String> sentBeforeFinalizing = new HashSet<>();
   private boolean anyLocks;
 
   Requests(Graph graph, TwoSteps twoSteps, LongSupplier trueMs) {
@@ -69,15 +70,27 @@ final class Requests {
     firstSentMs.putIfAbsent(transaction.requestId(), trueMs.getAsLong());
   }
 
-  void sentToPrepare(Api.Transaction transaction) {
-    sent(transaction);
+  void expectLocks() {
     anyLocks = true;
   }
 
-  void partRefused(String requestId, Refusal refusal) {
+  /** The log of release 0.3.0 names neither a commit's parts nor a refusal's object. */
+  void sentBeforeFinalizing(String requestId) {
+    sentBeforeFinalizing.add(requestId);
+    twoSteps.parts().mayBeUnnamed(List.of(requestId));
+  }
+
+  boolean isPastStaging(String requestId) {
+    return committedById.containsKey(requestId) || twoSteps.wasPrepared(requestId);
+  }
+
+  void partRefused(Api.Transaction part, Refusal refusal) {
+    String requestId = part.requestId();
     if (refusal.code() == Refusal.Code.EXPIRED) {
       ended(requestId, 0);
-    } else if (!committedById.containsKey(requestId) && !twoSteps.wasPrepared(requestId)) {
+    } else if (refusal.code() != Refusal.Code.INVALID
+        || !isPastStaging(requestId)
+        || twoSteps.parts().wasAcknowledged(part)) {
       throw new Violation(
           WRONG_ANSWER, "a part of " + requestId + " is refused: " + refusal.getMessage());
     }
@@ -205,7 +218,9 @@ final class Requests {
         .filter(rival -> !rival.transaction.requestId().equals(transaction.requestId()))
         .forEach(rival -> contended.addAll(TwoSteps.locked(rival.transaction)));
     contended.retainAll(TwoSteps.locked(transaction));
-    return refusal.ids().length > 0 && contended.containsAll(Graph.list(refusal.ids()));
+    return refusal.ids().length > 0
+        ? contended.containsAll(Graph.list(refusal.ids()))
+        : !contended.isEmpty() && sentBeforeFinalizing.contains(transaction.requestId());
   }
 
   private List<Long> atFault(Api.Transaction transaction, Refusal.Code code) {

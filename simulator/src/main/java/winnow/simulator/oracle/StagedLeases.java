@@ -4,12 +4,18 @@ import static winnow.simulator.oracle.Violation.Kind.LOST_COMMIT;
 import static winnow.simulator.oracle.Violation.Kind.STUCK;
 import static winnow.simulator.oracle.Violation.Kind.WRONG_ANSWER;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import java.nio.charset.StandardCharsets;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import winnow.model.log.LedgerRecord;
 import winnow.model.log.RequestKey;
@@ -28,6 +34,12 @@ final class StagedLeases {
   private final Map<String, Lease> open = new TreeMap<>();
   private final Map<String, Lease> ended = new HashMap<>();
 
+  private final SetMultimap<String, Long> names = HashMultimap.create();
+  private final Set<Api.Transaction> acknowledged = Sets.newIdentityHashSet();
+
+  /** The ledger cannot tell their new parts from repeats, because of an upgrade. */
+  private final Set<String> unnamed = new HashSet<>();
+
   void sent(String requestId) {
     byte[] hash = Hashing.sha256().hashString(requestId, StandardCharsets.UTF_8).asBytes();
     requestIds.put(Longs.fromByteArray(hash), requestId);
@@ -42,20 +54,42 @@ final class StagedLeases {
     return Optional.ofNullable(requestIds.get(key.high()));
   }
 
-  void staged(String id, LedgerRecord.Staged record) {
-    open.putIfAbsent(id, new Lease(record.sinceMs(), 0, 0));
-    renewed(record.request(), record.untilMs(), false);
+  void mayBeUnnamed(Collection<String> requestIds) {
+    unnamed.addAll(requestIds);
   }
 
-  /** Returns false if nothing is staged under the request's id. */
-  boolean renewed(RequestKey key, long untilMs, boolean pause) {
+  void acknowledged(Api.Transaction part, long name) {
+    if (names.containsEntry(part.requestId(), name)) {
+      acknowledged.add(part);
+    } else if (!unnamed.contains(part.requestId())) {
+      throw new Violation(LOST_COMMIT, "the log lacks an acknowledged part of " + part.requestId());
+    }
+  }
+
+  boolean wasAcknowledged(Api.Transaction part) {
+    return acknowledged.contains(part);
+  }
+
+  void staged(String id, LedgerRecord.Staged record) {
+    names.put(id, record.request().content());
+    open.putIfAbsent(id, new Lease(record.sinceMs(), 0, 0));
+    renewed(record.request(), record.untilMs(), false, 0);
+  }
+
+  /**
+   * Returns false if nothing is staged under the request's id. Pauses give back no more than the
+   * time until {@code nowMs}.
+   */
+  boolean renewed(RequestKey key, long untilMs, boolean pause, long nowMs) {
     String id = idOf(key).orElse("");
     Lease old = open.get(id);
     if (old == null) {
       return false;
     }
     long pausedMs = old.pausedMs() + (pause ? untilMs - old.untilMs() : 0);
-    if (untilMs < old.untilMs() || untilMs > old.sinceMs() + pausedMs + Api.MAX_LEASE_MS) {
+    if (untilMs < old.untilMs()
+        || (pause && pausedMs > nowMs - old.sinceMs())
+        || untilMs > old.sinceMs() + pausedMs + Api.MAX_LEASE_MS) {
       throw new Violation(
           WRONG_ANSWER, "the lease of the parts of " + id + " is shortened or overdrawn");
     }

@@ -21,7 +21,7 @@ record Submission(Api.Transaction whole, Api.Transaction own, long[] parts) {
 
   /**
    * In a fiber: deals the transaction out and stages it. Some staged writes are wrong, and
-   * replaced.
+   * replaced. A stray part may come before or after the prepare.
    */
   static Submission staged(
       Api.Transaction whole, long leaseMs, Client client, Dice dice, Coordinator.Scheduler later) {
@@ -48,6 +48,11 @@ record Submission(Api.Transaction whole, Api.Transaction own, long[] parts) {
       client
           .loop()
           .sleep(dice.chance(0.9) ? dice.spread(20) : Math.min(leaseMs, 1_000) + dice.below(200));
+    }
+    if (dice.chance(0.2)) {
+      Api.Transaction stray = empty(whole, new byte[0]);
+      stray.checks().add(new Api.Check(1, 1));
+      later.after(dice.spread(3_000), () -> client.stage(stray, leaseMs));
     }
     return new Submission(whole, own, Longs.toArray(names));
   }

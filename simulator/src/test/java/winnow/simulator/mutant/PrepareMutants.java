@@ -43,11 +43,11 @@ final class PrepareMutants {
                   "state.prepared().save(state.clockMs(), rows::add);")),
           new Mutant(
               "prepared_abort_bars",
-              drop("ledger/state/LedgerState", "requests.addAbort(request, position);")),
+              drop("ledger/state/LedgerState", "requests.add(abort, position);")),
           new Mutant("prepared_lease_ends", drop("ledger/leader/Leader", "prepared.expire();")),
           new Mutant(
               "prepared_lease_not_shortened",
-              swap(HOLDERS, "wantedMs, old.untilMs(),", "wantedMs, 0,")),
+              swap(HOLDERS, "Math.max(untilMs, Math.min", "Math.max(0, Math.min")),
           new Mutant(
               "prepared_lease_from_now",
               swap(

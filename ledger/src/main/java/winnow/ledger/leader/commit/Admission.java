@@ -27,6 +27,7 @@ import winnow.model.log.LogRecord;
 import winnow.model.log.RequestKey;
 import winnow.model.log.Write;
 import winnow.model.message.Request;
+import winnow.model.message.RequestIds;
 import winnow.runtime.Loop;
 import winnow.runtime.Unavailable;
 
@@ -201,8 +202,10 @@ public final class Admission {
       return recall(key, earlier);
     }
     if (horizon.hasPassed(proposal.after())) {
-      return refusing(key, Ground.TOO_OLD, new CommitCalls.RefusedBefore(Ground.TOO_OLD));
+      return refusing(key, false, Ground.TOO_OLD, new CommitCalls.RefusedBefore(Ground.TOO_OLD));
     }
+    boolean undated =
+        proposal.after() == 0 && (prepare == null || RequestIds.dateOf(prepare.requestId()) == 0);
     horizon.noteAttempt(key);
     if (!dropped.isEmpty()) {
       return new CommitCalls.DroppedSince(dropped.copy());
@@ -218,7 +221,8 @@ public final class Admission {
             "object %d is locked by a transaction, which the status lists and 'winnow abort' ends"
                 .formatted(locks.claim().awaitedIds()[0]));
       }
-      return refusing(key, Ground.LOCKED, new CommitCalls.Locked(locks.claim().awaitedIds()));
+      return refusing(
+          key, undated, Ground.LOCKED, new CommitCalls.Locked(locks.claim().awaitedIds()));
     }
     if (!stillValid(proposal)) {
       if (mayPass.getAsBoolean()) {
@@ -231,12 +235,13 @@ public final class Admission {
     }
     String excess = backpressure.excess(proposal);
     if (!excess.isEmpty()) {
-      return refusing(key, Ground.TOO_LARGE, new CommitCalls.TooLarge(excess));
+      return refusing(key, undated, Ground.TOO_LARGE, new CommitCalls.TooLarge(excess));
     }
     RecentRequests.Known refused = refusal.known();
     if (refused != null) {
       Ground ground = GROUNDS.get((int) refused.content());
-      return refusing(key, ground, new CommitCalls.RefusedBefore(ground, refused.atFault()));
+      return refusing(
+          key, undated, ground, new CommitCalls.RefusedBefore(ground, refused.atFault()));
     }
     if (inFlight.contains(idOf(key.ofRefusal()))) {
       return recall(key, earlier);
@@ -244,6 +249,8 @@ public final class Admission {
 
     String objection = backpressure.objectionTo(proposal);
     if (!objection.isEmpty()) {
+      // Locks that it has kept would hold up the commits that make room.
+      holders.end(key);
       return new CommitCalls.Overloaded(objection);
     }
     if (prepare != null) {
@@ -279,7 +286,8 @@ public final class Admission {
             request.kept(),
             nowMs,
             nowMs + request.lease().ms(),
-            state.topology().clusterVersion() < 5 ? 0 : 1 + EditedLists.wholeBytes(proposal));
+            isUpgraded() ? 1 + EditedLists.wholeBytes(proposal) : 0,
+            isUpgraded() ? state.staged().namesOf(proposal.commit().request()) : new long[0]);
     if (!holders.add(record, claim)) {
       return new CommitCalls.Overloaded(
           "the ledger has no memory for more prepared transactions of this size");
@@ -292,7 +300,8 @@ public final class Admission {
   /** Appends an abort, for a request id that {@link #isUnused}. */
   void abort(RequestKey key, long after) {
     boolean certain = horizon.hasNeverCommitted(key, after);
-    appendInFlight(key, new LedgerRecord.Aborted(certain ? key : key.inDoubt()));
+    boolean lasts = certain && after == 0 && isUpgraded();
+    appendInFlight(key, new LedgerRecord.Aborted(certain ? key : key.inDoubt(), lasts));
     holders.end(key);
   }
 
@@ -305,36 +314,38 @@ public final class Admission {
     RequestKey key = request.request();
     if (request.ground() == Ground.ID_REUSED) {
       // It rests on no store's word, so it holds in any term.
-      logRefusal(key, Ground.ID_REUSED);
+      logRefusal(key, request.undated(), Ground.ID_REUSED);
       sequencer.confirm();
     } else if (request.term() == state.topology().term()) {
-      logRefusal(key, request.ground(), request.atFault());
+      logRefusal(key, request.undated(), request.ground(), request.atFault());
     }
     return recall(key);
   }
 
   /** In a fiber. */
-  Verdict refusing(RequestKey key, Ground ground, Verdict verdict) {
+  Verdict refusing(RequestKey key, boolean undated, Ground ground, Verdict verdict) {
     switch (verdict) {
-      case CommitCalls.Locked locked -> logRefusal(key, ground, locked.ids());
-      case CommitCalls.RefusedBefore before -> logRefusal(key, ground, before.atFault());
-      default -> logRefusal(key, ground);
+      case CommitCalls.Locked locked -> logRefusal(key, undated, ground, locked.ids());
+      case CommitCalls.RefusedBefore before -> logRefusal(key, undated, ground, before.atFault());
+      default -> logRefusal(key, undated, ground);
     }
     sequencer.confirm();
     return verdict;
   }
 
-  /** Each refusal binds for ten minutes of its own, so a repeat is logged again. */
-  private void logRefusal(RequestKey key, Ground ground, long... atFault) {
+  /** Each refusal binds for at least ten minutes of its own, so a repeat is logged again. */
+  private void logRefusal(RequestKey key, boolean undated, Ground ground, long... atFault) {
     if (loop.millis() - justRefusedSinceMs >= RENEW_MS) {
       justRefused.clear();
       justRefusedSinceMs = loop.millis();
     }
     if (justRefused.add(key)) {
-      int named = state.topology().clusterVersion() < 5 ? 0 : Math.min(1, atFault.length);
+      int named = isUpgraded() ? Math.min(1, atFault.length) : 0;
+      boolean lasts = undated && ground != Ground.TOO_OLD && isUpgraded();
       appendInFlight(
           key.ofRefusal(),
-          new LedgerRecord.Refused(key, GROUNDS.indexOf(ground), Arrays.copyOf(atFault, named)));
+          new LedgerRecord.Refused(
+              key, GROUNDS.indexOf(ground), Arrays.copyOf(atFault, named), lasts));
     }
   }
 
@@ -351,10 +362,7 @@ public final class Admission {
   /** The same for a request that was first sent after this TID. */
   public Verdict recall(RequestKey key, long after) {
     Verdict verdict = recall(key);
-    if (verdict instanceof CommitCalls.RefusedBefore && horizon.remembersAllSince(after)) {
-      // The id was barred in doubt only for want of this date.
-      return new CommitCalls.Aborted();
-    }
+
     return verdict instanceof CommitCalls.NotCommitted && horizon.hasPassed(after)
         ? new CommitCalls.RefusedBefore(Ground.TOO_OLD)
         : verdict;
@@ -426,6 +434,10 @@ public final class Admission {
     inFlight.add(id);
     appended.durable().whenDone(() -> inFlight.remove(id));
     return appended;
+  }
+
+  private boolean isUpgraded() {
+    return state.topology().clusterVersion() >= 5;
   }
 
   private static RequestId idOf(RequestKey key) {

@@ -4,7 +4,6 @@ import winnow.ledger.leader.Sequencer;
 import winnow.ledger.placement.NodeReports;
 import winnow.ledger.state.LedgerState;
 import winnow.model.Role;
-import winnow.model.log.LedgerRecord;
 
 /**
  * Gives prepared transactions and staged parts back the time in which no gateway could have renewed
@@ -50,13 +49,11 @@ public final class LeasePauses {
       return false;
     }
     if (nowMs - settledMs >= SILENT_MS / 2) {
+      long byMs = nowMs - settledMs;
       // A leader of release 0.3.0 could not renew a lease that is past its five minutes.
-      boolean pastTheLimit = state.topology().clusterVersion() >= 5;
-      staging.postpone(nowMs - settledMs, pastTheLimit);
-      holders.postpone(
-          nowMs - settledMs,
-          pastTheLimit,
-          (request, untilMs) -> sequencer.append(new LedgerRecord.Renewed(request, untilMs)));
+      long pausedMs = state.topology().clusterVersion() >= 5 ? byMs : 0;
+      staging.postpone(byMs, pausedMs);
+      holders.postpone(byMs, pausedMs, sequencer::append);
       settledMs = nowMs;
     }
     return true;

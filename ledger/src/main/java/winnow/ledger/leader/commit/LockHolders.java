@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.function.ObjLongConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import winnow.gate.OpenSet;
 import winnow.ledger.CommitMemory;
@@ -17,6 +17,7 @@ import winnow.ledger.state.LedgerState;
 import winnow.ledger.state.PreparedRecords;
 import winnow.model.IdSet;
 import winnow.model.log.LedgerRecord.Prepared;
+import winnow.model.log.LedgerRecord.Renewed;
 import winnow.model.log.RequestKey;
 import winnow.model.message.Api;
 import winnow.model.message.LedgerCalls;
@@ -43,9 +44,12 @@ public final class LockHolders {
       long weight,
       long sinceMs,
       long untilMs,
+      long pausedMs,
       @Nullable Prepared record) {
-    Holder until(long laterMs) {
-      return new Holder(requestId, claim, weight, sinceMs, laterMs, record);
+    Holder extended(long wantedMs, long morePausedMs) {
+      long paused = pausedMs + morePausedMs;
+      long laterMs = Math.max(untilMs, Math.min(wantedMs, sinceMs + paused + Api.MAX_LEASE_MS));
+      return new Holder(requestId, claim, weight, sinceMs, laterMs, paused, record);
     }
   }
 
@@ -68,7 +72,8 @@ public final class LockHolders {
       hold(
           record,
           locks.claim(request, record.locked(), record.commit().writes().size()),
-          open.untilMs());
+          open.untilMs(),
+          open.pausedMs());
     }
   }
 
@@ -107,7 +112,7 @@ public final class LockHolders {
       claim.release();
       return false;
     }
-    hold(record, claim, record.untilMs());
+    hold(record, claim, record.untilMs(), 0);
     return true;
   }
 
@@ -126,6 +131,7 @@ public final class LockHolders {
               weight,
               nowMs,
               nowMs + request.lease().ms(),
+              0,
               null));
     }
   }
@@ -133,26 +139,19 @@ public final class LockHolders {
   /** Returns where the lease now ends. It is never shortened, so a late repeat does no harm. */
   long extend(RequestKey request, long wantedMs) {
     Holder holder =
-        holders.computeIfPresent(
-            request.withoutContent(),
-            (_, old) -> old.until(Math.clamp(wantedMs, old.untilMs(), lastMsOf(old))));
+        holders.computeIfPresent(request.withoutContent(), (_, old) -> old.extended(wantedMs, 0));
     return holder == null ? 0 : holder.untilMs();
   }
 
   /** Lengthens every lease, and reports where each prepared transaction's then ends. */
-  void postpone(long byMs, boolean pastTheLimit, ObjLongConsumer<RequestKey> report) {
+  void postpone(long byMs, long pausedMs, Consumer<Renewed> report) {
     for (Map.Entry<RequestKey, Holder> entry : holders.entrySet()) {
-      Holder old = entry.getValue();
-      long untilMs = Math.min(old.untilMs() + byMs, pastTheLimit ? Long.MAX_VALUE : lastMsOf(old));
-      entry.setValue(old.until(untilMs));
-      if (old.record() != null) {
-        report.accept(entry.getKey(), untilMs);
+      Holder holder = entry.getValue().extended(entry.getValue().untilMs() + byMs, pausedMs);
+      entry.setValue(holder);
+      if (holder.record() != null) {
+        report.accept(new Renewed(entry.getKey(), holder.untilMs(), pausedMs));
       }
     }
-  }
-
-  private static long lastMsOf(Holder old) {
-    return Math.max(old.untilMs(), old.sinceMs() + Api.MAX_LEASE_MS);
   }
 
   /** Gives up whatever is held under this request's id. */
@@ -231,11 +230,11 @@ public final class LockHolders {
             .toList());
   }
 
-  private void hold(Prepared record, Locks.Claim claim, long untilMs) {
+  private void hold(Prepared record, Locks.Claim claim, long untilMs, long pausedMs) {
     long weight = weigh(record.bytes(), claim);
     put(
         record.commit().request(),
-        new Holder(record.requestId(), claim, weight, record.sinceMs(), untilMs, record));
+        new Holder(record.requestId(), claim, weight, record.sinceMs(), untilMs, pausedMs, record));
     backpressure.reserveRoom(record.commit(), record.listBytes());
   }
 

@@ -11,6 +11,7 @@ import winnow.ledger.state.RecentRequests;
 import winnow.model.log.LedgerRecord;
 import winnow.model.log.RequestKey;
 import winnow.model.message.Request;
+import winnow.model.message.RequestIds;
 import winnow.runtime.Counters;
 import winnow.runtime.Loop;
 
@@ -76,7 +77,7 @@ public record PreparedOutcomes(
       return outcomeSoFar(request, renewal.after());
     }
     long untilMs = holders.extend(request, clockMs.getAsLong() + renewal.leaseMs());
-    sequencer.append(new LedgerRecord.Renewed(request, untilMs)).await();
+    sequencer.append(new LedgerRecord.Renewed(request, untilMs, 0)).await();
     return new CommitCalls.Leased(Math.max(1, untilMs - clockMs.getAsLong()));
   }
 
@@ -101,6 +102,12 @@ public record PreparedOutcomes(
   private Verdict vouch(RequestKey request) {
     RecentRequests.Lookup earlier = state.requests().lookUp(request);
     earlier.readRows(loop);
+    RecentRequests.Known known = earlier.known();
+    if (known != null
+        && known.aborted()
+        && admission.horizon().remembersAllSince(request.content())) {
+      return new CommitCalls.Aborted();
+    }
     return admission.isNew(request, earlier)
             && admission.horizon().doubts(request, request.content())
         ? new CommitCalls.RefusedBefore(CommitCalls.Ground.TOO_OLD)
@@ -111,11 +118,11 @@ public record PreparedOutcomes(
   public void expire() {
     for (RequestKey request : holders.expiredAt(state.clockMs())) {
       counters.get("leases_expired").increment();
-      if (holders.find(request).isPresent()) {
-        admission.abort(request, 0);
-      } else {
-        holders.end(request);
-      }
+      holders
+          .find(request)
+          .ifPresentOrElse(
+              prepared -> admission.abort(request, RequestIds.dateOf(prepared.requestId())),
+              () -> holders.end(request));
     }
   }
 }

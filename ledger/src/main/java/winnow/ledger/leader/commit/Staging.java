@@ -1,5 +1,6 @@
 package winnow.ledger.leader.commit;
 
+import com.google.common.primitives.Longs;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -39,6 +40,7 @@ public final class Staging {
 
   private final Loop loop;
   private final Sequencer sequencer;
+  private final LedgerState state;
   private final StagedParts staged;
   private final RecentRequests requests;
   private final Admission admission;
@@ -58,6 +60,7 @@ public final class Staging {
       Counters counters) {
     this.loop = loop;
     this.sequencer = sequencer;
+    this.state = state;
     staged = state.staged();
     requests = state.requests();
     this.admission = admission;
@@ -78,8 +81,34 @@ public final class Staging {
           return awaitUndecided(call.request())
                   && !admission.horizon().doubts(call.request(), call.after())
               ? add(call)
-              : admission.recall(call.request(), call.after());
+              : answerLate(call);
         });
+  }
+
+  /** In a fiber. {@code IdReused} says that the part may be a repeat, whose transaction went on. */
+  private Verdict answerLate(PartCalls.Stage call) {
+    RequestKey key = call.request();
+    Verdict verdict = admission.recall(key, call.after());
+    if (!(verdict instanceof CommitCalls.IdReused(long tid)) || mayHaveHad(key, tid)) {
+      return verdict;
+    }
+    // A commit may just have been forgotten, together with its parts.
+    Verdict again = admission.recall(key, call.after());
+    return again instanceof CommitCalls.IdReused
+        ? new CommitCalls.RefusedBefore(Ground.ID_REUSED)
+        : again;
+  }
+
+  /** In a fiber: whether what is prepared or has committed at this TID may have had the part. */
+  private boolean mayHaveHad(RequestKey part, long tid) {
+    var prepared = state.prepared().find(part);
+    if (prepared.isPresent()) {
+      LedgerRecord.Prepared record = prepared.get().record();
+      return !record.namesItsParts() || Longs.contains(record.parts(), part.content());
+    }
+    RecentRequests.Lookup noted = requests.lookUp(part.ofPart());
+    noted.readRows(loop);
+    return !staged.wereNamedAt(tid) || noted.known() != null;
   }
 
   /** In a fiber. A missing part may yet arrive, so a refusal is logged to make it final. */
@@ -102,13 +131,15 @@ public final class Staging {
       Ground ground =
           admission.horizon().mayHaveForgotten(key) ? Ground.TOO_OLD : Ground.PART_MISSING;
       return new PartCalls.Decided(
-          admission.refusing(key, ground, new CommitCalls.RefusedBefore(ground)));
+          admission.refusing(
+              key, /* undated= */ true, ground, new CommitCalls.RefusedBefore(ground)));
     }
     Amount total = sum(parts, call.own());
     Optional<String> excess = backpressure.excess(total);
     if (excess.isPresent()) {
       return new PartCalls.Decided(
-          admission.refusing(key, Ground.TOO_LARGE, new CommitCalls.TooLarge(excess.get())));
+          admission.refusing(
+              key, /* undated= */ true, Ground.TOO_LARGE, new CommitCalls.TooLarge(excess.get())));
     }
     renew(key, call.leaseMs());
     return new PartCalls.Ready(total);
@@ -140,12 +171,11 @@ public final class Staging {
   }
 
   /** Lengthens the lease of each transaction's parts. */
-  void postpone(long byMs, boolean pastTheLimit) {
+  void postpone(long byMs, long pausedMs) {
     for (Open open : staged.all()) {
       if (isAtRest(open.request())) {
-        long untilMs =
-            Math.min(open.untilMs() + byMs, pastTheLimit ? Long.MAX_VALUE : lastMsOf(open));
-        append(open.request(), new LedgerRecord.Renewed(open.request(), untilMs));
+        long untilMs = Math.min(open.untilMs() + byMs, lastMsOf(open) + pausedMs);
+        append(open.request(), new LedgerRecord.Renewed(open.request(), untilMs, pausedMs));
       }
     }
   }
@@ -206,7 +236,7 @@ public final class Staging {
 
   private Verdict renew(RequestKey key, long leaseMs) {
     long untilMs = extended(staged.find(key).orElseThrow(), leaseMs);
-    return log(key, new LedgerRecord.Renewed(key, untilMs), untilMs);
+    return log(key, new LedgerRecord.Renewed(key, untilMs, 0), untilMs);
   }
 
   private long extended(Open open, long leaseMs) {

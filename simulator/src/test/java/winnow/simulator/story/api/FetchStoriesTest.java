@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.simulator.story.Story.ROOT;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -11,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import winnow.ledger.CommitCalls;
 import winnow.model.HistoryId;
 import winnow.model.Role;
 import winnow.model.message.Api;
@@ -38,6 +40,43 @@ class FetchStoriesTest {
     story.fleet.nodes(Role.LEDGER).forEach(member -> member.machine().crash());
 
     assertThat(fetch(tree[0], at, ALL)).containsExactly(tree);
+  }
+
+  @Test
+  void steadyFetchesAskTheLeaderOnceASecondAndWaitOutItsAbsence() {
+    Rewind direct = new Rewind(story);
+    long[] root = {ROOT};
+    story.order(new Order.SetGrace(600_000));
+    long at = story.commit(draft -> draft.write(ROOT));
+    HistoryId history =
+        direct.ask(it -> it.named(() -> it.read(root, 0), Api.Snapshot::tid)).history();
+    var fetch = new Api.Fetch(root, at, history, ALL);
+    story.commit(draft -> draft.write(ROOT));
+    List<Object> sent = new ArrayList<>();
+    story
+        .world
+        .wires()
+        .watch(
+            message -> {
+              if (message.from().equals("gateway-1")) {
+                sent.add(message.request());
+              }
+            });
+
+    for (int i = 0; i < 400; i++) {
+      direct.begin(it -> it.fetchWithin(fetch, ANY_SIZE));
+      story.world.runFor(10);
+    }
+    assertThat(sent)
+        .filteredOn(
+            it -> it instanceof CommitCalls.GetChanges || it instanceof CommitCalls.GetUnproven)
+        .hasSizeBetween(3, 5);
+
+    story.fleet.nodes(Role.LEDGER).forEach(member -> member.machine().crash());
+    story.world.runFor(2_000);
+    var waiting = direct.begin(it -> it.fetchWithin(fetch, ANY_SIZE));
+    direct.startEveryNode();
+    assertThat(direct.finish(waiting).orElseThrow().objects().getFirst().version()).isEqualTo(at);
   }
 
   @Test

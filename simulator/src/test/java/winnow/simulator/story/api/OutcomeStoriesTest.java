@@ -5,10 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.simulator.story.Story.ROOT;
 
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Function;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -17,12 +16,13 @@ import winnow.gateway.Database;
 import winnow.model.Role;
 import winnow.model.message.Api;
 import winnow.model.message.Order;
+import winnow.runtime.Promise;
 import winnow.simulator.cluster.Node;
 import winnow.simulator.story.Story;
 
 /** A request takes effect at most once, and is called refused only when that is certain. */
 class OutcomeStoriesTest extends OutcomeStories {
-  private static final String OPEN = "journal/bugs/late-repeat-was-taken-for-new.md";
+
   private static final long[] NONE = {};
 
   OutcomeStoriesTest() {
@@ -56,10 +56,8 @@ class OutcomeStoriesTest extends OutcomeStories {
 
   @Test
   void aLateRepeatInPartsLeavesItsAbortInDoubt() {
-    Api.Transaction part = story.transaction(16, draft -> draft.write(folder));
-    Api.Transaction own =
-        new Api.Transaction(part.requestId(), List.of(), List.of())
-            .sentAfter(story.oracle.lastCommit());
+    Api.Transaction part = dated(story.transaction(16, draft -> draft.write(folder)));
+    var own = new Api.Transaction(part.requestId(), List.of(), List.of());
     Function<Database, Api.Vote> prepare = inParts(own, part);
     story.fleet.dismissOracle();
     direct.ask(prepare);
@@ -97,14 +95,30 @@ class OutcomeStoriesTest extends OutcomeStories {
     assertThat(answer(it -> it.commit(unsent))).isEqualTo("EXPIRED");
   }
 
+  /** Its own commit would have left the same versions, so only a date tells the two apart. */
+  @Test
+  void aConflictWithALongPastCommitIsCertainOnlyWithADate() {
+    Api.Transaction stale = story.transaction(16, draft -> draft.write(folder));
+    story.commit(draft -> draft.write(folder));
+    story.world.runFor(UNTIL_FORGOTTEN_MS);
+    Api.Transaction dated = dated(stale);
+
+    assertThat(answer(it -> it.prepare(dated, LEASE))).isEqualTo("CONFLICT");
+    assertThat(story.ask(() -> story.client.abort(dated.requestId()))).isZero();
+    assertThat(answer(it -> it.prepare(stale, LEASE))).isEqualTo("FORGOTTEN");
+    assertThat(answer(it -> it.abort(stale.requestId()))).isEqualTo("FORGOTTEN");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aRefusedOrAbortedEditNeverCommits(boolean idle) {
     long upload = story.newId();
     Api.Transaction refused = adding(upload);
     Api.Transaction aborted = adding(ROOT);
+    Api.Transaction withDatedId = dated(aborted);
     assertThat(answer(it -> it.commit(refused))).isEqualTo("DANGLING_REFERENCE");
     story.ask(() -> story.client.abort(aborted.requestId()));
+    story.ask(() -> story.client.abort(withDatedId.requestId()));
     if (!idle) {
       story.commit(draft -> draft.write(ROOT));
     }
@@ -116,7 +130,8 @@ class OutcomeStoriesTest extends OutcomeStories {
     assertThat(answer(it -> it.commit(refused)))
         .as("the late copy")
         .isEqualTo(idle ? "DANGLING_REFERENCE" : "FORGOTTEN");
-    assertThat(answer(it -> it.commit(aborted))).isEqualTo(idle ? "EXPIRED" : "FORGOTTEN");
+    assertThat(answer(it -> it.commit(aborted))).isEqualTo("EXPIRED");
+    assertThat(answer(it -> it.commit(withDatedId))).isEqualTo(idle ? "EXPIRED" : "FORGOTTEN");
   }
 
   @Test
@@ -183,43 +198,57 @@ class OutcomeStoriesTest extends OutcomeStories {
   }
 
   @Test
-  void lateCopiesOfUndatedPartsDoNotDenyTheirCommit() {
-    List<Api.Transaction> parts =
-        LongStream.of(folder, story.child(ROOT), story.child(ROOT))
-            .mapToObj(id -> story.transaction(16, draft -> draft.write(id)))
-            .toList();
+  void aLateCopyOfAPartThatWasLeftOutDoesNotDenyTheCommit() {
+    Api.Transaction part = story.transaction(16, draft -> draft.write(folder));
+    Api.Transaction leftOut = anotherPartOf(part);
+    var own = new Api.Transaction(part.requestId(), List.of(), List.of());
     story.fleet.dismissOracle();
-    List<Function<Database, Api.Vote>> prepares = new ArrayList<>();
-    for (Api.Transaction part : parts) {
-      var own = new Api.Transaction(part.requestId(), List.of(), List.of());
-      long[] names = {direct.ask(it -> it.stage(part, LEASE.ms())).part()};
-      prepares.add(it -> it.prepare(own, names, LEASE, (_, work) -> work.get()));
-      direct.ask(prepares.getLast());
-      direct.ask(it -> it.finish(part.requestId()));
-    }
+    direct.ask(it -> it.stage(leftOut, LEASE.ms()));
+    direct.ask(inParts(own, part));
+    long tid = direct.ask(it -> it.finish(own.requestId()));
     story.world.runFor(UNTIL_FORGOTTEN_MS);
-    Api.Transaction fresh = story.transaction(16, draft -> draft.write(ROOT));
-    for (Api.Transaction part : List.of(parts.get(0), parts.get(1), fresh)) {
-      direct.ask(it -> it.stage(part, LEASE.ms()));
-    }
 
-    assertThat(answer(it -> it.abort(parts.get(0).requestId()))).isEqualTo("FORGOTTEN");
-    assertThat(answer(prepares.get(2))).as("without its parts").isEqualTo("FORGOTTEN");
-    story.world.runFor(2 * LEASE.ms());
-    assertThat(answer(it -> it.finish(parts.get(1).requestId()))).isEqualTo("FORGOTTEN");
-    assertThat(answer(it -> it.finish(fresh.requestId()))).isEqualTo("EXPIRED");
+    direct.ask(it -> it.stage(leftOut, LEASE.ms()));
+
+    assertThat(direct.<OptionalLong>ask(it -> it.abort(own.requestId()))).hasValue(tid);
+    assertThat(direct.ask(inParts(own, part))).isEqualTo(new Api.Finished(tid));
   }
 
   @Test
-  @ExpectedToFail(value = OPEN, withExceptions = AssertionError.class)
   void aLateCopyOfAnAbortedUndatedWriteDoesNotCommit() {
-    Api.Transaction bare = story.transaction(16, draft -> draft.write(folder));
-    story.ask(() -> story.client.abort(bare.requestId()));
-    story.commit(draft -> draft.write(ROOT));
-    story.world.runFor(UNTIL_FORGOTTEN_MS);
-    story.fleet.dismissOracle();
+    Api.Transaction aborted = story.transaction(16, draft -> draft.write(folder));
+    Api.Transaction lapsed = story.transaction(16, draft -> draft.write(folder));
+    story.ask(() -> story.client.abort(aborted.requestId()));
+    story.ask(() -> story.client.prepare(lapsed, LEASE));
+    story.world.runFor(2 * LEASE.ms());
+    forgetAndReplaceTheLedger();
 
-    assertThat(answer(it -> it.commit(bare))).isNotEqualTo("no error");
+    for (Api.Transaction copy : List.of(aborted, lapsed)) {
+      assertThat(answer(it -> it.commit(copy))).isEqualTo("EXPIRED");
+      assertThat(answer(it -> it.prepare(copy, LEASE))).isEqualTo("EXPIRED");
+    }
+  }
+
+  @Test
+  void aLateCopyOfARefusedUndatedWriteDoesNotCommit() {
+    long upload = story.newId();
+    Api.Transaction holder = story.transaction(16, draft -> draft.write(folder));
+    Api.Transaction waiter = story.transaction(16, draft -> draft.write(folder));
+    Api.Transaction early = story.transaction(16, draft -> draft.link(folder, upload));
+    Api.Transaction creating =
+        story.transaction(16, draft -> draft.create(upload).link(ROOT, upload));
+    var reusing = new Api.Transaction(creating.requestId(), holder.writes(), List.of());
+    assertThat(answer(it -> it.commit(early))).isEqualTo("DANGLING_REFERENCE");
+    story.ask(() -> story.client.prepare(holder, LEASE));
+    assertThat(answer(it -> it.commit(waiter))).isEqualTo("CONFLICT");
+    story.ask(() -> story.client.abort(holder.requestId()));
+    story.tryOnce(creating);
+    assertThat(answer(it -> it.commit(reusing))).isEqualTo("INVALID");
+    forgetAndReplaceTheLedger();
+
+    assertThat(answer(it -> it.commit(early))).isEqualTo("DANGLING_REFERENCE");
+    assertThat(answer(it -> it.commit(waiter))).isEqualTo("CONFLICT");
+    assertThat(answer(it -> it.commit(reusing))).isEqualTo("INVALID");
   }
 
   @Test
@@ -264,16 +293,51 @@ class OutcomeStoriesTest extends OutcomeStories {
     long[] upload = {folder};
     var empty = new Api.Put(story.newId(), 0, upload, new byte[0]);
     var withBody = new Api.Put(story.newId(), 0, upload, new byte[1]);
-    for (Node store : story.fleet.nodes(Role.STORE)) {
-      store.machine().disk().setTotalBytes(1L << 30);
-      store.machine().disk().fill(40 << 20);
-    }
-    story.world.runFor(2_000);
+    fillTheStores();
 
     assertThat(story.tryOnce(new Api.Transaction("use", List.of(empty), List.of()))).isPositive();
     assertThatThrownBy(
             () -> story.tryOnce(new Api.Transaction("growth", List.of(withBody), List.of())))
         .hasMessageContaining("disk");
+  }
+
+  @Test
+  void aResolvedVoteThatFindsNoRoomHoldsUpNoDetach() {
+    Api.Transaction stale = story.transaction(64, draft -> draft.write(folder));
+    long document = story.child(folder);
+    List<Api.Put> larger = story.transaction(4_096, draft -> draft.write(folder)).writes();
+    var resolved = new Api.Transaction(stale.requestId(), larger, List.of());
+    fillTheStores();
+    story.ask(() -> story.client.prepare(stale, KEEPING_LOCKS));
+    Promise<Api.Vote> vote = direct.begin(it -> it.prepare(resolved, KEEPING_LOCKS));
+    story.world.runFor(1_000);
+    assertThat(vote.isDone()).isFalse();
+
+    assertThat(story.tryOnce(story.transaction(16, draft -> draft.unlink(folder, document))))
+        .isPositive();
+  }
+
+  @Test
+  void aLeaseIsRenewedForItsFiveMinutesAfterAsLongWithoutGateways() {
+    Api.Transaction whole = story.transaction(16, draft -> draft.write(folder));
+    Api.Transaction part = story.transaction(16, draft -> draft.write(ROOT));
+    story.ask(() -> story.client.prepare(whole, LEASE));
+    story.ask(() -> story.client.stage(part, LEASE.ms()));
+    story.fleet.nodes(Role.GATEWAY).forEach(gateway -> gateway.machine().crash());
+    story.world.runFor(Api.MAX_LEASE_MS + 20_000);
+    direct.startEveryNode();
+    story.world.runFor(2_000);
+    story.restart(story.fleet.nodes(Role.LEDGER));
+
+    var vote =
+        (Api.Prepared)
+            story.ask(() -> story.client.prepare(whole, new Api.Lease(Api.MAX_LEASE_MS, false)));
+    Api.Staged staged = direct.ask(it -> it.stage(part, Api.MAX_LEASE_MS));
+
+    assertThat(List.of(vote.remainingMs(), staged.remainingMs()))
+        .allSatisfy(
+            ms ->
+                assertThat(ms).isBetween(Api.MAX_LEASE_MS - LEASE.ms(), Api.MAX_LEASE_MS - 1_000L));
   }
 
   @Test
@@ -291,6 +355,30 @@ class OutcomeStoriesTest extends OutcomeStories {
     assertThat(story.status().prepared().oldest()).hasSize(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anUndatedFinishThatAFrozenGatewayHeldDoesNotCommitWhatLostItsAbort(boolean asACommit) {
+    Api.Transaction bare = story.transaction(16, draft -> draft.write(folder));
+    Node frozen = story.fleet.node("gateway-1");
+    prepareAndAbortAfterACopy(bare);
+    frozen.machine().pause();
+    Database gateway = frozen.lanes().getFirst();
+    Promise<Long> held =
+        gateway
+            .loop()
+            .fork(() -> asACommit ? gateway.commit(bare) : gateway.finish(bare.requestId()));
+    direct.loseLedger();
+    direct.forceRecovery();
+    story.world.runFor(10_000);
+
+    frozen.machine().resume();
+
+    assertThatThrownBy(() -> direct.finish(held)).hasMessageContaining("before a forced recovery");
+    assertThat(answer(it -> it.finish(bare.requestId())))
+        .as("a client that goes on repeating")
+        .isEqualTo("no error");
+  }
+
   @Test
   @ExpectedToFail(
       value = "journal/bugs/finish-after-a-lost-abort.md",
@@ -303,16 +391,21 @@ class OutcomeStoriesTest extends OutcomeStories {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/repeated-stage-was-invalid.md",
-      withExceptions = AssertionError.class)
   void aNewPartOfAPreparedTransactionIsRefused() {
-    Api.Transaction whole = story.transaction(16, draft -> draft.write(folder));
-    story.ask(() -> story.client.prepare(whole, LEASE));
-    List<Api.Put> more = story.transaction(16, draft -> draft.write(ROOT)).writes();
-    var part = new Api.Transaction(whole.requestId(), more, List.of());
+    Api.Transaction part = dated(story.transaction(16, draft -> draft.write(folder)));
+    Api.Transaction more = anotherPartOf(part);
+    var own = new Api.Transaction(part.requestId(), List.of(), List.of());
+    story.fleet.dismissOracle();
 
-    assertThat(answer(it -> it.stage(part, LEASE.ms()))).isEqualTo("INVALID");
+    for (Function<Database, ?> step :
+        List.<Function<Database, ?>>of(inParts(own, part), it -> it.finish(own.requestId()))) {
+      direct.ask(step);
+      story.world.runFor(2_000);
+      story.restart(story.fleet.nodes(Role.LEDGER));
+
+      assertThat(answer(it -> it.stage(more, LEASE.ms()))).isEqualTo("INVALID");
+      assertThat(direct.ask(it -> it.stage(part, LEASE.ms())).remainingMs()).isZero();
+    }
   }
 
   @Test
@@ -326,7 +419,6 @@ class OutcomeStoriesTest extends OutcomeStories {
   }
 
   @Test
-  @ExpectedToFail(value = OPEN, withExceptions = AssertionError.class)
   void aLateUndatedAttemptDoesNotDenyWhatItsIdCommittedWithFewerWrites() {
     var first = story.transaction(16, draft -> List.of(folder, ROOT).forEach(draft::write));
     story.tryOnce(new Api.Transaction(first.requestId(), first.writes().subList(0, 1), List.of()));
@@ -411,18 +503,36 @@ class OutcomeStoriesTest extends OutcomeStories {
     assertThat(refusal(it -> it.commit(early)).ids()).containsExactly(upload);
   }
 
-  private static Function<Database, Api.Vote> inParts(Api.Transaction own, Api.Transaction part) {
-    return it ->
-        it.prepare(
-            own, new long[] {it.stage(part, LEASE.ms()).part()}, LEASE, (_, work) -> work.get());
+  private Api.Transaction anotherPartOf(Api.Transaction part) {
+    List<Api.Put> more = story.transaction(16, draft -> draft.write(ROOT)).writes();
+    return new Api.Transaction(part.requestId(), more, List.of());
+  }
+
+  private void fillTheStores() {
+    for (Node store : story.fleet.nodes(Role.STORE)) {
+      store.machine().disk().setTotalBytes(1L << 30);
+      store.machine().disk().fill(40 << 20);
+    }
+    story.world.runFor(2_000);
+  }
+
+  private void forgetAndReplaceTheLedger() {
+    story.commit(draft -> draft.write(ROOT));
+    story.world.runFor(UNTIL_FORGOTTEN_MS);
+    story.replaceEveryLedgerMember();
+    story.fleet.dismissOracle();
   }
 
   private void loseTheAbortOf(Api.Transaction aborted) {
+    prepareAndAbortAfterACopy(aborted);
+    direct.loseLedger();
+    direct.forceRecovery();
+  }
+
+  private void prepareAndAbortAfterACopy(Api.Transaction aborted) {
     story.ask(() -> story.client.prepare(aborted, new Api.Lease(60_000, false)));
     direct.copyLedger("store-3");
     story.ask(() -> story.client.abort(aborted.requestId()));
-    direct.loseLedger();
-    direct.forceRecovery();
   }
 
   private String finishedAndPreparedAgainLate() {

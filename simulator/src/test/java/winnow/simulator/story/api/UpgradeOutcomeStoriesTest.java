@@ -2,10 +2,15 @@ package winnow.simulator.story.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
+import static winnow.simulator.story.Story.ROOT;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import winnow.gateway.Database;
 import winnow.ledger.CommitCalls;
 import winnow.ledger.PrepareCalls;
 import winnow.model.log.RequestKey;
@@ -47,6 +52,34 @@ class UpgradeOutcomeStoriesTest extends OutcomeStories {
     Order.Ticket ticket = story.ask(story.client::newTicket);
 
     assertThatNoException().isThrownBy(() -> story.ask(story.client.undo(ticket, undo)));
+  }
+
+  @Test
+  void lateCopiesOfUndatedPartsDoNotDenyTheirCommit() {
+    List<Api.Transaction> parts =
+        LongStream.of(folder, story.child(ROOT), story.child(ROOT))
+            .mapToObj(id -> story.transaction(16, draft -> draft.write(id)))
+            .toList();
+    story.fleet.dismissOracle();
+    List<Function<Database, Api.Vote>> prepares = new ArrayList<>();
+    for (Api.Transaction part : parts) {
+      var own = new Api.Transaction(part.requestId(), List.of(), List.of());
+      long[] names = {direct.ask(it -> it.stage(part, LEASE.ms())).part()};
+      prepares.add(it -> it.prepare(own, names, LEASE, (_, work) -> work.get()));
+      direct.ask(prepares.getLast());
+      direct.ask(it -> it.finish(part.requestId()));
+    }
+    story.world.runFor(UNTIL_FORGOTTEN_MS);
+    Api.Transaction fresh = story.transaction(16, draft -> draft.write(ROOT));
+    for (Api.Transaction part : List.of(parts.get(0), parts.get(1), fresh)) {
+      direct.ask(it -> it.stage(part, LEASE.ms()));
+    }
+
+    assertThat(answer(it -> it.abort(parts.get(0).requestId()))).isEqualTo("FORGOTTEN");
+    assertThat(answer(prepares.get(2))).as("without its parts").isEqualTo("FORGOTTEN");
+    story.world.runFor(2 * LEASE.ms());
+    assertThat(answer(it -> it.finish(parts.get(1).requestId()))).isEqualTo("FORGOTTEN");
+    assertThat(answer(it -> it.finish(fresh.requestId()))).isEqualTo("EXPIRED");
   }
 
   @Test

@@ -6,6 +6,8 @@ import static winnow.simulator.story.Story.ROOT;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import winnow.model.IdSet;
 import winnow.model.log.LedgerRecord;
 import winnow.model.log.SweepRecord;
@@ -68,12 +70,16 @@ class SealStoriesTest {
             refused -> assertThat(refused.reason()).isEqualTo(Outcome.Reason.STALE));
   }
 
-  @Test
-  void aSealedSetIsEndedWhenANodesSettingLengthensTheWindow() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSealedSetIsEndedWhenANodesSettingLengthensTheWindow(boolean beforeTheLeaderAppliesIt) {
     long orphan = story.child(ROOT);
     story.unlink(ROOT, orphan);
     long sweep = sealAndLoseTheRest().sweep();
     long evidenceAt = newestRecordOf(sweep);
+    if (beforeTheLeaderAppliesIt) {
+      story.fleet.quorum().stallLeader(900);
+    }
     story.world.host("gateway-1").counters().get(Heartbeat.CONFIGURED_GRACE_MS).add(3_600_000);
     story.runUntil(record -> record instanceof LedgerRecord.ConfiguredGrace);
 

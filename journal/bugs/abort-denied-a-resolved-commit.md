@@ -1,0 +1,12 @@
+# An abort gave 0 for a transaction that was stored
+
+- **Found by** an independent tester (a model), on real processes. We found the second case by reading.
+- **How it showed.** An undated `prepare` with `keepLocks` met a conflict, was resolved by dropping a write, and committed. Eleven minutes later came a copy of the first attempt, and then an `abort`, which gave 0.
+  A late copy of a staged part that the `prepare` had left out did the same.
+- **Cause.** One unwritten object shows that a content has not committed. [`LateCopyCheck`](late-repeat-was-taken-for-new.md#requests-without-a-date) took it as proof for the request id.
+- **Fix.** That proof now serves only the refusal of that content. The id is dated by a moment at which every version that the request names was current, since it can have met no conflict before then.
+  No version tells whether a part was left out. So the commit of an undated id that had parts is [never forgotten](undated-copy-committed-after-its-abort.md).
+- **Options.** Remembering every id that was resolved after a conflict would keep most of a busy ZODB site's commits for ever.
+- **Tests.** `aLateUndatedAttemptDoesNotDenyWhatItsIdCommittedWithFewerWrites` and `aLateCopyOfAPartThatWasLeftOutDoesNotDenyTheCommit`. Both failed without the fix.
+- **Cost.** If an undated request conflicts with a commit that is over nine minutes old or has left the window, or names a reclaimed object, its `abort` is `forgotten`. It still frees the locks at once, but a client of 0.3.0 repeats it until its timeout.
+  In an old database, an undated refusal reads the versions of all the request's objects, where it read the first thousand.
