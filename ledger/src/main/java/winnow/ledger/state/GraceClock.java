@@ -178,22 +178,25 @@ public final class GraceClock {
 
   /**
    * How much time has been left out of the oldest commit's window that is still open, or 0 if none
-   * is. It counts from the last mark before that commit, so it errs toward more.
+   * is. That includes the time by which only doubt has kept it open. It counts from the last mark
+   * before that commit, so it errs toward more.
    */
   public long delayMs() {
     Mark before = marks.peekFirst();
     if (before == null) {
       return 0;
     }
+    long inDoubtMs = 0;
     for (Mark mark : marks) {
-      if (!expired(mark, time.windowClockMs())
+      if (!expired(mark, time.windowClockMs() - time.doubtMs())
           && mark.lastCommit() > Math.max(before.lastCommit(), foundingCommit)) {
+        inDoubtMs = Math.max(0, time.windowClockMs() - mark.clockMs() - graceMs);
         break;
       }
       before = mark;
     }
     return commitBeforeTick > Math.max(before.lastCommit(), foundingCommit)
-        ? time.stoppedMs() + time.lostMs() - before.uncountedMs()
+        ? time.stoppedMs() + time.lostMs() - before.uncountedMs() + inDoubtMs
         : 0;
   }
 

@@ -102,6 +102,23 @@ class LostTimeStoriesTest {
     assertThat(story.status().windowDelayMs()).isZero();
   }
 
+  @Test
+  void aWindowIsLateAlsoBeforeTheOutageHasBeenNoticed() {
+    long child = story.child(ROOT);
+    story.world.runFor(5_000);
+    story.unlink(ROOT, child);
+    long dueMs = story.world.millis() + Story.GRACE_MS;
+    story.world.runFor(Story.GRACE_MS - 100);
+    story.world.wires().drop(it -> it.from().startsWith("gateway") && it.to().startsWith("store"));
+
+    for (int look = 0; look < 20; look++) {
+      story.world.runFor(250);
+      long lateMs = story.world.millis() - dueMs;
+      assertThat(story.status().windowDelayMs()).isGreaterThan(lateMs - 500);
+    }
+    assertThat(story.oracle.graph().get(child).isReclaimed()).isFalse();
+  }
+
   /** It detaches nothing, but the body that it replaces is erased only when its window ends. */
   @Test
   void theWindowOfAnOverwriteIsLate() {
