@@ -44,6 +44,9 @@ final class PrepareMutants {
           new Mutant(
               "prepared_abort_bars",
               drop("ledger/state/LedgerState", "requests.add(abort, position);")),
+          new Mutant(
+              "prepared_takes_no_new_part",
+              swap("ledger/leader/commit/Staging", "|| mayHaveHad(key, tid)", "|| tid > 0")),
           new Mutant("prepared_lease_ends", drop("ledger/leader/Leader", "prepared.expire();")),
           new Mutant(
               "prepared_lease_not_shortened",
@@ -88,7 +91,7 @@ final class PrepareMutants {
           new Told(
               new Mutant(
                   "prepared_five_minutes",
-                  swap(HOLDERS, "old.sinceMs() + Api.MAX_LEASE_MS", "Long.MAX_VALUE")),
+                  swap(HOLDERS, "sinceMs + paused + Api.MAX_LEASE_MS", "Long.MAX_VALUE")),
               STORIES,
               "renewalsEndAfterFiveMinutes",
               "overdraws"),
@@ -116,7 +119,7 @@ final class PrepareMutants {
                   "prepared_wait_is_final",
                   swap(
                       ADMISSION,
-                      "refusing(key, Ground.LOCKED, new CommitCalls.Locked(locks.claim().awaitedIds()))",
+                      "refusing(key, undated, Ground.LOCKED, new CommitCalls.Locked(locks.claim().awaitedIds()))",
                       "new CommitCalls.Locked(locks.claim().awaitedIds())")),
               STORIES,
               "aCommitThatHasWaitedTooLongIsRefusedForGood",
