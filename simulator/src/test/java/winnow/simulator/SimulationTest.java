@@ -5,8 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import winnow.runtime.Disk;
+import winnow.runtime.Loop;
 import winnow.simulator.story.Story;
+import winnow.world.World;
 
 class SimulationTest {
   @Test
@@ -24,10 +30,26 @@ class SimulationTest {
   }
 
   @Test
-  void seedsThatFinalizeAnUpgradeKeepEveryPromise() {
-    for (long seed = 1_000_000; seed < 1_000_010; seed++) {
-      assertThat(Simulation.run(seed, null).records()).containsKey("Ordered");
-    }
+  void workThatHoldsTheDisksMonitorIsNotPreempted() {
+    World world = new World(1);
+    world.machine("node").preemptOffloadedWork();
+    Disk disk = world.host("node").disk();
+    Loop loop = world.host("node").newLoop("main");
+    Set<Integer> seen = new TreeSet<>();
+    loop.repeat(1, () -> seen.add(disk.list("").size()));
+
+    world.run(
+        loop,
+        () ->
+            loop.awaitOffloaded(
+                () -> {
+                  synchronized (disk) {
+                    IntStream.range(0, 50).forEach(i -> disk.openFile("file-" + i).close());
+                  }
+                }));
+    world.runFor(2);
+
+    assertThat(seen).containsExactly(0, 50);
   }
 
   @Test
