@@ -80,6 +80,11 @@ class Reader:
             lacking = [id for id in set(ids) if not self._cache.get(id, view)]
             self._keep(read_all(self._client, lacking, view.snapshot), view)
 
+    def refuse_old_snapshot(self) -> None:
+        """Raises `SnapshotTooOldError` if the view has left the window."""
+        if self._view:
+            self._client.versions([winnow.ROOT], at=self._view.snapshot)
+
     def refuse_lost_snapshot(self, history: str = "") -> None:
         """Raises `SnapshotTooOldError` if a recovery may have lost commits that the view showed.
         Within one history none is lost, so there a transaction may outlast the window.

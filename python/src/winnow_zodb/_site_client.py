@@ -7,7 +7,7 @@ An imported version must also have been written, in the old database, by the end
 """
 
 from collections.abc import Iterable
-from typing import Any
+from typing import Any, cast
 
 import winnow
 from winnow import api
@@ -19,6 +19,11 @@ class SiteClient(winnow.Client):
 
     _declared = 0
     _migration_ended: int | None = None
+
+    def __init__(self, *arguments: Any, **keywords: Any) -> None:
+        super().__init__(*arguments, **keywords)
+        # A blob's chunks may end with any bytes, so they are read as they are.
+        self.attachments = winnow.Attachments(cast("winnow.Client", super()))
 
     def read(self, *arguments: Any, **keywords: Any) -> api.ReadReply:
         reply = super().read(*arguments, **keywords)

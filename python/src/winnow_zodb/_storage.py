@@ -196,6 +196,7 @@ class WinnowStorage(UndoLogCompatible):
             return str(path)
         record = self._reader.load_serial(id, serial)
         if record is None or not record.refs:
+            self._reader.refuse_old_snapshot()
             raise POSException.POSKeyError(oid, serial)
         try:
             with self._client.attachments.open(record.refs[0]) as content:

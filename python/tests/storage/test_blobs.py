@@ -18,6 +18,7 @@ from ZODB.POSException import ConflictError, StorageError
 import winnow
 from storage.databases import Databases, id_of
 from winnow_zodb._blob_files import BlobFiles
+from winnow_zodb._bodies import with_serial
 
 
 def content(blob: Any) -> bytes:
@@ -32,6 +33,14 @@ def rewrite(blob: Any, data: bytes) -> None:
 
 def test_blobs_of_any_size_reach_another_machine(databases: Databases) -> None:
     contents = [random.randbytes(size) for size in (0, 1, 700_000, 700_000, 1 << 20, 9_000_000)]
+    databases.session().put(all=[Blob(it) for it in contents])
+
+    assert [content(it) for it in databases.session().root["all"]] == contents
+
+
+def test_a_blob_may_end_like_a_migrated_record(databases: Databases) -> None:
+    contents = [with_serial(bytes(size), bytes(8)) for size in (5, (1 << 20) - 16)]
+    contents.append(contents[1] + b"the second chunk")
     databases.session().put(all=[Blob(it) for it in contents])
 
     assert [content(it) for it in databases.session().root["all"]] == contents
@@ -69,6 +78,23 @@ def test_a_snapshot_keeps_the_old_content_until_it_is_reclaimed(databases: Datab
     await_reclaimed(client, chunk)
     with reader.manager:
         assert content(reader.root["a"]) == b"new"
+
+
+def test_a_blob_of_a_snapshot_past_the_window_is_a_conflict(
+    databases: Databases, tmp_path: Path
+) -> None:
+    writer, client = databases.session(), databases.client
+    writer.put(a=Blob(b"old"))
+    (attachment,) = client.get(id_of(writer.root["a"])).refs
+    blob = databases.session(cache_size=0, blob_dir=tmp_path).root["a"]
+    assert content(blob) == b"old"
+    with writer.manager:
+        rewrite(writer.root["a"], b"new")
+    await_reclaimed(client, attachment)
+    Path(blob.committed()).unlink()
+
+    with pytest.raises(ConflictError):
+        content(blob)
 
 
 def test_a_conflict_leaves_no_file(databases: Databases, tmp_path: Path) -> None:
