@@ -6,6 +6,7 @@
 | --- | --- | --- | --- |
 | A store's marks, in an audit or a build | Its objects. An id far from all others took about 32 bytes, by calculation | Older marks move into an `IdSet`, which takes 8 to 12. Past a third of the heap, the store gives the mark up, and the audit fails with "raise its memory-mib" | `AuditMemoryStoriesTest.marksThatDoNotFitOnAStoreEndTheAudit` |
 | The auditor's sets of orphans, and its queue for each partition | The orphans | The same failure once one of them passes a ninth of the heap | `soDoOrphansThatDoNotFitOnTheCollector` |
+| An import's last check, in the importing process | All ids, twice | Past a third of the heap, `LinkCheck` halves its range of ids, and reads the links again for the rest. It names the faults of the first range that has any | `LinkCheckTest.idsThatDoNotFitAreTakenInRanges` |
 | `DeadRows` | The sets that wait for their release or removal | It holds the oldest 4,096 batches, and reads the next from its rows once those have left | `DeadRowsTest` |
 
 Each test failed with its bound switched off.

@@ -21,4 +21,7 @@ A copy that has not seen the log since its start serves nobody. It answers these
 
 **Fixed later.** The one copy could still [fail after the check](recovery-deleted-what-salvage-needed.md), or have been [away for all of an import](recovery-relied-on-a-store-that-missed-an-import.md).
 
+The check also refused the whole recovery for a body that was damaged in every copy, as an independent tester (a model) read in the code. Such a body passes once every store has answered, since the recovery does not lose it.
+`aBodyThatNoStoreHasIsAFaultOnlyWhileOneIsSilent` failed before.
+
 **Tests.** `ForceRecoveryTest.itRefusesToRelyOnACopyThatIsNotWhole`, and `ReadBackStoriesTest`.

@@ -30,6 +30,7 @@ public final class CopyReadBack implements ReplicaKind.Source {
   private final int partition;
   private final String address;
   private final List<String> holders;
+  private boolean anySilent;
 
   /**
    * @param network of a process that has learnt no topology, since no other is answered by a copy
@@ -92,9 +93,13 @@ public final class CopyReadBack implements ReplicaKind.Source {
     var request = new StoreCalls.FetchBody(partition, version.item().id(), version.version());
     var answers = network.canvass(holders, request, TIMEOUT_MS);
     // A silent store would be waited for once for each damaged body.
-    holders.retainAll(answers.keySet());
-    if (answers.values().stream()
-        .noneMatch(it -> !it.freed() && Body.checksum(it.body()) == version.checksum())) {
+    anySilent |= holders.retainAll(answers.keySet());
+    // If every store's copy is damaged, giving some of them up loses nothing.
+    boolean allKeepIt =
+        !anySilent && answers.values().stream().noneMatch(StoreCalls.Fetched::freed);
+    if (!allKeepIt
+        && answers.values().stream()
+            .noneMatch(it -> !it.freed() && Body.checksum(it.body()) == version.checksum())) {
       throw new TransferFailure(
           "lacks the body of object %d, and no store that answers has that version"
               .formatted(request.id()));

@@ -3,12 +3,13 @@ package winnow.transfer;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import winnow.ledger.ImportCalls;
 import winnow.model.IdSet;
-import winnow.model.Ids;
 import winnow.model.log.Notice;
 import winnow.model.message.Request;
+import winnow.runtime.Heap;
 import winnow.runtime.Loop;
 import winnow.runtime.Unavailable;
 import winnow.store.BulkCalls;
@@ -22,6 +23,7 @@ import winnow.store.PackedItems;
  */
 public record Loading(long tid, SlowStores slowStores) {
   private static final int RECLAIMED_A_RECORD = 1 << 20;
+  private static final int HEAP_PARTS_TO_ONE_OF_IDS = 3;
 
   /** Other copies may answer after an exchange of missed batches than before it. */
   private static final int MOST_EXCHANGES = 3;
@@ -108,44 +110,34 @@ public record Loading(long tid, SlowStores slowStores) {
       List<BulkCalls.Loaded> held,
       long nextId,
       ReclaimedSet reclaimed) {
-    SharedIds objects = new SharedIds();
-    SharedIds wanted = new SharedIds();
-    wanted.addAll(IdSet.of(Ids.ROOT));
-    transferClient.forEachPartition(
-        partition -> {
-          BulkCalls.Loaded agreed = held.get(partition);
-          for (long from = 0; from >= 0; ) {
-            BulkCalls.Links page =
-                transferClient.askAnyCopy(
-                    new BulkCalls.GetLinks(
-                        partition, tid, agreed.objects(), from, agreed.digest()));
-            transferClient
-                .loop()
-                .awaitOffloaded(
-                    () -> {
-                      objects.addAll(page.objects());
-                      wanted.addAll(page.referenced());
-                    });
-            from = page.next();
-          }
-          return true;
-        });
-    IdSet missing = new IdSet();
-    IdSet dead = new IdSet();
-    long highest = 0;
-    for (int i = 0; i < SharedIds.PARTS; i++) {
-      missing.addAll(wanted.part(i).without(objects.part(i)));
-      dead.addAll(reclaimed.among(objects.part(i)));
-      highest = Math.max(highest, objects.part(i).last());
-    }
-    requireNone(missing, "these ids are referred to, or are the root, and were not added");
-    requireNone(dead, "these objects are also given as reclaimed");
+    long highest =
+        LinkCheck.run(
+            receiver ->
+                transferClient.forEachPartition(
+                    it -> readLinks(transferClient, it, held.get(it), receiver)),
+            reclaimed,
+            Heap.ofThisJvm().part(HEAP_PARTS_TO_ONE_OF_IDS));
     if (highest >= nextId) {
       throw new TransferFailure("the next id must be above object " + highest);
     }
   }
 
-  private static void requireNone(IdSet ids, String problem) {
+  private boolean readLinks(
+      TransferClient transferClient,
+      int partition,
+      BulkCalls.Loaded agreed,
+      Consumer<BulkCalls.Links> receiver) {
+    for (long from = 0; from >= 0; ) {
+      BulkCalls.Links page =
+          transferClient.askAnyCopy(
+              new BulkCalls.GetLinks(partition, tid, agreed.objects(), from, agreed.digest()));
+      transferClient.loop().awaitOffloaded(() -> receiver.accept(page));
+      from = page.next();
+    }
+    return true;
+  }
+
+  static void requireNone(IdSet ids, String problem) {
     if (!ids.isEmpty()) {
       throw new TransferFailure(problem + ": " + TransferFailure.some(ids));
     }

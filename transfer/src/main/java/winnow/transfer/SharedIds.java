@@ -1,5 +1,6 @@
 package winnow.transfer;
 
+import com.google.common.primitives.Ints;
 import java.util.List;
 import java.util.stream.Stream;
 import winnow.model.IdSet;
@@ -19,6 +20,39 @@ final class SharedIds {
                 part.addAll(share);
               }
             });
+  }
+
+  long bytes() {
+    long bytes = 0;
+    for (IdSet part : parts) {
+      synchronized (part) {
+        bytes += part.bytes();
+      }
+    }
+    return bytes;
+  }
+
+  /** An id below which are about half of them, to judge by the largest part. */
+  long middle() {
+    IdSet largest = new IdSet();
+    for (IdSet part : parts) {
+      synchronized (part) {
+        largest = part.bytes() > largest.bytes() ? part.copy() : largest;
+      }
+    }
+    return largest.take(Ints.saturatedCast(largest.size() / 2)).last();
+  }
+
+  void keepThrough(long last) {
+    for (IdSet part : parts) {
+      synchronized (part) {
+        if (part.last() > last) {
+          IdSet kept = part.takeThrough(last);
+          part.takeThrough(part.last());
+          part.addAll(kept);
+        }
+      }
+    }
   }
 
   /** Only once all have been added. */

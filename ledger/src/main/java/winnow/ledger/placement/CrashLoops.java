@@ -3,14 +3,15 @@ package winnow.ledger.placement;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import winnow.model.message.Heartbeat;
 
 /** Finds the nodes that keep starting again. Each start is heard, so they never count as absent. */
 final class CrashLoops {
-  /** A loop is over once there has been no new start for so long. */
-  private static final long LONGEST_TURN_MS = 60_000;
+  /** A loop is over once one start has run for so long. */
+  private static final long STEADY_MS = 60_000;
 
-  private record Starts(long incarnation, long firstMs, long lastMs) {}
+  private record Starts(long incarnation, long firstMs, long lastMs, long heardMs) {}
 
   private final Map<String, Starts> starts = new HashMap<>();
   private long nowMs;
@@ -18,21 +19,28 @@ final class CrashLoops {
   void observe(List<Heartbeat> up, long clockMs) {
     nowMs = clockMs;
     for (Heartbeat node : up) {
-      Starts known = starts.get(node.member().name());
-      if (known == null || known.incarnation() != node.incarnation()) {
-        long firstMs = known != null && isRecent(known) ? known.firstMs() : nowMs;
-        starts.put(node.member().name(), new Starts(node.incarnation(), firstMs, nowMs));
-      }
+      starts.compute(node.member().name(), (_, known) -> heard(known, node.incarnation()));
     }
   }
 
   /** How long the node has been in one, or 0. */
   long lastedMs(String name) {
     Starts known = starts.get(name);
-    return known != null && isRecent(known) ? known.lastMs() - known.firstMs() : 0;
+    return known != null && goesOn(known) ? known.lastMs() - known.firstMs() : 0;
   }
 
-  private boolean isRecent(Starts known) {
-    return nowMs - known.lastMs() < LONGEST_TURN_MS;
+  /** A node that this leader hears for the first time may have run for long. */
+  private Starts heard(@Nullable Starts known, long incarnation) {
+    if (known == null) {
+      return new Starts(incarnation, nowMs - STEADY_MS, nowMs - STEADY_MS, nowMs);
+    }
+    return known.incarnation() == incarnation
+        ? new Starts(incarnation, known.firstMs(), known.lastMs(), nowMs)
+        : new Starts(incarnation, goesOn(known) ? known.firstMs() : nowMs, nowMs, nowMs);
+  }
+
+  private boolean goesOn(Starts known) {
+    return known.heardMs() - known.lastMs() < STEADY_MS
+        && nowMs - known.heardMs() < Heartbeat.DEAD_MS;
   }
 }

@@ -86,6 +86,22 @@ class ReadBackStoriesTest {
   }
 
   @Test
+  void aBodyThatNoStoreHasIsAFaultOnlyWhileOneIsSilent() {
+    storeADocument();
+    List<Node> stores = story.fleet.nodes(Role.STORE);
+    for (Node store : stores) {
+      store.machine().crash();
+      store.machine().disk().files("partitions").forEach(store.machine().disk()::lose);
+    }
+    loseTheLedger();
+
+    assertThat(fault()).isEmpty();
+
+    stores.getLast().machine().crash();
+    assertThat(fault()).get().asString().contains("lacks the body of object");
+  }
+
+  @Test
   void aCopyFromTheMiddleOfAnImportIsNotReliedOn() {
     TransferClient importer = Exporter.visitor(story.fleet);
     story.oracle.expectImport(List.of());

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import winnow.collector.index.CollectorTuning;
 import winnow.model.Role;
@@ -93,6 +94,23 @@ class DrainStoriesTest {
     }
 
     assertThat(holders(story)).hasSize(3).doesNotContain(looping.name());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5000,true", "110000,false"})
+  void oneThatStartsEveryTwoMinutesIsReplacedIfItRunsOnlyBriefly(long runsMs, boolean replaced) {
+    Story story = new Story(1, 4, 3);
+    story.world.runFor(10_000);
+    Node looping = story.fleet.node(holders(story).getFirst());
+    for (int start = 0; start < 5; start++) {
+      story.restart(List.of(looping));
+      story.world.runFor(runsMs);
+      looping.machine().crash();
+      story.world.runFor(120_000 - runsMs);
+    }
+
+    assertThat(holders(story)).hasSize(3);
+    assertThat(holders(story).contains(looping.name())).isNotEqualTo(replaced);
   }
 
   private static List<String> holders(Story story) {
