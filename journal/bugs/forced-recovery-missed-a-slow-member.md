@@ -6,3 +6,5 @@
 - **Fix.** It waits 5 s for each answer, as it did for its last step. No wait can tell slow from dead, so the command still lists who answered before it changes anything.
 - **Cost.** With a frozen member the command takes 4 s longer.
 - **Test.** `SlowMemberTest`.
+
+On starved cores, an independent tester (a model) later saw the only log's member take over 5 s, and the command advised restoring a backup. It now names the silent members and asks to be run again (`SlowMemberTest.aMemberThatAnswersTooLateIsNamedAndNotGivenUp`).

@@ -31,7 +31,7 @@ Another independent tester (a model) found both. Each has a story in `ExhaustedD
 
 A write that had begun when the last byte went still stopped its node. So did a `DamageNote`, since creating an empty file can need space.
 Asking first cannot close that gap, so the failure itself is handled. `Scope` closes the one copy, as a crash would. It is opened again once there has been room for two seconds, and so is a copy whose opening found no space.
-`ErasureNote` skips its turn, and `DrainMark` tries again. A closed index copy reports nothing, since the leader would otherwise take it for lost.
+`ErasureNote` skips its turn, and `DrainMark` and the note that bodies hold ids are tried again. A closed index copy reports nothing, since the leader would otherwise take it for lost.
 
 | option | verdict |
 | --- | --- |

@@ -25,9 +25,9 @@ public final class DatabaseIdentity {
     disk.openFile(PARTITIONS + "/" + topology.partitions()).close();
   }
 
-  /** Blocks. Otherwise the declaration would be lost with the ledger. */
-  static void noteBodiesHoldIds(Disk disk) {
-    disk.openFile(DECLARED + "/true").close();
+  /** Blocks. Otherwise the declaration would be lost with the ledger. False if it has no space. */
+  static boolean noteBodiesHoldIds(Disk disk) {
+    return disk.tryCreate(DECLARED + "/true");
   }
 
   /** Blocks. Whether the disk says that its database has declared that bodies hold ids. */

@@ -109,6 +109,12 @@ public final class Membership {
     watcher.execute(task);
   }
 
+  private void noteBodiesHoldIds() {
+    if (!DatabaseIdentity.noteBodiesHoldIds(host.disk())) {
+      loop.execute(() -> loop.after(Heartbeat.INTERVAL_MS, this::noteBodiesHoldIds));
+    }
+  }
+
   /** Adopts the topology, unless a newer one is known. Throws if it is another database's. */
   public synchronized void learn(Topology topology) {
     Topology known = topology();
@@ -120,7 +126,7 @@ public final class Membership {
     }
     boolean declared = topology.bodiesHoldIds() && (known == null || !known.bodiesHoldIds());
     if (declared && joins && peers.self().role() == Role.STORE) {
-      DatabaseIdentity.noteBodiesHoldIds(host.disk());
+      noteBodiesHoldIds();
     }
     if (known == null || topology.version() > known.version()) {
       host.addressing().learn(topology);

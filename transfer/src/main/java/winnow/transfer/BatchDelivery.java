@@ -9,6 +9,7 @@ import winnow.runtime.Loop;
 import winnow.runtime.Promise;
 import winnow.runtime.Unavailable;
 import winnow.store.BulkCalls;
+import winnow.store.bulk.ImportReceiver;
 
 /** One attempt to give a batch of an import to every copy of its partition. It runs in a fiber. */
 final class BatchDelivery {
@@ -18,6 +19,7 @@ final class BatchDelivery {
   private final BulkCalls.Load request;
   private final long deadlineMs;
   private final List<Topology.Node> copies;
+  private Optional<String> lackOfRoom = Optional.empty();
 
   BatchDelivery(
       TransferClient client, SlowStores slowStores, BulkCalls.Load request, long deadlineMs) {
@@ -30,8 +32,8 @@ final class BatchDelivery {
   }
 
   /**
-   * By address, the answers of all copies, except those that are down, left out, or silent until
-   * the end.
+   * By address, the answers of all copies, except those that are down, full, left out, or silent
+   * until the end.
    */
   Map<String, BulkCalls.Loaded> run() {
     List<Promise<Optional<BulkCalls.Loaded>>> calls =
@@ -42,6 +44,11 @@ final class BatchDelivery {
       await(copy, calls.get(i)).ifPresent(it -> answers.put(copy.member().address(), it));
     }
     return answers;
+  }
+
+  /** What a store said that had no room for the batch. */
+  Optional<String> lackOfRoom() {
+    return lackOfRoom;
   }
 
   private Optional<BulkCalls.Loaded> await(
@@ -59,6 +66,10 @@ final class BatchDelivery {
       try {
         return Optional.of(call(copy));
       } catch (Unavailable e) {
+        if (String.valueOf(e.getMessage()).contains(ImportReceiver.NO_ROOM)) {
+          lackOfRoom = Optional.of("on " + name(copy) + ", " + e.getMessage());
+          break;
+        }
         loop.sleep(TransferClient.RETRY_MS);
         if (client.copies(request.partition()).stream()
             .noneMatch(now -> now.up() && now.member().equals(copy.member()))) {

@@ -176,9 +176,11 @@ public record Loading(long tid, SlowStores slowStores) {
     int partition = request.partition();
     Loop loop = transferClient.loop();
     long deadline = loop.millis() + TransferClient.PATIENCE_MS;
+    String problem = "too few stores of partition " + partition + " answer";
     while (loop.millis() < deadline) {
-      Map<String, BulkCalls.Loaded> answers =
-          new BatchDelivery(transferClient, slowStores, request, deadline).run();
+      var delivery = new BatchDelivery(transferClient, slowStores, request, deadline);
+      Map<String, BulkCalls.Loaded> answers = delivery.run();
+      problem = delivery.lackOfRoom().orElse(problem);
       // Each copy keeps what reached it first, so they may now differ.
       for (BulkCalls.Loaded copy : answers.values()) {
         requireNone(
@@ -190,7 +192,7 @@ public record Loading(long tid, SlowStores slowStores) {
       }
       loop.sleep(TransferClient.RETRY_MS);
     }
-    throw new Unavailable("too few stores of partition " + partition + " answer");
+    throw new Unavailable(problem);
   }
 
   private static int enough(TransferClient transferClient, int partition) {

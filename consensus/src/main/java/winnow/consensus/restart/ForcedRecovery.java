@@ -43,9 +43,15 @@ public final class ForcedRecovery {
                   .formatted(survey.answers().keySet(), members)
               + " theirs are gone, and list the members in the order that they were given. Nothing was changed.");
     }
+    List<String> silent = members.stream().filter(it -> !survey.answers().containsKey(it)).toList();
+    if (survey.newest().equals(Place.START) && !silent.isEmpty()) {
+      throw new IllegalStateException(
+          "only %s can hold any of the log, and gave no answer in time. Start them if they are down, and run the command again. Nothing was changed."
+              .formatted(silent));
+    }
     if (survey.newest().equals(Place.START)) {
       throw new IllegalStateException(
-          "no member that answers holds any of the log. Bring back one that does, or restore a"
+          "no member holds any of the log. Bring back one that does, or restore a"
               + " backup into a new cluster. Nothing was changed.");
     }
     return new ForcedRecovery(network, members, survey);

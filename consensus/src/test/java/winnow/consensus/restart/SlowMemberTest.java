@@ -1,6 +1,7 @@
 package winnow.consensus.restart;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +20,22 @@ class SlowMemberTest {
 
   private final World world = new World(1);
   private final List<Place> kept = new ArrayList<>();
+
+  @Test
+  void aMemberThatAnswersTooLateIsNamedAndNotGivenUp() {
+    start("a", Place.START, 0);
+    start("b", Place.START, 0);
+    start("c", NEWEST, 20_000);
+    Host operator = world.host("operator");
+    Loop loop = operator.newLoop("operator");
+
+    Throwable refusal =
+        world.call(
+            loop,
+            () -> catchThrowable(() -> ForcedRecovery.prepare(operator.network(loop), MEMBERS)));
+
+    assertThat(refusal).hasMessageContaining("only [c] can hold").hasMessageNotContaining("backup");
+  }
 
   @Test
   void theOnlyLogIsKeptThoughItsMemberTakesTwoSecondsToAnswer() {

@@ -41,6 +41,11 @@ public final class RowRoom {
     return (disk.freeBytes() - disk.unflushedBytes() - keptBytes) / 2;
   }
 
+  /** What a node needs to start, and the half of the reserve that is for detaches and rescues. */
+  public static long ampleBytes(Disk disk) {
+    return Math.max(disk.startBytes(), disk.reserveBytes() / 2);
+  }
+
   /** For the whole node: for commits that must be applied before anything can be read. */
   public static long forNeededReplay(Disk disk) {
     return disk.freeBytes() - lastBytes(disk) / 2;

@@ -58,7 +58,7 @@ final class ReplayRoom {
    * stopped. Returns how many the next step may take. {@link #release} must follow that step.
    */
   long await(long bytes, long pulledBytes, boolean morePulls) {
-    long ample = Math.max(disk.startBytes(), disk.reserveBytes() / 2);
+    long ample = RowRoom.ampleBytes(disk);
     if (tryClaim(bytes, RowRoom.onDisk(disk, ample))) {
       return granted;
     }

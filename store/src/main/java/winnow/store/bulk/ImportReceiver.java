@@ -9,6 +9,8 @@ import winnow.model.Ids;
 import winnow.model.log.Notice;
 import winnow.model.log.Write;
 import winnow.replica.Replica;
+import winnow.replica.pacing.RowRoom;
+import winnow.runtime.Gauge;
 import winnow.runtime.Unavailable;
 import winnow.store.BulkCalls;
 import winnow.store.Contents;
@@ -23,14 +25,21 @@ import winnow.store.objects.HeaderPage;
  * replayed the log from its start.
  */
 public final class ImportReceiver {
+  /** A sender goes on without a store that says this. */
+  public static final String NO_ROOM = "the disk has no room for more of the import";
+
+  private static final String UNSAVED_BYTES = "import_bytes_claimed";
   private static final int LINKS_AN_ANSWER = 65_536;
 
   private final Replica replica;
   private final Contents contents;
+  private final Gauge unsaved;
 
   public ImportReceiver(Replica replica, Contents contents) {
     this.replica = replica;
     this.contents = contents;
+    unsaved = new Gauge(replica.counters(), UNSAVED_BYTES);
+    replica.whenStopped(() -> unsaved.show(0));
   }
 
   public void begin(long tid, Notice.Loading loading) {
@@ -49,6 +58,8 @@ public final class ImportReceiver {
   public BulkCalls.Loaded load(BulkCalls.Load request) {
     long tid = request.tid();
     awaitTurn(tid);
+    long bytes = request.items().bytes().length;
+    claimRoom(bytes);
     IdSet differing = new IdSet();
     contents.totals().importedTwice.ifPresent(differing::add);
     request
@@ -62,7 +73,17 @@ public final class ImportReceiver {
             });
     var answer = new BulkCalls.Loaded(loaded(), differing, digest());
     replica.awaitSaved();
+    unsaved.add(-bytes);
     return answer;
+  }
+
+  /** The ledger keeps no room for an import. What stays free lets the node run and start. */
+  private void claimRoom(long bytes) {
+    long room = RowRoom.onDisk(replica.disk(), RowRoom.ampleBytes(replica.disk()));
+    if (bytes > 0 && replica.counters().get(UNSAVED_BYTES).sum() + bytes > room) {
+      throw new Unavailable(NO_ROOM + "; add space, and run it again");
+    }
+    unsaved.add(bytes);
   }
 
   /** False if the object was loaded before, with other content. */

@@ -11,6 +11,8 @@ import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import winnow.ledger.BackupCalls;
 import winnow.ledger.CommitCalls;
 import winnow.model.IdSet;
@@ -66,6 +68,27 @@ class TransferStoriesTest {
         .isEqualTo(IdSet.of(5, 6, 70_000));
     assertThat(call(() -> transferClient.cluster().askLedger(new Status.Get())).pauseReason())
         .contains("restored");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void anImportThatDoesNotFitLeavesItsStoresRunning(int smallStores) {
+    items.replaceAll(item -> new Item(item.id(), item.refs(), new byte[200_000]));
+    List<Node> small = story.fleet.nodes(Role.STORE).subList(0, smallStores);
+    small.forEach(store -> store.machine().disk().setTotalBytes(4 << 20));
+    Loading loading = begin();
+    long beganMs = transferClient.loop().millis();
+
+    if (smallStores == 3) {
+      assertThatThrownBy(() -> sendOneByOneAndFinish(loading, items))
+          .hasMessageContaining("no room for more of the import");
+      small.forEach(store -> store.machine().disk().setTotalBytes(1L << 40));
+    }
+    sendOneByOneAndFinish(loading, items);
+
+    assertThat(transferClient.loop().millis() - beganMs).isLessThan(120_000);
+    assertThat(small).allMatch(store -> store.machine().isUp());
+    assertThat(story.present(ids())).hasSize(40);
   }
 
   @Test
@@ -174,6 +197,7 @@ class TransferStoriesTest {
     emptied.wipe();
     emptied.start();
     story.world.runUntil(() -> emptied.counter("replicas_copied") == Story.PARTITIONS);
+    story.rest.await("every copy to serve", () -> story.client.status().healthy());
 
     for (Node store : story.fleet.nodes(Role.STORE)) {
       for (Item item : items) {

@@ -9,6 +9,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import winnow.model.Role;
 import winnow.model.message.Api;
+import winnow.model.message.UndoCalls;
+import winnow.replica.DatabaseIdentity;
 import winnow.simulator.cluster.Node;
 import winnow.simulator.story.Story;
 
@@ -74,6 +76,19 @@ class ExhaustedDiskStoriesTest {
     assertOutlastDisksAtZero(List.of(store));
 
     assertHealthyOnceThereIsRoom(List.of(store));
+  }
+
+  @Test
+  void aStoreWithNoSpaceToNoteADeclarationNotesItLater() {
+    Node store = story.fleet.nodes(Role.STORE).getLast();
+    store.machine().disk().fill(0);
+    story.forge(new UndoCalls.Declare(true));
+    assertOutlastDisksAtZero(List.of(store));
+
+    store.machine().disk().relent();
+    story.world.runFor(1_000);
+
+    assertThat(DatabaseIdentity.bodiesHoldIds(store.machine().disk())).isTrue();
   }
 
   @Test
