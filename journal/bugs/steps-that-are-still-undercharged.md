@@ -9,7 +9,11 @@ Independent testers (models) and earlier readings of the code found these. No fi
 | Two damaged tables do not mend each other if the third copy is gone | A new copy takes rows only from peers | Reading the sound rows of its own old generation too | `TableDamageStoriesTest.twoTablesThatAreDamagedInDifferentRowsMendWithoutAThird` |
 
 Three of the largest transactions in a row stopped another client for 2.6, 0.9 and 0.9 s, with eight nodes on three crowded cores. There was no election.
+The same script later gave 1.45, 1.19 and 0.94 s on four quiet cores, in one run, which is inside its limit of 2 s. Nothing had been done for it.
 A prepare that only named its parts would remove one of the two stops, and leave the other as long.
 
 A copy's old generation stops before the position at which the new one starts, so its rows may be out of date, and the peer cannot read the row that would tell.
 Two damaged tables do mend once there is a third store, even an empty one (`twoDamagedTablesMendOnceAStoreIsAdded`).
+
+The manual said that an edit's cost does not grow with its list, and now says what does. That is no fix. An index on disk would not make the old sentence true either:
+a list is written whole after 2,048 changes, one old version in 2,048 keeps it whole, and each edit needs room for it. That takes a format that stores lists in pieces.
