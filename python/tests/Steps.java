@@ -32,19 +32,22 @@ final class Steps {
     }
   }
 
-  private void begin(String step, long tid) {
-    new Thread(() -> System.out.println(endingOf(step, tid))).start();
+  private void begin(String step, long number) {
+    new Thread(() -> System.out.println(endingOf(step, number))).start();
   }
 
-  private String endingOf(String step, long tid) {
+  private String endingOf(String step, long number) {
     try {
       switch (step) {
         case "commit" -> client.transact(this::append);
         case "prepare" -> prepared = client.prepare(Duration.ofMinutes(5), this::append);
         case "finish" -> prepared.finish();
         case "abort" -> prepared.abort();
-        case "undo" -> client.operator().undo(tid);
+        case "undo" -> client.operator().undo(number);
         case "relink" -> client.operator().relink(0, id);
+        case "commit-link" -> client.transact(it -> link(it, number));
+        case "prepare-link" -> client.prepare(Duration.ofMinutes(5), it -> link(it, number));
+        case "relink-link" -> client.operator().relink(number, id);
         case "read" -> client.read(id);
         default -> throw new IllegalArgumentException(step);
       }
@@ -52,6 +55,11 @@ final class Steps {
     } catch (WinnowException e) {
       return e.error() == Failure.Error.UNAVAILABLE ? "open " + e.requestId() : "refused";
     }
+  }
+
+  private boolean link(Transaction transaction, long referent) {
+    transaction.write(id, List.of(referent), transaction.read(id).getData());
+    return true;
   }
 
   private boolean append(Transaction transaction) {

@@ -14,6 +14,7 @@ class Meddler:
         self._port = port
         self._fault = ""
         self._mark = b""
+        self._turning_away = False
         self._held: list[tuple[socket.socket, bytes]] = []
         self.struck = threading.Event()
         self.reply_bytes = 0
@@ -51,7 +52,10 @@ class Meddler:
                     return self._strike()
                 if fault == "forgotten":
                     data = _DATE.sub(lambda date: b"1".zfill(len(date[0])), data)
-                losing_replies |= fault in ("lost reply", "all replies lost")
+                if self._turning_away:
+                    data = data.replace(b"Bearer ", b"Nobody ")
+                self._turning_away |= fault == "turned away"
+                losing_replies |= fault in ("lost reply", "all replies lost", "turned away")
                 far.sendall(data)
 
     def _strike(self) -> None:

@@ -34,13 +34,14 @@ ENDING_AFTER = {
     "all requests lost": "open",
     "all replies lost": "open",
     "forgotten": "open",
+    "turned away": "open",
     "aborted": "refused",
 }
 
 
 class Caller(Protocol):
-    def take(self, step: str, tid: int) -> str:
-        """Gives the ending, and after "open" the request id. The TID is the one to undo."""
+    def take(self, step: str, number: int) -> str:
+        """Gives the ending, and after "open" the request id. The number is what to undo or link."""
 
     def close(self) -> None: ...
 
@@ -50,8 +51,8 @@ class JavaCaller:
         self._process = process
         self._say("connect", url, id)
 
-    def take(self, step: str, tid: int) -> str:
-        self._say(step, tid)
+    def take(self, step: str, number: int) -> str:
+        self._say(step, number)
         assert self._process.stdout
         return self._process.stdout.readline().strip()
 
@@ -67,6 +68,9 @@ class PythonCaller:
         def append(transaction: winnow.Transaction) -> None:
             transaction.write(id, transaction.get(id).data + b"+", [])
 
+        def link(referent: int) -> Callable[[winnow.Transaction], None]:
+            return lambda it: it.write(id, it.get(id).data, [referent])
+
         prepared: list[winnow.Prepared[None]] = []
         lease = timedelta(minutes=5)
         self.close = client.close
@@ -77,11 +81,14 @@ class PythonCaller:
             "abort": lambda _: prepared[0].abort(),
             "undo": client.operator.undo,
             "relink": lambda _: client.operator.relink(winnow.ROOT, id),
+            "commit-link": lambda referent: client.transact(link(referent)),
+            "prepare-link": lambda referent: client.prepare_work(link(referent), lease=lease),
+            "relink-link": lambda referent: client.operator.relink(referent, id),
         }
 
-    def take(self, step: str, tid: int) -> str:
+    def take(self, step: str, number: int) -> str:
         try:
-            self._steps[step](tid)
+            self._steps[step](number)
         except winnow.UnavailableError as error:
             return f"open {error.request_id}"
         except winnow.WinnowError:
@@ -98,7 +105,7 @@ class ZodbCaller:
         record = zodb_pickle(MinPO(1))
         storage.store(p64(id), storage.getTid(p64(id)), record, "", self._transaction)
 
-    def take(self, step: str, tid: int) -> str:
+    def take(self, step: str, number: int) -> str:
         method = getattr(self._storage, "tpc_" + step.replace("prepare", "vote"))
         try:
             method(self._transaction)
@@ -147,12 +154,44 @@ def cases() -> Iterator[tuple[str, str, str, str]]:
         steps = ["finish"] if fault == "aborted" else ["commit", "prepare", "finish", "abort"]
         rescues = [] if fault in ("aborted", "forgotten") else ["undo", "relink"]
         for step in steps + rescues:
-            yield "java", step, fault, ending
+            if fault != "turned away":  # gRPC compresses the token, so ClientOutcomesTest has this.
+                yield "java", step, fault, ending
             yield "python", step, fault, ending
         # ZODB never finishes after a failed vote or an abort, so it knows that those store nothing.
         for step, if_open in ("prepare", "refused"), ("finish", "open"), ("abort", "done"):
             if step in steps:
                 yield "zodb", step, fault, if_open if ending == "open" else ending
+
+
+@pytest.mark.parametrize("fault", ["lost reply", "late copy"])
+@pytest.mark.parametrize("step", ["commit-link", "prepare-link", "relink-link", "undo"])
+@pytest.mark.parametrize("language", ["java", "python"])
+def test_a_refusal_is_repeated_and_outlasts_its_ground(
+    cluster: Cluster,
+    client: winnow.Client,
+    java: "subprocess.Popen[str]",
+    language: str,
+    step: str,
+    fault: str,
+) -> None:
+    id, unborn = client.transact(lambda it: it.create(b"created")).value, client.new_id()
+    overwritten = client.transact(lambda it: it.write(id, b"rewritten", [])).tid
+    tid = client.transact(lambda it: it.write(id, b"last", [])).tid
+    marks = {"undo": api.UndoRequest(tid=overwritten), "relink-link": api.RelinkRequest(under=id)}
+    proxy = Meddler(cluster.ports[0])
+    proxy.arm(fault, marks[step].SerializeToString() if step in marks else b"after/")
+    with (
+        serving(proxy) as url,
+        contextlib.closing(caller_in(language, cluster, java, url, id)) as caller,
+    ):
+        assert caller.take(step, overwritten if step == "undo" else unborn) == "refused"
+    assert proxy.struck.is_set()
+    client.commit([api.Write(id=unborn)])
+
+    proxy.deliver_what_it_held()
+
+    assert not client.status().prepared
+    assert client.get(id).version == tid
 
 
 @pytest.mark.parametrize(("language", "step", "fault", "expected"), sorted(cases()))
@@ -196,6 +235,28 @@ def test_ending(
     elif step not in marks and fault != "forgotten":
         assert made == ([learnt] if learnt else [])
     assert len(made) <= 1
+
+
+@pytest.mark.parametrize("fault", ["lost reply", "late copy"])
+def test_a_zodb_vote_that_conflicts_leaves_no_lock(
+    cluster: Cluster, client: winnow.Client, fault: str
+) -> None:
+    client.transact(lambda it: it.write(winnow.ROOT, b"", []))
+    id = client.transact(lambda it: it.create(zodb_pickle(MinPO(0)))).value
+    proxy = Meddler(cluster.ports[0])
+    with (
+        serving(proxy) as url,
+        contextlib.closing(ZodbCaller(WinnowStorage(url, cluster.token, lease=300), id)) as caller,
+    ):
+        tid = client.transact(lambda it: it.write(id, zodb_pickle(MinPO(2)), [])).tid
+        proxy.arm(fault, b"after/")
+        assert [caller.take(step, 0) for step in ("prepare", "abort")] == ["refused", "done"]
+    assert proxy.struck.is_set()
+
+    proxy.deliver_what_it_held()
+
+    assert not client.status().prepared
+    assert client.get(id).version == tid
 
 
 @pytest.mark.timeout(900)
