@@ -12,8 +12,14 @@
 Such a folder looks exactly like a shared object: the top points to it, and something else held it too. Both histories give the same backup, so no rule can refuse the one and take the other. The command therefore asks about both.
 An object counts if a top pointed to it by the end of the base or of the last gap, and it was held from outside for as long as any top was.
 
-An independent tester (a model) showed that this refused a picture which a deleted sibling shared. So an object passes if nothing ever unlinked it and it leads to no other member, even if it was an emptied parent.
+An independent tester (a model) showed that this refuses a picture which a deleted sibling shared. For a while an object therefore passed if nothing had ever unlinked it and it led to no other member. That let an emptied parent come back unasked, so it was taken out again: a question is safer than a wrong guess.
+The base's versions do not help either, since they give only each object's last write.
 
-That costs `--with-parents` for a shared object that has children of its own, and for children that a catalog listed until the detach.
+That costs `--with-parents` for an object that a deleted sibling shared, and for children that a catalog listed until the detach.
 
-`SubtreeRestoreTest.aParentThatDroppedTheTopBeforeTheBaseDoesNotComeBackUnasked` failed before.
+`SubtreeRestoreTest.aParentThatDroppedTheTopBeforeTheBaseDoesNotComeBackUnasked` and `norDoesAnEmptiedOneThatWentWithItsSite` failed before. `aPictureThatADeletedSiblingSharedIsNotTakenForAParent` is expected to fail.
+
+## A parent that is still in the trash
+
+An independent tester (a model) restored a document whose folder had been deleted, but not yet reclaimed. The walk took every object that the database had for a shared one, so the folder was reachable again, with all its contents.
+The command now has each such object explained, and asks about those that the root is not known to reach. That costs one `explain` for each. `norDoesOneThatIsStillInTheTrash` failed before.

@@ -32,6 +32,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.backup.DirectClient;
 import winnow.backup.continuous.Backup;
 import winnow.backup.continuous.EarlierCopies;
@@ -530,6 +531,44 @@ class SubtreeRestoreTest extends BackedUpCluster {
   }
 
   @Test
+  void norDoesAnEmptiedOneThatWentWithItsSite() {
+    long site = child(0, "site");
+    long old = child(site, "old folder");
+    long wanted = child(old, "wanted");
+    client.update(
+        tx -> {
+          tx.link(wanted, old);
+          tx.link(site, wanted);
+          tx.unlink(old, wanted);
+        });
+    backUpOnce();
+    client.update(tx -> tx.unlink(0, site));
+    awaitReclaimed(old);
+
+    assertThat(restoreSubtree(wanted).err()).contains("[" + old + "]", "--with-parents");
+    assertThat(client.read(0).getRefsList()).isEmpty();
+  }
+
+  @Test
+  void norDoesOneThatIsStillInTheTrash() {
+    long old = child(0, "old folder");
+    long wanted = child(old, "wanted");
+    client.update(tx -> tx.link(wanted, old));
+    backUpOnce();
+    client.update(tx -> tx.unlink(old, wanted));
+    awaitReclaimed(wanted);
+    client.operator().pause("keeps the folder");
+    client.update(tx -> tx.unlink(0, old));
+
+    assertThat(restoreSubtree(wanted).err()).contains("[" + old + "]", "--with-parents");
+    assertThat(restoreSubtree(wanted, "--without", old).out()).contains("Restored 1 object");
+    assertThat(client.read(client.read(0).getRefs(0)).getRefsList()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/subtree-brought-back-its-parent.md",
+      withExceptions = AssertionError.class)
   void aPictureThatADeletedSiblingSharedIsNotTakenForAParent() {
     long site = child(0, "site");
     long wanted = child(site, "wanted");

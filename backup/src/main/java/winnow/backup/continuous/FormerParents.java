@@ -5,7 +5,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLongBiConsumer;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import winnow.backup.folder.Stretch;
@@ -39,7 +38,6 @@ final class FormerParents {
   private final ScratchGraph graph;
   private final IdSet tops;
   private final IdSet members;
-  private final LongPredicate lives;
 
   /** By holder, and then by member. */
   private final Map<Long, Map<Long, Entrance>> entrances = new HashMap<>();
@@ -53,9 +51,7 @@ final class FormerParents {
   /**
    * {@code graph} is of that state. The members are all that the tops lead to, and include them.
    */
-  FormerParents(
-      BackedUpState state, ScratchGraph graph, IdSet tops, IdSet members, LongPredicate lives) {
-    this.lives = lives;
+  FormerParents(BackedUpState state, ScratchGraph graph, IdSet tops, IdSet members) {
     this.state = state;
     this.graph = graph;
     this.tops = tops;
@@ -77,13 +73,11 @@ final class FormerParents {
     if (entrances.isEmpty()) {
       return referredToATop;
     }
-    IdSet unproven = mayHaveDroppedATop.without(referredToATop);
-    referredToATop.addAll(unproven);
+    referredToATop.addAll(mayHaveDroppedATop);
     if (above(0).isEmpty()) {
       return new IdSet();
     }
     state.readHistory(this::noteDrops);
-    passOverSharedLeaves(unproven.and(members));
     return above(
         entrances()
             .filter(it -> tops.contains(it.getKey()))
@@ -91,28 +85,6 @@ final class FormerParents {
             .filter(tid -> tid != NEVER)
             .max()
             .orElse(0));
-  }
-
-  /** One that was never unlinked, and leads to no other member, brings back no deletion. */
-  private void passOverSharedLeaves(IdSet unproven) {
-    entrances.forEach(
-        (holder, byMember) ->
-            byMember.forEach(
-                (id, entrance) -> {
-                  // A holder that has outlived it has dropped it, even if the backup missed that.
-                  if (unproven.contains(id)
-                      && (entrance.droppedAt != NEVER || lives.test(holder))) {
-                    unproven.remove(id);
-                  }
-                }));
-    unproven.forEach(
-        id -> {
-          IdSet refs = new IdSet();
-          graph.visit(id, refs::add);
-          if (!refs.intersects(members)) {
-            referredToATop.remove(id);
-          }
-        });
   }
 
   private void noteReferences(Revision version) {

@@ -13,6 +13,7 @@ import winnow.backup.reach.ScratchGraph;
 import winnow.client.WinnowClient;
 import winnow.model.IdSet;
 import winnow.transfer.TransferFailure;
+import winnow.v1.ExplainReply.Fate;
 import winnow.v1.ReadRequest;
 import winnow.v1.StoredObject;
 
@@ -30,7 +31,8 @@ public final class Subtree {
   final IdSet lostInState = new IdSet();
   long highestIdInState;
   private final List<String> notes = new ArrayList<>();
-  private long shared;
+  private IdSet shared = new IdSet();
+  private final IdSet inTheTrash = new IdSet();
   private IdSet formerParents = new IdSet();
   private IdSet withAncestors = new IdSet();
 
@@ -58,11 +60,17 @@ public final class Subtree {
     if (at.isEmpty()) {
       requireLastVersions();
     }
+    shared.forEach(id -> noteIfDetached(client, id));
   }
 
-  /** The members that seem to have stood above a top. See {@link FormerParents}. */
+  /**
+   * The members that seem to have stood above a top, as {@link FormerParents} finds them. Also the
+   * deleted objects that are not reclaimed yet, and that a member would make reachable again.
+   */
   public IdSet formerParents() {
-    return formerParents.and(members);
+    IdSet all = formerParents.and(members);
+    all.addAll(inTheTrash);
+    return all;
   }
 
   /** What an operator should know about the folder, although it does not harm this subtree. */
@@ -80,7 +88,7 @@ public final class Subtree {
 
   /** How many objects that the database still has are referred to. */
   public long shared() {
-    return shared;
+    return shared.size();
   }
 
   /** The members whose body was damaged in every copy, and is empty in the backup. */
@@ -145,9 +153,8 @@ public final class Subtree {
               });
       graph.index();
       IdSet all = walk(client, graph, from, ids.objects(), new IdSet());
-      formerParents =
-          new FormerParents(from, graph, IdSet.of(tops), all, id -> lives(client, id)).find();
-      IdSet strangers = leftOut.without(all);
+      formerParents = new FormerParents(from, graph, IdSet.of(tops), all).find();
+      IdSet strangers = leftOut.without(all).without(shared);
       if (!strangers.isEmpty()) {
         throw new TransferFailure(
             "--without names objects that would not be restored anyway: "
@@ -184,14 +191,14 @@ public final class Subtree {
     IdSet found = new IdSet();
     IdSet seen = IdSet.of(tops);
     seen.addAll(ends);
-    shared = 0;
+    shared = new IdSet();
     for (List<Long> level = Longs.asList(tops); !level.isEmpty(); ) {
       LongArrayList below = new LongArrayList();
       for (List<Long> some : Lists.partition(level, IDS_A_READ)) {
         var request = ReadRequest.newBuilder().addAllIds(some).build();
         for (StoredObject object : client.versions(request).getObjectsList()) {
           if (object.getState() == StoredObject.State.PRESENT) {
-            shared++;
+            shared.add(object.getId());
             continue;
           }
           requireIn(from, inBackup, object.getId());
@@ -210,9 +217,10 @@ public final class Subtree {
     return found;
   }
 
-  private static boolean lives(WinnowClient client, long id) {
-    var request = ReadRequest.newBuilder().addIds(id).build();
-    return client.versions(request).getObjects(0).getState() == StoredObject.State.PRESENT;
+  private void noteIfDetached(WinnowClient client, long id) {
+    if (client.explain(id).getFate() != Fate.REACHABLE) {
+      inTheTrash.add(id);
+    }
   }
 
   private static void requireIn(BackedUpState state, IdSet inBackup, long id) {
