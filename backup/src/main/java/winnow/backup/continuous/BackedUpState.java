@@ -10,6 +10,7 @@ import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
@@ -162,8 +163,9 @@ record BackedUpState(
     Consumer<Piece> taker = piece -> receiver.accept(take(piece, share, found, lost));
     // A scan's reclaimed ids are newer than the first part of its stretch's log.
     scans().forEach(stretch -> FrameReader.readWhole(folder, stretch.reclaimedFile(), taker));
+    Consumer<Piece> fromTheNewest = withoutLaterSweeps(taker);
     for (Stretch stretch : sources.reversed()) {
-      readStretch(stretch, share, taker);
+      readStretch(stretch, share, fromTheNewest);
     }
     for (BulkCalls.Version version :
         RescuedBodies.search(folder, catalog, lost, sound -> receiver.accept(List.of(sound)))) {
@@ -206,6 +208,22 @@ record BackedUpState(
         Long.MAX_VALUE);
   }
 
+  /**
+   * For pieces that come from the newest to the oldest. A sweep's date may be only a bound, from
+   * either side. So once one counts, all earlier ones do, or their objects might refer to its.
+   */
+  private Consumer<Piece> withoutLaterSweeps(Consumer<Piece> taker) {
+    AtomicBoolean sweepsCount = new AtomicBoolean();
+    return piece -> {
+      if (piece instanceof Piece.Reclaimed gone && follows(gone.after())) {
+        sweepsCount.set(true);
+      }
+      if (sweepsCount.get() || !(piece instanceof Piece.Reclaimed)) {
+        taker.accept(piece);
+      }
+    };
+  }
+
   private void readStretch(Stretch stretch, Share share, Consumer<Piece> taker) {
     readLog(stretch, taker);
     if (stretch.isScanned() && stretch.hasObjects() && isNeeded(stretch)) {
@@ -231,8 +249,7 @@ record BackedUpState(
             stretch.logFile(i),
             file.durable(),
             piece -> {
-              if (!(piece instanceof Piece.Reclaimed gone)
-                  || (sweepsCount && follows(gone.after()))) {
+              if (sweepsCount || !(piece instanceof Piece.Reclaimed)) {
                 taker.accept(piece);
               }
             });

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import winnow.backup.folder.BadFile;
@@ -105,12 +106,13 @@ final class LastStateWith {
    */
   private long searchLog(Stretch stretch) {
     Map<Long, Long> found = new HashMap<>();
+    Consumer<Piece> taker = noting(found);
     BadFile flaw = null;
     // The log has an id only once, so the files that have the ids make all others needless.
     for (int i = stretch.log().size() - 1; i >= 0 && found.size() < ids.size(); i--) {
       try {
         FrameReader.readBackwards(
-            folder, stretch.logFile(i), stretch.log().get(i).durable(), noting(found));
+            folder, stretch.logFile(i), stretch.log().get(i).durable(), taker);
       } catch (BadFile e) {
         flaw = e;
       }
@@ -127,11 +129,13 @@ final class LastStateWith {
     return !found.isEmpty();
   }
 
-  /** Notes after which TID each of the ids went. */
+  /** Notes after which TID each of the ids went. No sweep is dated after a newer one. */
   private Consumer<Piece> noting(Map<Long, Long> found) {
+    AtomicLong earliest = new AtomicLong(Long.MAX_VALUE);
     return piece -> {
       if (piece instanceof Piece.Reclaimed gone) {
-        gone.ids().and(ids).forEach(id -> found.merge(id, gone.after(), Math::min));
+        long after = earliest.accumulateAndGet(gone.after(), Math::min);
+        gone.ids().and(ids).forEach(id -> found.merge(id, after, Math::min));
       }
     };
   }

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -69,6 +70,21 @@ class BackedUpStateTest {
     assertThat(atDetach.read(_ -> {}).objects().contains(DRAFT)).isTrue();
     assertThat(last.tid()).isEqualTo(60);
     assertThat(last.read(_ -> {}).objects().contains(DRAFT)).isTrue();
+  }
+
+  @Test
+  void aSweepCountsOnceALaterOneDoesWhateverTheirDates() {
+    scan(1, 30, 31, false);
+    // At cluster version 4 this release dates a sweep late, and 0.3.0 dates the next one early.
+    log(
+        70,
+        draftAt(35),
+        new Piece.Reclaimed(60, IdSet.of(DRAFT)),
+        new Piece.Reclaimed(40, IdSet.of(DRAFT + 1)));
+
+    assertThat(new Restore(path, OptionalLong.of(50), (_, _, _) -> {}).reclaimed())
+        .isEqualTo(IdSet.of(DRAFT, DRAFT + 1));
+    assertThat(new LastStateWith(path, folder.catalog(), DRAFT).find().tid()).isEqualTo(40);
   }
 
   @Test
@@ -311,10 +327,10 @@ class BackedUpStateTest {
     return BackedUpState.of(path, folder.catalog(), OptionalLong.of(tid)).read(_ -> {}).lost();
   }
 
-  private void log(long through, Piece piece) {
+  private void log(long through, Piece... pieces) {
     Stretch last = folder.catalog().stretches().getLast();
     try (FrameWriter file = FrameWriter.after(path, last.logFile(0), Extent.NONE)) {
-      file.add(piece);
+      Stream.of(pieces).forEach(file::add);
       var listed = new Stretch.LogFile(last.start().tid(), 0, file.sync());
       folder.update(last, it -> it.logged(head(through), List.of(listed)));
     }
