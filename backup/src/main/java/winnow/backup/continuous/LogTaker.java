@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import winnow.backup.DirectClient;
 import winnow.backup.Workers;
@@ -39,8 +40,11 @@ import winnow.transfer.TransferFailure;
  * on. Otherwise a new base is taken.
  */
 record LogTaker(
-    DirectClient cluster, BackupFolder folder, Consumer<String> notes, LoggedLists lists) {
-  private static final int IDS_A_STEP = 32_768;
+    DirectClient cluster,
+    BackupFolder folder,
+    Consumer<String> notes,
+    LoggedLists lists,
+    StepSize size) {
   private static final long FILE_BYTES = 1L << 30;
   private static final long FILE_MS = 600_000;
 
@@ -52,7 +56,7 @@ record LogTaker(
   }
 
   LogTaker(DirectClient cluster, BackupFolder folder, Consumer<String> notes) {
-    this(cluster, folder, notes, new LoggedLists());
+    this(cluster, folder, notes, new LoggedLists(), new StepSize());
   }
 
   /** Begins a stretch at the newest commit, with a base that owes nothing to earlier ones. */
@@ -93,7 +97,9 @@ record LogTaker(
     lists.begin(name, last.durable());
     try (FrameWriter file =
         FrameWriter.after(folder.path(), name, last.durable(), cluster.hasVersion(5))) {
-      commits.ifPresent(them -> copyVersions(them, file, seen));
+      if (commits.isPresent() && !copyVersions(commits.get(), file, seen)) {
+        return false;
+      }
       BackupCalls.News news = news(head.place());
       seen.add(news.newest().end());
       if (!isKept(seen, news.link() != BackupCalls.Link.BROKEN)) {
@@ -134,15 +140,16 @@ record LogTaker(
   /** The next commits up to {@code newest}, which names their history, unless out of reach. */
   private Optional<List<ChangePage.Change>> commits(long after, LedgerCalls.Newest newest) {
     List<ChangePage.Change> commits = new ArrayList<>();
+    long mostIds = size.begin();
     long ids = 0;
-    for (long through = after; through < newest.lastCommit() && ids < IDS_A_STEP; ) {
+    for (long through = after; through < newest.lastCommit() && ids < mostIds; ) {
       if (newest.oldestSnapshot() > after
           || !(cluster.askLedger(new FeedCalls.GetPage(through))
               instanceof FeedCalls.Found(ChangePage page))) {
         return Optional.empty();
       }
       for (ChangePage.Change commit : page.commitsAfter(through)) {
-        if (commit.tid() <= newest.lastCommit()) {
+        if (commit.tid() <= newest.lastCommit() && ids < mostIds) {
           commits.add(commit);
           ids += 1 + commit.written().length;
         }
@@ -156,8 +163,12 @@ record LogTaker(
     return Optional.of(commits);
   }
 
-  /** An object's versions go to the file in the order of their TIDs. */
-  private void copyVersions(List<ChangePage.Change> commits, FrameWriter file, PositionsSeen seen) {
+  /**
+   * An object's versions go to the file in the order of their TIDs. False if they are too large for
+   * one step, which a single commit never is.
+   */
+  private boolean copyVersions(
+      List<ChangePage.Change> commits, FrameWriter file, PositionsSeen seen) {
     Map<Integer, Wanted> wanted = new TreeMap<>();
     int partitions = folder.catalog().partitions();
     for (ChangePage.Change commit : commits) {
@@ -171,20 +182,25 @@ record LogTaker(
       }
     }
     List<Map.Entry<Integer, Wanted>> shares = List.copyOf(wanted.entrySet());
+    BooleanSupplier fits = () -> commits.size() == 1 || !size.isExceeded();
     Workers.each(
         shares.size(),
         Workers.READERS,
-        i -> copyShare(shares.get(i).getKey(), shares.get(i).getValue(), file, seen));
+        i -> copyShare(shares.get(i).getKey(), shares.get(i).getValue(), file, seen, fits));
+    return wanted.values().stream().allMatch(share -> share.ids().isEmpty());
   }
 
-  private void copyShare(int partition, Wanted wanted, FrameWriter file, PositionsSeen seen) {
+  private void copyShare(
+      int partition, Wanted wanted, FrameWriter file, PositionsSeen seen, BooleanSupplier fits) {
     wanted.sort();
-    while (!wanted.ids().isEmpty()) {
+    while (!wanted.ids().isEmpty() && fits.getAsBoolean()) {
       BulkCalls.Written answer =
           cluster.askStore(
               new BulkCalls.GetWritten(
                   partition, wanted.ids().toLongArray(), wanted.tids().toLongArray()));
       seen.add(answer.position());
+      size.took(
+          answer.answered(), answer.versions().stream().mapToLong(it -> it.item().bytes()).sum());
       LostBodyCheck checked =
           cluster.call(
               transferClient ->

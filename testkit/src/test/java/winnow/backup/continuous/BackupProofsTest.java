@@ -29,6 +29,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.backup.DirectClient;
 import winnow.backup.folder.BackupFolder;
 import winnow.backup.folder.Catalog;
+import winnow.backup.folder.LoggedLists;
 import winnow.backup.folder.ScanClaim;
 import winnow.backup.folder.SeenFile;
 import winnow.backup.folder.Stretch;
@@ -363,6 +364,37 @@ class BackupProofsTest {
             });
 
     assertThatThrownBy(scan::get).hasMessageContaining("history changed");
+  }
+
+  @Test
+  void aStepOfTheLogIsBoundedInBytes() {
+    long id = live.client().transact(tx -> tx.create(List.of(), ByteString.EMPTY)).value();
+    runOnce(Backup.Retention.STANDARD);
+    ByteString body = ByteString.copyFrom(new byte[1 << 20]);
+    for (int i = 0; i < 20; i++) {
+      live.client().update(tx -> tx.write(id, List.of(), body));
+    }
+    long last = commit();
+
+    withFolder(
+        folder -> {
+          var log =
+              new LogTaker(visit, folder, notes::add, new LoggedLists(), new StepSize(3 << 20));
+          for (boolean done = false; !done; ) {
+            long before = loggedBytes(folder);
+            done = log.step(newest());
+            assertThat(loggedBytes(folder) - before).isLessThan(10 << 20);
+          }
+          assertThat(loggedBytes(folder)).isBetween(20L << 20, 21L << 20);
+        });
+
+    assertThat(restore(OptionalLong.empty()).tid()).isEqualTo(last);
+  }
+
+  private static long loggedBytes(BackupFolder folder) {
+    return folder.catalog().stretches().getLast().log().stream()
+        .mapToLong(it -> it.durable().bytes())
+        .sum();
   }
 
   @Test
