@@ -38,6 +38,10 @@ import winnow.v1.StatusReply;
 final class RotateCommand implements Runnable {
   private static final int MOST_NAMED = 10;
 
+  /** Its operator may have meant to begin a rotation, and have forgotten to end the last. */
+  private static final String ENDED_AN_EARLIER_ONE =
+      "The rotation is done. An earlier run began it, and the secret, authority and tokens from before that run no longer work. This run made no new ones: those of that rotation STILL WORK, and the next run would begin to replace them.";
+
   @Spec CommandSpec spec = CommandSpec.create();
 
   @Option(
@@ -119,15 +123,15 @@ final class RotateCommand implements Runnable {
       throw new UncheckedIOException(e);
     }
     if (credentials.step() == Step.DROP_OLD) {
-      end(credentials);
+      end(credentials, resumes);
     }
   }
 
   /**
    * It says so first. Otherwise a command that seemed interrupted would begin anew when run again.
    */
-  private void end(CredentialsFolder credentials) {
-    say(title(Step.NONE));
+  private void end(CredentialsFolder credentials, boolean beganEarlier) {
+    say(beganEarlier ? ENDED_AN_EARLIER_ONE : title(Step.NONE));
     credentials.advance();
   }
 
@@ -158,7 +162,7 @@ final class RotateCommand implements Runnable {
       awaitEveryNode(client, secret);
     }
     if (credentials.step() == Step.DROP_OLD) {
-      end(credentials);
+      end(credentials, /* beganEarlier= */ true);
     } else {
       credentials.advance();
       say(title(credentials.step()));

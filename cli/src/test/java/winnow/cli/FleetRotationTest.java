@@ -24,6 +24,7 @@ class FleetRotationTest {
             "Step 2 of 3",
             "Step 3 of 3",
             "The rotation is done",
+            "This run made no new ones",
             "no answer with the old authority",
             "the node that missed it is back",
             "the gateway shows the operator's certificate");

@@ -69,6 +69,7 @@ class RepeatedMaintenanceTest {
     }
 
     assertThat(whenSaid).startsWith(Step.DROP_OLD);
+    assertThat(printed.toString()).contains("This run made no new ones");
     assertThat(credentials.step()).isEqualTo(Step.NONE);
   }
 }
