@@ -1,6 +1,8 @@
 package winnow.backup;
 
 import com.google.common.base.Throwables;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +13,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import winnow.model.IdSet;
+import winnow.model.message.Announce;
+import winnow.model.message.LedgerCalls;
 import winnow.model.message.Request;
 import winnow.model.message.UndoCalls;
 import winnow.platform.RealHost;
@@ -94,6 +98,24 @@ public final class DirectClient implements AutoCloseable {
 
   public <R> R askLedger(Request<R> request) {
     return call(transferClient -> transferClient.askLedger(request));
+  }
+
+  /** Has a ledger member log the command, unless the cluster may have members that cannot. */
+  public void announce(String command) {
+    // Unlike the question for the version, this waits out an election.
+    askLedger(LedgerCalls.GetMoment.NOW);
+    if (hasVersion(5)) {
+      askLedger(new Announce(System.getProperty("user.name") + "@" + machine().strip(), command));
+    }
+  }
+
+  /** This machine's name as the kernel gives it, with a line break, or nothing. */
+  public static String machine() {
+    try {
+      return Files.readString(Path.of("/proc/sys/kernel/hostname"));
+    } catch (IOException e) {
+      return "";
+    }
   }
 
   /** Declares that bodies hold ids or, with false, only asks. Returns whether that is now so. */

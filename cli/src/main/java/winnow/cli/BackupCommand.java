@@ -62,6 +62,16 @@ final class BackupCommand extends TransferCommand {
     }
   }
 
+  @Override
+  void announceTo(DirectClient cluster) {
+    if (once && !assist) {
+      super.announceTo(cluster);
+    } else {
+      awaitAnswer(() -> cluster.call(TransferClient::partitions), this::say);
+      awaitAnswer(() -> super.announceTo(cluster), this::say);
+    }
+  }
+
   private void assist() {
     if (givenKeep != null || baseEvery != null) {
       throw new ParameterException(
@@ -78,9 +88,6 @@ final class BackupCommand extends TransferCommand {
   private void backUp() {
     Backup.Retention retention = retention();
     DirectClient cluster = visit();
-    if (!once) {
-      awaitAnswer(() -> cluster.call(TransferClient::partitions), this::say);
-    }
     Backup backup = new Backup(cluster, folder, retention, this::say);
     say("Backing up to %s; %s.".formatted(folder, backup.catalog().describeCoverage()));
     if (once) {

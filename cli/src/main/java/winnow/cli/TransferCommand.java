@@ -19,8 +19,18 @@ abstract class TransferCommand implements Runnable {
     return new ProgressNotes(spec.commandLine().getErr());
   }
 
-  /** It is left open: the process ends next, and closing amid connects only makes noise. */
   DirectClient visit() {
+    DirectClient cluster = connect();
+    announceTo(cluster);
+    return cluster;
+  }
+
+  void announceTo(DirectClient cluster) {
+    cluster.announce(String.join(" ", spec.root().commandLine().getParseResult().originalArgs()));
+  }
+
+  /** It is left open: the process ends next, and closing amid connects only makes noise. */
+  private DirectClient connect() {
     if (nodes == null) {
       throw new ParameterException(
           spec.commandLine(), "give either --dir, or --ledgers and --secret");

@@ -29,10 +29,12 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import winnow.client.WinnowClient;
+import winnow.model.Role;
 import winnow.model.message.Api;
 import winnow.testkit.TestCluster;
 import winnow.v1.CommitRequest;
 import winnow.v1.PrepareRequest;
+import winnow.v1.StageRequest;
 import winnow.v1.StoredObject;
 
 /**
@@ -98,6 +100,7 @@ class CarriedStatesTest {
       }
 
       assertHasAll(fresh.client(), id -> id);
+      assertThat(actionsOf(fresh)).content().contains(scratch.resolve(copy).toString());
       accepted.forEach(
           (id, object) ->
               assertThat(fresh.client().read(id).getOriginalVersion())
@@ -106,6 +109,17 @@ class CarriedStatesTest {
         assertThat(fresh.client().status().getGraceMs()).isEqualTo(GRACE.toMillis());
       }
     }
+  }
+
+  @Test
+  void theLedgerHasARecordOfEachCopy() {
+    assertThat(actionsOf(live))
+        .content()
+        .contains(System.getProperty("user.name") + "@", ": backup --once --to ", ": export ");
+  }
+
+  private static Path actionsOf(TestCluster cluster) {
+    return Path.of(cluster.local().file().nodes(Role.LEDGER).getFirst().log() + ".actions");
   }
 
   @Test
@@ -153,7 +167,7 @@ class CarriedStatesTest {
         .setVersion(client.read(id).getVersion())
         .addAllRefs(someIds())
         .setData(body(RANDOM.nextInt(3) * 5_000));
-    switch (RANDOM.nextInt(6)) {
+    switch (RANDOM.nextInt(7)) {
       case 0 -> client.commit(write.build());
       case 1 -> {
         write.setRequestId(client.newRequestId());
@@ -167,8 +181,23 @@ class CarriedStatesTest {
       case 2 -> succeed(live, "undo", client.commit(write.build()));
       case 3 -> commit(it -> it.addEditsBuilder().setId(id).addAllAdd(distinct));
       case 4 -> commit(it -> it.addEditsBuilder().setId(id).addAllDrop(distinct));
+      case 5 -> commitInParts(write.build());
       default -> client.operator().relink(List.of(create(distinct, 0)), id);
     }
+  }
+
+  private static void commitInParts(CommitRequest whole) {
+    String requestId = client.newRequestId();
+    long part =
+        client
+            .stage(
+                StageRequest.newBuilder()
+                    .setRequestId(requestId)
+                    .addAllWrites(whole.getWritesList())
+                    .build())
+            .getPart();
+    client.prepare(PrepareRequest.newBuilder().setRequestId(requestId).addParts(part).build());
+    client.finish(requestId);
   }
 
   private static List<Long> someIds() {

@@ -1,8 +1,6 @@
 package winnow.backup.continuous;
 
 import com.google.common.hash.Hashing;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import winnow.backup.DirectClient;
 import winnow.backup.folder.BackupFolder;
@@ -71,14 +69,8 @@ final class Reporter {
   }
 
   private static long nameOf(Path path) {
-    String machine;
-    try {
-      machine = Files.readString(Path.of("/proc/sys/kernel/hostname"));
-    } catch (IOException e) {
-      machine = "";
-    }
     return Hashing.murmur3_128()
-        .hashUnencodedChars(machine + path.toAbsolutePath().normalize())
+        .hashUnencodedChars(DirectClient.machine() + path.toAbsolutePath().normalize())
         .asLong();
   }
 }

@@ -5,6 +5,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import winnow.model.message.Announce;
 import winnow.model.message.Request;
 import winnow.runtime.Consensus.Place;
 import winnow.runtime.Loop;
@@ -73,7 +74,8 @@ public final class RestartRule {
         MemberCalls.Force.class,
         force -> {
           if (!proven) {
-            LOG.warn("FORCED RECOVERY: taking part from {}, on an operator's order", force);
+            LoggerFactory.getLogger(Announce.LOGGER)
+                .warn("FORCED RECOVERY: taking part from {}, on an operator's order", force);
             admit(force.admission(), 0, life);
           }
           return new Request.Done();

@@ -17,6 +17,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import winnow.model.message.Announce;
 import winnow.platform.Folders;
 import winnow.platform.SetupFailure;
 
@@ -39,7 +40,9 @@ final class NodeLog {
     context.getLogger(Logger.ROOT_LOGGER_NAME).addAppender(queueFor(file, context));
     // Nothing can be put beside a pipe, or beside /dev/stderr.
     if (Folders.isFile(file) && !file.startsWith("/dev") && !file.startsWith("/proc")) {
-      context.getLogger(ACTIONS).addAppender(queueFor(Path.of(file + ".actions"), context));
+      QueuedAppender actions = queueFor(Path.of(file + ".actions"), context);
+      context.getLogger(ACTIONS).addAppender(actions);
+      context.getLogger(Announce.LOGGER).addAppender(actions);
     }
     context.getLogger(Logger.ROOT_LOGGER_NAME).setLevel(Level.WARN);
     // gRPC uses the JDK's logging, which writes to standard error.

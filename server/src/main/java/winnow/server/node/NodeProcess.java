@@ -241,6 +241,7 @@ public final class NodeProcess {
         peers,
         new Founding(node.partitions(), node.grace().toMillis(), node.stores(), node.collectors()),
         (loop, network) -> {
+          CommandLog.serveOn(network);
           RatisConsensus consensus = new RatisConsensus(loop, network, host.addressing(), raft);
           atExit(consensus::retire, HAND_OVER, "The node stops before another has taken the lead.");
           return consensus;
