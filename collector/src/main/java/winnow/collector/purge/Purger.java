@@ -73,8 +73,7 @@ public final class Purger {
             index.dead().batches().stream().mapToLong(this::dueMs),
             replica.reclaimed().unfolded().stream()
                 .mapToLong(set -> index.dueTimes().dueMs(set.due(), nowMs)))
-        .min()
-        .orElse(nowMs);
+        .reduce(index.dueTimes().dueMs(index.dead().lowestDueOfTheRest(), nowMs), Math::min);
   }
 
   private boolean isSmall(DeadRows.Batch batch) {

@@ -52,6 +52,7 @@ public final class DeadRows {
   private final int mostHeld;
   private long rows;
   private boolean holdsAll;
+  private long lowestDueOfTheRest;
 
   public DeadRows(Rows stored, Counters counters, char kind, int batchSize) {
     this.kind = kind;
@@ -65,6 +66,11 @@ public final class DeadRows {
   /** The oldest, oldest first. It is empty only if the queue is. */
   public Collection<Batch> batches() {
     return Collections.unmodifiableCollection(batches.values());
+  }
+
+  /** The lowest due TID among the batches that are not held, or 0 if none has one. */
+  public long lowestDueOfTheRest() {
+    return lowestDueOfTheRest;
   }
 
   long rows() {
@@ -115,14 +121,14 @@ public final class DeadRows {
         new TreeSet<>(Comparator.comparingLong(Batch::executedAt).thenComparingLong(Batch::name));
     rows = 0;
     holdsAll = true;
+    lowestDueOfTheRest = 0;
     try (KeyValueReader.Scan scan = stored.scan(Keys.of(kind), Keys.after(kind))) {
       while (scan.next()) {
         Batch batch = CODEC.decode(scan.value()).batch();
         count(batch.size());
         found.add(batch);
         if (found.size() > mostHeld) {
-          found.removeLast();
-          holdsAll = false;
+          leaveOut(found.removeLast());
         }
       }
     }
@@ -133,15 +139,23 @@ public final class DeadRows {
     batches.put(batch.name(), batch);
   }
 
+  private void leaveOut(Batch batch) {
+    holdsAll = false;
+    if (batch.due() != 0 && (lowestDueOfTheRest == 0 || batch.due() < lowestDueOfTheRest)) {
+      lowestDueOfTheRest = batch.due();
+    }
+  }
+
   private void count(long change) {
     rows += change;
     gauge.show(rows);
   }
 
   private void put(Batch batch, IdSet ids) {
-    holdsAll &= batches.size() < mostHeld;
-    if (holdsAll) {
+    if (holdsAll && batches.size() < mostHeld) {
       hold(batch);
+    } else {
+      leaveOut(batch);
     }
     count(batch.size());
     stored.put(Keys.of(kind, batch.name()), CODEC.encode(new Saved(batch, ids)));

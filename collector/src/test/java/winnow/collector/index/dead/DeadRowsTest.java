@@ -38,6 +38,23 @@ class DeadRowsTest {
     assertThat(released.rows()).isEqualTo(SETS);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itKnowsOfALaterBatchThatWasDueSooner(boolean restarts) {
+    DeadRows queue = open(DeadRows.UNRELEASED);
+    for (long tid = 1; tid <= SETS; tid++) {
+      queue.add(tid, 0, tid == SETS / 2 ? 5 : 9, 0, IdSet.of(tid));
+    }
+    queue = restarts ? open(DeadRows.UNRELEASED) : queue;
+    assertThat(queue.lowestDueOfTheRest()).isEqualTo(5);
+
+    DeadRows released = open(DeadRows.RELEASED);
+    for (long tid = 1; tid <= SETS; tid++) {
+      queue.moveTo(released, tid);
+    }
+    assertThat(queue.lowestDueOfTheRest()).isZero();
+  }
+
   private DeadRows open(char kind) {
     return new DeadRows(rows, new Counters(), kind, BATCH_SIZE);
   }
