@@ -10,7 +10,7 @@ Seeds from 1,000,000 begin at cluster version 4, and finalize in mid-run. Seeds 
 
 ## What they show
 
-- Before finalizing, the ledger cannot be asked which references were dropped. So it refuses a harmless undo of a commit that linked an orphan, and some undos of links. The oracle accepts those two refusals until then. `anUndoThatOnlyPutsAnOrphanBackInTheTrashIsMade` is expected to fail.
+- Before finalizing, [some undos were refused without need](bugs/undo-refused-before-finalizing.md).
 
 At first 3, 10 and 24 of the first 250 seeds of the three ranges failed, and 8 of 3,000 plain ones.
 

@@ -47,10 +47,8 @@ Each was read in the code, unless it says seen.
 
 **Undo and the guards**
 
-- An undo of links to a busy hub, which any drop of that hub refuses. A bare `relink` with `onlyCopyOf` under a busy folder.
 - A longer window under a leader of 0.3.0, and a fast clock on the leader. After going back to 0.3.0 and rebuilding, two commits that awaited approval could not be undone (seen once).
-- `Backpressure.refusedRescueBytes` is lost at an election, so the window runs again. `RelinkWatch` takes the best copy's clock, even if gateways reach only another.
-- Refusals share the 2,048 places of `RecentOrders`, so many could push out an order that was carried out.
+- `RelinkWatch` takes the best copy's clock, even if gateways reach only another.
 - Once undo has expired, relinking a preview's rows misses the tops of a row that is marked "several".
 - `DropHistory.among` can return a commit twice around a save (seen). No test shows that `DetachCensus` frees the ledger's rows.
 - If a fleet's fourth `rotate` is skipped, the next rotation's first run says "done" and changes nothing.
@@ -72,7 +70,7 @@ Each was read in the code, unless it says seen.
 - The stories of the overload brake bound only the analysis lag. Their bounds on the reclaim lag [went with that part of the brake](bugs/commits-slowed-without-overload.md).
 - `EditDatesTest` went with the clients' dating of edits under a caller's own id. Bringing that back was built and not taken: a second client's late repeat would get a fresh date, and edit twice.
 - `anAbortIsCertainIfItsIdIsDatedOrHasJustBeenTried` lost a case that is `forgotten` on purpose. The story of `fetch` without a ledger claims less.
-- The oracle accepts two needless refusals of an undo before finalizing. `StagedLeases` does not cap pauses, and `Answers.staged` hides [an open bug](bugs/answers-that-are-still-untrue.md).
+- The oracle accepts [one needless refusal](bugs/undo-refused-before-finalizing.md) of an undo before finalizing. `StagedLeases` does not cap pauses, and `Answers.staged` hides [an open bug](bugs/answers-that-are-still-untrue.md).
 - `asked.objects()` in `OldGarbage` has no mutant. Most tests of the collector run only at cluster version 5.
 - `aWriteWhileItCatchesUpDropsNoHeaderWhoseBodyIsStillToFree` repeats its first detach until it leaves dead headers, which is a race. Nobody else has checked that change.
 - `aBaseIsDoneWithoutAnAssistantThatHangs` waits 2 minutes. It waited 15 s while it was expected to fail.

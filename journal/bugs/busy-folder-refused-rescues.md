@@ -7,3 +7,5 @@
 - **`restore-subtree`.** Its relink names a version, to see that the parent has no other copy. If edits overtake that, it makes a plain relink, since [its turn](subtree-missed-a-moved-copy.md#two-runs-at-once) keeps other runs out. `SubtreeRestoreTest.aSubtreeIsLinkedUnderAWideParentThatIsEditedAllTheTime` shows it.
 - **Left.** A parent that is written whole all the time also overtakes an edit, which is then `UNAVAILABLE`.
 - **Test.** `WayBackStoriesTest.aFolderThatIsEditedAllTheTimeTakesItsDocumentBack`.
+- **Open.** A bare `relink` with `onlyCopyOf` is still a conflict under such a folder. Its check is that no reference has a certain mark, and an edit can only be conditional on ids that it names. Dropping the check would let two copies in.
+  `WayBackStoriesTest.aRelinkThatChecksItsParentIsTakenByABusyFolder` is expected to fail.

@@ -28,6 +28,33 @@ final class PastCommits {
 
   /** In a fiber. See {@link RescueEvidence#replacedBy}. */
   List<Earlier> replacedBy(long tid, boolean whole, long maxBytes) {
+    try {
+      return inTheStores(tid, whole, maxBytes);
+    } catch (Refusal refusal) {
+      if (refusal.code() != Refusal.Code.SNAPSHOT_TOO_OLD
+          || cluster.topology().clusterVersion() < 5) {
+        throw refusal;
+      }
+      UndoCalls.Dropped noted =
+          cluster.askLedger(new UndoCalls.GetDropped(tid, whole ? 0 : maxBytes));
+      if (!noted.known()) {
+        throw refusal;
+      }
+      if (whole) {
+        throw new Refusal(
+            Refusal.Code.SNAPSHOT_TOO_OLD,
+            "TID "
+                + tid
+                + " has left the grace window, and the bodies that it replaced are no longer kept. Pause reclaiming; --links-only can still put back the references that it dropped");
+      }
+      if (noted.parents().isEmpty()) {
+        throw tooLarge(tid, false);
+      }
+      return noted.parents();
+    }
+  }
+
+  private List<Earlier> inTheStores(long tid, boolean whole, long maxBytes) {
     long need = newestPosition.ask().position();
     long[] ids = written(tid, need).ids();
     int partitions = cluster.topology().partitions();

@@ -6,8 +6,12 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Supplier;
+import winnow.ledger.CommitCalls;
+import winnow.model.IdSet;
 import winnow.model.ReferenceSet;
 import winnow.model.Role;
+import winnow.model.log.Commit;
+import winnow.model.log.RequestKey;
 import winnow.model.message.Api;
 import winnow.model.message.IndexCalls;
 import winnow.model.message.StoreCalls;
@@ -38,13 +42,11 @@ public final class RescueEvidence {
     return newestPosition.ask().position();
   }
 
-  /**
-   * Whether nothing can have been reclaimed that was detached after this commit. It needs {@link
-   * #knowsDrops}.
-   */
+  /** Whether nothing can have been reclaimed that was detached after this commit. */
   public boolean isRecent(long tid) {
     return tid >= newestPosition.ask().oldestSnapshot()
-        || tid >= cluster.askLedger(new UndoCalls.GetReclaimedThrough(position())).tid();
+        || (knowsDrops()
+            && tid >= cluster.askLedger(new UndoCalls.GetReclaimedThrough(position())).tid());
   }
 
   /**
@@ -131,6 +133,23 @@ public final class RescueEvidence {
       } while (after != 0);
     }
     return new Dropped(places, certain, exact);
+  }
+
+  /** Whether a commit after the TID may have dropped some reference to one of these objects. */
+  public boolean mayHaveLostAReference(IdSet ids, long after, long need) {
+    if (knowsDrops()) {
+      return !droppedAfter(after, ReferenceSet.allTo(ids.toArray()), need).possible().isEmpty();
+    }
+    // Until then the ledger tells that only to a relink. This one is out of date, so it cannot
+    // commit.
+    long[] none = {};
+    var key = new RequestKey(loop.random().nextLong(), loop.random().nextLong(), 1);
+    var empty = new CommitCalls.Propose(new Commit(key, List.of()), 0, 0, none, none, none, false);
+    return switch (cluster.askLedger(new CommitCalls.Relink(empty.asRescue(), after, ids, none))) {
+      case CommitCalls.DroppedSince _ -> true;
+      case CommitCalls.NotCommitted _ -> false;
+      default -> throw new Unavailable("the ledger did not say which references were dropped");
+    };
   }
 
   /** The references that a commit added to those of these objects that it also dropped. */

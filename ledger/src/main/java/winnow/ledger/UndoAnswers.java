@@ -1,5 +1,6 @@
 package winnow.ledger;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -16,6 +17,7 @@ import winnow.ledger.state.LedgerState;
 import winnow.ledger.state.LedgerTable;
 import winnow.model.IdSet;
 import winnow.model.ReferenceSet;
+import winnow.model.log.DroppedLinks;
 import winnow.model.log.Keeping;
 import winnow.model.message.MarkCalls;
 import winnow.model.message.Request;
@@ -51,6 +53,7 @@ final class UndoAnswers {
         UndoCalls.GetReclaimedThrough.class,
         UndoCalls.GetReclaimedThrough::need,
         (table, _) -> forgottenThrough(table.state()));
+    router.serve(UndoCalls.GetDropped.class, UndoCalls.GetDropped::tid, answers::dropped);
     router.serve(UndoCalls.GetMoves.class, UndoCalls.GetMoves::tid, answers::moves);
     router.serve(
         UndoCalls.GetDrops.class,
@@ -117,6 +120,37 @@ final class UndoAnswers {
   private static UndoCalls.ReclaimedThrough forgottenThrough(LedgerState state) {
     return new UndoCalls.ReclaimedThrough(
         Math.max(state.reclaimedThrough(), state.clock().time().detachesKeptAfter()));
+  }
+
+  private UndoCalls.Dropped dropped(LedgerTable table, UndoCalls.GetDropped request) {
+    long[] tid = {request.tid()};
+    List<DropHistory.Drop> noted = table.drops().among(tid, loop);
+    if (noted.isEmpty()
+        || noted.getFirst().counts().length == 0
+        || !table.verdicts().harmlessAmong(tid, loop).isEmpty()
+        || request.tid() <= table.state().dropsKeptAfter()) {
+      return new UndoCalls.Dropped(false, List.of());
+    }
+    List<UndoCalls.Earlier> parents = loop.offload(() -> byParent(noted.getFirst())).await();
+    long bytes = parents.stream().mapToLong(UndoCalls.Earlier::bytes).sum();
+    return new UndoCalls.Dropped(true, bytes > request.maxBytes() ? List.of() : parents);
+  }
+
+  private static List<UndoCalls.Earlier> byParent(DropHistory.Drop drop) {
+    List<UndoCalls.Earlier> parents = new ArrayList<>();
+    int[] counts = drop.counts();
+    for (int i = 0, from = 0; i < counts.length; from += counts[i++]) {
+      if (counts[i] > 0) {
+        parents.add(
+            new UndoCalls.Earlier(
+                drop.rewritten()[i],
+                UndoCalls.Finding.FOUND,
+                Arrays.copyOfRange(drop.dropped(), from, from + counts[i]),
+                DroppedLinks.atTheEnd(counts[i]),
+                new byte[0]));
+      }
+    }
+    return parents;
   }
 
   private ReferenceSet moves(LedgerTable table, UndoCalls.GetMoves request) {

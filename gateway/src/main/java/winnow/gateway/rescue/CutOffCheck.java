@@ -124,20 +124,17 @@ final class CutOffCheck {
    * unless that one has been reclaimed.
    */
   private void requireOlderWereDetached() {
-    if (!evidence.knowsDrops() || lostAReferenceAfter(tid) || !evidence.isRecent(tid)) {
+    if (lostAReferenceAfter(tid) || !evidence.isRecent(tid)) {
       throw inTheWay(older.toArray(), "that may have lost their other paths from the root since");
     }
   }
 
   private boolean lostAReferenceAfter(long after) {
-    return !evidence
-        .droppedAfter(after, paths.intoWhatIsCutOff(), paths.newestAnswer())
-        .possible()
-        .isEmpty();
+    return evidence.mayHaveLostAReference(paths.cutOff(), after, paths.newestAnswer());
   }
 
   private Refusal inTheWay(long[] ids, String which) {
-    if (evidence.knowsDrops() && lostAReferenceAfter(since)) {
+    if (lostAReferenceAfter(since)) {
       throw new Unavailable("objects were moved during the search, which can hide a path");
     }
     return Refusal.naming(

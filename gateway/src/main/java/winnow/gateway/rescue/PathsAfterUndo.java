@@ -112,9 +112,9 @@ final class PathsAfterUndo {
     return references.build();
   }
 
-  /** Every reference to an object that is cut off, or to one above such an object. */
-  ReferenceSet intoWhatIsCutOff() {
-    return ReferenceSet.allTo(cutOff.toArray());
+  /** The objects that are cut off, with all that are above them. */
+  IdSet cutOff() {
+    return cutOff.copy();
   }
 
   /** No answer of the index had a commit after this position. */

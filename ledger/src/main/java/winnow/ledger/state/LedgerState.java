@@ -76,6 +76,8 @@ public final class LedgerState {
   /** It is 0 until a sweep at cluster version 5. */
   private long floorAtLastSweep;
 
+  private UnsweptCommits unswept;
+  private LedgerRecord.RescueRefused refusedRescue;
   private Import lastImport;
   private Cut cut;
   private Analysed analysed;
@@ -114,6 +116,8 @@ public final class LedgerState {
     lostTerms = new LongArrayList(saved.lostTerms());
     totals = saved.totals();
     floorAtLastSweep = saved.floorAtLastSweep();
+    unswept = saved.unswept();
+    refusedRescue = saved.refusedRescue();
     lastImport = saved.lastImport();
     nodes = new PlacedNodes(saved.topology(), clockMs());
     cut = saved.cut();
@@ -154,7 +158,9 @@ public final class LedgerState {
         judged(),
         List.of(detached),
         slowdown,
-        floorAtLastSweep);
+        floorAtLastSweep,
+        unswept,
+        refusedRescue);
   }
 
   /**
@@ -243,6 +249,9 @@ public final class LedgerState {
         clock.apply(position, tick, lastCommit, analysed().settledMs());
         history.tick(position, tick.clockMs());
         orders.expire(tick.clockMs());
+        if (topology().clusterVersion() >= 5) {
+          unswept = unswept.following(analysed, tick, !keepsAllOrphans());
+        }
         stops.expireHolds(tick.clockMs());
       }
       case Notice.Pause pause -> stops.apply(position, pause);
@@ -293,6 +302,7 @@ public final class LedgerState {
       case LedgerRecord.BodiesHoldIds _ -> bodiesHoldIdsAt = position;
       case LedgerRecord.BackedUp report -> backups.apply(report);
       case LedgerRecord.ForgetBackups _ -> backups.forget();
+      case LedgerRecord.RescueRefused next -> refusedRescue = next;
       case LedgerRecord.Slowdown next -> slowdown = next;
       case Cut next -> cut = next;
       case LedgerRecord.EndPause end -> stops.apply(end);
@@ -457,6 +467,20 @@ public final class LedgerState {
     return floorAtLastSweep == 0 && totals.objectsReclaimed() > 0
         ? clock.time().floor()
         : floorAtLastSweep;
+  }
+
+  /** A hold, a rebuild and a longer window keep those that were due, just as a pause does. */
+  public boolean keepsAllOrphans() {
+    return !pauses().isEmpty() || held() || rebuild().wanted() || clock.floorLeftMs() > 0;
+  }
+
+  /** Every member knows what each commit after this TID dropped. */
+  public long dropsKeptAfter() {
+    return unswept.after() == 0 ? clock.time().detachesKeptAfter() : unswept.after();
+  }
+
+  public LedgerRecord.RescueRefused refusedRescue() {
+    return refusedRescue;
   }
 
   public RecentOrders orders() {

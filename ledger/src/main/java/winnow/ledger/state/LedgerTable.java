@@ -188,7 +188,7 @@ public final class LedgerTable {
     long dropsExpired =
         Math.min(
             state.history().at(state.clockMs() - DropHistory.LEAST_KEPT_MS).position(),
-            state.clock().time().detachesKeptAfter());
+            state.dropsKeptAfter());
     Set<Long> asked =
         state.sweepTerms().questions().stream()
             .map(LimitCalls.Question::commit)

@@ -51,7 +51,9 @@ record SavedState(
     @Since(4) Judged judged,
     @Since(4) List<DetachCalls.Summary> detached,
     @Since(4) LedgerRecord.Slowdown slowdown,
-    @Since(5) long floorAtLastSweep) {
+    @Since(5) long floorAtLastSweep,
+    @Since(5) UnsweptCommits unswept,
+    @Since(5) LedgerRecord.RescueRefused refusedRescue) {
   static final SavedState START =
       new SavedState(
           Rebuild.NONE,
@@ -83,5 +85,7 @@ record SavedState(
           Judged.NOTHING,
           List.of(),
           LedgerRecord.Slowdown.NONE,
-          0);
+          0,
+          UnsweptCommits.NONE,
+          LedgerRecord.RescueRefused.NONE);
 }

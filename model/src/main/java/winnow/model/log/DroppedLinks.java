@@ -28,6 +28,11 @@ public record DroppedLinks(boolean known, List<Run> runs) {
    */
   public record Run(int place, int length, long after) {}
 
+  /** For so many references whose places have been forgotten. */
+  public static DroppedLinks atTheEnd(int count) {
+    return new DroppedLinks(true, List.of(new Run(Integer.MAX_VALUE, count, Long.MAX_VALUE)));
+  }
+
   /** It costs one pass over the new list, and nothing if the write only adds references. */
   public static DroppedLinks of(Write write) {
     int head = write.undo().head();

@@ -195,6 +195,20 @@ public sealed interface LedgerRecord extends LogRecord {
   record LimitReviewed(long limitSetAt) implements LedgerRecord {}
 
   /**
+   * An undo or a relink found no room on the disks. Until the log's clock reads {@code untilMs},
+   * windows run only while there is room for so many bytes.
+   */
+  @Since(5)
+  @Tag(56)
+  record RescueRefused(long bytes, long untilMs) implements LedgerRecord {
+    public static final RescueRefused NONE = new RescueRefused(0, 0);
+
+    public long bytesAt(long clockMs) {
+      return clockMs < untilMs ? bytes : 0;
+    }
+  }
+
+  /**
    * Of the commits after one TID and through another, only these still have orphans.
    *
    * @param builtAt the marker of the build whose index says so, or 0

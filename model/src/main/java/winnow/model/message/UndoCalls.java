@@ -119,6 +119,20 @@ public final class UndoCalls {
   @Since(5)
   public record ReclaimedThrough(long tid) {}
 
+  /** Asks the leader what a commit dropped, once the stores have let its versions go. */
+  @Since(5)
+  @RequestId(0x5a92c7e41d0b836fL)
+  public record GetDropped(long tid, long maxBytes) implements Request<Dropped> {}
+
+  /**
+   * The same as a store gives, except that the references' places are not known.
+   *
+   * @param known false unless the commit's orphans may still wait for the collectors
+   * @param parents it is empty if they have more than {@code maxBytes}
+   */
+  @Since(5)
+  public record Dropped(boolean known, List<Earlier> parents) {}
+
   /** Has the leader log that bodies hold ids, unless it has. With false, it only asks. */
   @RequestId(0x4a6b7fc1ee84af5dL)
   public record Declare(boolean bodiesHoldIds) implements Request<Declared> {}

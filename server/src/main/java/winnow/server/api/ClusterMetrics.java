@@ -81,12 +81,13 @@ final class ClusterMetrics {
         (double) status.getDetachedBytes());
     gauge(
         "largest_detach_ratio",
-        "The largest share of the reachable objects that one commit has detached.",
+        "The largest share of the reachable objects that one commit has detached, or NaN if none is known.",
         status.getDetachesList().stream()
+            .filter(it -> it.getReachableBefore() > 0 || status.getReachableObjects() > 0)
             .mapToDouble(
                 it -> share(it.getObjects(), it.getReachableBefore(), status.getReachableObjects()))
             .max()
-            .orElse(0));
+            .orElse(status.getDetachesCount() == 0 ? 0 : Double.NaN));
     gauge(
         "sweeps_awaiting_approval",
         "Sweeps past the sweep limit.",

@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import winnow.gateway.Refusal;
 import winnow.gateway.Rescues;
 import winnow.gateway.commit.ContentHash;
@@ -56,13 +55,8 @@ public final class RescueOutcomes {
         return;
       }
       boolean blamesTicket = refusal.code() == Refusal.Code.CONFLICT && refusal.ids().length == 0;
-      // Until then the ledger cannot be asked which references were dropped.
-      boolean awaitsUpgrade =
-          since < finalizedAt
-              && Stream.of("finalize the upgrade", "may have lost their other paths")
-                  .anyMatch(refusal.getMessage()::contains);
       require(
-          !made && (blamesTicket ? isSpent() : awaitsUpgrade || isJustified.test(refusal)),
+          !made && (blamesTicket ? isSpent() : isJustified.test(refusal)),
           name + " is wrongly told " + refusal.code() + ": " + refusal.getMessage());
       refused = true;
     }
@@ -112,6 +106,7 @@ public final class RescueOutcomes {
         refusal ->
             (isForDeclaration(refusal)
                     && (undo.linksOnly() || refusals.namesOnlyReclaimed(refusal)))
+                || (since < finalizedAt && refusals.isUnknownBeforeFinalizing(undo, refusal))
                 || refusals.justify(undo, since, refusal));
   }
 

@@ -18,7 +18,7 @@ final class UndoMutants {
       List.of(
           told(
               "pause_keeps_versions",
-              swap(KEEPER, "if (!keepsAllOrphans(state)) {", "if (true) {"),
+              swap(KEEPER, "if (!state.keepsAllOrphans()) {", "if (true) {"),
               "aPauseKeepsWhatADetachReplacedAndNothingElse",
               "to match given predicate"),
           told(
@@ -90,7 +90,7 @@ final class UndoMutants {
       List.of(
           new Mutant(
               "late_undo",
-              swap("gateway/rescue/LinksUndo", "allTo(linked.toArray())", "allTo(new long[0])")));
+              swap("gateway/rescue/LinksUndo", "allTo(own.ids())", "allTo(new long[0])")));
 
   private UndoMutants() {}
 

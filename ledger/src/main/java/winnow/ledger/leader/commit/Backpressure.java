@@ -15,6 +15,7 @@ import winnow.ledger.state.LedgerState;
 import winnow.model.Role;
 import winnow.model.log.Amount;
 import winnow.model.log.Commit;
+import winnow.model.log.LedgerRecord.RescueRefused;
 import winnow.model.message.Heartbeat;
 import winnow.runtime.Loop;
 
@@ -51,8 +52,7 @@ public final class Backpressure {
   private long reportsDueMs = Long.MAX_VALUE;
   private long nextLookMs = Long.MIN_VALUE;
   private long storeLagMs;
-  private long refusedRescueBytes;
-  private long rescueRefusedMs;
+  private RescueRefused refusedRescue;
   private int unservedPartitions;
 
   public Backpressure(Loop loop, Sequencer sequencer, LedgerState state, NodeReports roster) {
@@ -60,14 +60,12 @@ public final class Backpressure {
     this.sequencer = sequencer;
     this.state = state;
     this.roster = roster;
+    refusedRescue = state.refusedRescue();
   }
 
   /** Reads the heartbeats, which would cost too much for each commit. */
   public void observe() {
     measureStores();
-    if (loop.millis() - rescueRefusedMs > RESCUE_WAITS_MS) {
-      refusedRescueBytes = 0;
-    }
     observeDisks();
     heap = heap.update(roster, role -> role != Role.GATEWAY);
     anyHeap = anyHeap.update(roster, _ -> true);
@@ -158,7 +156,7 @@ public final class Backpressure {
 
   /** Whether the disks would take a relink, and also the largest that they have lately refused. */
   public boolean hasRoomForRescues() {
-    return disks.hasRoomForRescue(refusedRescueBytes);
+    return disks.hasRoomForRescue(refusedRescue.bytesAt(state.clockMs()));
   }
 
   /** Like {@link #awaitTurn()}, for a request that needs room on the stores. */
@@ -189,12 +187,23 @@ public final class Backpressure {
     }
     Optional<String> noRoom = disks.objectionTo(proposal);
     if (noRoom.isPresent() && proposal.rescues()) {
-      refusedRescueBytes = Math.max(refusedRescueBytes, DiskRoom.mostBytes(proposal));
-      rescueRefusedMs = loop.millis();
+      noteRefusedRescue(DiskRoom.mostBytes(proposal));
     }
     return noRoom
         .or(() -> disks.doubtAbout(proposal))
         .orElse(sequencer.overloaded() ? "the ledger's queue is full" : "");
+  }
+
+  /** The next leader must stop the windows too. Quick repeats are logged only once. */
+  private void noteRefusedRescue(long bytes) {
+    long before = refusedRescue.bytesAt(state.clockMs());
+    long untilMs = state.clockMs() + RESCUE_WAITS_MS;
+    if (bytes > before || untilMs > refusedRescue.untilMs()) {
+      refusedRescue = new RescueRefused(Math.max(before, bytes), untilMs + Heartbeat.INTERVAL_MS);
+      if (state.topology().clusterVersion() >= 5) {
+        sequencer.append(refusedRescue);
+      }
+    }
   }
 
   /** Other commits must leave this one's space on the disks, until {@link #releaseRoom}. */

@@ -24,6 +24,7 @@ import winnow.ledger.placement.Planner;
 import winnow.ledger.state.LedgerState;
 import winnow.model.Member;
 import winnow.model.Role;
+import winnow.model.SweepLimit;
 import winnow.model.Topology;
 import winnow.model.log.LedgerRecord;
 import winnow.model.message.Heartbeat;
@@ -409,8 +410,11 @@ public final class StatusReport {
             .anyMatch(node::equals);
   }
 
-  private long limitFor(long commit) {
+  private String limitFor(long commit) {
     LimitCalls.Terms terms = state.sweepTerms();
-    return terms.limit().mostAmong(terms.question(commit).orElseThrow().reachable());
+    long reachable = terms.question(commit).orElseThrow().reachable();
+    return reachable == 0 && terms.limit().kind() == SweepLimit.Kind.SHARE
+        ? terms.limit() + ", or may be, since its share is not known,"
+        : String.valueOf(terms.limit().mostAmong(reachable));
   }
 }

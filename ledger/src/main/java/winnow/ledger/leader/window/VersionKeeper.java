@@ -24,6 +24,12 @@ public final class VersionKeeper {
   /** Collectors that work report some progress within this time. */
   private static final long STANDSTILL_MS = 3_000;
 
+  /**
+   * An outage of the collectors does not suspend erasure, so it keeps versions for only half of the
+   * time that erasure may take.
+   */
+  private static final long LONGEST_OUTAGE_MS = 300_000;
+
   private final LedgerState state;
   private long analysedMs;
 
@@ -40,8 +46,9 @@ public final class VersionKeeper {
   Keeping next(long oldestSnapshot) {
     long after = Math.max(1, state.clock().time().detachesKeptAfter());
     noteProgress();
-    if (!keepsAllOrphans(state)) {
-      long due = state.clockMs() - workedAtMs > STANDSTILL_MS ? 0 : oldestSnapshot;
+    if (!state.keepsAllOrphans()) {
+      long stoodMs = state.clockMs() - workedAtMs;
+      long due = stoodMs > STANDSTILL_MS && stoodMs < LONGEST_OUTAGE_MS ? 0 : oldestSnapshot;
       after = Math.max(after, state.sweepTerms().mayBind() ? decidedThrough(due) : due);
     }
     long[] asked = awaited(state).filter(commit -> commit <= oldestSnapshot).toArray();
@@ -109,18 +116,10 @@ public final class VersionKeeper {
                 + String.join(", ", which));
   }
 
-  /** A hold, a rebuild and a longer window keep those that were due, just as a pause does. */
-  private static boolean keepsAllOrphans(LedgerState state) {
-    return !state.pauses().isEmpty()
-        || state.held()
-        || state.rebuild().wanted()
-        || state.clock().floorLeftMs() > 0;
-  }
-
   /** The orphans of an approved commit still wait for a pause. */
   private static LongStream awaited(LedgerState state) {
     LimitCalls.Terms terms = state.sweepTerms();
-    return (keepsAllOrphans(state) ? terms.questions() : terms.standing())
+    return (state.keepsAllOrphans() ? terms.questions() : terms.standing())
         .stream().mapToLong(LimitCalls.Question::commit);
   }
 }

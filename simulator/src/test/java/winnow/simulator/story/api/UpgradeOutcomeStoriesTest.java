@@ -2,6 +2,7 @@ package winnow.simulator.story.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.simulator.story.Story.ROOT;
 
 import java.util.ArrayList;
@@ -43,8 +44,34 @@ class UpgradeOutcomeStoriesTest extends OutcomeStories {
 
   @Test
   @ExpectedToFail(
-      value = "journal/simulated-upgrades-and-losses.md",
+      value = "journal/bugs/undo-refused-before-finalizing.md",
       withExceptions = AssertionError.class)
+  void anUndoOfLinksIsMadeThoughAnotherParentHasDroppedItsObject() {
+    story.order(new Order.Pause("accident"));
+    long document = story.child(folder);
+    long page = story.child(folder);
+    long tid = story.unlink(folder, document);
+    story.link(page, document);
+    story.unlink(page, document);
+    story.commit(draft -> draft.write(folder));
+    story.world.runFor(30_000);
+    Order.Ticket ticket = story.ask(story.client::newTicket);
+
+    assertThatNoException().isThrownBy(() -> story.ask(story.client.undo(ticket, tid, true)));
+  }
+
+  @Test
+  void anUndoThatWouldDetachWhatALaterCommitLeftThereIsRefused() {
+    long document = story.child(Story.ROOT);
+    long tid = story.link(folder, document);
+    story.unlink(Story.ROOT, document);
+    Order.Ticket ticket = story.ask(story.client::newTicket);
+
+    assertThatThrownBy(() -> story.ask(story.client.undo(ticket, tid, false)))
+        .hasMessageContaining("It would leave detached");
+  }
+
+  @Test
   void anUndoThatOnlyPutsAnOrphanBackInTheTrashIsMade() {
     long orphan = story.newId();
     story.commit(draft -> draft.create(orphan));

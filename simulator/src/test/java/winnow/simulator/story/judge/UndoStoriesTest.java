@@ -527,14 +527,4 @@ class UndoStoriesTest extends RescueStories {
     assertThat(newest(id).refs()).isEqualTo(earlier.refs());
     assertThat(newest(id).body()).isEqualTo(earlier.body());
   }
-
-  private boolean isOnDisk(Life.Version version) {
-    byte[] start = Arrays.copyOf(version.body(), 16);
-    return story.fleet.nodes(Role.STORE).stream()
-        .map(store -> store.machine().disk())
-        .anyMatch(
-            disk ->
-                disk.files("").stream()
-                    .anyMatch(path -> Bytes.indexOf(disk.inspect(path), start) >= 0));
-  }
 }

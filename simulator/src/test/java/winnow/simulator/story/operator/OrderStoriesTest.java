@@ -47,6 +47,22 @@ class OrderStoriesTest {
   }
 
   @Test
+  void aRepeatAfterThousandsOfRefusalsNeitherActsAgainNorIsCalledRefused() {
+    Order.Ticket ticket = ticket();
+    give(ticket, new Order.Pause("first"));
+    story.order(new Order.Resume());
+    for (int i = 0; i < 2_100; i++) {
+      assertThatThrownBy(() -> give(ticket(), new Order.Approve(1))).isInstanceOf(Refusal.class);
+    }
+
+    assertThatThrownBy(() -> give(ticket, new Order.Pause("first")))
+        .hasMessageContaining("it is not known whether");
+    assertThat(story.status().pauses()).isEmpty();
+    story.ask(() -> story.client.order(Optional.empty(), new Order.Pause("second")));
+    assertThat(story.status().pauses()).hasSize(1);
+  }
+
+  @Test
   void aHoldThatWaitedInAFrozenGatewayDoesNotUndoItsRelease() {
     Order hold = new Order.Hold("job", 3_600_000);
     Node frozen = story.fleet.nodes(Role.GATEWAY).getFirst();

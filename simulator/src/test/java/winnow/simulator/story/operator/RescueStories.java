@@ -3,6 +3,8 @@ package winnow.simulator.story.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import com.google.common.primitives.Bytes;
+import java.util.Arrays;
 import java.util.function.Supplier;
 import winnow.gateway.Refusal;
 import winnow.model.Role;
@@ -26,6 +28,16 @@ public abstract class RescueStories {
 
   protected final Life.Version newest(long id) {
     return story.oracle.graph().get(id).newest();
+  }
+
+  protected final boolean isOnDisk(Life.Version version) {
+    byte[] start = Arrays.copyOf(version.body(), 16);
+    return story.fleet.nodes(Role.STORE).stream()
+        .map(store -> store.machine().disk())
+        .anyMatch(
+            disk ->
+                disk.files("").stream()
+                    .anyMatch(path -> Bytes.indexOf(disk.inspect(path), start) >= 0));
   }
 
   protected final void stopCollectors() {

@@ -1,6 +1,7 @@
 package winnow.simulator.story.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.simulator.story.Story.ROOT;
 
@@ -8,11 +9,15 @@ import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import winnow.gateway.Database;
 import winnow.gateway.Refusal;
+import winnow.gateway.Rescues;
 import winnow.ledger.CommitCalls;
 import winnow.model.Role;
 import winnow.model.message.Api;
@@ -118,6 +123,43 @@ class WayBackStoriesTest extends RescueStories {
   }
 
   @Test
+  void aHubThatOthersDropDuringTheCallIsNotInTheWay() {
+    story.order(new Order.Pause("accident"));
+    long hub = folder[2];
+    long page = story.child(ROOT);
+    story.commit(draft -> draft.link(ROOT, hub).link(page, hub));
+    long tid = story.commit(draft -> draft.unlink(parent, folder[1]).unlink(parent, hub));
+    Supplier<?> call = wayBack(tid, false);
+    story.unlink(page, hub);
+
+    story.ask(call);
+    assertThat(newest(parent).refs()).startsWith(folder[1], hub);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/busy-folder-refused-rescues.md",
+      withExceptions = AssertionError.class)
+  void aRelinkThatChecksItsParentIsTakenByABusyFolder() {
+    story.order(new Order.Pause("accident"));
+    story.unlink(parent, folder[1]);
+    Order.Ticket ticket = ticket();
+    long[] ids = {folder[1]};
+    story.oracle.undos().rescues().relink(ticket, ids, parent);
+    Database lane = story.fleet.nodes(Role.GATEWAY).getFirst().lanes().getFirst();
+    Rescues rescues = new Rescues(lane);
+    keepTheFolderBusy();
+
+    assertThatNoException()
+        .isThrownBy(
+            () ->
+                story.world.call(
+                    lane.loop(),
+                    () -> rescues.relink(Optional.of(ticket), ids, parent, List.of(_ -> {}))));
+    assertThat(newest(parent).refs()).contains(folder[1]);
+  }
+
+  @Test
   void aBurstOfEditsDoesNotCostADocumentItsPlace() {
     story.order(new Order.Pause("accident"));
     long tid = story.unlink(parent, folder[1]);
@@ -178,6 +220,18 @@ class WayBackStoriesTest extends RescueStories {
 
   @Test
   void soItDoesOnceALargeUndoHasFoundNone() {
+    assertItWaitsForRoom(detachWhoseUndoFindsNoRoom());
+  }
+
+  @Test
+  void andUnderTheNextLeaderToo() {
+    long tid = detachWhoseUndoFindsNoRoom();
+    story.world.runFor(500);
+    story.restart(story.fleet.nodes(Role.LEDGER));
+    assertItWaitsForRoom(tid);
+  }
+
+  private long detachWhoseUndoFindsNoRoom() {
     story.order(new Order.SetGrace(20_000));
     story.commit(400_000, draft -> draft.write(parent));
     story.world.runFor(10_000);
@@ -185,7 +239,7 @@ class WayBackStoriesTest extends RescueStories {
     long tid = story.unlink(parent, folder[1]);
     Supplier<Api.Undone> call = story.client.undo(ticket(), tid, false);
     assertThatThrownBy(() -> story.rest.within("an answer", call)).hasMessageContaining("is full");
-    assertItWaitsForRoom(tid);
+    return tid;
   }
 
   private void assertItWaitsForRoom(long tid) {

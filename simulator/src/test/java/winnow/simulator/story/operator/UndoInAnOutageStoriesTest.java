@@ -1,0 +1,79 @@
+package winnow.simulator.story.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import winnow.gateway.Refusal;
+import winnow.model.Role;
+import winnow.model.message.Order;
+import winnow.simulator.cluster.Node;
+import winnow.simulator.oracle.Life;
+
+/** While the collectors are down, bodies are erased in time, and orphans can still be got back. */
+class UndoInAnOutageStoriesTest extends RescueStories {
+  private static final long WINDOW_MS = 10_000;
+
+  private final long[] folder = story.folder(3, 200);
+  private final long parent = folder[0];
+
+  @Test
+  void theLinksComeBackIfTheCollectorsDiedInTheLastSecond() {
+    long tid = detachAndStopCollectors(1_000);
+    story.world.runFor(30_000);
+
+    assertThat(refusal(() -> undo(tid, false), Refusal.Code.SNAPSHOT_TOO_OLD))
+        .hasMessageContaining("--links-only");
+    undo(tid, true);
+
+    assertThat(newest(parent).refs()).containsExactly(folder[2], folder[3], folder[1]);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1_000, 9_000})
+  void andAlsoOnceTheBodiesAreErased(long leftMs) {
+    Life.Version replaced = newest(parent);
+    long tid = detachAndStopCollectors(leftMs);
+    assertThat(isOnDisk(replaced)).isTrue();
+
+    story.world.runFor(600_000);
+    assertThat(isOnDisk(replaced)).as("what the detach replaced").isFalse();
+    story.restart(story.fleet.nodes(Role.LEDGER));
+    story.world.runFor(200_000);
+    undo(tid, true);
+
+    assertThat(newest(parent).refs()).contains(folder[1]);
+  }
+
+  @Test
+  void aLaterDropIsStillInTheWay() {
+    long tid = detachAndStopCollectors(1_000);
+    story.link(parent, folder[1]);
+    story.unlink(parent, folder[1]);
+    story.world.runFor(800_000);
+
+    assertThat(refusal(() -> undo(tid, true), Refusal.Code.CONFLICT).ids())
+        .containsExactly(folder[1]);
+  }
+
+  @Test
+  void theLedgerForgetsTheDropOnceTheOrphansHaveGone() {
+    long tid = detachAndStopCollectors(1_000);
+    story.world.runFor(30_000);
+
+    story.fleet.nodes(Role.COLLECTOR).forEach(Node::start);
+    story.world.runFor(30_000);
+
+    assertThat(story.present(folder[1])).isEmpty();
+    refusal(() -> undo(tid, true), Refusal.Code.SNAPSHOT_TOO_OLD);
+  }
+
+  private long detachAndStopCollectors(long leftMs) {
+    story.order(new Order.SetGrace(WINDOW_MS));
+    long tid = story.unlink(parent, folder[1]);
+    story.world.runFor(WINDOW_MS - leftMs);
+    stopCollectors();
+    return tid;
+  }
+}
