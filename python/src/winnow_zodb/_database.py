@@ -58,6 +58,8 @@ class Database:
         found = self.client.versions(ids[:IDS_A_READ]).objects
         if reclaimed := [it.id for it in found if it.state == winnow.api.StoredObject.RECLAIMED]:
             self.cache.forget_reclaimed(reclaimed)
+            # A storage of 0.3.0 drops the keeper when it writes the root.
+            self._keeper = [id for id in self._keeper if id not in reclaimed]
             raise ReadConflictError(
                 "the object was unreachable for a whole grace window, and has been reclaimed",
                 oid=oid_of(reclaimed[0]),

@@ -1,15 +1,17 @@
 """Cases in which the rounds alone would take an incomplete copy for a complete one."""
 
+import contextlib
 import shutil
 from pathlib import Path
 
 import pytest
+from BTrees.OOBTree import OOBTree
 from cluster import Cluster, await_reclaimed, is_reclaimed, until
 from persistent.mapping import PersistentMapping
 from storage.databases import id_of
 from ZODB.blob import Blob
 from ZODB.fsIndex import fsIndex
-from ZODB.POSException import StorageError
+from ZODB.POSException import ReadConflictError, StorageError
 
 import winnow
 from migration.moving import Move, contents, let_a_window_pass
@@ -30,6 +32,21 @@ def visited(migration):
     db.close()
     catch_up(migration)
 Migration.catch_up = visited
+"""
+
+# The site moves a page up to the root, just after the release's walk has read the root.
+MOVING = """
+import ZODB, winnow_zodb
+from winnow_zodb.migrate import _deletions
+read_all = _deletions.read_all
+def read_and_move(client, ids, at):
+    yield from read_all(client, ids, at)
+    if ids == [0]:
+        db = ZODB.DB(winnow_zodb.WinnowStorage({!r}, {!r}))
+        with db.transaction() as connection:
+            connection.root.page = connection.root.folder.pop("page")
+        db.close()
+_deletions.read_all = read_and_move
 """
 
 
@@ -219,3 +236,67 @@ def test_the_preview_names_a_deletion_before_the_release(cluster: Cluster, tmp_p
         assert id_of(folder) in [it.top for it in preview().subtrees]
         move.client.operator.undo(released)
         assert "has detached" in move.run("--release")
+
+
+def test_a_move_during_the_release_is_not_listed(cluster: Cluster, tmp_path: Path) -> None:
+    with Move("file", cluster, tmp_path) as move:
+        move.finish_with(folder=PersistentMapping(page=PersistentMapping()))
+        move.source = []
+        move.run("--release", first=MOVING.format(cluster.urls, cluster.application_token))
+        assert "page" in move.new().root
+        assert move.listed("deleted") == {}
+        assert not move.client.operator.list_holds()
+
+
+@pytest.mark.xfail(strict=True, raises=KeyError, reason="keeper-hides-a-deletion.md")
+def test_the_preview_names_a_deletion_without_a_release(cluster: Cluster, tmp_path: Path) -> None:
+    with Move("file", cluster, tmp_path) as move:
+        migrated, added = PersistentMapping(), PersistentMapping()
+        move.finish_with(migrated=migrated)
+        new = move.new()
+        new.put(migrated=None, added=added)
+        new.put(added=None)
+        preview = move.client.operator.preview
+        until(lambda: id_of(added) in [it.top for it in preview().subtrees])
+        assert {it.top: it for it in preview().subtrees}[id_of(migrated)]
+
+
+@pytest.mark.xfail(strict=True, raises=KeyError, reason="migration-ended-beside-a-writer.md")
+def test_a_job_that_connects_after_the_end_loses_nothing(cluster: Cluster, tmp_path: Path) -> None:
+    with Move("zeo", cluster, tmp_path) as move:
+        move.finish_with(first=1)
+        new = move.new()
+        with contextlib.suppress(StorageError):  # A refusal would do as well.
+            move.old().put(order="paid")
+            move.attempt("--finish")
+            new.manager.begin()
+            assert new.root["order"] == "paid"
+
+
+def test_the_release_lists_what_emptied_buckets_held(cluster: Cluster, tmp_path: Path) -> None:
+    with Move("file", cluster, tmp_path) as move:
+        documents = {key: PersistentMapping() for key in range(200)}
+        move.finish_with(folder=OOBTree(documents))
+        new = move.new()
+        with new.manager:
+            for key in range(50, 150):
+                del new.root["folder"][key]
+        move.source = []
+        move.run("--release")
+        listed = move.listed("deleted")
+        assert [key for key, it in documents.items() if id_of(it) in listed] == [*range(50, 150)]
+
+
+def test_the_root_stays_writable_if_the_keeper_has_gone(cluster: Cluster, tmp_path: Path) -> None:
+    with Move("file", cluster, tmp_path) as move:
+        move.finish_with(first=1)
+        new, root = move.new(), move.client.get(winnow.ROOT)
+        # As a storage of 0.3.0 writes it.
+        move.client.commit([winnow.api.Write(id=root.id, version=root.version, data=root.data)])
+        move.client.operator.resume()
+        await_reclaimed(move.client, root.refs[-1])
+
+        with contextlib.suppress(ReadConflictError):
+            new.put(second=2)
+        new.put(second=2)
+        assert move.new().root["second"] == 2

@@ -161,11 +161,13 @@ class Checklist:
     def dangling(self) -> Iterator[tuple[int, str, int]]:
         return self._run("SELECT id, class, target FROM dangling JOIN objects USING (id)")
 
-    def cut_off(self) -> Iterator[tuple[int, str, int]]:
-        """Those that it reached and this run's walk did not, each with a parent that both did."""
-        known = "FROM reached JOIN objects USING (id) WHERE id"
-        missed = f"SELECT class {known} = ? AND id NOT IN (SELECT id FROM needed)"
-        for parent, refs in self._run(f"SELECT id, refs {known} IN (SELECT id FROM needed)"):
+    def cut_off(self, count: int) -> Iterator[tuple[int, str, int]]:
+        """Those that it reached and this run's walk did not, each with a parent that both did.
+        The first `count` objects of that walk are passed over as parents."""
+        known = "reached JOIN objects USING (id)"
+        missed = f"SELECT class FROM {known} WHERE id = ? AND id NOT IN (SELECT id FROM needed)"
+        parents = f"SELECT id, refs FROM {known} JOIN needed USING (id) WHERE needed.turn > ?"
+        for parent, refs in self._run(parents, [count]):
             for id in array("q", refs):
                 if row := self._run(missed, [id]).fetchone():
                     yield id, row[0], parent

@@ -1,6 +1,8 @@
 """Finds what the site has deleted of the migrated objects, which the keeper hides from previews."""
 
-from collections.abc import Sequence
+import contextlib
+from collections.abc import Iterator, Sequence
+from datetime import timedelta
 from itertools import islice
 from pathlib import Path
 
@@ -15,19 +17,45 @@ from winnow_zodb.migrate._report import write_list
 # One commit refers to so many. Any others are only in the file.
 _MOST_TOPS = 100_000
 
+_HOLD = "zodb-release"
+
 
 def list_deletions(client: winnow.Client, checklist: Checklist, work: Path) -> Sequence[int]:
     """Writes `deleted.csv`, and returns the tops of what was deleted."""
     with Progress("walking the old database", "objects") as progress:
         for _ in checklist.mark():
             progress.add()
-    with Progress("walking the site", "objects") as progress:
-        checklist.need([winnow.ROOT])
+    with _held_snapshot(client) as at, Progress("walking the site", "objects") as progress:
+        tops = list(_deleted_tops(client, checklist, at, progress))
+    rows = ((id, name, hex(parent)) for id, name, parent in tops)
+    write_list(work / "deleted.csv", "deletions since the migration", "former parent", rows)
+    return list(islice(dict.fromkeys(id for id, _, _ in tops), _MOST_TOPS))
+
+
+def _deleted_tops(
+    client: winnow.Client, checklist: Checklist, at: winnow.HasSnapshot, progress: Progress
+) -> Iterator[tuple[int, str, int]]:
+    """Walks from the root, and then from the tops that it finds, since those may have lost children
+    too. A BTree, for one, empties a bucket before it unlinks it."""
+    starts = [winnow.ROOT]
+    while starts:
+        walked_before = progress.count
+        checklist.need(starts)
         while ids := checklist.needed_after(progress.count, IDS_A_READ):
-            for stored in read_all(client, ids, winnow.Snapshot(0)):
+            for stored in read_all(client, ids, at):
                 if record := record_in(stored.data):
                     checklist.need(references(record))
                 progress.add()
-    rows = ((id, name, hex(parent)) for id, name, parent in checklist.cut_off())
-    write_list(work / "deleted.csv", "deletions since the migration", "former parent", rows)
-    return list(dict.fromkeys(id for id, _, _ in islice(checklist.cut_off(), _MOST_TOPS)))
+        tops = list(checklist.cut_off(walked_before))
+        yield from tops
+        starts = [id for id, _, _ in tops]
+
+
+@contextlib.contextmanager
+def _held_snapshot(client: winnow.Client) -> Iterator[winnow.HasSnapshot]:
+    """A walk of the newest state would miss what the running site moves to where it has been."""
+    client.operator.add_hold(_HOLD, timedelta(days=1))
+    try:
+        yield client.read([])
+    finally:
+        client.operator.release_hold(_HOLD)
