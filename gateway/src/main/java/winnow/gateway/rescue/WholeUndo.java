@@ -70,11 +70,26 @@ record WholeUndo(RescueReads reads, Api.Undo undo, long deadlineMs) implements U
             .map(it -> new Api.Put(it.id(), tid, without(gone, it.refs()), it.body()))
             .toList();
 
+    // The index lists a reclaimed object as a referrer until it has released its references.
+    ReferenceSet restored = added.onlyTo(id -> !gone.contains(id));
     var check =
         new CutOffCheck(
-            reads, tid, IdSet.of(RescueReads.idsOf(versions)), added, removing.build(), deadlineMs);
+            reads,
+            tid,
+            IdSet.of(RescueReads.idsOf(versions)),
+            restored,
+            removing.build(),
+            deadlineMs);
     if (!undo.despiteLaterWork()) {
-      check.run();
+      try {
+        check.run();
+      } catch (Refusal refusal) {
+        // What the check has found is untrue if these were written meanwhile. This then refuses.
+        if (reads.versions(RescueReads.idsOf(versions)).anyMatch(it -> it.version() > tid)) {
+          evidence.replacedBy(tid, true, reads.maxBytes());
+        }
+        throw refusal;
+      }
     }
     return new Plan(check.guard(puts), gone, new IdSet());
   }

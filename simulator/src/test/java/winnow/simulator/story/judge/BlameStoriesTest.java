@@ -6,10 +6,14 @@ import static winnow.simulator.story.Story.ROOT;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import winnow.collector.index.CollectorTuning;
+import winnow.model.log.LedgerRecord;
 import winnow.model.message.ExplainCalls.Cause;
 import winnow.model.message.ExplainCalls.Detachment;
 import winnow.model.message.ExplainCalls.Subtree;
 import winnow.model.message.Order;
+import winnow.simulator.cluster.Layout;
 import winnow.simulator.story.Story;
 
 /** Which commit the operator is told to blame for an orphan. */
@@ -65,6 +69,26 @@ class BlameStoriesTest extends SweepLimitStories {
     rebuild();
 
     assertThat(rows()).hasSizeLessThan(300).extracting(Subtree::tops).containsOnly(0L);
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/marks-in-the-ledger.md", withExceptions = AssertionError.class)
+  void theOldestOfThousandsOfDueTopsKeepsItsCommitThroughARebuild() {
+    Story wide =
+        new Story(1, new Layout(1, 0, 1, 1, 1, 128, Story.GRACE_MS, CollectorTuning.STANDARD));
+    wide.order(new Order.Pause("checking"));
+    long oldest = wide.child(ROOT);
+    long detach = wide.unlink(ROOT, oldest);
+    for (int i = 0; i < 16; i++) {
+      long emptied = wide.folder(128, 1)[0];
+      wide.commit(draft -> draft.write(emptied).clear());
+    }
+    wide.world.runFor(3 * Story.GRACE_MS);
+
+    wide.order(new Order.Rebuild());
+    wide.runUntil(LedgerRecord.Rebuilt.class::isInstance);
+
+    assertThat(wide.ask(() -> wide.client.explain(oldest)).detachment().commit()).isEqualTo(detach);
   }
 
   @Test

@@ -2,6 +2,7 @@ package winnow.simulator.story.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static winnow.simulator.story.Story.ROOT;
 
 import java.util.List;
@@ -17,8 +18,10 @@ import winnow.gateway.Refusal;
 import winnow.gateway.Rescues;
 import winnow.ledger.CommitCalls;
 import winnow.model.Role;
+import winnow.model.log.CollectorRecord;
 import winnow.model.message.Api;
 import winnow.model.message.IndexCalls;
+import winnow.model.message.LedgerCalls;
 import winnow.model.message.Order;
 import winnow.simulator.cluster.Node;
 import winnow.simulator.story.Story;
@@ -139,6 +142,53 @@ class LaterWorkStoriesTest extends RescueStories {
     assertThat(gateway.loop().millis() - beganMs).isLessThan(15_000);
     story.world.runFor(60_000);
     assertThat(story.oracle.lastCommit()).isEqualTo(tid);
+  }
+
+  @Test
+  void aPathThroughAReclaimedObjectKeepsNothing() {
+    long[] emptied = awaitingApproval();
+    long shared = emptied[1];
+    long inner = story.child(shared);
+    long bookmarks = story.child(ROOT);
+    story.link(ROOT, shared);
+    long tid = story.commit(draft -> draft.link(bookmarks, inner).write(emptied[0]).clear());
+    story.child(inner);
+    story
+        .world
+        .wires()
+        .drop(
+            message ->
+                message.request() instanceof LedgerCalls.Submit submit
+                    && submit.record() instanceof CollectorRecord.Release);
+    story.unlink(ROOT, shared);
+    story.world.runFor(15_000);
+    assertThat(story.present(shared)).isEmpty();
+
+    assertThat(inTheWayOf(tid, false)).containsExactly(inner);
+  }
+
+  @Test
+  void aWriteDuringTheCheckIsGivenAsTheReason() {
+    long tid = replaceLostBy(moved);
+    story.unlink(other, moved);
+    boolean[] isChecking = {false};
+    story
+        .world
+        .wires()
+        .delay(
+            message -> {
+              boolean held = message.request() instanceof IndexCalls.GetReferrers;
+              isChecking[0] |= held;
+              return held ? 100 : 0;
+            });
+    var call = story.client.undo(ticket(), tid, false);
+    var answer = story.client.loop().fork(() -> catchThrowableOfType(Refusal.class, call::get));
+    story.world.runUntil(() -> isChecking[0]);
+
+    story.commit(draft -> draft.write(parent));
+    story.world.runFor(3_000);
+
+    assertThat(answer.await().ids()).containsExactly(parent);
   }
 
   @Test
