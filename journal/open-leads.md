@@ -50,11 +50,11 @@ Each was read in the code or seen once, by a model. None has a test. Remove a li
 - Streamed JSON reads were not tried with slow clients or small gateways. The ledger's rows of feed positions grow through a long hold.
 - 60 previews at once each took over 40 s, and one under faults took 63 s. `ReadMemory` ends a wait only when another turn starts or ends. Wide commits may starve in `ReplacedRefs`.
 - Under a mix of large calls, a gateway with 256 MiB refused all of 53 reads near the size limit. One gateway exited round a freeze with nothing in its log, perhaps by the tester's own harness.
-- The heap that half-finished TLS handshakes take. A fast flood can close a new connection before it shows its token. A 3 MiB body hangs with `curl --http2` in cleartext, but not with the JDK's client.
+- A 3 MiB body hangs with `curl --http2` in cleartext, but not with the JDK's client.
 - The cache counts serialized bytes.
 - With most gateways frozen, the doubling waits can use up a call's timeout. A frozen gateway still gets calls while the others fail their probes too. Relinks run one at a time on a gateway, and backed up at 25 a second.
 - The time of an import's closing check was not measured at scale.
-- Not run: the connection limit under floods; all stores full at once; an upgrade on a full disk.
+- Not run: all stores full at once; an upgrade on a full disk.
   No record has been checked with a recovery that loses commits, or with heavy faults at 4,000 commits/s.
 
 ## From the runs on many machines, and the newest mechanisms

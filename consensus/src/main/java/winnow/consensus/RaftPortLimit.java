@@ -88,6 +88,11 @@ final class RaftPortLimit extends ChannelInboundHandlerAdapter
   }
 
   @Override
+  public SocketAddress peerOf(Channel socket) {
+    return socket.remoteAddress();
+  }
+
+  @Override
   public void setAccepting(boolean accepting) {
     listener.config().setAutoRead(accepting);
   }

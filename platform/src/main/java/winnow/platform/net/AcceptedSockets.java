@@ -2,18 +2,19 @@ package winnow.platform.net;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the connections of one listening socket, so that strangers can neither use up the
  * process's file descriptors nor keep others out. A stranger has not yet shown a token, a
- * certificate or the cluster's secret. Past the bound the oldest stranger is closed, which is the
- * newcomer only if there is no other. Thread-safe.
+ * certificate or the cluster's secret. Past the bound the oldest stranger of the host with the most
+ * is closed, which is the newcomer only if there is no other. Thread-safe.
  *
  * <p>Every port needs one. It knows no socket's type, since Ratis brings a Netty of its own.
  */
@@ -24,6 +25,8 @@ public final class AcceptedSockets<S> {
     void drop(S socket);
 
     void setAccepting(boolean accepting);
+
+    @Nullable SocketAddress peerOf(S socket);
   }
 
   /** Other threads do the closing. Accepting pauses while they are this far behind. */
@@ -47,7 +50,7 @@ public final class AcceptedSockets<S> {
   private final Port<S> port;
   private final IntSupplier mostOpen;
   private final IntSupplier mostStrangers;
-  private final SequencedSet<S> strangers = new LinkedHashSet<>();
+  private final Strangers<S> strangers = new Strangers<>();
   private final Set<S> closing = new HashSet<>();
   private int open;
 
@@ -59,14 +62,14 @@ public final class AcceptedSockets<S> {
   }
 
   /** For a gateway's clients. It leaves a quarter of the descriptors to the node's own needs. */
-  static <S> AcceptedSockets<S> ofClients(Port<S> port, int most) {
+  static <S> AcceptedSockets<S> ofClients(Port<S> port, int most, int mostStrangers) {
     IntSupplier bound =
         () -> {
           long free = freeDescriptors();
           return Math.clamp(
               free - Math.min(free / 4, MOST_KEPT_FOR_THE_NODE), LEAST_CONNECTIONS, most);
         };
-    return new AcceptedSockets<>(port, bound, () -> Integer.MAX_VALUE);
+    return new AcceptedSockets<>(port, bound, () -> mostStrangers);
   }
 
   /** For a port that other nodes call. Members are never turned away. */
@@ -90,9 +93,10 @@ public final class AcceptedSockets<S> {
    *     {@link #closed} is called
    */
   public void accept(S socket, Runnable handOver) {
+    String host = port.peerOf(socket) instanceof InetSocketAddress peer ? peer.getHostString() : "";
     synchronized (this) {
       open++;
-      strangers.add(socket);
+      strangers.add(socket, host);
     }
     handOver.run();
     makeRoom(mostOpen.getAsInt(), mostStrangers.getAsInt());
@@ -112,9 +116,9 @@ public final class AcceptedSockets<S> {
   }
 
   private synchronized void makeRoom(int openBound, int strangersBound) {
-    while (!strangers.isEmpty()
+    while (strangers.size() > 0
         && (open - closing.size() > openBound || strangers.size() > strangersBound)) {
-      S oldest = strangers.removeFirst();
+      S oldest = strangers.removeOne();
       closing.add(oldest);
       port.drop(oldest);
     }

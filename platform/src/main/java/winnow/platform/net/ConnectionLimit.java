@@ -3,6 +3,7 @@ package winnow.platform.net;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.net.SocketAddress;
 
 /** The handler of a listening channel that keeps its {@link AcceptedSockets} within their bound. */
 public final class ConnectionLimit extends ChannelInboundHandlerAdapter {
@@ -10,6 +11,11 @@ public final class ConnectionLimit extends ChannelInboundHandlerAdapter {
     @Override
     public void drop(Channel socket) {
       socket.eventLoop().execute(() -> socket.unsafe().close(socket.newPromise()));
+    }
+
+    @Override
+    public SocketAddress peerOf(Channel socket) {
+      return socket.remoteAddress();
     }
 
     @Override
@@ -24,8 +30,9 @@ public final class ConnectionLimit extends ChannelInboundHandlerAdapter {
     this.sockets = sockets;
   }
 
-  public static ConnectionLimit forClients(Channel listener, int most) {
-    return new ConnectionLimit(AcceptedSockets.ofClients(new Listener(listener), most));
+  public static ConnectionLimit forClients(Channel listener, int most, int mostStrangers) {
+    return new ConnectionLimit(
+        AcceptedSockets.ofClients(new Listener(listener), most, mostStrangers));
   }
 
   static ConnectionLimit forMembers(Channel listener) {

@@ -39,6 +39,9 @@ public final class ApiServer implements AutoCloseable {
 
   private static final int HTTP2_STREAMS = 1_024;
 
+  /** A peer that stops within its TLS records holds about 45 KiB outside the heap. */
+  private static final int CONNECTIONS_A_TLS_STRANGER = 4;
+
   private final Server server;
   private final Bulk bulk;
   private final Budget budget;
@@ -109,6 +112,7 @@ public final class ApiServer implements AutoCloseable {
 
   private static ServerBuilder transport(Settings settings, Budget budget) {
     Tls tls = settings.tls();
+    int strangers = budget.maxConnections() / (tls == null ? 1 : CONNECTIONS_A_TLS_STRANGER);
     ServerBuilder server =
         Server.builder()
             .port(
@@ -133,7 +137,8 @@ public final class ApiServer implements AutoCloseable {
             .childChannelOption(EpollChannelOption.TCP_USER_TIMEOUT, 120_000)
             .bossGroupFactory(
                 name ->
-                    new AcceptingThread(name, budget.maxConnections(), budget.connectionDrain()))
+                    new AcceptingThread(
+                        name, budget.maxConnections(), strangers, budget.connectionDrain()))
             .http2MaxStreamsPerConnection(HTTP2_STREAMS)
             .http1MaxChunkSize(Budget.BULKY_BYTES)
             .http2InitialConnectionWindowSize(2 * HTTP2_WINDOW_BYTES)

@@ -11,19 +11,25 @@ import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufAllocatorMetricProvider;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import winnow.client.WinnowClient;
+import winnow.platform.security.Secret;
 import winnow.server.api.clients.ClientConnection.Patience;
 import winnow.v1.CommitRequest;
 import winnow.v1.PipedCall;
@@ -131,6 +137,47 @@ class StalledClientsTest {
     String last = "GET /healthz HTTP/1.1\r\nHost: x\r\nConnection: close\r\n\r\n";
     application.getOutputStream().write(last.getBytes(StandardCharsets.UTF_8));
     assertThat(application.getInputStream().readAllBytes()).asString().contains("alive");
+  }
+
+  @Test
+  void aFloodClosesNoConnectionOfAnotherHost() throws Exception {
+    budget = new Budget(4_000, 64 * MIB, Patience.STANDARD, 20);
+    gateway = new TestGateway(0, budget);
+    opened.add(gateway);
+    Socket slow = send("");
+
+    List<Socket> flood = new ArrayList<>();
+    for (int i = 0; i < 100; i++) {
+      flood.add(
+          new Socket("127.0.0.1", gateway.server.port(), InetAddress.ofLiteral("127.0.0.2"), 0));
+    }
+    opened.addAll(flood);
+
+    assertThat(flood.getFirst().getInputStream().read()).isEqualTo(-1);
+    String last = "GET /healthz HTTP/1.1\r\nHost: x\r\nConnection: close\r\n\r\n";
+    slow.getOutputStream().write(last.getBytes(StandardCharsets.UTF_8));
+    assertThat(slow.getInputStream().readAllBytes()).asString().contains("alive");
+  }
+
+  @Test
+  void underTlsOnlyAQuarterOfTheConnectionsMayLackAToken(@TempDir Path folder) throws Exception {
+    budget = new Budget(4_000, 64 * MIB, Patience.STANDARD, 40);
+    gateway =
+        new TestGateway(0, budget, new ApiServer.Tls(Secret.create(folder).identity().keys()));
+    opened.add(gateway);
+    SSLContext trusting = SSLContext.getInstance("TLS");
+    trusting.init(null, InsecureTrustManagerFactory.INSTANCE.getTrustManagers(), null);
+
+    List<SSLSocket> strangers = new ArrayList<>();
+    for (int i = 0; i < 11; i++) {
+      strangers.add(
+          (SSLSocket) trusting.getSocketFactory().createSocket("127.0.0.1", gateway.server.port()));
+      opened.add(strangers.getLast());
+      strangers.getLast().startHandshake();
+    }
+
+    strangers.getFirst().setSoTimeout(60_000);
+    assertThat(strangers.getFirst().getInputStream().read()).isEqualTo(-1);
   }
 
   @Test

@@ -39,6 +39,10 @@ final class TestGateway implements AutoCloseable {
   }
 
   TestGateway(int port, Budget budget) {
+    this(port, budget, null);
+  }
+
+  TestGateway(int port, Budget budget, ApiServer.Tls tls) {
     var settings =
         new ApiServer.Settings(
             "127.0.0.1",
@@ -50,7 +54,7 @@ final class TestGateway implements AutoCloseable {
                 Access.APPLICATION,
                 MONITORING,
                 Access.MONITORING),
-            null);
+            tls);
     server = ApiServer.start(settings, List.of(database), budget);
   }
 

@@ -16,9 +16,11 @@ import winnow.platform.net.ConnectionLimit;
  */
 public final class AcceptingThread extends MultiThreadIoEventLoopGroup {
   private final int mostConnections;
+  private final int mostStrangers;
   private final ConnectionDrain connectionDrain;
 
-  public AcceptingThread(String name, int mostConnections, ConnectionDrain connectionDrain) {
+  public AcceptingThread(
+      String name, int mostConnections, int mostStrangers, ConnectionDrain connectionDrain) {
     super(
         1,
         ThreadFactories.newEventLoopThreadFactory(name, false),
@@ -26,12 +28,15 @@ public final class AcceptingThread extends MultiThreadIoEventLoopGroup {
             ? EpollIoHandler.newFactory()
             : NioIoHandler.newFactory());
     this.mostConnections = mostConnections;
+    this.mostStrangers = mostStrangers;
     this.connectionDrain = connectionDrain;
   }
 
   @Override
   public ChannelFuture register(Channel listener) {
-    listener.pipeline().addFirst(ConnectionLimit.forClients(listener, mostConnections));
+    listener
+        .pipeline()
+        .addFirst(ConnectionLimit.forClients(listener, mostConnections, mostStrangers));
     connectionDrain.listensOn(listener);
     return super.register(listener);
   }
