@@ -294,9 +294,7 @@ final class JudgeMutants {
               "theGateRefusesASetThatWasFoundUnderAHigherLimit",
               "PAST_THE_LIMIT"),
           new Told(
-              new Mutant(
-                  "all_tops_back",
-                  swap(REVIEW, "commit, objects, topsAreBack)", "commit, objects, true)")),
+              new Mutant("all_tops_back", swap(REVIEW, "objects, topsAreBack)", "objects, true)")),
               QUESTIONS,
               "aRefusalMayRelinkOneTopAfterAnother",
               "PAST_THE_LIMIT"),

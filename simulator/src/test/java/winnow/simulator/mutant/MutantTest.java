@@ -92,6 +92,13 @@ class MutantTest {
     System.out.printf("without %s, %s%n", mutant, first.lines().findFirst().orElseThrow());
   }
 
+  /** Takes seconds, where running their stories takes minutes. */
+  @ParameterizedTest(allowZeroInvocations = true)
+  @MethodSource("told")
+  void eachMutantOfAStoryStillFindsItsText(ToldMutants.Told told) throws IOException {
+    assertThat(told.mutant().sources()).isNotEmpty();
+  }
+
   @ParameterizedTest(allowZeroInvocations = true)
   @MethodSource("told")
   void aStoryCatchesEachMutantThatSeedsMiss(ToldMutants.Told told) throws Exception {
