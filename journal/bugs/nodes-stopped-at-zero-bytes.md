@@ -31,6 +31,7 @@ Another independent tester (a model) found both. Each has a story in `ExhaustedD
 
 A write that had begun when the last byte went still stopped its node. So did a `DamageNote`, since creating an empty file can need space.
 Asking first cannot close that gap, so the failure itself is handled. `Scope` closes the one copy, as a crash would. It is opened again once there has been room for two seconds, and so is a copy whose opening found no space.
+A build or a new copy that runs out is deleted, and tried again later.
 `ErasureNote` skips its turn, and `DrainMark` and the note that bodies hold ids are tried again. A closed index copy reports nothing, since the leader would otherwise take it for lost.
 
 | option | verdict |
@@ -38,6 +39,6 @@ Asking first cannot close that gap, so the failure itself is handled. `Scope` cl
 | Repeat the failed write | RocksDB keeps a failure of its log, and a failed fsync may not be repeated |
 | The same handling in the simulator for any lack of space | It would no longer notice a step that overfills its disk. There it applies only if something else has left exactly nothing |
 
-- **Limits.** A closed copy answers no reads. A node still stops if the last byte goes while it builds an index, or fetches the first rows of a new copy. The failure is recognised by the English text of `ENOSPC`.
-- **Tests.** `aStoreWhoseSaveIsUnderWayWaitsToo`, `collectorsWhoseSavesAreUnderWayKeepTheirIndex` and `aStoreWithNoSpaceToNoteItsDamageRepairsItLater` failed with the handling switched off. The simulator's disk now needs a byte to create a file.
+- **Limits.** A closed copy answers no reads. A few single writes between two generations, such as the mark of damage, only look for room first. The failure is recognised by the English text of `ENOSPC`.
+- **Tests.** `aStoreWhoseSaveIsUnderWayWaitsToo`, `collectorsWhoseSavesAreUnderWayKeepTheirIndex` and `aStoreWithNoSpaceToNoteItsDamageRepairsItLater` failed with the handling switched off. So did `aCollectorOutlastsTheLossOfItsLastByteInABuild`, and one case of `soDoesAStoreThatCopiesAPartition`. The simulator's disk now needs a byte to create a file.
   On real processes under load, a program took one store's last bytes again and again. Copies were closed three times, the store stayed up, the audit was clean, and that store alone then gave the newest bodies.

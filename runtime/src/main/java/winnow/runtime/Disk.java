@@ -89,6 +89,13 @@ public interface Disk {
     return String.valueOf(failure.getCause()).contains("No space left on device");
   }
 
+  /** Throws a failure of the disk again, and so stops the node, unless it only lacked space. */
+  default void rethrowIfFatal(RuntimeException failure) {
+    if (failure instanceof UncheckedIOException ofDisk && !ranOutOfSpace(ofDisk)) {
+      throw failure;
+    }
+  }
+
   default Heartbeat.Space space() {
     long reserve = reserveBytes();
     long free = freeBytes();

@@ -42,6 +42,9 @@ public final class MemoryDisk implements Disk {
     }
   }
 
+  private static final String NO_SPACE = "No space left on device";
+  private static final String TAKEN = NO_SPACE + ", since something else took the last byte";
+
   private final RandomGenerator random;
   private final Runnable crashMachine;
   private final DiskCache cache = new DiskCache();
@@ -153,7 +156,7 @@ public final class MemoryDisk implements Disk {
   /** A step that overfills its disk must stop its node, so that the simulator notices. */
   @Override
   public boolean ranOutOfSpace(UncheckedIOException failure) {
-    return foreignBytes > 0 && freeBytes() == 0 && Disk.super.ranOutOfSpace(failure);
+    return String.valueOf(failure.getCause()).contains(TAKEN);
   }
 
   /** Lets something else take all space but this much. */
@@ -318,7 +321,7 @@ public final class MemoryDisk implements Disk {
     largestWrite = Math.max(largestWrite, bytes);
     boolean roomy = foreignBytes == 0 && totalBytes >= 1L << 40;
     if (!roomy && bytes > freeBytes()) {
-      throw new Failure("No space left on device");
+      throw new Failure(foreignBytes > 0 && freeBytes() == 0 ? TAKEN : NO_SPACE);
     }
   }
 

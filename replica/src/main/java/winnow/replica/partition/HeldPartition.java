@@ -92,9 +92,7 @@ public final class HeldPartition {
 
   /** Any other failure of the disk stops the node. */
   void requireLackOfSpace(UncheckedIOException failure) {
-    if (!lane.host().disk().ranOutOfSpace(failure)) {
-      throw failure;
-    }
+    lane.host().disk().rethrowIfFatal(failure);
     LOG.warn(
         "Partition {} is closed until its disk has space: {}", partition, failure.getMessage());
   }

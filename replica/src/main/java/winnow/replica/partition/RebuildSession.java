@@ -1,5 +1,6 @@
 package winnow.replica.partition;
 
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -76,14 +77,7 @@ final class RebuildSession {
     this.marker = marker;
     this.base = base;
     session = lane.loop().random().nextLong();
-    scope =
-        new Scope(
-            lane.loop(),
-            lane.network(),
-            _ -> abandon(),
-            failure -> {
-              throw failure;
-            });
+    scope = new Scope(lane.loop(), lane.network(), _ -> abandon(), this::failed);
     inbox = new PartInbox(scope, lane.host().tuning(ReplicaTuning.STANDARD).scans());
     room = new BuildRoom(lane.indexRoom());
     heardAtMs = lane.loop().millis();
@@ -136,6 +130,12 @@ final class RebuildSession {
     return finished.doneWithin(WATCH_MS) && finished.await();
   }
 
+  private void failed(UncheckedIOException failure) {
+    lane.host().disk().rethrowIfFatal(failure);
+    scope.close();
+    abandon();
+  }
+
   void abandon() {
     Unavailable abandoned =
         new Unavailable("the rebuild of partition " + partition + " was given up on this node");
@@ -151,7 +151,7 @@ final class RebuildSession {
     List<RowPage.Row> kept = loop.offload(() -> keptOfTheOldCopy(topology)).await();
     Generation folder = loop.offload(() -> Generation.fresh(lane.host().disk(), partition)).await();
     KeyValues table = loop.offload(folder::openTable).await();
-    DataFile scratch = loop.offload(() -> folder.disk().openFile(folder.scratch())).await();
+    DataFile scratch = loop.offload(() -> openScratch(folder, table)).await();
     try {
       Promise<AppliedPosition> start = scope.fork(() -> fill(table, scratch, kept));
       start.whenDone(
@@ -183,7 +183,8 @@ final class RebuildSession {
       finished.complete(true);
       LOG.info("Partition {} has been rebuilt as of TID {}", partition, marker);
       return generation;
-    } catch (Unavailable | Damaged e) {
+    } catch (Unavailable | Damaged | UncheckedIOException e) {
+      folder.disk().rethrowIfFatal(e);
       LOG.warn("Partition {} was not rebuilt: {}", partition, e.getMessage());
       abandon();
       scope.close();
@@ -201,6 +202,15 @@ final class RebuildSession {
     } finally {
       scope.close();
       lane.memory().forget(scope);
+    }
+  }
+
+  private static DataFile openScratch(Generation folder, KeyValues table) {
+    try {
+      return folder.disk().openFile(folder.scratch());
+    } catch (UncheckedIOException failure) {
+      table.close();
+      throw failure;
     }
   }
 

@@ -4,6 +4,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -131,7 +132,7 @@ final class ReplicaLifecycle<S> {
 
   /** Follows the log until the partition is taken away, or stops and no peer can replace it. */
   private void hold() {
-    Generation.Opened opened = openIfItFits();
+    Generation.Opened opened = ifItFits(this::open);
     while (opened != null) {
       Stop reason = follow(opened);
       copyRoom.release();
@@ -158,7 +159,8 @@ final class ReplicaLifecycle<S> {
       if (reason == Stop.BEHIND_THE_LOG) {
         removal.offerBodies();
       }
-      opened = reason == Stop.TAKEN_AWAY ? null : replace(reason, opened);
+      Generation.Opened stopped = opened;
+      opened = reason == Stop.TAKEN_AWAY ? null : ifItFits(() -> replace(reason, stopped));
       if (opened != null) {
         rebuilds.endShortage();
       }
@@ -208,11 +210,13 @@ final class ReplicaLifecycle<S> {
     loop.awaitOffloaded(opened.folder()::giveUpCatchingUp);
   }
 
-  private Generation.@Nullable Opened openIfItFits() {
+  private Generation.@Nullable Opened ifItFits(Supplier<Generation.@Nullable Opened> opening) {
     try {
-      return open();
+      return opening.get();
     } catch (UncheckedIOException failure) {
       held.requireLackOfSpace(failure);
+      rebuilds.abandon();
+      copyRoom.release();
       awaitLastingSpace();
       return null;
     }

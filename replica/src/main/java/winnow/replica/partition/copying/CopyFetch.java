@@ -1,5 +1,6 @@
 package winnow.replica.partition.copying;
 
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -96,7 +97,8 @@ final class CopyFetch {
         loop.awaitOffloaded(() -> table.write(seed));
       }
       return loop.offload(() -> folder.finish(table, bookmark)).await();
-    } catch (Unavailable | Damaged e) {
+    } catch (Unavailable | Damaged | UncheckedIOException e) {
+      disk.rethrowIfFatal(e);
       loop.awaitOffloaded(() -> folder.abandon(table));
       throw e;
     }

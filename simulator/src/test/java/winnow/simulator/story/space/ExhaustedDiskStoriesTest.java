@@ -7,8 +7,10 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import winnow.model.Role;
 import winnow.model.message.Api;
+import winnow.model.message.Order;
 import winnow.model.message.UndoCalls;
 import winnow.replica.DatabaseIdentity;
 import winnow.simulator.cluster.Node;
@@ -65,6 +67,36 @@ class ExhaustedDiskStoriesTest {
     collectors.forEach(node -> node.machine().setSlowestOffload(1));
     assertHealthyOnceThereIsRoom(collectors);
     assertThat(builds).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5, 20})
+  void aCollectorOutlastsTheLossOfItsLastByteInABuild(int afterMs) {
+    story.folder(40, 100);
+    Node collector = story.fleet.nodes(Role.COLLECTOR).getLast();
+    story.order(new Order.Rebuild());
+
+    assertOutlastsZeroInANewGeneration(collector, afterMs);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5, 20})
+  void soDoesAStoreThatCopiesAPartition(int afterMs) {
+    story.folder(40, 10_000);
+    story.world.runFor(120_000);
+    Node store = story.fleet.nodes(Role.STORE).getLast();
+    store.wipe();
+    store.start();
+
+    assertOutlastsZeroInANewGeneration(store, afterMs);
+  }
+
+  private void assertOutlastsZeroInANewGeneration(Node node, int afterMs) {
+    story.world.runUntil(
+        () -> node.machine().disk().tables("partitions").size() > Story.PARTITIONS);
+    story.world.runFor(afterMs);
+    assertOutlastDisksAtZero(List.of(node));
+    assertHealthyOnceThereIsRoom(List.of(node));
   }
 
   @Test
