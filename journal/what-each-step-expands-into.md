@@ -20,7 +20,7 @@ This table comes from reading the code, and its figures are calculated. It is no
 | A collector makes a preview | 10,000 subtrees with their tops' rows | [A turn in `NodeMemory`](bugs/floods-of-large-calls.md) |
 | A store plans a large set | About eight bytes for each scattered body | [A third of the heap](bugs/plans-had-no-bound.md) |
 | An audit's calls | 64 references for each id, or a bitmap of ids | Ids in a request, and a turn in `NodeMemory` for each step |
-| An audit's marks, and an import's last check | Bitmaps of the ids in use | [A third of the heap](bugs/marks-and-queues-had-no-bound.md) |
+| An audit's marks, and an import's last check | Bitmaps of the ids in use | [A share of the heap](bugs/marks-and-queues-had-no-bound.md) |
 | Many gateways, importers or pulls on one node | Their requests and replies | `Handlers` refuses those of 256 KiB or more past a share of the heap. An import's items are decoded one at a time |
 
 We suspected that the Java client's cache counts references too low. It does not: they take eight bytes on the wire too, and a test written to show it passed.

@@ -32,5 +32,5 @@ At cluster version 4 the record cannot say that. At first all inherited transact
 Each now counts as the widest until the new leader has asked a store (`InheritedLists`). That uses `TryEdits` with an empty edit, which 0.3.0 answers too.
 
 - **Option.** Limiting the widths that may be prepared at once would miss what a leader of 0.3.0 has admitted.
-- **Cost.** On a disk with less than 16 MB for each such edit, commits are refused after an election until a store of each list has answered.
+- **Cost.** On a disk with less than 16 MB for each such edit, commits are refused after an election until a store of each list has answered. If a list's body was lost after the prepare, none answers, and that lasts until the transaction ends.
 - **Tests.** `DiskRoomTest.soItIsIfTheirWidthsCouldNotBeLogged` failed before. Both stories of inherited edits run at both versions.

@@ -15,3 +15,6 @@
 - **Limits.** A store with less than twice its reserve free deletes as before. A partition of which no copy was ahead has no old generation, so it shares a snapshot with the others only for a window.
 - **Test.** `ReadBackStoriesTest.theOtherStoresCanBeSalvagedIfTheOneCopyDiesHalfway` failed before.
   On real processes, the one store was killed when 18 of 32 partitions had been replaced. `salvage` then gave all 490 objects.
+
+**The fix caused a bug,** which an independent tester (a model) found. After any forced recovery, a store at zero bytes stopped as soon as its partitions moved away, since it opened their tables to see how old they were.
+It now looks at its space first. The simulator had missed that, because opening a table took no space there (`ExhaustedDiskStoriesTest.itAlsoDoesLongAfterAForcedRecovery`).

@@ -15,6 +15,7 @@ import winnow.model.message.BuildCalls;
 import winnow.replica.Checkpoints;
 import winnow.replica.Cluster;
 import winnow.replica.rebuild.BuildAudit;
+import winnow.runtime.Counters;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
 
@@ -79,8 +80,9 @@ final class Audit {
     }
   }
 
-  BuildAudit ofBuild(BuildCalls.Build build, int takeovers, BooleanSupplier wanted) {
-    return new NewIndexAudit(loop, cluster, tuning, this, build, takeovers, wanted);
+  BuildAudit ofBuild(
+      BuildCalls.Build build, int takeovers, BooleanSupplier wanted, Counters counters) {
+    return new NewIndexAudit(loop, cluster, tuning, this, build, takeovers, wanted, counters);
   }
 
   /**
@@ -114,7 +116,7 @@ final class Audit {
         auditCopies.copies(Role.STORE).stream()
             .map(copies -> copies.get(copies.getFirst().partition() % copies.size()))
             .toList();
-    return new Mark(loop, newRun(marker, asOf, takeovers), stores, tuning);
+    return new Mark(loop, newRun(marker, asOf, takeovers), stores, tuning.forBuild());
   }
 
   private Calls.Run newRun(long marker, long asOf, int takeovers) {

@@ -23,10 +23,18 @@ public record AuditTuning(
     int sampleEvery,
     long markBytes) {
   public static final AuditTuning STANDARD =
-      new AuditTuning(65_536, 50_000, 20_000, 128, 16, Heap.ofThisJvm().part(3));
+      new AuditTuning(65_536, 50_000, 20_000, 128, 16, Heap.ofThisJvm().part(2));
 
   /** The auditor holds about so many sets as large as its largest. */
   private static final int SETS_AT_ONCE = 3;
+
+  static final String NO_MEMORY = "the audit's ids do not fit on a collector; raise its memory-mib";
+
+  /** Nothing is reclaimed without a build, so its auditor gives up only if one set is too large. */
+  AuditTuning forBuild() {
+    return new AuditTuning(
+        requestIds, suspectIds, callTimeoutMs, chainHops, sampleEvery, markBytes * SETS_AT_ONCE);
+  }
 
   /** Adds to one of the auditor's sets, and ends the audit if that has outgrown its memory. */
   void collect(IdSet more, IdSet into) {
@@ -39,7 +47,7 @@ public record AuditTuning(
   /** Ends the audit if one of the auditor's collections of ids has outgrown its memory. */
   void requireRoom(long bytes) {
     if (bytes > markBytes / SETS_AT_ONCE) {
-      throw new Unavailable("the audit's ids do not fit on a collector; raise its memory-mib");
+      throw new Unavailable(NO_MEMORY);
     }
   }
 }

@@ -15,6 +15,7 @@ import winnow.model.message.Outcome;
 import winnow.model.message.Request;
 import winnow.replica.Cluster;
 import winnow.replica.rebuild.BuildAudit;
+import winnow.runtime.Counters;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
 import winnow.runtime.Promise;
@@ -81,8 +82,9 @@ public final class Auditor {
   }
 
   /** See {@link BuildAudit.Starter}. */
-  public BuildAudit accompany(BuildCalls.Build build, int takeovers, BooleanSupplier wanted) {
-    return new Audit(loop, network, cluster, tuning).ofBuild(build, takeovers, wanted);
+  public BuildAudit accompany(
+      BuildCalls.Build build, int takeovers, BooleanSupplier wanted, Counters counters) {
+    return new Audit(loop, network, cluster, tuning).ofBuild(build, takeovers, wanted, counters);
   }
 
   private AuditCalls.Progress poll(AuditCalls.Poll poll) {

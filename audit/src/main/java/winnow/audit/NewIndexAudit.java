@@ -6,9 +6,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.model.message.AuditCalls;
 import winnow.model.message.BuildCalls;
+import winnow.model.message.Heartbeat;
 import winnow.model.message.LimitCalls;
 import winnow.replica.Cluster;
 import winnow.replica.rebuild.BuildAudit;
+import winnow.runtime.Counters;
+import winnow.runtime.Gauge;
 import winnow.runtime.Loop;
 import winnow.runtime.Promise;
 import winnow.runtime.Unavailable;
@@ -29,6 +32,7 @@ final class NewIndexAudit implements BuildAudit {
   private final Audit audit;
   private final BuildCalls.Build build;
   private final int takeovers;
+  private final Gauge lacksMemory;
   private final Promise<Optional<OldGarbage>> search;
 
   NewIndexAudit(
@@ -38,7 +42,9 @@ final class NewIndexAudit implements BuildAudit {
       Audit audit,
       BuildCalls.Build build,
       int takeovers,
-      BooleanSupplier wanted) {
+      BooleanSupplier wanted,
+      Counters counters) {
+    lacksMemory = new Gauge(counters, Heartbeat.MARKS_WITHOUT_MEMORY);
     this.loop = loop;
     this.cluster = cluster;
     this.tuning = tuning;
@@ -46,6 +52,7 @@ final class NewIndexAudit implements BuildAudit {
     this.build = build;
     this.takeovers = takeovers;
     search = loop.fork(() -> findOldGarbage(wanted));
+    search.whenDone(() -> lacksMemory.show(0));
   }
 
   @Override
@@ -78,6 +85,7 @@ final class NewIndexAudit implements BuildAudit {
         tries = 0;
         return Optional.of(new OldGarbage(cluster, build, terms, mark));
       } catch (Unavailable e) {
+        lacksMemory.show(AuditTuning.NO_MEMORY.equals(e.getMessage()) ? 1 : 0);
         LOG.info("the search for old garbage will be tried again: {}", e.getMessage());
         loop.sleep(RETRY_MS);
       }

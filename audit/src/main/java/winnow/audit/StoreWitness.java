@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import winnow.model.IdBits;
 import winnow.model.IdSet;
 import winnow.model.Ids;
+import winnow.model.message.Heartbeat;
 import winnow.model.message.Request;
 import winnow.model.view.StoreView;
 import winnow.replica.Replica;
@@ -62,6 +63,7 @@ public final class StoreWitness {
   private final Function<Replica.Checkpoint, StoreView> view;
   private final Map<Long, Marking> markings = new TreeMap<>();
   private final Gauge markBytes;
+  private final Gauge lacksMemory;
 
   /** The last mark that was given up for want of memory. */
   private Calls.@Nullable Run tooLarge;
@@ -80,6 +82,7 @@ public final class StoreWitness {
     replica.network().serve(Calls.GetSamples.class, replica.partition(), witness::samples);
     replica.network().serve(Calls.GetRefs.class, replica.partition(), witness::refs);
     replica.whenStopped(() -> witness.markBytes.show(0));
+    replica.whenStopped(() -> witness.lacksMemory.show(0));
     return witness;
   }
 
@@ -87,11 +90,13 @@ public final class StoreWitness {
     this.replica = replica;
     this.view = view;
     markBytes = new Gauge(replica.counters(), MARK_BYTES);
+    lacksMemory = new Gauge(replica.counters(), Heartbeat.MARKS_WITHOUT_MEMORY);
   }
 
   /** Drops the marks of an audit that is over. */
   public void forget(long marker) {
     markings.remove(marker);
+    lacksMemory.show(0);
     showBytes();
   }
 
@@ -105,6 +110,7 @@ public final class StoreWitness {
     showBytes();
     if (replica.counters().get(MARK_BYTES).sum() > tuning().markBytes()) {
       tooLarge = marking.run;
+      lacksMemory.show(1);
       markings.remove(marking.run.marker(), marking);
       showBytes();
       throw lackOfMemory();

@@ -103,7 +103,14 @@ public final class Roles {
               Auditor.start(
                   loop, network, cluster, peers.self(), host.tuning(AuditTuning.STANDARD));
           IndexRebuild.watch(
-              loop, network, cluster, host.disk(), peers.self(), limits, auditor::accompany);
+              loop,
+              network,
+              cluster,
+              host.disk(),
+              peers.self(),
+              limits,
+              (build, takeovers, wanted) ->
+                  auditor.accompany(build, takeovers, wanted, host.counters()));
         });
   }
 

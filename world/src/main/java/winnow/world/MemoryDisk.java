@@ -66,6 +66,7 @@ public final class MemoryDisk implements Disk {
 
   @Override
   public KeyValues openKeyValues(String path) {
+    claim(1); // Opening a real table writes to it.
     if (unopenable.contains(path)) {
       throw new Damaged("the table " + path + " lacks a file");
     }

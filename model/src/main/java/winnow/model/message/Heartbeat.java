@@ -68,6 +68,11 @@ public record Heartbeat(
   /** The counter of the copies that a store holds back, because they would fill its disk. */
   public static final String COPIES_WITHOUT_ROOM = "replicas_without_room";
 
+  /**
+   * The counter that is above 0 while the node has no memory for the marks of an audit or a build.
+   */
+  public static final String MARKS_WITHOUT_MEMORY = "marks_without_memory";
+
   /** The counter of the memory that the unsaved changes of the node's copies take. */
   public static final String UNSAVED_BYTES = "replica_unsaved_bytes";
 

@@ -31,6 +31,7 @@ final class RecoveryProgress {
     long forcedAt = lane.topology().epoch();
     return lane.role() == Role.STORE
         && forcedAt > 0
+        && hasSpace()
         && !generations.isEmpty()
         && own.offload(() -> generations.stream().anyMatch(it -> it.endsBefore(forcedAt))).await();
   }
@@ -42,7 +43,12 @@ final class RecoveryProgress {
       lane.loop().spawn(this::ask);
     }
     return (epoch != lane.topology().epoch() || recovered < lane.topology().partitions())
-        && lane.host().disk().space() == Heartbeat.Space.AMPLE;
+        && hasSpace();
+  }
+
+  /** Without it nothing is kept, and no table may be opened, since that writes. */
+  private boolean hasSpace() {
+    return lane.host().disk().space() == Heartbeat.Space.AMPLE;
   }
 
   private void ask() {

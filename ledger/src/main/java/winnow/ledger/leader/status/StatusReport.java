@@ -266,6 +266,9 @@ public final class StatusReport {
         "collectors whose disk had no room to build the index",
         nodesWith(Heartbeat.BUILDS_WITHOUT_ROOM, 1));
     note(
+        "nodes that need a higher memory-mib to audit or build the index",
+        nodesWith(Heartbeat.MARKS_WITHOUT_MEMORY, 1));
+    note(
         "stores whose disk has no room for a copy that they should hold",
         nodesWith(Heartbeat.COPIES_WITHOUT_ROOM, 1));
     for (Status.Sweep sweep : sweeps) {

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import winnow.audit.AuditTuning;
 import winnow.collector.index.CollectorTuning;
 import winnow.model.Role;
+import winnow.model.message.Order;
 import winnow.simulator.cluster.Layout;
 import winnow.simulator.story.Story;
 
@@ -38,6 +39,23 @@ class AuditMemoryStoriesTest {
 
     assertThatThrownBy(() -> story.rest.within("an audit", story.client::unjudgedAudit))
         .hasMessageContaining("do not fit on a collector");
+  }
+
+  @Test
+  void theStatusNamesTheNodeThatKeepsABuildFromEnding() {
+    // A build marks the objects as of the window's start.
+    story.order(new Order.SetGrace(Story.GRACE_MS));
+    giveMarks(OBJECTS);
+
+    story.order(new Order.Rebuild());
+    story.world.runFor(60_000);
+
+    assertThat(story.status().blockers())
+        .anyMatch(it -> it.contains("memory-mib") && it.contains("store-1"));
+    giveMarks(AuditTuning.STANDARD.markBytes());
+    story.rest.await("health", () -> story.client.status().healthy());
+    story.settle();
+    assertThat(story.status().blockers()).noneMatch(it -> it.contains("memory-mib"));
   }
 
   private void giveMarks(long bytes) {

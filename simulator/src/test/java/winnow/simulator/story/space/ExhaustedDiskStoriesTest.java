@@ -14,6 +14,7 @@ import winnow.model.message.Order;
 import winnow.model.message.UndoCalls;
 import winnow.replica.DatabaseIdentity;
 import winnow.simulator.cluster.Node;
+import winnow.simulator.story.Rewind;
 import winnow.simulator.story.Story;
 
 /** Something else takes every byte of a disk, again and again. */
@@ -171,6 +172,22 @@ class ExhaustedDiskStoriesTest {
 
     assertThat(store.machine().disk().list("partitions")).isEmpty();
     story.tryOnce(story.transaction(1_000, draft -> draft.create(story.newId())));
+  }
+
+  @Test
+  void itAlsoDoesLongAfterAForcedRecovery() {
+    story = new Story(1, 4, 3);
+    story.folder(8, 100);
+    Rewind rewind = new Rewind(story);
+    rewind.copyLedger("store-1", "store-2", "store-3", "store-4");
+    rewind.loseLedger();
+    rewind.forceRecovery();
+    story.world.runFor(60_000);
+    Node store = story.fleet.nodes(Role.STORE).getFirst();
+
+    assertOutlastDisksAtZero(List.of(store));
+
+    assertThat(store.machine().disk().list("partitions")).isEmpty();
   }
 
   private void assertOutlastDisksAtZero(List<Node> nodes) {
