@@ -5,4 +5,4 @@
 - **Cause.** To keep a late copy from taking back a later delete, the undo was refused if any reference to its objects had been dropped since its ticket.
 - **Fix.** After such a refusal, the gateway asks the collectors about the objects that were dropped. If the root still reaches each, and the commit moved none of them, the next try watches only the references that it puts back.
   Without collectors it is refused as before.
-- **Test.** `WayBackStoriesTest.aHubThatOthersDropDuringTheCallIsNotInTheWay`.
+- **Test.** `WayBackStoriesTest.aHubThatOthersDropDuringTheCallIsNotInTheWay`, which failed without the fix.

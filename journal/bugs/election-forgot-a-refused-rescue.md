@@ -5,4 +5,4 @@
 - **Cause.** Only the leader's memory had the refused size.
 - **Fix.** The leader logs it as `RescueRefused`, at most once for each heartbeat's interval unless the size grows.
 - **What it costs.** A new record and a field in the ledger's state, so it needs cluster version 5. Until an upgrade is finalized, an election still forgets the refusal.
-- **Test.** `WayBackStoriesTest.andUnderTheNextLeaderToo`.
+- **Test.** `WayBackStoriesTest.andUnderTheNextLeaderToo`, which failed without the fix.

@@ -33,6 +33,7 @@ record Moves(Judged before, Terms terms) {
             pin ->
                 terms.questions().stream().anyMatch(question -> spans(pin, question.commit()))
                     || verdict.sizes().stream().anyMatch(size -> distorts(pin, size))
+                    || (pin.isMove() && mayReviveWhatWaits(pin, verdict))
                     || (isShare(terms) && pin.paste() > verdict.result().through()));
   }
 
@@ -71,6 +72,21 @@ record Moves(Judged before, Terms terms) {
   /** Under a share, even one orphan may be past the limit while a large folder is cut. */
   static boolean isShare(Terms terms) {
     return terms.limit().kind() == SweepLimit.Kind.SHARE;
+  }
+
+  /**
+   * An orphan that is linked into a pinned folder seems reachable again, and would leave its
+   * question. A new limit may be about to ask one.
+   */
+  private boolean mayReviveWhatWaits(Pin pin, Verdict verdict) {
+    boolean someMayWait =
+        !terms.forgotten().reviewed()
+            || terms.questions().stream().anyMatch(question -> !terms.approves(question.commit()));
+    boolean mayRevive = !verdict.revived().isEmpty() || pin.paste() > verdict.result().through();
+    return (someMayWait && mayRevive)
+        || verdict.sizes().stream()
+            .filter(size -> size.commit() < pin.cut())
+            .anyMatch(size -> terms.limit().isPassedBy(size.objects(), size.reachable()));
   }
 
   private boolean distorts(Pin pin, Size size) {

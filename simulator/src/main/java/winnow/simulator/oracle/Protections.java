@@ -11,7 +11,6 @@ import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import winnow.model.SweepLimit;
 import winnow.model.log.JudgeRecord;
-import winnow.model.log.JudgeRecord.Pin;
 import winnow.model.log.JudgeRecord.Size;
 import winnow.model.log.LedgerRecord;
 import winnow.model.message.DetachCalls;
@@ -53,7 +52,6 @@ final class Protections {
 
   /** For a verdict that counts, once it has been checked. */
   void judged(JudgeRecord.Verdict verdict) {
-    verdict.result().pins().forEach(this::moved);
     for (Size size : verdict.sizes()) {
       Facts facts = commits.get(size.commit());
       require(
@@ -129,18 +127,6 @@ final class Protections {
     Set<Long> tops = new TreeSet<>(facts.candidates());
     tops.retainAll(members);
     questions.put(size.commit(), new Given(size, members, tops, new TreeSet<>()));
-  }
-
-  /** What is linked into a folder during its move counts as reachable again. */
-  private void moved(Pin pin) {
-    for (long tid : commits.subMap(pin.cut(), true, pin.paste(), true).keySet()) {
-
-      for (Given given : questions.values()) {
-        if (given.size().commit() < pin.cut() && !given.members().isEmpty()) {
-          given.release(graph.reachedAt(tid, pin.id())::contains);
-        }
-      }
-    }
   }
 
   private boolean stands(Given given) {

@@ -102,11 +102,10 @@ abstract class RebuiltQuestionStories extends SweepLimitStories {
     rebuild();
     story.world.runFor(LONG_ENOUGH_MS);
 
+    assertThat(waiting()).extracting(Status.Sweep::id).startsWith(earlier, edited);
     assertThat(waiting())
-        .extracting(Status.Sweep::id, Status.Sweep::objects)
-        .startsWith(tuple(earlier, 21L), tuple(edited, 31L))
-        .as("with one for what has left the tops, if its commit is not known")
-        .hasSize(clusterVersion() < 5 ? 3 : 2);
+        .extracting(Status.Sweep::objects)
+        .isEqualTo(clusterVersion() < 5 ? List.of(21L, 31L, 1L) : List.of(21L, 31L));
     assertThat(story.ask(() -> story.client.explain(second[1])).detachment().commit())
         .as("the commit of what both refer to")
         .isEqualTo(edited);
@@ -167,6 +166,33 @@ abstract class RebuiltQuestionStories extends SweepLimitStories {
     approveAllBut(detach);
 
     assertThat(story.present(folder)).hasSize(folder.length);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatPassesThroughAFolderThatIsCutGoesOnWaiting(boolean isAskedFirst) {
+    story.order(new Order.SetGrace(10_000));
+    story.order(new Order.SetSweepLimit(10));
+    long moved = story.folder(2, 1)[0];
+    long[] project = project(3, 4);
+    story.world.runFor(1_000);
+    Machine judge = story.judge().machine();
+    if (!isAskedFirst) {
+      judge.pause();
+    }
+    long detach = story.unlink(ROOT, project[0]);
+    if (isAskedFirst) {
+      story.world.runFor(2_000);
+      judge.pause();
+    }
+
+    story.unlink(ROOT, moved);
+    story.commit(draft -> draft.unlink(project[0], project[1]).link(moved, project[1]));
+    story.unlink(moved, project[1]);
+    story.link(ROOT, moved);
+    judge.resume();
+
+    assertWaiting(detach, 16);
   }
 
   void approveAllBut(long detach) {
