@@ -55,9 +55,7 @@ Each was read in the code, unless it says seen.
 
 **Clients**
 
-- The clients' own `finish` with `recovery` has never run on real processes.
 - A window shorter than a transaction, or an election between a refused vote and its abort, may give 0.3.0's clients `forgotten`.
-- A lease may not be renewable after five minutes without gateways. On a full disk, a vote that resolved a conflict may keep its locks while it is refused.
 - An upload's keep-alive under the overload brake. Java pipes a read by its count of ids, and not by its size.
 
 **Backups and ZODB**
@@ -69,7 +67,7 @@ Each was read in the code, unless it says seen.
 
 - The stories of the overload brake bound only the analysis lag. Their bounds on the reclaim lag [went with that part of the brake](bugs/commits-slowed-without-overload.md).
 - `EditDatesTest` went with the clients' dating of edits under a caller's own id. Bringing that back was built and not taken: a second client's late repeat would get a fresh date, and edit twice.
-- `anAbortIsCertainIfItsIdIsDatedOrHasJustBeenTried` lost a case that is `forgotten` on purpose. The story of `fetch` without a ledger claims less.
+- The oracle accepts a lock's `CONFLICT` with no ids for a request from before finalizing, since the log of 0.3.0 has no field for them.
 - The oracle accepts [one needless refusal](bugs/undo-refused-before-finalizing.md) of an undo before finalizing. `StagedLeases` does not cap pauses, and `Answers.staged` hides [an open bug](bugs/answers-that-are-still-untrue.md).
 - `asked.objects()` in `OldGarbage` has no mutant. Most tests of the collector run only at cluster version 5.
 - `aWriteWhileItCatchesUpDropsNoHeaderWhoseBodyIsStillToFree` repeats its first detach until it leaves dead headers, which is a race. Nobody else has checked that change.

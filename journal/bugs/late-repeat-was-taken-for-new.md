@@ -31,8 +31,8 @@ Later fixes made [an undated abort final](undated-copy-committed-after-its-abort
 
 ## Where a request without a date stays in doubt
 
-Another tester (a model) showed that a first attempt was `forgotten` if its object had 70 new versions, or [had been reclaimed](write-of-a-reclaimed-object-was-forgotten.md). The check now tries an old snapshot too.
+Another tester (a model) showed that a first attempt was `forgotten` if its object had 70 new versions. The check now tries an old snapshot too. That does not help if the object [has been reclaimed](write-of-a-reclaimed-object-was-forgotten.md).
 
 If all that a request writes was replaced over 10 minutes ago, its own commit would have left the same versions, so `forgotten` is the true answer. `aConflictWithALongPastCommitIsCertainOnlyWithADate` shows both sides.
 An election between a conflict and an undated `abort` makes that `forgotten` too, since only the old leader had seen the id's versions. The same holds for parts that were staged under an undated id.
-Logging each such proof would cost a record for each conflict, and would save only a wait: the answer is vague, but not false, and the id is barred either way.
+Logging each such proof would cost a record for each conflict, and would save only a wait: the answer is vague, but not false, and the id is barred either way. `anUndatedAbortIsCertainThoughAnElectionFollowedItsConflict` is expected to fail.

@@ -54,6 +54,11 @@ abstract class OutcomeStories {
             own, new long[] {it.stage(part, LEASE.ms()).part()}, LEASE, (_, work) -> work.get());
   }
 
+  Api.Transaction anotherPartOf(Api.Transaction part) {
+    List<Api.Put> more = story.transaction(16, draft -> draft.write(Story.ROOT)).writes();
+    return new Api.Transaction(part.requestId(), more, List.of());
+  }
+
   String answer(Function<Database, ?> call) {
     Refusal refusal = refusal(call);
     return refusal == null ? "no error" : refusal.code().name();

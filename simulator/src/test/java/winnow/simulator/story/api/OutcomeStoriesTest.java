@@ -409,11 +409,25 @@ class OutcomeStoriesTest extends OutcomeStories {
   }
 
   @Test
+  void aWriteOfAReclaimedObjectIsToldSoIfItsDateOrAnotherWriteShowsItToBeNew() {
+    Api.Transaction bare = writeOfWhatIsThenReclaimed();
+    var withAnother =
+        new Api.Transaction(
+            "two writes",
+            List.of(bare.writes().getFirst(), new Api.Put(story.newId(), 0, NONE, new byte[1])),
+            List.of());
+    Api.Transaction dated = dated(bare);
+
+    assertThat(answer(it -> it.commit(dated))).isEqualTo("RECLAIMED");
+    assertThat(answer(it -> it.commit(withAnother))).isEqualTo("RECLAIMED");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/write-of-a-reclaimed-object-was-forgotten.md",
+      withExceptions = AssertionError.class)
   void aNewUndatedWriteOfAReclaimedObjectIsToldSo() {
-    story.world.runFor(UNTIL_FORGOTTEN_MS);
-    Api.Transaction bare = story.transaction(16, draft -> draft.write(folder));
-    story.unlink(ROOT, folder);
-    story.settle();
+    Api.Transaction bare = writeOfWhatIsThenReclaimed();
 
     assertThat(answer(it -> it.commit(bare))).isEqualTo("RECLAIMED");
   }
@@ -426,6 +440,20 @@ class OutcomeStoriesTest extends OutcomeStories {
     answer(it -> it.prepare(first, KEEPING_LOCKS));
 
     assertThat(answer(it -> it.abort(first.requestId()))).isEqualTo("FORGOTTEN");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/late-repeat-was-taken-for-new.md",
+      withExceptions = AssertionError.class)
+  void anUndatedAbortIsCertainThoughAnElectionFollowedItsConflict() {
+    Api.Transaction stale = story.transaction(16, draft -> draft.write(folder));
+    story.world.runFor(UNTIL_FORGOTTEN_MS);
+    story.commit(draft -> draft.write(folder));
+    story.ask(() -> story.client.prepare(stale, KEEPING_LOCKS));
+    story.restart(story.fleet.nodes(Role.LEDGER));
+
+    assertThat(answer(it -> it.abort(stale.requestId()))).isNotEqualTo("FORGOTTEN");
   }
 
   @Test
@@ -503,9 +531,14 @@ class OutcomeStoriesTest extends OutcomeStories {
     assertThat(refusal(it -> it.commit(early)).ids()).containsExactly(upload);
   }
 
-  private Api.Transaction anotherPartOf(Api.Transaction part) {
-    List<Api.Put> more = story.transaction(16, draft -> draft.write(ROOT)).writes();
-    return new Api.Transaction(part.requestId(), more, List.of());
+  /** A later commit is forgotten too, so the version that it names does not date it. */
+  private Api.Transaction writeOfWhatIsThenReclaimed() {
+    story.commit(draft -> draft.write(ROOT));
+    story.world.runFor(UNTIL_FORGOTTEN_MS);
+    Api.Transaction bare = story.transaction(16, draft -> draft.write(folder));
+    story.unlink(ROOT, folder);
+    story.settle();
+    return bare;
   }
 
   private void fillTheStores() {

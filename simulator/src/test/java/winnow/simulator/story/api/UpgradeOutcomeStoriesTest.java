@@ -110,6 +110,47 @@ class UpgradeOutcomeStoriesTest extends OutcomeStories {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bugs/undated-copy-committed-after-its-abort.md",
+      withExceptions = AssertionError.class)
+  void aLateCopyOfAnAbortedUndatedWriteDoesNotCommit() {
+    Api.Transaction bare = story.transaction(16, draft -> draft.write(folder));
+    story.ask(() -> story.client.abort(bare.requestId()));
+    story.commit(draft -> draft.write(ROOT));
+    story.world.runFor(UNTIL_FORGOTTEN_MS);
+    story.fleet.dismissOracle();
+
+    assertThat(answer(it -> it.commit(bare))).isNotEqualTo("no error");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/new-part-after-the-prepare.md",
+      withExceptions = AssertionError.class)
+  void aNewPartOfAPreparedTransactionIsRefused() {
+    Api.Transaction whole = story.transaction(16, draft -> draft.write(folder));
+    story.ask(() -> story.client.prepare(whole, LEASE));
+    Api.Transaction more = anotherPartOf(whole);
+
+    assertThat(answer(it -> it.stage(more, LEASE.ms()))).isNotEqualTo("no error");
+  }
+
+  @Test
+  void aPartFromBeforeFinalizingIsStillKnownAsARepeat() {
+    Api.Transaction part = dated(story.transaction(16, draft -> draft.write(folder)));
+    var own = new Api.Transaction(part.requestId(), List.of(), List.of());
+    long[] names = {story.ask(() -> story.client.stage(part, LEASE.ms()))};
+    story.ask(() -> story.client.prepare(part, own, names, KEEPING_LOCKS));
+    story.finalizeUpgrade();
+    story.commit(draft -> draft.write(ROOT));
+    assertThat(story.ask(() -> story.client.stage(part, LEASE.ms()))).isEqualTo(names[0]);
+
+    long tid = story.ask(() -> story.client.finish(own.requestId()));
+
+    assertThat(direct.ask(inParts(own, part))).isEqualTo(new Api.Finished(tid));
+  }
+
+  @Test
   void theEndOfANewRequestIsCertain() {
     story.world.runFor(UNTIL_FORGOTTEN_MS);
     String prefix = "after/" + story.oracle.lastCommit() + "/";
