@@ -67,8 +67,8 @@ Each was read in the code, unless it says seen.
 
 - The stories of the overload brake bound only the analysis lag. Their bounds on the reclaim lag [went with that part of the brake](bugs/commits-slowed-without-overload.md).
 - `EditDatesTest` went with the clients' dating of edits under a caller's own id. Bringing that back was built and not taken: a second client's late repeat would get a fresh date, and edit twice.
-- The oracle accepts a lock's `CONFLICT` with no ids for a request from before finalizing, since the log of 0.3.0 has no field for them.
-- The oracle accepts [one needless refusal](bugs/undo-refused-before-finalizing.md) of an undo before finalizing. `StagedLeases` does not cap pauses, and `Answers.staged` hides [an open bug](bugs/answers-that-are-still-untrue.md).
+- The oracle accepts a lock's repeated `CONFLICT` with no ids for a request from before finalizing, since the log of 0.3.0 has no field for them.
+- The oracle accepts [one needless refusal](bugs/undo-refused-before-finalizing.md) of an undo before finalizing.
 - `asked.objects()` in `OldGarbage` has no mutant. Most tests of the collector run only at cluster version 5.
 - `aWriteWhileItCatchesUpDropsNoHeaderWhoseBodyIsStillToFree` repeats its first detach until it leaves dead headers, which is a race. Nobody else has checked that change.
 - `aBaseIsDoneWithoutAnAssistantThatHangs` waits 2 minutes. It waited 15 s while it was expected to fail.

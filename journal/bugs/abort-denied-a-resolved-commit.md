@@ -10,3 +10,9 @@
 - **Tests.** `aLateUndatedAttemptDoesNotDenyWhatItsIdCommittedWithFewerWrites` and `aLateCopyOfAPartThatWasLeftOutDoesNotDenyTheCommit`. Both failed without the fix.
 - **Cost.** If an undated request conflicts with a commit that is over nine minutes old or has left the window, or names a reclaimed object, its `abort` is `forgotten`. It still frees the locks at once, but a client of 0.3.0 repeats it until its timeout.
   In an old database, an undated refusal reads the versions of all the request's objects, where it read the first thousand.
+
+Another tester (a model) got the same 0 after a late copy of a content or a part that had been refused for reusing the id. Such a refusal now also marks the id for good, and no versions vouch for a marked id.
+`aLateCopyOfWhatWasRefusedForReusingAnIdDoesNotDenyItsCommit` failed without that.
+
+**What is left.** Nothing is kept of a commit from before an upgrade was finalized. Over 10 minutes later, a copy of its left-out part still makes `abort` give 0, as 0.3.0 always did, and a copy of an undated edit is `INVALID`, with a message that warns of this.
+Both look just like new requests. Doubting all of those would make 0.3.0's clients wait out their timeout after parts that lapse or are too large, and would hide the error that asks for a date. `noLateCopyDeniesAnUndatedCommitFromBeforeFinalizing` is expected to fail.

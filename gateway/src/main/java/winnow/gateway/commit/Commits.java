@@ -150,7 +150,7 @@ public final class Commits {
       case CommitCalls.NotCommitted open when open.newest().term() == term ->
           throw new Refusal(
               Refusal.Code.INVALID,
-              "a request with edits and no writes needs \"after\", so that a late copy of it cannot be made again. Read no ids, and send that reply's tid as \"after\" with every attempt, under a new requestId");
+              "a request with edits and no writes needs \"after\", so that a late copy of it cannot be made again. Read no ids, and send that reply's tid as \"after\" with every attempt, under a new requestId. If you first sent this request before an upgrade from 0.3.0 was finalized, it may have committed then, so read its objects first");
       case CommitCalls.Verdict other -> throw failureFor(other);
     }
   }

@@ -40,6 +40,9 @@ public final class RecentRequests {
   private static final int IDS_A_ROW = 256;
   private static final Codec<Stored> STORED = Codec.of(Stored.class);
 
+  /** The content in a lasting abort's entry. */
+  private static final long LASTING_ABORT = -2;
+
   // An entry is four longs.
   private static final int HIGH = 0;
   private static final int LOW = 1;
@@ -55,6 +58,11 @@ public final class RecentRequests {
     /** Whether the id was aborted, and so has no commit. */
     public boolean aborted() {
       return tid == 0;
+    }
+
+    /** Whether it is a certain abort that will be forgotten. */
+    public boolean isPassingAbort() {
+      return aborted() && content != RequestKey.IN_DOUBT && content != LASTING_ABORT;
     }
 
     /** The object that a refusal named, if that is known. */
@@ -203,7 +211,11 @@ public final class RecentRequests {
   }
 
   void add(LedgerRecord.Aborted abort, long tid) {
-    add(abort.request(), 0, tid, abort.lasts());
+    add(
+        abort.lasts() ? abort.request().withContent(LASTING_ABORT) : abort.request(),
+        0,
+        tid,
+        abort.lasts());
   }
 
   /** The {@code parts} are those that were staged under its id. */

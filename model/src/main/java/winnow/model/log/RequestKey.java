@@ -2,6 +2,8 @@ package winnow.model.log;
 
 /** Hashes that recognise a retry: 128 bits of the request id and 64 of the content. */
 public record RequestKey(long high, long low, long content) {
+  public static final long IN_DOUBT = -1;
+
   /** The same for every content that is sent under this request id. */
   public RequestKey withoutContent() {
     return withContent(0);
@@ -13,7 +15,7 @@ public record RequestKey(long high, long low, long content) {
 
   /** The key of an abort that bars this request id without knowing whether it has committed. */
   public RequestKey inDoubt() {
-    return withContent(-1);
+    return withContent(IN_DOUBT);
   }
 
   /** The key under which a refusal is remembered. The same id with other content has another. */

@@ -19,6 +19,7 @@ import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import winnow.gateway.Refusal;
+import winnow.ledger.CommitCalls;
 import winnow.model.log.Commit;
 import winnow.model.log.LedgerRecord;
 import winnow.model.message.Api;
@@ -220,7 +221,9 @@ final class Requests {
     contended.retainAll(TwoSteps.locked(transaction));
     return refusal.ids().length > 0
         ? contended.containsAll(Graph.list(refusal.ids()))
-        : !contended.isEmpty() && sentBeforeFinalizing.contains(transaction.requestId());
+        : !contended.isEmpty()
+            && refusal.getMessage().equals(Refusal.repeated(CommitCalls.Ground.LOCKED).getMessage())
+            && sentBeforeFinalizing.contains(transaction.requestId());
   }
 
   private List<Long> atFault(Api.Transaction transaction, Refusal.Code code) {

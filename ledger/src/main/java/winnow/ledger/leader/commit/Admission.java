@@ -230,7 +230,7 @@ public final class Admission {
       }
       return recall(key, earlier);
     }
-    if (prepare != null) {
+    if (prepare != null && refusal.known() == null) {
       horizon.noteValid(key);
     }
     String excess = backpressure.excess(proposal);
@@ -249,8 +249,10 @@ public final class Admission {
 
     String objection = backpressure.objectionTo(proposal);
     if (!objection.isEmpty()) {
-      // Locks that it has kept would hold up the commits that make room.
-      holders.end(key);
+      if (backpressure.lacksDiskRoomFor(proposal)) {
+        // Locks that it has kept would hold up the commits that make room.
+        holders.end(key);
+      }
       return new CommitCalls.Overloaded(objection);
     }
     if (prepare != null) {
@@ -305,6 +307,13 @@ public final class Admission {
     holders.end(key);
   }
 
+  /** In a fiber. An abort from before finalizing must last once it has been repeated since. */
+  void makeLast(RequestKey key, RecentRequests.@Nullable Known known) {
+    if (known != null && known.isPassingAbort() && isUpgraded()) {
+      sequencer.append(new LedgerRecord.Aborted(key, true)).await();
+    }
+  }
+
   /** In a fiber. An attempt that was admitted first still counts, and is found by the recall. */
   public Verdict refuse(CommitCalls.Refuse request) {
     String delay = backpressure.awaitTurn();
@@ -346,6 +355,10 @@ public final class Admission {
           key.ofRefusal(),
           new LedgerRecord.Refused(
               key, GROUNDS.indexOf(ground), Arrays.copyOf(atFault, named), lasts));
+      if (lasts && ground == Ground.ID_REUSED) {
+        // This marks the id itself, for which a late copy of the refused content must not vouch.
+        logRefusal(key.withoutContent(), true, ground);
+      }
     }
   }
 

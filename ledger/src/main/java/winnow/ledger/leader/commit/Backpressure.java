@@ -194,6 +194,10 @@ public final class Backpressure {
         .orElse(sequencer.overloaded() ? "the ledger's queue is full" : "");
   }
 
+  boolean lacksDiskRoomFor(Propose proposal) {
+    return disks.objectionTo(proposal).isPresent();
+  }
+
   /** The next leader must stop the windows too. Quick repeats are logged only once. */
   private void noteRefusedRescue(long bytes) {
     long before = refusedRescue.bytesAt(state.clockMs());

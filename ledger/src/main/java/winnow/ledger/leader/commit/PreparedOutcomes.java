@@ -63,6 +63,8 @@ public record PreparedOutcomes(
     if (admission.isUnused(request, earlier)) {
       counters.get("transactions_aborted").increment();
       admission.abort(request, after);
+    } else if (after == 0) {
+      admission.makeLast(request, earlier.known());
     }
     return admission.recall(request, after);
   }
@@ -100,6 +102,8 @@ public record PreparedOutcomes(
 
   /** In a fiber. */
   private Verdict vouch(RequestKey request) {
+    RecentRequests.Lookup reuse = state.requests().lookUp(request.withoutContent().ofRefusal());
+    reuse.readRows(loop);
     RecentRequests.Lookup earlier = state.requests().lookUp(request);
     earlier.readRows(loop);
     RecentRequests.Known known = earlier.known();
@@ -109,7 +113,7 @@ public record PreparedOutcomes(
       return new CommitCalls.Aborted();
     }
     return admission.isNew(request, earlier)
-            && admission.horizon().doubts(request, request.content())
+            && (reuse.known() != null || admission.horizon().doubts(request, request.content()))
         ? new CommitCalls.RefusedBefore(CommitCalls.Ground.TOO_OLD)
         : new CommitCalls.NotCommitted(state.newest(), state.nextId());
   }

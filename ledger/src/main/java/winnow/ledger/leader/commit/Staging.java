@@ -95,7 +95,11 @@ public final class Staging {
     // A commit may just have been forgotten, together with its parts.
     Verdict again = admission.recall(key, call.after());
     return again instanceof CommitCalls.IdReused
-        ? new CommitCalls.RefusedBefore(Ground.ID_REUSED)
+        ? admission.refusing(
+            key,
+            call.after() == 0,
+            Ground.ID_REUSED,
+            new CommitCalls.RefusedBefore(Ground.ID_REUSED))
         : again;
   }
 

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.simulator.story.Story.ROOT;
 
 import java.nio.charset.StandardCharsets;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -454,6 +457,34 @@ class OutcomeStoriesTest extends OutcomeStories {
     story.restart(story.fleet.nodes(Role.LEDGER));
 
     assertThat(answer(it -> it.abort(stale.requestId()))).isNotEqualTo("FORGOTTEN");
+  }
+
+  @Test
+  void aLateCopyOfWhatWasRefusedForReusingAnIdDoesNotDenyItsCommit() {
+    List<BiFunction<Database, Api.Transaction, ?>> ways =
+        List.of(
+            Database::commit,
+            (it, other) -> it.prepare(other, LEASE),
+            (it, other) -> it.stage(other, LEASE.ms()));
+    Map<String, Function<Database, ?>> reuses = new LinkedHashMap<>();
+    for (var way : ways) {
+      Api.Transaction stored = story.transaction(16, draft -> draft.write(folder));
+      Api.Transaction other = anotherPartOf(stored);
+      story.tryOnce(stored);
+      reuses.put(stored.requestId(), it -> way.apply(it, other));
+      assertThat(answer(reuses.get(stored.requestId()))).isEqualTo("INVALID");
+ }
+ story.commit(draft -> draft.write(folder));
+ story.world.runFor(UNTIL_FORGOTTEN_MS);
+ Api.Transaction fresh = story.transaction(16, draft -> draft.write(ROOT));
+    story.fleet.dismissOracle();
+
+    reuses.values().forEach(this::answer);
+    direct.ask(it -> it.stage(fresh, LEASE.ms()));
+
+    assertThat(reuses.keySet()).map(id -> answer(it -> it.abort(id))).containsOnly("FORGOTTEN");
+    story.world.runFor(2 * LEASE.ms());
+    assertThat(answer(it -> it.finish(fresh.requestId()))).isEqualTo("EXPIRED");
   }
 
   @Test

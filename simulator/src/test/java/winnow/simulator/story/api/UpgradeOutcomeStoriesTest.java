@@ -151,6 +151,40 @@ class UpgradeOutcomeStoriesTest extends OutcomeStories {
   }
 
   @Test
+  void anUndatedAbortLastsOnceItIsRepeatedAfterFinalizing() {
+    Api.Transaction bare = story.transaction(16, draft -> draft.write(folder));
+    story.ask(() -> story.client.abort(bare.requestId()));
+    story.finalizeUpgrade();
+    story.ask(() -> story.client.abort(bare.requestId()));
+    story.commit(draft -> draft.write(ROOT));
+    story.world.runFor(UNTIL_FORGOTTEN_MS);
+    story.fleet.dismissOracle();
+
+    assertThat(answer(it -> it.commit(bare))).isEqualTo("EXPIRED");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/abort-denied-a-resolved-commit.md",
+      withExceptions = AssertionError.class)
+  void noLateCopyDeniesAnUndatedCommitFromBeforeFinalizing() {
+    Api.Transaction whole = story.transaction(16, draft -> draft.write(folder));
+    Api.Transaction leftOut = anotherPartOf(whole);
+    List<Api.Edit> edits = List.of(new Api.Edit(folder, new long[] {ROOT}, new long[0]));
+    var edit = new Api.Transaction("edit", List.of(), edits, List.of(), new byte[1]);
+    story.ask(() -> story.client.stage(leftOut, LEASE.ms()));
+    List.of(whole, edit).forEach(story::tryOnce);
+    story.finalizeUpgrade();
+    story.world.runFor(UNTIL_FORGOTTEN_MS);
+    story.fleet.dismissOracle();
+
+    answer(it -> it.stage(leftOut, LEASE.ms()));
+
+    assertThat(List.of(answer(it -> it.abort(whole.requestId())), answer(it -> it.commit(edit))))
+        .contains("FORGOTTEN");
+  }
+
+  @Test
   void theEndOfANewRequestIsCertain() {
     story.world.runFor(UNTIL_FORGOTTEN_MS);
     String prefix = "after/" + story.oracle.lastCommit() + "/";
