@@ -167,6 +167,7 @@ public final class SteadyLoad {
 
   private void edit(long home) {
     while (!stopped) {
+      story.takeMoreIdsIfShort(count -> insist(database -> database.allocate(count)));
       insist(committing(tree(home, FOLDER_OBJECTS, FOLDER_OBJECTS)));
       gateway.loop().sleep(story.world.random().nextLong(pauseMs / 2, pauseMs * 3 / 2));
     }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -108,6 +109,16 @@ public final class Story {
     }
     int block = objects++ % taken.length;
     return firstId + ((long) block << Ids.BLOCK_BITS) + taken[block]++;
+  }
+
+  /** For a story that uses up its blocks, after which {@link #newId} would repeat its ids. */
+  public void takeMoreIdsIfShort(LongUnaryOperator allocate) {
+    long all = (long) taken.length << Ids.BLOCK_BITS;
+    if (objects > all - taken.length) {
+      firstId = allocate.applyAsLong(all);
+      objects = 0;
+      Arrays.fill(taken, 0);
+    }
   }
 
   public long[] newIds(int count) {

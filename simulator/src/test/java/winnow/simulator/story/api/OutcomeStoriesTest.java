@@ -473,10 +473,10 @@ class OutcomeStoriesTest extends OutcomeStories {
       story.tryOnce(stored);
       reuses.put(stored.requestId(), it -> way.apply(it, other));
       assertThat(answer(reuses.get(stored.requestId()))).isEqualTo("INVALID");
- }
- story.commit(draft -> draft.write(folder));
- story.world.runFor(UNTIL_FORGOTTEN_MS);
- Api.Transaction fresh = story.transaction(16, draft -> draft.write(ROOT));
+    }
+    story.commit(draft -> draft.write(folder));
+    story.world.runFor(UNTIL_FORGOTTEN_MS);
+    Api.Transaction fresh = story.transaction(16, draft -> draft.write(ROOT));
     story.fleet.dismissOracle();
 
     reuses.values().forEach(this::answer);
