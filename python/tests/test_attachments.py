@@ -1,6 +1,6 @@
 import io
 import random
-import time
+from functools import partial
 from pathlib import Path
 from unittest import mock
 
@@ -43,9 +43,9 @@ def test_an_upload_outlasts_the_grace_window(client: winnow.Client) -> None:
     class Stalling(io.BytesIO):
         def read(self, size: int | None = -1, /) -> bytes:
             if self.tell() == 4 * MIB:
-                time.sleep(5)
-                younger = client.transact(lambda it: it.create()).value
-                until(lambda: is_reclaimed(client, younger))
+                for _ in range(2):  # Two younger orphans go, one after the other.
+                    younger = client.transact(lambda it: it.create()).value
+                    until(partial(is_reclaimed, client, younger))
             return super().read(size)
 
     data = random.randbytes(5 * MIB)

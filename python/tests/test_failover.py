@@ -117,8 +117,10 @@ def test_a_silent_gateway_gets_no_further_calls(
             client.allocate(1)
         for _ in range(20):
             tried.clear()
+            began = time.monotonic()
             client.allocate(1)
-            assert tried[0] != url  # It may get a repeat, if the sound one is slow.
+            assert tried[0] != url
+            assert url not in tried or time.monotonic() - began >= 1, "the sound one was not late"
 
 
 def test_a_gateway_that_reaches_no_store_stays_in_doubt(

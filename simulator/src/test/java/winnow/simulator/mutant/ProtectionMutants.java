@@ -40,6 +40,11 @@ final class ProtectionMutants {
               "anEditedDetachKeepsWhatAnEarlierOneRefersTo",
               "what both refer to"),
           new Told(
+              new Mutant("rest_counts_as_asked", drop(OLD, "objects = Math.max(objects, asked.objects());")),
+              UPGRADE,
+              "anEditedDetachKeepsWhatAnEarlierOneRefersTo",
+              "what has left the tops"),
+          new Told(
               new Mutant(
                   "inherited_count",
                   never("collector/limit/QuestionReview", "inherited.has(question)")),
