@@ -22,8 +22,8 @@ At first 3, 10 and 24 of the first 250 seeds of the three ranges failed, and 8 o
 | Seed 3000 never ends | The simulator. It preempted work that held the monitor of `DamageNote`, and its only thread then waited for that | Such work locks the disk, and is not preempted |
 | An audit has the wrong count (2000115) | The script. It ran in the stretch that the oracle does not see | It waits for the operator's audits |
 | A lease is lengthened in 709, 1225, 2032, 2199 and 2226 | The oracle. For a second only repeated or overtaken heartbeats had come, which a dead gateway's can be too | It counts a heartbeat only if its sequence is new to that member |
-| No store serves after the recovery. All had two relays | The script. It healed the last store's cut at the instant of the recovery, and that store took the lost records from a relay. `force-recovery` needs the stores to be reachable beforehand, and refuses if all are ahead | The cut from the relays lasts until the store knows of the recovery |
+| No store serves after the recovery. All had two relays | The script. It healed the last store's cut in the instant in which the ledger stopped, and that store took the lost records from a relay, which drops them after 2 s. A real recovery comes later, and refuses if all stores are ahead | The cut lasts 2.1 s longer |
 | An acknowledged commit is not in the log (2000141) | The script. A client was still repeating a request when the oracle looked away | It waits for the clients |
-| A fetch at a lost TID is answered (3000040) | The script. Its ledger was stopped, restored, started and recovered in 0.8 s, and [a fetch relies on that taking a second](bugs/fetch-answered-at-a-lost-tid.md) | A second passes before the checks |
+| A fetch at a lost TID is answered (3000040) | The script. Its ledger was stopped, restored, started and recovered in 0.8 s, and [a fetch relies on that taking a second](bugs/fetch-answered-at-a-lost-tid.md) | Those 2.1 s pass before the checks |
 
-A real store that `force-recovery` reaches, and whose link to a relay heals in the moment of the recovery, could stop in the same way. It keeps its data, which a salvage gets back.
+A relay that was frozen meanwhile [can still pass lost records on](bugs/frozen-relay-passes-on-lost-records.md).

@@ -12,5 +12,5 @@
 ## The same for a drop from another parent
 
 Seed 1000099 found it. Of a commit before the finalizing, the ledger notes which objects it rewrote and which it dropped, but not which lost which. One that saved the parent, and dropped the object elsewhere, was taken for a certain delete.
-The answer now says whether it is exact, and if not, the stores are asked. If they cannot tell, such a commit still counts as in the way.
-`UndoAcrossAnUpgradeStoriesTest.aLaterDropFromAnotherParentIsNotInTheWay` fails without the fix.
+Such a drop is now only possible, so the stores are asked. A first fix still called it a delete if they could not tell, which an independent tester (a model) showed after 205 saves.
+`UndoAcrossAnUpgradeStoriesTest` has a story for each, which failed before its fix.

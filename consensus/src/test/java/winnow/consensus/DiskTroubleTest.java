@@ -20,7 +20,10 @@ import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.assertj.core.util.introspection.FieldSupport;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.AnnotatedElementContext;
+import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.io.TempDirFactory;
 import org.junit.jupiter.api.parallel.Isolated;
 import winnow.platform.Folders;
 import winnow.runtime.Consensus.Place;
@@ -100,9 +103,22 @@ class DiskTroubleTest {
     }
   }
 
+  /** Other tests can make the real disk slow for every member, and the lead then rightly stays. */
+  static final class InMemory implements TempDirFactory {
+    @Override
+    public Path createTempDirectory(AnnotatedElementContext element, ExtensionContext context)
+        throws IOException {
+      Path memory = Path.of("/dev/shm");
+      return memory.toFile().getUsableSpace() > 32L << 30
+          ? Files.createTempDirectory(memory, "winnow")
+          : Files.createTempDirectory("winnow");
+    }
+  }
+
   @Test
-  void aLeaderWithASlowDiskHandsOver() throws IOException {
-    try (Members members = Members.started(root, 3)) {
+  void aLeaderWithASlowDiskHandsOver(@TempDir(factory = InMemory.class) Path folder)
+      throws IOException {
+    try (Members members = Members.started(folder, 3)) {
       int slow = members.leader();
       Node node = members.node(slow);
       long term = node.leadingTerm;

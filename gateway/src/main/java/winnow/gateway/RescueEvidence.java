@@ -109,13 +109,12 @@ public final class RescueEvidence {
   }
 
   /** Places in a set of references. See {@link UndoCalls.Drops}. */
-  public record Dropped(BitSet possible, BitSet certain, boolean exact) {}
+  public record Dropped(BitSet possible, BitSet certain) {}
 
   /** The places of the references that were dropped after a TID, up to {@code need} at least. */
   public Dropped droppedAfter(long tid, ReferenceSet references, long need) {
     BitSet places = new BitSet();
     BitSet certain = new BitSet();
-    boolean exact = true;
     int size = references.ids().length;
     for (int first = 0; first < size; first += REFERENCES_A_CALL) {
       ReferenceSet some = references.slice(first, Math.min(size, first + REFERENCES_A_CALL));
@@ -128,11 +127,10 @@ public final class RescueEvidence {
         for (int place : drops.certain()) {
           certain.set(first + place);
         }
-        exact &= drops.exact();
         after = drops.next();
       } while (after != 0);
     }
-    return new Dropped(places, certain, exact);
+    return new Dropped(places, certain);
   }
 
   /** Whether a commit after the TID may have dropped some reference to one of these objects. */

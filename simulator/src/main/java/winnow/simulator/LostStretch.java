@@ -13,13 +13,10 @@ import winnow.model.Ids;
 import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.model.message.Api;
-import winnow.model.message.Status;
-import winnow.runtime.Addressing;
 import winnow.simulator.cluster.Client;
 import winnow.simulator.cluster.Fleet;
 import winnow.simulator.cluster.Node;
 import winnow.simulator.oracle.Violation;
-import winnow.world.Wires;
 
 /**
  * A forced recovery that loses commits. The oracle looks away while clients work and sweeps run,
@@ -32,8 +29,11 @@ final class LostStretch {
   private static final long[] NONE = {};
   private static final int IDS = 1_000;
 
-  /** Starting members and forcing a recovery takes longer than this, which a fetch relies on. */
-  private static final long RESTART_MS = 1_000;
+  /**
+   * Starting members and forcing a recovery takes longer than this, which fetches and relays rely
+   * on.
+   */
+  private static final long RESTART_MS = 2_100;
 
   private final Fleet fleet;
   private final Client client;
@@ -73,9 +73,9 @@ final class LostStretch {
     }
     goBack.run();
     long aboveTid = lostCommits.getLast().answer() + 5_000_000;
-    keepFromRelaysUntilInformed(survivor.get(), aboveTid);
     fleet.quorum().force(aboveTid);
     fleet.world().runFor(RESTART_MS);
+    fleet.world().wires().heal();
     fleet.nodes().forEach(Node::start);
 
     if (ask(() -> client.allocate(1)) < lostIds + IDS) {
@@ -121,27 +121,7 @@ final class LostStretch {
       log.run();
       fleet.quorum().loseWhatNoMemberHolds();
       fleet.recallOracle();
-      fleet.world().wires().heal();
     };
-  }
-
-  /**
-   * A relay still has the lost records. If the last store took them, no store could go on from the
-   * kept log, and {@code force-recovery} refuses such a cluster.
-   */
-  private void keepFromRelaysUntilInformed(String survivor, long aboveTid) {
-    Wires wires = fleet.world().wires();
-    wires.partition(List.of(survivor), fleet.nodes(Role.RELAY).stream().map(Node::name).toList());
-    Addressing store = fleet.world().host(survivor).addressing();
-    client
-        .loop()
-        .spawn(
-            () -> {
-              while (store.envelopeFor(survivor, new Status.Get()).epoch() < aboveTid) {
-                client.loop().sleep(1);
-              }
-              wires.heal();
-            });
   }
 
   private void replaceTheRootsChildren(long id) {

@@ -24,7 +24,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import winnow.cli.SharedCluster;
 import winnow.client.WinnowClient;
+import winnow.client.WinnowException;
 import winnow.server.local.ClusterFile;
+import winnow.v1.Failure;
 import winnow.v1.StoredObject;
 
 @ExtendWith(SharedCluster.Resolver.class)
@@ -142,6 +144,22 @@ class ClientTest {
 
   @Test
   void anUploadOutlastsTheWindowHoweverSlowItsSourceIs() throws IOException {
+    while (true) {
+      try (var stalls = new StallWatch()) {
+        try {
+          uploadForTwoWindows();
+          return;
+        } catch (WinnowException lost) {
+          // It is used every quarter of a window, which a process that does not run cannot do.
+          if (lost.error() != Failure.Error.RECLAIMED || stalls.longestMs() < 2_250) {
+            throw lost;
+          }
+        }
+      }
+    }
+  }
+
+  private void uploadForTwoWindows() throws IOException {
     WinnowClient client = cluster.client;
     // Ends once an orphan that is younger than the upload's first chunks has been reclaimed.
     InputStream slow =

@@ -201,11 +201,11 @@ final class LinksUndo implements UndoPlanner {
       return found.orElseGet(BitSet::new);
     }
     RescueEvidence.Dropped noted = evidence.droppedAfter(undo.tid(), doubted, evidence.position());
-    if (noted.exact()) {
+    if (noted.possible().equals(noted.certain())) {
       return noted.certain();
     }
     Optional<BitSet> found = stored.find();
-    if (found.isEmpty() && !undo.despiteLaterWork() && !noted.possible().equals(noted.certain())) {
+    if (found.isEmpty() && !undo.despiteLaterWork()) {
       throw Refusal.naming(
           Refusal.Code.CONFLICT,
           noted.possible().stream().mapToLong(place -> doubted.ids()[place]).distinct().toArray(),

@@ -143,6 +143,10 @@ public final class DropHistory {
       return Arrays.stream(replaced).filter(gone::contains).toArray();
     }
 
+    private boolean knowsParents() {
+      return !unexamined && (counts.length > 0 || rewritten.length == 1);
+    }
+
     /** Hands over the place of each of these references that it may have dropped. */
     public void note(ReferenceSet references, IntConsumer found) {
       if (counts.length == 0) {
@@ -273,12 +277,10 @@ public final class DropHistory {
   private UndoCalls.Drops search(long after, ReferenceSet references, long enoughIds, Loop loop) {
     BitSet found = new BitSet();
     BitSet possible = new BitSet();
-    BitSet exact = new BitSet();
     Consumer<Drop> note =
         drop -> {
           if (drop.tid() > after) {
-            BitSet known = drop.counts().length > 0 ? exact : found;
-            drop.note(references, drop.unexamined() ? possible::set : known::set);
+            drop.note(references, drop.knowsParents() ? found::set : possible::set);
           }
         };
     List<Drop> inMemory = List.copyOf(recent);
@@ -289,10 +291,8 @@ public final class DropHistory {
                   return readSaved(after, enoughIds, note);
                 })
             .await();
-    found.or(exact);
     possible.or(found);
-    return new UndoCalls.Drops(
-        possible.stream().toArray(), found.stream().toArray(), possible.equals(exact), next);
+    return new UndoCalls.Drops(possible.stream().toArray(), found.stream().toArray(), next);
   }
 
   /** Blocks. Returns the TID at which it had read enough, or 0 if it has read all. */

@@ -97,12 +97,11 @@ public final class UndoCalls {
    * What the first of those commits dropped.
    *
    * @param places in the set that was asked about
-   * @param certain those of them that do not rest on a commit of which nothing was noted
-   * @param exact false if some rest on a commit of which it was not noted which parent lost what
+   * @param certain those of them for which it was noted which parent lost the object
    * @param next the TID after which to go on, or 0 if there are no more commits
    */
   @Since(5)
-  public record Drops(int[] places, int[] certain, boolean exact, long next) {}
+  public record Drops(int[] places, int[] certain, long next) {}
 
   /** Asks the leader where a commit put those of these objects that it dropped elsewhere. */
   @Since(5)

@@ -40,7 +40,9 @@ final class ProtectionMutants {
               "anEditedDetachKeepsWhatAnEarlierOneRefersTo",
               "what both refer to"),
           new Told(
-              new Mutant("rest_counts_as_asked", drop(OLD, "objects = Math.max(objects, asked.objects());")),
+              new Mutant(
+                  "rest_counts_as_asked",
+                  drop(OLD, "objects = Math.max(objects, asked.objects());")),
               UPGRADE,
               "anEditedDetachKeepsWhatAnEarlierOneRefersTo",
               "what has left the tops"),

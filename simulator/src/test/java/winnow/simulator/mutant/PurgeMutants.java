@@ -8,7 +8,7 @@ import static winnow.simulator.mutant.Edits.swap;
 import java.util.List;
 import winnow.simulator.mutant.ToldMutants.Told;
 
-/** The rules of the index's purge. */
+/** The rules of the purges of the index and the stores. */
 final class PurgeMutants {
   private static final String PARKED = "collector/index/dead/ParkedReleases";
   private static final String UNSEEN = "noReaderAndNoAuditSeesThatTheyAreParked";
@@ -16,6 +16,16 @@ final class PurgeMutants {
 
   static final List<Told> TOLD =
       List.of(
+          new Told(
+              new Mutant(
+                  "unknown_backlog_keeps_headers",
+                  swap(
+                      "store/freeing/Purge",
+                      "IdSet unpurged = queued;",
+                      "IdSet unpurged = queued == null ? new IdSet() : queued;")),
+              "failure.RebootStoriesTest",
+              "aWriteWhileItCatchesUpDropsNoHeaderWhoseBodyIsStillToFree",
+              "hold only the living"),
           new Told(
               new Mutant(
                   "survivors_by_relays",

@@ -1,6 +1,7 @@
 package winnow.simulator.story.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.simulator.story.Story.ROOT;
 
 import org.junit.jupiter.api.Test;
@@ -23,6 +24,22 @@ class UndoAcrossAnUpgradeStoriesTest {
     story.finalizeUpgrade();
 
     assertThat(undoLinks(tid).written()).containsExactly(parent);
+  }
+
+  @Test
+  void norIsItCalledADeleteWhenTheStoresCannotTell() {
+    long tid = dropFromOneOfTwoParents();
+    story.commit(draft -> draft.unlink(other, document).write(parent));
+    for (int saves = 0; saves < 205; saves++) {
+      story.commit(draft -> draft.write(parent));
+    }
+    story.finalizeUpgrade();
+
+    // The oracle knows that nothing is in the way, so it objects to any refusal.
+    assertThatThrownBy(() -> undoLinks(tid)).hasMessageContaining("It is not known whether");
+    var skipping = new Api.Undo(tid, true, true);
+    assertThat(story.ask(story.client.undo(story.ask(story.client::newTicket), skipping)).written())
+        .containsExactly(parent);
   }
 
   @Test
