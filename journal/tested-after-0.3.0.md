@@ -36,11 +36,9 @@ Each was read in the code, unless it says seen.
 
 **Nodes**
 
-- A node that starts every one to five minutes is never replaced. A collector whose calls to its peers are cut one way raised the lag to 12.6 s (seen once).
-- `up` gives up ballast only for the nodes that it starts. `DamageNote` at zero bytes stops the node. `liveRowBytes` can be too low by half of the table.
-- After a forced recovery, stores that are ahead delete old data partition by partition. If the one copy then dies, salvage has no common snapshot. One body that is damaged in every copy may refuse the whole recovery.
-- A forced recovery misses a store that was away for a whole import which lies in the kept member's unapplied log. An import that begins at cluster version 4 keeps no digests.
-- `DeadRows` keeps an entry for each unreleased set, with no bound while releases lag. `keepsAlive` lets any single new empty object with references pass a full disk.
+- A collector whose calls to its peers are cut one way raised the lag to 12.6 s (seen once).
+- `up` gives up ballast only for the nodes that it starts. `liveRowBytes` can be too low by half of the table.
+- An import that begins at cluster version 4 keeps no digests.
 - The reclaim lag was over 2 s too low near a fault in 21 of 1,036 statuses (seen). One of eight previews failed just after a collector was frozen (seen).
 - The simulator has one stored schema for all nodes, so it cannot see a node that writes before it has learnt the version.
 - Not run: power cuts, and faults at 4,000 commits/s.

@@ -8,3 +8,4 @@
 - **Limit.** A new leader counts from its election.
 - **The first fix fell short.** It went by the time between starts, and so missed a node that ran briefly every one to five minutes. `oneThatStartsEveryTwoMinutesIsReplacedIfItRunsOnlyBriefly` failed with it.
 - **Test.** `DrainStoriesTest.aHolderThatKeepsCrashingIsReplacedAlthoughEachStartIsHeard` failed before.
+- **The second fix went too far,** as another independent tester (a model) found. A restart and an absence of four minutes had partitions copied without need. A loop now takes four starts (`aRestartAndAnAbsenceOfUnderFiveMinutesAreNoLoop`).

@@ -11,7 +11,10 @@ final class CrashLoops {
   /** A loop is over once one start has run for so long. */
   private static final long STEADY_MS = 60_000;
 
-  private record Starts(long incarnation, long firstMs, long lastMs, long heardMs) {}
+  /** Maintenance can take a few starts too. */
+  private static final int LEAST_STARTS = 4;
+
+  private record Starts(long incarnation, long firstMs, long lastMs, long heardMs, int count) {}
 
   private final Map<String, Starts> starts = new HashMap<>();
   private long nowMs;
@@ -26,17 +29,22 @@ final class CrashLoops {
   /** How long the node has been in one, or 0. */
   long lastedMs(String name) {
     Starts known = starts.get(name);
-    return known != null && goesOn(known) ? known.lastMs() - known.firstMs() : 0;
+    return known != null && known.count() >= LEAST_STARTS && goesOn(known)
+        ? known.lastMs() - known.firstMs()
+        : 0;
   }
 
   /** A node that this leader hears for the first time may have run for long. */
   private Starts heard(@Nullable Starts known, long incarnation) {
     if (known == null) {
-      return new Starts(incarnation, nowMs - STEADY_MS, nowMs - STEADY_MS, nowMs);
+      return new Starts(incarnation, nowMs - STEADY_MS, nowMs - STEADY_MS, nowMs, 0);
     }
-    return known.incarnation() == incarnation
-        ? new Starts(incarnation, known.firstMs(), known.lastMs(), nowMs)
-        : new Starts(incarnation, goesOn(known) ? known.firstMs() : nowMs, nowMs, nowMs);
+    if (known.incarnation() == incarnation) {
+      return new Starts(incarnation, known.firstMs(), known.lastMs(), nowMs, known.count());
+    }
+    return goesOn(known)
+        ? new Starts(incarnation, known.firstMs(), nowMs, nowMs, known.count() + 1)
+        : new Starts(incarnation, nowMs, nowMs, nowMs, 1);
   }
 
   private boolean goesOn(Starts known) {

@@ -113,6 +113,24 @@ class DrainStoriesTest {
     assertThat(holders(story).contains(looping.name())).isNotEqualTo(replaced);
   }
 
+  @Test
+  void aRestartAndAnAbsenceOfUnderFiveMinutesAreNoLoop() {
+    Story story = new Story(1, 4, 3);
+    story.world.runFor(10_000);
+    List<String> before = holders(story);
+    Node store = story.fleet.node(before.getFirst());
+    story.restart(List.of(store));
+    story.world.runFor(50_000);
+    store.machine().crash();
+    story.world.runFor(260_000);
+
+    store.start();
+    story.world.runFor(30_000);
+
+    assertThat(holders(story)).containsExactlyInAnyOrderElementsOf(before);
+    assertThat(story.counted("replicas_copied")).isEqualTo(store.counter("replicas_copied"));
+  }
+
   private static List<String> holders(Story story) {
     return story.oracle.topology().orElseThrow().copies(Role.STORE, 0).stream()
         .map(node -> node.member().name())
