@@ -97,7 +97,8 @@ public final class Purger {
         return;
       }
       List<DeadRows.Batch> batches = nextRound(ready);
-      more = new Round(batches).run(restOfFirstSet(ready, batches)) < ready.size();
+      more = !index.dead().holdsAll();
+      more |= new Round(batches).run(restOfFirstSet(ready, batches)) < ready.size();
     }
   }
 

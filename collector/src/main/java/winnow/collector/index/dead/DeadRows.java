@@ -68,6 +68,10 @@ public final class DeadRows {
     return Collections.unmodifiableCollection(batches.values());
   }
 
+  public boolean holdsAll() {
+    return holdsAll;
+  }
+
   /** The lowest due TID among the batches that are not held, or 0 if none has one. */
   public long lowestDueOfTheRest() {
     return lowestDueOfTheRest;
