@@ -49,7 +49,6 @@ Each was read in the code, unless it says seen.
 - `RelinkWatch` takes the best copy's clock, even if gateways reach only another.
 - Once undo has expired, relinking a preview's rows misses the tops of a row that is marked "several".
 - `DropHistory.among` can return a commit twice around a save (seen). No test shows that `DetachCensus` frees the ledger's rows.
-- If a fleet's fourth `rotate` is skipped, the next rotation's first run says "done" and changes nothing.
 
 **Clients**
 
@@ -58,8 +57,7 @@ Each was read in the code, unless it says seen.
 
 **Backups and ZODB**
 
-- A step of a backup's log is bounded in ids and not in bytes. `restore-subtree` of 0.3.0 takes no turn beside a newer one.
-- `--release` walks a live site without a snapshot, so it may list a move as a deletion. Deleting a Plone page seems to purge its versions, which the manual's rescue would not bring back.
+- `restore-subtree` of 0.3.0 takes no turn beside a newer one. It makes a second copy unasked even when it runs alone.
 
 ## Checks that are still looser than they were
 

@@ -7,11 +7,15 @@
 **Fix.** An imported version also has an original version: the TID that wrote it in the first database. It lies in the object's header, so it moves to new copies, stays with a replaced version, and goes with the object.
 Exports, salvage and backups carry it on, and reads give it. The storage treats such an object as migrated, with that time. Backups have always held each version, so those of earlier releases restore the times too.
 
-The same mistake had a second form. An operator's undo writes a migrated body again, with the old serial in it, and after an import that serial counted again. The keeper now says when the migration ended, so a later original version wins.
+**The fix caused three bugs,** which an independent tester (a model) found.
 
-**Cost.** Exports have format 7, which 0.3.0 cannot import. An imported header grows by up to 8 bytes. From cluster version 5 on, a backup's bases have format 4.
+- Exports had the new format before an upgrade was finalized, so 0.3.0 could not read them after going back. They now have format 4 until then, as does a salvage of such stores.
+- `loadBefore` found nothing just after an imported object's serial, which is older than its version. What an import or a migration brought now holds from its serial on.
+- An operator's undo writes a migrated body again, and after an import its old serial counts again. So the keeper noted the migration's end, and a later original version won. But after one import that keeps no original versions, all objects have a later one, and the next restore reset every migrated time. That part was taken out. `test_an_import_keeps_the_time_of_an_undo` is expected to fail.
 
-**What cannot be mended.** An earlier release's export has no versions, and no row of cluster version 4 has room for one. A site that 0.3.0 migrated has no keeper, so there an undone object gets its migrated time back at an import.
+**Cost.** Once the upgrade is finalized, exports have format 7, which 0.3.0 cannot import. An imported header grows by up to 8 bytes. From cluster version 5 on, a backup's bases have format 4.
+
+**What cannot be mended.** An earlier release's export has no versions, and no row of cluster version 4 has room for one.
 
 | option | why not |
 | --- | --- |
@@ -21,4 +25,4 @@ The same mistake had a second form. An operator's undo writes a migrated body ag
 | Rows of their own for the original versions | Each read would need another row, and the purge and the copying would each need to know them |
 | A new kind of record in exports | It was built first. Giving the object's record the field took less code |
 
-**Tests.** `test_imports_and_restores_keep_every_time` replaces a strict expected failure. `CarriedStatesTest` checks both exports, salvage and a backup. `originalVersionsOutlastWritesRestartsAndNewCopies` checks each copy, and the oracle checks every simulated export.
+**Tests.** `test_imports_and_restores_keep_every_time` replaces a strict expected failure. `CarriedStatesTest` checks both exports, salvage and a backup. `originalVersionsOutlastWritesRestartsAndNewCopies` checks each copy, and was seen to fail when a new copy dropped an old version's. `test_a_migrated_time_outlasts_any_import` and `anExportHasTheOldFormatUntilTheUpgradeIsFinalized` cover the later bugs, and the oracle checks every simulated export.

@@ -3,8 +3,7 @@
 A migrated record is followed by its old serial, since ZODB takes `_p_mtime` from that. The next
 write of the object is a plain record again. And until the migration ends, the root holds a marker.
 After that, the root's last reference is to the keeper, an object that no pickle names. The keeper
-reaches every migrated object, until the operator releases them. From its second version on, its
-body ends with the TID of its first, at which the migration ended.
+reaches every migrated object, until the operator releases them.
 """
 
 import winnow
@@ -13,7 +12,6 @@ from winnow_zodb._serials import as_migrated, serial_of
 
 MARKER = b"zodb-migration/1 "
 KEEPER = b"zodb-keeper/1 "
-ENDED_AT = b", ended at "
 
 # A pickle ends with a full stop, so no plain record ends like this.
 _AFTER_SERIAL = b"serial/1"
@@ -44,11 +42,6 @@ def serial_in(body: bytes, version: int, original_version: int) -> bytes:
 def record_and_serial(stored: api.StoredObject) -> tuple[bytes, bytes]:
     body = stored.data
     return record_in(body), serial_in(body, stored.version, stored.original_version)
-
-
-def end_of_migration(keeper: api.StoredObject) -> int:
-    _, _, tid = keeper.data.partition(ENDED_AT)
-    return int(tid) if tid else keeper.original_version or keeper.version
 
 
 def keeper_of(client: winnow.Client, root: api.StoredObject) -> api.StoredObject | None:

@@ -5,7 +5,9 @@ from collections.abc import Iterator, Sequence
 
 import winnow
 from winnow import api
-from winnow_zodb._bodies import record_in
+from winnow_zodb._bodies import record_and_serial, record_in
+from winnow_zodb._serials import tid_before
+from winnow_zodb._site_client import SiteClient
 
 IDS_A_READ = 1000
 
@@ -35,6 +37,18 @@ def read_as_of(client: winnow.Client, id: int, tid: int) -> tuple[api.StoredObje
             if record_in((found := client.get(id, at=at)).data):
                 return found, replaced
     return None
+
+
+def read_before(client: SiteClient, id: int, serial: bytes) -> tuple[api.StoredObject, int] | None:
+    """The same just before a serial. What an import or a migration brought holds from its own
+    serial on, which is older than its version."""
+    tid = tid_before(serial)
+    if tid >= client.declared_at():
+        return read_as_of(client, id, tid)
+    brought = read_as_of(client, id, client.declared_at())
+    if brought and record_and_serial(brought[0])[1] < serial:
+        return brought
+    return read_as_of(client, id, tid)
 
 
 def versions_of(client: winnow.Client, id: int) -> Iterator[api.ListVersionsReply.Version]:

@@ -24,8 +24,8 @@ from winnow_zodb._errors import UnfinishedCommitError, translated
 from winnow_zodb._exports import report_failed_loads
 from winnow_zodb._history import Entry, part_of, revisions, transactions
 from winnow_zodb._reader import Reader
-from winnow_zodb._reads import read_as_of
-from winnow_zodb._serials import NO_SERIAL, id_of, oid_of, serial_of, tid_before, tid_of
+from winnow_zodb._reads import read_before
+from winnow_zodb._serials import NO_SERIAL, id_of, oid_of, serial_of, tid_of
 from winnow_zodb._site_client import SiteClient
 from winnow_zodb._undo import undo
 
@@ -173,7 +173,7 @@ class WinnowStorage(UndoLogCompatible):
 
     @translated
     def loadBefore(self, oid: bytes, tid: bytes) -> tuple[bytes, bytes, bytes | None] | None:
-        if found := read_as_of(self._client, id_of(oid), tid_before(tid)):
+        if found := read_before(self._client, id_of(oid), tid):
             stored, replaced = found
             return *record_and_serial(stored), serial_of(replaced) if replaced else None
         if not self._client.get(id_of(oid)).data:
@@ -199,7 +199,7 @@ class WinnowStorage(UndoLogCompatible):
             self._reader.refuse_old_snapshot()
             raise POSException.POSKeyError(oid, serial)
         try:
-            with self._client.attachments.open(record.refs[0]) as content:
+            with self._client.open_blob(record.refs[0]) as content:
                 return str(files.download(content, id, version))
         except OSError:
             self._database.refuse_reclaimed([id, record.refs[0]])

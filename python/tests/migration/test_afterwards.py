@@ -1,5 +1,7 @@
 """Objects whose serials are not their versions."""
 
+import json
+import shutil
 from pathlib import Path
 
 import pytest
@@ -7,8 +9,10 @@ from BTrees.Length import Length
 from cluster import Cluster
 from persistent.mapping import PersistentMapping
 from persistent.timestamp import TimeStamp
+from storage.databases import id_of
 from ZODB.blob import Blob
 from ZODB.POSException import ConflictError, ReadConflictError
+from ZODB.utils import p64, u64
 
 import winnow
 from migration.moving import Move, contents
@@ -103,19 +107,23 @@ def test_imports_and_restores_keep_every_time(tmp_path: Path) -> None:
     """The second copy is made of the first, with objects that were imported and others."""
     export, backup = tmp_path / "site.jsonl", tmp_path / "backup"
     with Cluster(tmp_path / "a", offset=300) as cluster, Move("file", cluster, tmp_path) as move:
-        move.finish_with(migrated=Length(), written=Length(), undone=Length(), merged=Length())
+        move.finish_with(migrated=Length(), written=Length(), merged=Length())
         new = move.new()
         new.put(file=Blob(b"content"))
-        for name in "written", "merged", "undone":
+        for name in "written", "merged":
             with new.manager:
                 new.root[name].change(1)
-        move.client.operator.undo(int(new.db.undoLog()[0]["id"]))
         before = contents(new)
         cluster.command("export", export)
 
     with Cluster(tmp_path / "b", offset=300) as cluster, Move("file", cluster, tmp_path) as move:
         cluster.command("import", export)
         assert contents(move.new()) == before
+        imported = move.new()
+        oid, storage = imported.root["written"]._p_oid, imported.db.storage
+        record, serial = storage.load(oid)
+        assert storage.loadBefore(oid, p64(u64(serial) + 1)) == (record, serial, None)
+        assert storage.loadBefore(oid, serial) is None
         editors = move.new(cache_size=0), move.new(cache_size=0)
         for editor in editors:
             editor.root["merged"].change(10)
@@ -128,3 +136,37 @@ def test_imports_and_restores_keep_every_time(tmp_path: Path) -> None:
     with Cluster(tmp_path / "c", offset=300) as cluster, Move("file", cluster, tmp_path) as move:
         cluster.command("restore", "--from", backup)
         assert contents(move.new()) == before
+
+
+@pytest.fixture(scope="module")
+def kept_by_a_second_import(tmp_path_factory: pytest.TempPathFactory) -> dict[str, bool]:
+    """Whether the times stay. The migrated object's original version is that of a first import,
+    as it is if that one kept none."""
+    folder = tmp_path_factory.mktemp("import")
+    export = folder / "site.jsonl"
+    with Cluster(folder / "a", offset=300) as cluster, Move("file", cluster, folder) as move:
+        move.finish_with(migrated=Length(), undone=Length())
+        new = move.new()
+        with new.manager:
+            new.root["undone"].change(1)
+        late = move.client.operator.undo(int(new.db.undoLog()[0]["id"])).tid
+        ids, before = {name: id_of(it) for name, it in new.root.items()}, contents(new)
+        cluster.command("export", export)
+    lines = [json.loads(line) for line in export.read_text().splitlines()]
+    del lines[-1]["digest"]
+    next(it for it in lines if it.get("id") == str(ids["migrated"]))["originalVersion"] = late
+    export.write_text("\n".join(map(json.dumps, lines)))
+    with Cluster(folder / "b", offset=300) as cluster, Move("file", cluster, folder) as move:
+        cluster.command("import", export)
+        after = contents(move.new())
+    shutil.rmtree(folder)
+    return {name: before[id] == after[id] for name, id in ids.items()}
+
+
+def test_a_migrated_time_outlasts_any_import(kept_by_a_second_import: dict[str, bool]) -> None:
+    assert kept_by_a_second_import["migrated"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its body has the migrated serial")
+def test_an_import_keeps_the_time_of_an_undo(kept_by_a_second_import: dict[str, bool]) -> None:
+    assert kept_by_a_second_import["undone"]

@@ -8,7 +8,7 @@ from collections.abc import Callable, Sequence
 
 import winnow
 from winnow import api
-from winnow_zodb._bodies import ENDED_AT, KEEPER, MARKER, end_of_migration, keeper_of
+from winnow_zodb._bodies import KEEPER, MARKER, keeper_of
 from winnow_zodb.migrate import MigrationError
 
 NEW = KEEPER + b"new"
@@ -20,7 +20,7 @@ def seal(client: winnow.Client) -> None:
     """Writes it once more. An undo of the commit that ended the migration, which would take the
     site's root away, is then refused as a conflict."""
     if (keeper := _find(client)) and keeper.data == NEW:
-        _write(client, keeper, keeper.refs, _body(keeper, _SEALED))
+        _write(client, keeper, keeper.refs, _SEALED)
 
 
 def keeps_objects(client: winnow.Client) -> bool:
@@ -32,13 +32,13 @@ def release_garbage(client: winnow.Client, find_deleted: Callable[[], Sequence[i
 
     An object that is made first holds those, so their release does not stop an undo of this.
     """
-    if not (keeper := _find(client)) or keeper.data.startswith(_ONLY_DELETED):
+    if not (keeper := _find(client)) or keeper.data == _ONLY_DELETED:
         return None
     holder = api.Write(refs=find_deleted(), id=client.new_id())
     refs = [*keeper.refs, holder.id]
-    both = api.Write(id=keeper.id, version=keeper.version, refs=refs, data=_body(keeper, _SEALED))
+    both = api.Write(id=keeper.id, version=keeper.version, refs=refs, data=_SEALED)
     keeper.version = client.commit([both, holder]).tid
-    return _write(client, keeper, [holder.id], _body(keeper, _ONLY_DELETED))
+    return _write(client, keeper, [holder.id], _ONLY_DELETED)
 
 
 def release_deleted(client: winnow.Client) -> int | None:
@@ -50,13 +50,7 @@ def release_deleted(client: winnow.Client) -> int | None:
 
 def _find_holder(client: winnow.Client) -> api.StoredObject | None:
     keeper = _find(client)
-    if keeper and keeper.data.startswith(_ONLY_DELETED):
-        return client.get(keeper.refs[0])
-    return keeper
-
-
-def _body(keeper: api.StoredObject, state: bytes) -> bytes:
-    return b"%b%b%d" % (state, ENDED_AT, end_of_migration(keeper))
+    return client.get(keeper.refs[0]) if keeper and keeper.data == _ONLY_DELETED else keeper
 
 
 def _write(

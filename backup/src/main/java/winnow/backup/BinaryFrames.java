@@ -33,7 +33,16 @@ final class BinaryFrames implements Format {
    */
   private static final int SCHEMA = 5;
 
-  private volatile int schemaToRead = SCHEMA;
+  /** The version to write, or that of the file that is being read. */
+  private volatile int version;
+
+  BinaryFrames() {
+    this(VERSION);
+  }
+
+  BinaryFrames(int version) {
+    this.version = version;
+  }
 
   static boolean begins(BufferedInputStream file) throws IOException {
     return Format.begins(file, SIGNATURE);
@@ -42,9 +51,8 @@ final class BinaryFrames implements Format {
   @Override
   public Cutter cut(InputStream file) throws IOException {
     file.skipNBytes(SIGNATURE.length);
-    int version = file.read();
+    version = file.read();
     Format.requireKnown(version, SIGNATURE.length);
-    schemaToRead = version < 7 ? Codec.BASE_SCHEMA : SCHEMA;
     long[] offset = {SIGNATURE.length + 1};
     return () -> {
       Chunk frame = readFrame(file, offset[0]);
@@ -62,7 +70,7 @@ final class BinaryFrames implements Format {
             chunk.place(),
             "a frame of %d records; the limit is %d".formatted(records, MAX_RECORDS));
       }
-      return FRAME.decodeIn(schemaToRead, chunk.bytes()).parts().stream()
+      return FRAME.decodeIn(schema(), chunk.bytes()).parts().stream()
           .map(part -> new Placed(chunk.place(), part))
           .toList();
     } catch (Malformed e) {
@@ -78,19 +86,21 @@ final class BinaryFrames implements Format {
   @Override
   public void writePreamble(OutputStream file) throws IOException {
     file.write(SIGNATURE);
-    file.write(VERSION);
+    file.write(version);
   }
 
   @Override
   public byte[] encode(List<Part> parts) {
     return Bytes.concat(
-        Lists.partition(parts, MAX_RECORDS).stream()
-            .map(BinaryFrames::frame)
-            .toArray(byte[][]::new));
+        Lists.partition(parts, MAX_RECORDS).stream().map(this::frame).toArray(byte[][]::new));
   }
 
-  private static byte[] frame(List<Part> parts) {
-    byte[] records = FRAME.encodeIn(SCHEMA, new Frame(parts));
+  private int schema() {
+    return version <= VERSION_OF_0_3_0 ? Codec.BASE_SCHEMA : SCHEMA;
+  }
+
+  private byte[] frame(List<Part> parts) {
+    byte[] records = FRAME.encodeIn(schema(), new Frame(parts));
     return ByteBuffer.allocate(HEAD_BYTES + records.length)
         .putInt(records.length)
         .putInt(checksum(records))

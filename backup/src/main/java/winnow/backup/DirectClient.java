@@ -100,10 +100,14 @@ public final class DirectClient implements AutoCloseable {
     return call(transferClient -> transferClient.askLedger(request));
   }
 
+  /** Unlike {@link #hasVersion}, it waits out an election. */
+  void awaitLedger() {
+    askLedger(LedgerCalls.GetMoment.NOW);
+  }
+
   /** Has a ledger member log the command, unless the cluster may have members that cannot. */
   public void announce(String command) {
-    // Unlike the question for the version, this waits out an election.
-    askLedger(LedgerCalls.GetMoment.NOW);
+    awaitLedger();
     if (hasVersion(5)) {
       askLedger(new Announce(System.getProperty("user.name") + "@" + machine().strip(), command));
     }

@@ -17,6 +17,9 @@ interface Format {
    */
   int VERSION = 7;
 
+  /** What is written until an upgrade from 0.3.0 is finalized. */
+  int VERSION_OF_0_3_0 = 4;
+
   /** No flipped bit turns one of these into another. */
   ImmutableList<Long> KNOWN_VERSIONS = ImmutableList.of(1L, 2L, 4L, (long) VERSION);
 

@@ -18,14 +18,19 @@ import winnow.runtime.ClusterVersion;
  * anything is written in that version, so an older program knows to leave the folder alone. A
  * folder without the file has the first version.
  */
-record VersionFile(int clusterVersion) {
+public record VersionFile(int clusterVersion) {
   private static final Logger LOG = LoggerFactory.getLogger(VersionFile.class);
   private static final String NAME = "version.json";
+
+  /** Whether the node of this folder has learnt a version above the first. */
+  public static boolean isIn(Path dir) {
+    return Folders.exists(dir.resolve(NAME));
+  }
 
   /** Throws {@link SetupFailure} if this program is too old for the folder. */
   static int read(Path dir) {
     int version =
-        Folders.exists(dir.resolve(NAME))
+        isIn(dir)
             ? JsonFiles.read(dir.resolve(NAME), VersionFile.class).clusterVersion
             : Codec.BASE_SCHEMA;
     if (version > Codec.SCHEMA) {
