@@ -17,7 +17,7 @@ Each test failed with its bound switched off.
 | Stop sweeping while `DeadRows` is long | Other partitions' sweeps fill it too |
 
 - **Limits.** A build whose marks do not fit tries again until memory is added, and nothing is reclaimed meanwhile. The status names the node. The bounds were a third and a ninth at first, which could have refused a build that 0.3.0 finished. By calculation, 0.3.0 took at least twice as much for the marks, and held the orphans twice. That was not measured. The auditor's bound is for each set, and not for their sum.
-  Each refill of `DeadRows` scans its whole queue on the loop.
+  Each refill of `DeadRows` scans its whole queue on the loop. Its bound at first [hid some reclaim lag](lag-missed-batches-not-in-memory.md).
 
 ## A lead that was no danger
 

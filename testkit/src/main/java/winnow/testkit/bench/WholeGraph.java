@@ -8,6 +8,8 @@ import winnow.testkit.editorial.Editors;
 import winnow.testkit.editorial.Pace;
 import winnow.testkit.measure.Report;
 import winnow.v1.AuditReply;
+import winnow.v1.PreviewReply;
+import winnow.v1.PreviewRequest;
 
 /** What an audit and a rebuild of the index cost the editors, and how long each takes. */
 final class WholeGraph {
@@ -72,8 +74,21 @@ final class WholeGraph {
         .add("audited", "%d objects, %d reachable", audit.getObjects(), audit.getReachable());
   }
 
-  /** From the order on, the status is not healthy until the new index is built and audited. */
+  /**
+   * From the order on, the status is not healthy until the new index is built and audited. The hold
+   * keeps the build from starting past the judge, after which the older orphans would await
+   * approval.
+   */
   private static void rebuild(WinnowClient client, Editors editors) {
+    long held = client.operator().addHold("rebuild", REBUILD_PATIENCE);
+    Time.await(
+        Time.PROMISE,
+        () -> "the judge has not reached TID " + held,
+        () -> {
+          editors.runFor(POLL);
+          PreviewReply preview = client.operator().preview(PreviewRequest.getDefaultInstance());
+          return preview.getJudgedTid() >= held;
+        });
     client.operator().rebuild();
     Time.await(
         REBUILD_PATIENCE,
@@ -82,6 +97,7 @@ final class WholeGraph {
           editors.runFor(POLL);
           return client.status().getHealthy();
         });
+    client.operator().releaseHold("rebuild");
   }
 
   private static void awaitBacklog(Bench bench) {

@@ -6,8 +6,10 @@ import static winnow.simulator.story.Story.ROOT;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.model.Role;
 import winnow.model.log.LedgerRecord;
+import winnow.model.log.Notice;
 import winnow.model.message.ExplainCalls.Pending;
 import winnow.model.message.ExplainCalls.Subtree;
 import winnow.model.message.LimitCalls;
@@ -15,6 +17,38 @@ import winnow.model.message.Order;
 
 /** While a question stands, the status tells the truth about it, and no work piles up behind it. */
 class StandingQuestionStoriesTest extends SweepLimitStories {
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/rebuild-past-the-judge-asks.md",
+      withExceptions = AssertionError.class)
+  void anOrderedRebuildAsksNothingThoughTheJudgeIsAWindowBehind() {
+    assertRebuildAsksNothing(false);
+  }
+
+  @Test
+  void norDoesItUnderAHold() {
+    assertRebuildAsksNothing(true);
+  }
+
+  private void assertRebuildAsksNothing(boolean isHeld) {
+    story.order(new Order.SetSweepLimit(10));
+    long[] folder = story.folder(20, 1);
+    story.world.runFor(LONG_ENOUGH_MS);
+    if (isHeld) {
+      story.order(new Order.Hold("rebuild", 20_000, 0, false));
+    }
+    story.world.wires().drop(message -> is("GetEvents", message.request()));
+    story.unlink(folder[0], folder[1]);
+    story.world.runFor(6_000);
+    story.order(new Order.Rebuild());
+    story.runUntil(Notice.Rebuild.class::isInstance);
+    story.world.wires().heal();
+    story.world.runFor(3 * LONG_ENOUGH_MS);
+
+    assertThat(waiting()).isEmpty();
+    assertThat(story.present(folder[1])).isEmpty();
+  }
+
   @Test
   void candidatesThatAreSettledWhileAQuestionStandsAreNotSweptAgain() {
     long[] large = story.folder(20, 1);
