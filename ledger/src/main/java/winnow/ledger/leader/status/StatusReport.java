@@ -278,7 +278,10 @@ public final class StatusReport {
                 + sweep.id()
                 + " of "
                 + sweep.objects()
-                + " objects is past the limit of "
+                + (isPastTheLimit(sweep)
+                    ? " objects is"
+                    : " objects may be part of a detach that is")
+                + " past the limit of "
                 + limitFor(sweep.id())
                 + " and waits for approval");
       } else if (sweep.ageMs() > NOTEWORTHY_LAG_MS) {
@@ -411,6 +414,12 @@ public final class StatusReport {
             .filter(Topology.Node::up)
             .limit(1)
             .anyMatch(node::equals);
+  }
+
+  private boolean isPastTheLimit(Status.Sweep sweep) {
+    LimitCalls.Terms terms = state.sweepTerms();
+    long reachable = terms.question(sweep.id()).orElseThrow().reachable();
+    return terms.limit().isPassedBy(sweep.objects(), reachable);
   }
 
   private String limitFor(long commit) {

@@ -28,9 +28,11 @@ class SweepQuestionStoriesTest extends SweepLimitStories {
     long[] tops = folders(3, 4);
     long dropped = drop(ROOT, tops);
     assertWaiting(dropped, 15);
+    assertThat(story.status().blockers()).anyMatch(it -> it.contains("15 objects is past the"));
 
     story.link(ROOT, tops[0]);
     assertWaiting(dropped, 10);
+    assertThat(story.status().blockers()).anyMatch(it -> it.contains("10 objects may be part of"));
     story.link(ROOT, tops[1]);
     assertWaiting(dropped, 5);
     story.link(ROOT, tops[2]);
