@@ -17,7 +17,6 @@ import winnow.model.ReferenceDiff;
 import winnow.model.ReferenceSet;
 import winnow.model.SortedIds;
 import winnow.model.message.Api;
-import winnow.model.message.ExplainCalls.Fate;
 import winnow.model.message.StoreCalls;
 import winnow.model.message.StoreCalls.Stored;
 import winnow.model.message.UndoCalls;
@@ -36,9 +35,6 @@ final class LinksUndo implements UndoPlanner {
 
   private static final int TRIES_THAT_APPEND = 3;
 
-  /** Each costs a question to the collectors, at every try. */
-  private static final int MOST_HUBS = 256;
-
   private final RescueReads reads;
   private final RescueEvidence evidence;
   private final Api.Undo undo;
@@ -50,8 +46,6 @@ final class LinksUndo implements UndoPlanner {
   private @Nullable ReferenceSet droppedAgain;
 
   private @Nullable IdSet takenFromNewPlaces;
-
-  private boolean mayHaveBeenDetached;
 
   /** The version of each parent at the first try. */
   private final Map<Long, Long> firstSeen = new HashMap<>();
@@ -79,7 +73,7 @@ final class LinksUndo implements UndoPlanner {
 
     List<Api.Put> puts = new ArrayList<>();
     List<Api.Edit> edits = new ArrayList<>();
-    ReferenceSet.Builder putBack = new ReferenceSet.Builder();
+    IdSet linked = new IdSet();
     IdSet skipped = new IdSet();
     for (int i = 0; i < dropped.size(); i++) {
       Stored parent = parents.get(i);
@@ -95,7 +89,7 @@ final class LinksUndo implements UndoPlanner {
       Arrays.stream(all).filter(isInTheWay).forEach(skipped::add);
       long[] refs = Arrays.stream(all).filter(isInTheWay.or(gone::contains).negate()).toArray();
       long[] back = Arrays.stream(refs).filter(isLacking).toArray();
-      putBack.add(parent.id(), ReferenceDiff.referents(parent.id(), back));
+      Arrays.stream(back).filter(id -> id != parent.id()).forEach(linked::add);
       long first = firstSeen.computeIfAbsent(parent.id(), _ -> parent.version());
       if (back.length > 0 && overtaken >= TRIES_IN_ORDER && parent.version() != first) {
         edits.add(new Api.Edit(parent.id(), back, new long[0]));
@@ -112,37 +106,10 @@ final class LinksUndo implements UndoPlanner {
               + undo.tid()
               + ", these were linked again or stood where it had moved them, and other commits deleted or moved them");
     }
-    ReferenceSet own = putBack.build();
-    ReferenceSet toAll = ReferenceSet.allTo(own.ids());
-    ReferenceSet watched = overtaken > 0 && onlyHubsWereDropped(toAll) ? own : toAll;
-    return new Plan(new RescueCommit(puts, edits, List.of(), watched, since), gone, skipped);
-  }
-
-  /**
-   * Whether some of these objects have lost references during the call, and none has been detached
-   * by that. An object with many referrers may lose one all the time.
-   */
-  private boolean onlyHubsWereDropped(ReferenceSet toAll) {
-    if (mayHaveBeenDetached || !evidence.knowsDrops()) {
-      return false;
-    }
-    long[] ids =
-        evidence.droppedAfter(since, toAll, evidence.position()).possible().stream()
-            .mapToLong(place -> toAll.ids()[place])
-            .toArray();
-    mayHaveBeenDetached =
-        ids.length > MOST_HUBS
-            || evidence.movesOf(undo.tid(), ids).ids().length > 0
-            || !Arrays.stream(ids).allMatch(this::isKnownAsReachable);
-    return ids.length > 0 && !mayHaveBeenDetached;
-  }
-
-  private boolean isKnownAsReachable(long id) {
-    try {
-      return reads.database().explain(id).fate() == Fate.REACHABLE;
-    } catch (Refusal _) {
-      return false;
-    }
+    return new Plan(
+        new RescueCommit(puts, edits, List.of(), ReferenceSet.allTo(linked.toArray()), since),
+        gone,
+        skipped);
   }
 
   @Override

@@ -90,7 +90,7 @@ final class UndoMutants {
       List.of(
           new Mutant(
               "late_undo",
-              swap("gateway/rescue/LinksUndo", "allTo(own.ids())", "allTo(new long[0])")));
+              swap("gateway/rescue/LinksUndo", "allTo(linked.toArray())", "allTo(new long[0])")));
 
   private UndoMutants() {}
 

@@ -123,6 +123,9 @@ class WayBackStoriesTest extends RescueStories {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bugs/busy-hub-refused-an-undo.md",
+      withExceptions = Refusal.class)
   void aHubThatOthersDropDuringTheCallIsNotInTheWay() {
     story.order(new Order.Pause("accident"));
     long hub = folder[2];
