@@ -12,6 +12,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [A backup's log had a wide list whole four times a second](backup-log-kept-whole-lists.md)
 - [A backup's file names had the locale's digits](backup-names-followed-the-locale.md)
 - [`backup --once` never finished a later base](backup-once-never-finished-a-base.md)
+- [A step of a backup's log had no bound in bytes](backup-step-had-no-bound-in-bytes.md)
 - [`backupTid` stood after damage inside a file](backup-tid-stood-after-damage.md)
 - [A backup that had lost a file went on reporting its TIDs](backup-trusted-its-catalog.md)
 - [`restore --check` vouched for files that it had not read](check-vouched-for-unread-files.md)
@@ -26,7 +27,9 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [The feed refused the TID of the cluster's own export](feed-refused-an-export-tid.md)
 - [A finished base named a TID that the backup did not cover](finished-base-named-an-uncovered-tid.md)
 - [A backup on a full disk could not delete what had expired](full-backup-disk-stayed-full.md)
+- [Going back to 0.3.0's backup made covered moments unrestorable](going-back-spoiled-backed-up-moments.md)
 - [An assistant that hung held up a base](hung-assistant-holds-up-a-base.md)
+- [An import that did not fit took every store's last byte](import-filled-every-disk.md)
 - [An import could be finished after a writer had failed](import-finished-after-a-failed-writer.md)
 - [An import stored dangling references](import-stores-dangling-references.md)
 - [An import took ids that clients already held](import-took-ids-that-were-handed-out.md)
@@ -83,6 +86,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 ## Preview, explain, undo and the status page
 
 - [A busy folder refused every relink](busy-folder-refused-rescues.md)
+- [A busy hub refused every undo of links](busy-hub-refused-an-undo.md)
 - [Commands and the page gave advice that failed](commands-gave-advice-that-failed.md)
 - [A relink was stored, and answered with a conflict](election-ran-a-relink-twice.md)
 - [`explain` blamed a move into a detached folder, and called a build a commit](explain-blamed-a-move-or-a-build.md)
@@ -131,6 +135,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [The check of a whole undo outlasted the command](undo-check-outlasts-the-command.md)
 - [An undo cut off a subtree that a later commit had left in the parent’s care](undo-cut-off-a-moved-subtree.md)
 - [A detach could not be undone, though its orphans were still kept](undo-ended-while-orphans-stayed.md)
+- [An undo was told that it would detach an object, though another commit had overtaken it](undo-gave-the-wrong-reason.md)
 - [An undo in a pause was refused for work that did not exist](undo-in-a-pause-blamed-an-upload.md)
 - [An undo between a cut and its paste](undo-inside-a-move.md)
 - [An undo of a move's links took back a delete at the new place](undo-of-a-moves-links-takes-back-a-delete.md)
@@ -138,8 +143,10 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [An undo of links gave up the order without need](undo-of-links-gave-up-the-order.md)
 - [An undo of links took back a later delete and a later move](undo-of-links-took-back-a-later-delete.md)
 - [A pause did not keep what the commits of 0.2.0 had replaced](undo-refused-after-an-upgrade.md)
+- [Harmless undos were refused until an upgrade was finalized](undo-refused-before-finalizing.md)
 - [An undo restored a body that named a reclaimed object](undo-restored-a-body-with-a-reclaimed-id.md)
 - [An undo threw away what later commits had put below a created object](undo-took-later-children.md)
+- [An undo cut off live work, by trusting a path through a reclaimed object](undo-trusted-a-reclaimed-parent.md)
 
 ## The sweep limit and the judge
 
@@ -152,6 +159,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [The count for the sweep limit stopped on a long chain of another commit's orphans](count-stops-on-a-long-dead-chain.md)
 - [Under a sweep limit, an orphan waited for walks of a long live list](count-walked-a-live-list.md)
 - [Beside chains that were cut and B-trees that were rebuilt, small orphans waited](cut-chains-held-up-the-judge.md)
+- [Orphans left their question by passing through a folder that was cut](cut-folder-freed-waiting-orphans.md)
 - [A deposed leader told collectors the old sweep limit](deposed-leader-told-the-limit.md)
 - [An earlier commit's orphan hid a detach from the sweep limit](earlier-orphan-hid-a-large-detach.md)
 - [A detach was taken for an edit, once the path above it was forgotten](forgotten-path-hid-a-detach.md)
@@ -168,6 +176,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [The status asked about sweep 0, whose objects were already reclaimed](question-with-the-id-0.md)
 - [A rebuild ended or shrank questions of the sweep limit](rebuild-ended-questions.md)
 - [A rebuild in a pause asked about many small detaches as one](rebuild-in-a-pause-asked-about-small-detaches.md)
+- [An ordered rebuild asks for approval if the judge is a window behind](rebuild-past-the-judge-asks.md)
 - [After a rebuild, an approval took a larger detach that nobody was asked about](rebuild-widened-an-approval.md)
 - [Saves inside a detached ring let its commit pass the sweep limit](ring-in-use-passed-the-limit.md)
 - [A pointer that jumped about a ring ran every collector out of heap](ring-pointer-stopped-the-collectors.md)
@@ -181,6 +190,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [A sift joined unrelated detaches, which then waited for an approval that they did not need](sift-joined-unrelated-detaches.md)
 - [An upload under 4 MiB could return an id that was already reclaimed](small-upload-is-not-kept-in-use.md)
 - [A limit that was lowered just before a window ended did not count that detach](stale-limit-settled-a-detach.md)
+- [The status called 407 objects past a limit of 61,250](status-called-a-small-rest-past-the-limit.md)
 - [A tangled load can outrun the judge, above all after a rebuild](tangle-outruns-the-judge.md)
 
 ## The window, lags and orders
@@ -188,6 +198,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [An order without a ticket, held up in a proxy, ended a newer pause or hold](delayed-order-ended-a-newer-pause.md)
 - ["Due for" counted up inside the window](due-for-counted-inside-the-window.md)
 - [A list of millions of due candidates was decoded many times a second](due-list-was-read-for-every-lag.md)
+- [After an election, the window ran on although an undo had found no room](election-forgot-a-refused-rescue.md)
 - [The erasure lag began again when a store came back](erasure-lag-forgot-a-returning-store.md)
 - [The erasure lag left out files that a ledger member had yet to delete](erasure-lag-left-out-log-files.md)
 - [The search for detached sets in use raised a false alarm](false-alarm-from-a-lagging-copy.md)
@@ -195,12 +206,14 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [`hold add --from` took a TID that was yet to come](hold-from-a-future-tid.md)
 - [A hold from an old TID took over another hold's floor](hold-keeps-older-orphans.md)
 - [The lags left out time in which the ledger had no leader](lag-leaves-out-time-with-no-leader.md)
+- [The reclaim lag missed the releases that were not in memory](lag-missed-batches-not-in-memory.md)
 - [The reclaim lag grew although nothing was left](lag-outlived-its-settled-list.md)
 - [Lags fell when a node restarted](lags-low-after-a-restart.md)
 - [A new leader understated the purge and erasure lags](lags-low-after-election.md)
 - [After a long stop, an idle database said that its windows were late](late-windows-in-an-idle-database.md)
 - [A longer window did not keep the orphans that were already due](longer-window-lost-the-trash.md)
 - [A longer window put the reclaim lag back to 0](longer-window-reset-the-lag.md)
+- [Work done in a lost history hid the lag](lost-history-hid-the-lag.md)
 - [With `--json`, orders printed `{}`](orders-printed-empty-json.md)
 - [The purge lag grew for ever, with nothing left to purge](purge-lag-that-never-ended.md)
 - [A rebuild started every window again](rebuild-restarts-every-window.md)
@@ -209,6 +222,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [`resume 0` ended whichever pause stood](resume-zero-ends-any-pause.md)
 - [An order with another order's ticket was answered with success and not carried out](ticket-for-another-order.md)
 - [A window could end in an outage that was not yet noticed](window-ends-in-an-unnoticed-outage.md)
+- [A window that only doubt kept open showed no delay](window-in-doubt-showed-no-delay.md)
 - [The window ran out while no gateway could reach a store](window-ran-in-an-outage.md)
 - [The window ran while the stores got no log, and stood still through elections](window-ran-while-stores-got-no-log.md)
 
@@ -227,8 +241,10 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [A failed build started every window again](failed-build-restarted-windows.md)
 - [Building the index stopped the stores](index-build-stopped-the-stores.md)
 - [An index whose collectors were all lost was never built again](lost-index-was-never-placed.md)
+- [An audit's marks, an import's last check and the queue of dead rows had no bound](marks-and-queues-had-no-bound.md)
 - [Under a steady load the lag grew, though the orphans went](old-orphans-dated-new-sets.md)
 - [An orphan that a prepared transaction linked was swept again and again](prepared-orphan-was-swept-again.md)
+- [The purger rested whenever it had released what was in memory](purger-rested-with-work-left.md)
 - [A limit that was lowered around a rebuild missed the rest of an old detach](rebuild-forgets-sizes.md)
 - [After a rebuild, pending orphans counted as one commit](rebuild-merged-commits.md)
 - [After a rebuild, the ledger read the same log once for each lane](rebuild-read-the-log-once-for-each-lane.md)
@@ -322,15 +338,19 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [A forced recovery could count on a store that the kept log was about to be cut above](forced-recovery-missed-a-cut.md)
 - [A forced recovery took a slow member for a missing one](forced-recovery-missed-a-slow-member.md)
 - [A copy that had saved only a database's founding records was taken for one of a lost history](founding-records-taken-for-a-lost-history.md)
+- [A relay that was frozen passes on records that the ledger has lost](frozen-relay-passes-on-lost-records.md)
 - [Gateways joined the database that empty members founded](gateway-joined-an-empty-ledger.md)
 - [An empty ledger stopped the stores for good](held-pull-answered-by-another-database.md)
 - [Idle connections to Raft's port stopped a ledger member](idle-connections-at-rafts-port.md)
+- [A late heartbeat made a running node look silent](late-heartbeat-silenced-a-node.md)
 - [A test stopped the leader before every member was proven](leader-stopped-before-all-were-proven.md)
 - [A leader that gateways reached, but no store did, kept the lead](leader-without-stores-keeps-the-lead.md)
 - [A ledger member trusted the page cache after a failed fsync](ledger-trusted-pages-after-failed-fsync.md)
 - [A member that had lost part of the kept log counted as sound](member-proven-without-the-kept-log.md)
 - [One legal commit stopped every ledger member, again at each restart](one-commit-stopped-the-ledger.md)
 - [The ledger took a collector's record from a lost history](record-from-a-lost-history.md)
+- [After a forced recovery, stores deleted what a salvage needed](recovery-deleted-what-salvage-needed.md)
+- [A forced recovery relied on a store that had missed an import](recovery-relied-on-a-store-that-missed-an-import.md)
 - [A forced recovery relied on a damaged copy](recovery-trusted-a-damaged-store.md)
 - [Request ids filled the ledger's heap](request-ids-filled-the-heap.md)
 - [A restored cluster answered at the old database's TIDs](restored-cluster-answered-an-old-tid.md)
@@ -343,8 +363,8 @@ Each file records one bug, with its cause and what was done about it. The [known
 
 ## Gateways, clients and commits
 
+- [An abort gave 0 for a transaction that was stored](abort-denied-a-resolved-commit.md)
 - [Four calls that the manual allows failed](allowed-calls-failed.md)
-- [Some answers about a request are still untrue or vague](answers-that-are-still-untrue.md)
 - [An attachment that had lost its end could be linked](attachment-cut-by-a-recovery-was-linked.md)
 - [The client's cache answered from before a pause](cache-fresh-after-a-pause.md)
 - [The cache showed an object as reclaimed after a recovery had brought it back](cache-kept-a-lost-sweep.md)
@@ -363,19 +383,24 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [A gateway that woke from a long freeze made an edit again](frozen-gateway-edited-twice.md)
 - [While one kind of call was refused, a frozen gateway went on getting a third of the rest](frozen-gateway-keeps-getting-calls.md)
 - [One frozen gateway got an upload reclaimed](frozen-gateway-lost-an-upload.md)
+- [Half-finished TLS handshakes used up a gateway](handshakes-used-up-a-gateway.md)
 - [Idle connections with no token stopped a gateway](idle-connections-stopped-a-gateway.md)
 - [A pipe that reached its two minutes ended with `INTERNAL`](idle-pipe-ends-as-internal.md)
 - [A JSON read of long ids was refused far below the limit](json-read-of-long-ids-was-too-large.md)
+- [A dated transaction in parts was forgotten after seconds](lapsed-parts-were-called-forgotten.md)
 - [Small requests with large replies stopped the gateways](large-replies-stopped-the-gateways.md)
 - [The largest commit could stop a collector if it all fell in one partition](largest-commit-in-one-partition.md)
 - [A late repeat was taken for a new request](late-repeat-was-taken-for-new.md)
 - [A lease ended while the stores were away](lease-ended-while-stores-were-away.md)
+- [An outage of the gateways used up a lease's five minutes](lease-was-used-up-by-an-outage.md)
 - [A long poll failed with its gateway, and never tried another](long-poll-never-failed-over.md)
+- [A part that came after the prepare was acknowledged, and never stored](new-part-after-the-prepare.md)
 - [One read at an old snapshot stopped every store](old-snapshot-read-stopped-the-stores.md)
 - [Parts that could be staged but never prepared](parts-staged-past-the-limit.md)
 - [A running ZODB site did not follow its `trust` file](python-kept-the-old-authority.md)
 - [A commit that was refused for good could be stored later](refused-commit-stored-later.md)
 - [A refused prepare kept its locks, and a repeated refusal named no object](refused-prepare-kept-its-locks.md)
+- [A vote that a full disk refused kept its locks](refused-vote-kept-locks-on-a-full-disk.md)
 - [A renewal prepared again what a recovery had lost](renewal-prepared-a-lost-vote.md)
 - [A stored transaction in parts was called invalid when it was repeated](repeated-stage-was-invalid.md)
 - [Waiting replies were bounded only for each connection](replies-were-bounded-only-by-connection.md)
@@ -394,19 +419,23 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [Past 1,024 subscriptions to a gateway, every other call of that Java client failed](subscriptions-starve-other-calls.md)
 - [A commit was refused as TOO_LARGE and then stored](too-large-commit-was-stored.md)
 - [`transact` failed because an object that it only read had gone](transact-failed-on-what-it-only-read.md)
+- [An undated request committed after its abort or refusal](undated-copy-committed-after-its-abort.md)
 - [A full disk let a running upload be reclaimed](upload-reclaimed-on-a-full-disk.md)
 - [A legal wide commit was never made, and blocked every store](wide-commit-blocked-the-stores.md)
+- [An undated write of a reclaimed object is forgotten (open)](write-of-a-reclaimed-object-was-forgotten.md)
 - [An append lost a blob's content, once its local copy had been trimmed](zodb-append-lost-a-trimmed-blob.md)
 
 ## ZODB and its migration
 
 - [The blob cache filled its disk, and stayed full](blob-cache-filled-its-disk.md)
+- [A blob that ended like a migrated record could not be read](blob-taken-for-a-migrated-record.md)
 - [An import or a restore resets `_p_mtime`](import-resets-modification-times.md)
 - [The keeper hid a deletion that was made before the release](keeper-hides-a-deletion.md)
 - [The migration checked its copy against the iterator that made it](migration-checked-itself.md)
 - [`--finish` ended the migration while a worker went on committing](migration-ended-beside-a-writer.md)
 - [What only a mounted database referred to was reclaimed after a migration](migration-lost-what-a-mount-used.md)
 - [The migration copied a lagging ZEO replica](migration-read-a-replica.md)
+- [A blob in a snapshot past the window was called missing](old-blob-was-called-missing.md)
 - [An ordinary pack forced a new migration](pack-ended-the-migration.md)
 - [`relink` was taken between a migration and the site's first start](relink-taken-after-a-migration.md)
 - [The runbook led to an undo of the migration](runbook-undid-the-migration.md)
@@ -451,6 +480,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [Refusing a sweep destroyed the tops that were not yet relinked](refusal-lost-the-rest.md)
 - [A commit that was refused for a reused request id could be stored later](reused-id-refusal-lapsed.md)
 - [Settings that were ignored, or lost in a restore](settings-ignored-or-lost.md)
+- [A rotation that was never ended made the next one say "done"](skipped-run-hid-a-rotation.md)
 - [Small edits ran every store out of heap, and again at each start](small-edits-killed-every-store.md)
 - [Open: stalls and growth that were seen once or twice](stalls-that-were-seen-once.md)
 - [Open: steps that take more than they are charged for](steps-that-are-still-undercharged.md)
