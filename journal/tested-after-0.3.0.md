@@ -30,6 +30,17 @@ Seven more testers followed. The first three tried the result of those fixes, an
 
 Nearly all finds of the later testers were again caused by the fixes. About half of the leads that anybody followed turned out to be bugs.
 
+A third group worked in the same way.
+
+| part | finds | what held |
+| --- | --- | --- |
+| The core, with a checked record | 1 | Three records of 81,891 commits had no lost commit or early reclaim. With the manual's newer causes in the checker, all 586 refused undos were justified. Two records passed; one failed on a list's order, which the manual allows |
+| Clients and ZODB | 3 | The clients' own `finish` across a recovery that lost commits. 314 commits to two databases under faults |
+| The upgrade and the operator's tools | 2 | A rolling upgrade from 0.3.0, back and forward, under its Java, Python and ZODB clients at about 20 commits a second, with 11 exact restores. The run with a pause failed one check of the feed, which the tester blamed on its own record |
+| Fixes to the stores and to `_p_mtime` | 4 | Three stores that lost their last bytes 40 times under load |
+| Fixes to outcomes and to inherited questions | 5 | Lasting aborts. Questions under a leader of 0.3.0, with a lost index, and through finalizing |
+| Fixes to undo, backups and imports | 5 | An outage of the collector for 11 minutes. A backup that was 700 MB behind |
+
 ## Leads that nobody has followed
 
 Each was read in the code, unless it says seen.
@@ -39,6 +50,7 @@ Each was read in the code, unless it says seen.
 - A collector whose calls to its peers are cut one way raised the lag to 12.6 s (seen once).
 - `up` gives up ballast only for the nodes that it starts. `liveRowBytes` can be too low by half of the table.
 - An import that begins at cluster version 4 keeps no digests.
+- Commits stopped for 52 s after both gateways were killed, on four crowded cores (seen once).
 - The reclaim lag was over 2 s too low near a fault in 21 of 1,036 statuses (seen). One of eight previews failed just after a collector was frozen (seen).
 - The simulator has one stored schema for all nodes, so it cannot see a node that writes before it has learnt the version.
 - Not run: power cuts, and faults at 4,000 commits/s.
@@ -47,6 +59,7 @@ Each was read in the code, unless it says seen.
 
 - A longer window under a leader of 0.3.0, and a fast clock on the leader. After going back to 0.3.0 and rebuilding, two commits that awaited approval could not be undone (seen once).
 - `RelinkWatch` takes the best copy's clock, even if gateways reach only another.
+- `CutOffCheck.requireOlderWereDetached` refuses if a later commit dropped any reference to the former orphan, even one that was added since. `RescueRefused` has met no real election.
 - Once undo has expired, relinking a preview's rows misses the tops of a row that is marked "several".
 - `DropHistory.among` can return a commit twice around a save (seen). No test shows that `DetachCensus` frees the ledger's rows.
 
@@ -54,6 +67,7 @@ Each was read in the code, unless it says seen.
 
 - A window shorter than a transaction, or an election between a refused vote and its abort, may give 0.3.0's clients `forgotten`.
 - An upload's keep-alive under the overload brake. Java pipes a read by its count of ids, and not by its size.
+- The rebased writes of a vote in parts all go in one `prepare`. With a `timeout` over 60 s, one database's `finish` can outlast another's lease.
 
 **Backups and ZODB**
 
@@ -65,9 +79,12 @@ Each was read in the code, unless it says seen.
 - `EditDatesTest` went with the clients' dating of edits under a caller's own id. Bringing that back was built and not taken: a second client's late repeat would get a fresh date, and edit twice.
 - The oracle accepts a lock's repeated `CONFLICT` with no ids for a request from before finalizing, since the log of 0.3.0 has no field for them.
 - The oracle accepts [one needless refusal](bugs/undo-refused-before-finalizing.md) of an undo before finalizing.
-- `asked.objects()` in `OldGarbage` has no mutant. Most tests of the collector run only at cluster version 5.
-- `aWriteWhileItCatchesUpDropsNoHeaderWhoseBodyIsStillToFree` repeats its first detach until it leaves dead headers, which is a race. Nobody else has checked that change.
-- `aBaseIsDoneWithoutAnAssistantThatHangs` waits 2 minutes. It waited 15 s while it was expected to fail.
+- Most tests of the collector run only at cluster version 5.
+- The benchmark [rebuilds under a hold](bugs/rebuild-past-the-judge-asks.md), so no window ends during its build.
+- `aPictureThatADeletedSiblingSharedIsNotTakenForAParent` passed, and is now [expected to fail](bugs/subtree-brought-back-its-parent.md).
+- Two stories of questions in an upgrade now expect [more approvals](bugs/another-approval-takes-edited-trash.md).
+
+[A second reader](loosened-checks.md) has judged the older changes.
 
 ## The record checker's own leads
 
