@@ -12,7 +12,7 @@
 
 **Three more.** Another independent tester (a model) showed two, and read the third.
 
-- The list lacked 90 of 100 deleted documents. It took a top to reach what it had reached in the old database, but a BTree empties a bucket before it unlinks it. The walk now goes on from each top, and finds what those have lost too.
+- The list lacked 90 of 100 deleted documents. It took a top to reach what it had reached in the old database, but a BTree empties a bucket before it unlinks it. An object is now listed if the root does not reach it and an old parent no longer names it. A first fix walked on from each top, and a third tester showed that a deleted index then hid the documents again.
 - It listed a document that the site moved during the walk. The walk now reads one snapshot, under a hold. What is deleted after that snapshot goes with the first commit, and is not listed.
 - If a storage of 0.3.0 dropped the keeper and that was reclaimed, a running newer storage could never write the root again. It now forgets the keeper at the first conflict.
 

@@ -22,4 +22,4 @@ That costs `--with-parents` for an object that a deleted sibling shared, and for
 ## A parent that is still in the trash
 
 An independent tester (a model) restored a document whose folder had been deleted, but not yet reclaimed. The walk took every object that the database had for a shared one, so the folder was reachable again, with all its contents.
-The command now has each such object explained, and asks about those that the root is not known to reach. That costs one `explain` for each. `norDoesOneThatIsStillInTheTrash` failed before.
+The command now has each such object explained, and asks about those that the root is not known to reach. That costs one `explain` for each, and needs a collector. At first `--with-parents` needed one too, which another tester found. `norDoesOneThatIsStillInTheTrash` failed before.

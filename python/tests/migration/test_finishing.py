@@ -276,9 +276,10 @@ def test_a_job_that_connects_after_the_end_loses_nothing(cluster: Cluster, tmp_p
 def test_the_release_lists_what_emptied_buckets_held(cluster: Cluster, tmp_path: Path) -> None:
     with Move("file", cluster, tmp_path) as move:
         documents = {key: PersistentMapping() for key in range(200)}
-        move.finish_with(folder=OOBTree(documents))
+        move.finish_with(folder=OOBTree(documents), index=PersistentMapping(documents))
         new = move.new()
         with new.manager:
+            del new.root["index"]
             for key in range(50, 150):
                 del new.root["folder"][key]
         move.source = []

@@ -161,16 +161,13 @@ class Checklist:
     def dangling(self) -> Iterator[tuple[int, str, int]]:
         return self._run("SELECT id, class, target FROM dangling JOIN objects USING (id)")
 
-    def cut_off(self, count: int) -> Iterator[tuple[int, str, int]]:
-        """Those that it reached and this run's walk did not, each with a parent that both did.
-        The first `count` objects of that walk are passed over as parents."""
-        known = "reached JOIN objects USING (id)"
-        missed = f"SELECT class FROM {known} WHERE id = ? AND id NOT IN (SELECT id FROM needed)"
-        parents = f"SELECT id, refs FROM {known} JOIN needed USING (id) WHERE needed.turn > ?"
-        for parent, refs in self._run(parents, [count]):
-            for id in array("q", refs):
-                if row := self._run(missed, [id]).fetchone():
-                    yield id, row[0], parent
+    def parents_of_missed(self) -> Iterator[tuple[int, list[tuple[int, str]]]]:
+        """Those that it reached and this run's walk did not, with their classes, by old parent."""
+        known = "FROM reached JOIN objects USING (id)"
+        missed = f"SELECT id, class {known} WHERE id = ? AND id NOT IN (SELECT id FROM needed)"
+        for parent, refs in self._run(f"SELECT id, refs {known}"):
+            if children := [row for id in array("q", refs) for row in self._run(missed, [id])]:
+                yield parent, children
 
     def needed_at(self, step: Step) -> Iterator[tuple[int, str, str]]:
         """Those that it reached, and those of the final check."""

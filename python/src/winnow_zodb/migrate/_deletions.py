@@ -35,20 +35,24 @@ def list_deletions(client: winnow.Client, checklist: Checklist, work: Path) -> S
 def _deleted_tops(
     client: winnow.Client, checklist: Checklist, at: winnow.HasSnapshot, progress: Progress
 ) -> Iterator[tuple[int, str, int]]:
-    """Walks from the root, and then from the tops that it finds, since those may have lost children
-    too. A BTree, for one, empties a bucket before it unlinks it."""
-    starts = [winnow.ROOT]
-    while starts:
-        walked_before = progress.count
-        checklist.need(starts)
-        while ids := checklist.needed_after(progress.count, IDS_A_READ):
-            for stored in read_all(client, ids, at):
-                if record := record_in(stored.data):
-                    checklist.need(references(record))
-                progress.add()
-        tops = list(checklist.cut_off(walked_before))
-        yield from tops
-        starts = [id for id, _, _ in tops]
+    """Each object that the root no longer reaches, and that its old parent no longer names. That
+    parent may be deleted itself: a BTree, for one, empties a bucket before it unlinks it."""
+    checklist.need([winnow.ROOT])
+    while ids := checklist.needed_after(progress.count, IDS_A_READ):
+        for stored in read_all(client, ids, at):
+            checklist.need(_named_by(stored))
+            progress.add()
+    parents = checklist.parents_of_missed()
+    while batch := dict(islice(parents, IDS_A_READ)):
+        for parent in read_all(client, list(batch), at):
+            named = set(_named_by(parent))
+            yield from ((id, name, parent.id) for id, name in batch[parent.id] if id not in named)
+            progress.add()
+
+
+def _named_by(stored: winnow.api.StoredObject) -> list[int]:
+    record = record_in(stored.data)
+    return references(record) if record else []
 
 
 @contextlib.contextmanager

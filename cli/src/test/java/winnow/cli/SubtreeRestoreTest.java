@@ -550,6 +550,21 @@ class SubtreeRestoreTest extends BackedUpCluster {
   }
 
   @Test
+  void withParentsASubtreeComesBackWhileTheCollectorIsDown() {
+    long top = child(0, "document");
+    long shared = child(0, "shared");
+    client.update(tx -> tx.link(top, shared));
+    backUpOnce();
+    client.update(tx -> tx.unlink(0, top));
+    awaitReclaimed(top);
+    live.local().kill("collector-1");
+
+    restoreSubtree(top, "--with-parents");
+
+    assertThat(client.read(0).getRefsList()).hasSize(2);
+  }
+
+  @Test
   void norDoesOneThatIsStillInTheTrash() {
     long old = child(0, "old folder");
     long wanted = child(old, "wanted");

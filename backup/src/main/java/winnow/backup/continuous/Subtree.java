@@ -11,6 +11,7 @@ import java.util.stream.LongStream;
 import winnow.backup.folder.Catalog;
 import winnow.backup.reach.ScratchGraph;
 import winnow.client.WinnowClient;
+import winnow.client.WinnowException;
 import winnow.model.IdSet;
 import winnow.transfer.TransferFailure;
 import winnow.v1.ExplainReply.Fate;
@@ -32,7 +33,6 @@ public final class Subtree {
   long highestIdInState;
   private final List<String> notes = new ArrayList<>();
   private IdSet shared = new IdSet();
-  private final IdSet inTheTrash = new IdSet();
   private IdSet formerParents = new IdSet();
   private IdSet withAncestors = new IdSet();
 
@@ -60,16 +60,15 @@ public final class Subtree {
     if (at.isEmpty()) {
       requireLastVersions();
     }
-    shared.forEach(id -> noteIfDetached(client, id));
   }
 
   /**
    * The members that seem to have stood above a top, as {@link FormerParents} finds them. Also the
    * deleted objects that are not reclaimed yet, and that a member would make reachable again.
    */
-  public IdSet formerParents() {
+  public IdSet formerParents(WinnowClient client) {
     IdSet all = formerParents.and(members);
-    all.addAll(inTheTrash);
+    LongStream.of(shared.toArray()).filter(id -> !isReachable(client, id)).forEach(all::add);
     return all;
   }
 
@@ -217,9 +216,13 @@ public final class Subtree {
     return found;
   }
 
-  private void noteIfDetached(WinnowClient client, long id) {
-    if (client.explain(id).getFate() != Fate.REACHABLE) {
-      inTheTrash.add(id);
+  private static boolean isReachable(WinnowClient client, long id) {
+    try {
+      return client.explain(id).getFate() == Fate.REACHABLE;
+    } catch (WinnowException e) {
+      throw new TransferFailure(
+          "the objects refer to %d, and it is not known whether that was deleted too. With --with-parents they are restored either way. The check failed: %s"
+              .formatted(id, e.getMessage()));
     }
   }
 

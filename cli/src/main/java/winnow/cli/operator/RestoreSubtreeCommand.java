@@ -153,16 +153,15 @@ public final class RestoreSubtreeCommand extends ClusterCommand {
           "the backup's last state with these objects is at TID %d, which a forced recovery has lost. Give --at a TID that the recovery kept; %s"
               .formatted(subtree.tid(), catalog.describeCoverage()));
     }
-    if (!withParents && !subtree.formerParents().isEmpty()) {
+    IdSet parents = withParents ? new IdSet() : subtree.formerParents(client);
+    if (!parents.isEmpty()) {
       // Nobody needs to decide about the parents of a top that is back already.
       if (!again) {
         new EarlierCopies(client).requireNoneUnder(under, subtree);
       }
       return screen.refuse(
           "the objects refer to %s, which may have been their parents, or only shared. Those were deleted too, and would come back with all that was in them: %s in all. Leave them out with --without, or add --with-parents"
-              .formatted(
-                  TransferFailure.some(subtree.formerParents()),
-                  Figures.objects(subtree.objects())));
+              .formatted(TransferFailure.some(parents), Figures.objects(subtree.objects())));
     }
     String lost = TransferFailure.some(subtree.lost());
     if (!subtree.lost().isEmpty() && !lostAsEmpty) {
