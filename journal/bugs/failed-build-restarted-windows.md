@@ -27,6 +27,11 @@ So the fallback is back. The window is given up if the last owner's disk is full
 `aWindowThatEvenTheNewCopiesCannotHoldIsGivenUpAndTheStatusSaysSo` and `ifNoCollectorGetsRoomEveryWindowStartsAgainAndTheStatusSaysSo` pin the first case. The second has no story: on real processes with 43 and 46 MiB free, the build ended that way after 170 and 140 s.
 Keeping the windows there would need copies that replay as they receive, which was not tried.
 
+## Still open
+
+Both fallbacks have a test that is expected to fail: `notEvenASecondFailedAuditStartsTheWindowsAgain` and `anOrphanOfSuchAWindowStillGoesOnTime`.
+Each fails at its last assertion, and passes with its trigger left out: the second spoiled index, or the filled disks.
+
 ## Two smaller faults
 
 - The owner asked for the window without end, if stores kept their checkpoint and never answered. It gives up after twelve minutes, and asks for a new marker (`aWindowThatTheStoresNeverGiveIsAskedForUnderANewMarker`).

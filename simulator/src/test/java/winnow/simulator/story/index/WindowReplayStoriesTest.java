@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.collector.index.CollectorTuning;
 import winnow.model.Member;
 import winnow.model.Role;
@@ -32,6 +33,7 @@ import winnow.world.Wires;
 class WindowReplayStoriesTest {
   private static final long GRACE_MS = 60_000;
   private static final long SMALL_DISK_BYTES = 1 << 20;
+  private static final String KEEPS_THE_WINDOW = "so that the window stays as large";
 
   private final Story story =
       new Story(1, new Layout(3, 0, 3, 3, 2, Story.PARTITIONS, GRACE_MS, CollectorTuning.STANDARD));
@@ -396,18 +398,35 @@ class WindowReplayStoriesTest {
 
   @Test
   void aWindowThatEvenTheNewCopiesCannotHoldIsGivenUpAndTheStatusSaysSo() {
+    rebuildWithAWindowThatNoCopyCanHold();
+
+    assertThat(story.status().windowsRestarted()).isTrue();
+    assertThat(story.status().blockers()).anyMatch(blocker -> blocker.contains("window again"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/failed-build-restarted-windows.md",
+      withExceptions = AssertionError.class)
+  void anOrphanOfSuchAWindowStillGoesOnTime() {
+    rebuildWithAWindowThatNoCopyCanHold();
+    collectors.forEach(node -> node.machine().disk().relent());
+
+    story.order(new Order.ReleaseHold(KEEPS_THE_WINDOW));
+    story.world.runFor(GRACE_MS / 2 + 5_000);
+
+    assertThat(story.present(folder)).as("after the window").isEmpty();
+  }
+
+  private void rebuildWithAWindowThatNoCopyCanHold() {
     fillTheWindow();
     for (Node node : collectors) {
       MemoryDisk disk = node.machine().disk();
       disk.setTotalBytes(SMALL_DISK_BYTES);
       disk.fill(90 << 10);
     }
-    story.order(new Order.Hold("so that the window stays as large", 3_600_000));
-
+    story.order(new Order.Hold(KEEPS_THE_WINDOW, 3_600_000));
     rebuild();
-
-    assertThat(story.status().windowsRestarted()).isTrue();
-    assertThat(story.status().blockers()).anyMatch(blocker -> blocker.contains("window again"));
   }
 
   @Test

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.collector.index.BuildPart;
 import winnow.collector.index.CollectorTuning;
 import winnow.collector.rebuild.GraphSender;
@@ -136,6 +137,20 @@ class WrongIndexStoriesTest {
     assertThat(story.forge(new BuildCalls.GetBuild(second)).replaysCommits()).isTrue();
     long third = spoil(second);
     assertThat(story.forge(new BuildCalls.GetBuild(third)).replaysCommits()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/failed-build-restarted-windows.md",
+      withExceptions = AssertionError.class)
+  void notEvenASecondFailedAuditStartsTheWindowsAgain() {
+    story.order(new Order.Hold("so that each build has commits to replay", 600_000));
+    story.child(ROOT);
+
+    spoil(spoil(beginASlowBuild()));
+    story.world.runFor(10_000);
+
+    assertThat(story.forge(new Status.Get()).windowsRestarted()).as("started again").isFalse();
   }
 
   private long beginASlowBuild() {
