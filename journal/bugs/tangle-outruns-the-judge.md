@@ -18,15 +18,38 @@ A saved backlog of about 120,000 commits went from 15 large commits to none, and
 
 **The wrong guess** was that this was most of the time.
 
-## Still open
+## Commits that depend on each other
 
-Half of those 19 s is the real pass, in 12,560 rounds that nothing shares. Where commits depend on each other, their rehearsals fetch the wrong rows. Two thirds of those rounds were in the first two batches,
-which were so long that their rehearsals ended early. `BacklogCostTest.commitsThatDependOnEachOtherShareTheirRoundTripsToo` is expected to fail.
+Half of those 19 s was the real pass, in 12,560 rounds that nothing shared. Where commits depend on each other, their rehearsals fetch the wrong rows. Two thirds of those rounds were in the first two batches,
+which were so long that their rehearsals ended early.
+
+**Fix.** After every eight round trips of the real pass, the next 256 commits are rehearsed again. Each sees what the real pass has decided, and what the commits in between changed when they were last rehearsed.
+The real pass sees none of those guesses, so a wrong one can only waste reads or send a commit to be judged by itself. The new rehearsals have the memory of 2,048 rows, which also bounds their time.
+
+**Tests.** `BacklogCostTest.commitsThatDependOnEachOtherShareTheirRoundTripsToo` failed before, and passes with its bound unchanged. In `aTangleThatIsRehearsedAgainIsJudgedExactly`, the oracle checks the verdicts.
+
+**What we counted.** One backlog of 20,000 commits of `RandomTangle`, with a size of 20,000, in the simulator. Work is in the units of `SearchMemory`, for the rehearsals and the real pass together.
+
+| round trips before it rehearses again | commits | their memory, in rows | rounds | work, in thousands |
+| --- | --- | --- | --- | --- |
+| never, as before | | | 621 | 460 |
+| 8 | 256 | 1,024 | 380 | 588 |
+| **8** | **256** | **2,048** | **348** | **620** |
+| 4 | 256 | 2,048 | 312 | 699 |
+| 8 | 256 | a quarter of the batch's room | 290 | 738 |
+| 8 | 1,024 | the same | 200 | 1,085 |
+| 4 | 512 | the same | 169 | 883 |
+
+**Cost.** It saves 44% of the rounds for 35% more serial work. A batch whose real pass seldom waits pays only for keeping the guesses.
 
 | option | built | verdict |
 | --- | --- | --- |
-| Rehearse again from what the real pass has decided, whenever it has waited often | no | The likeliest fix. It multiplies the judge's serial processor time, which is the other limit |
+| Rehearse again from the real pass's decisions alone | no | This was the plan. It cannot pass the test, where each pair of commits depends on nothing that is decided |
 | Keep rows from one batch to the next | no | Each row comes with its batch's changes, and sweeps change ranks in between |
 | Begin the real pass while the deepest rehearsals still run | no | It helps only where those are wrong |
+
+## Still open
+
+The fix has not been timed, nor run under the tester's load on real processes. Where round trips are very short, the added work may cancel the gain.
 
 The judge is serial, so some rate of tangled commits will always outrun it. It then reports its lag.

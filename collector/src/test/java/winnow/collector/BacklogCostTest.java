@@ -6,7 +6,6 @@ import static winnow.model.Ids.ROOT;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.collector.index.CollectorTuning;
 import winnow.model.log.Notice;
 
@@ -116,12 +115,9 @@ class BacklogCostTest {
 
   /**
    * Each document hangs from two folders, which two commits drop. Neither's rehearsal orphans it,
-   * so the real pass reads what lies below each, one after another.
+   * so the real pass would read what lies below each, one after another.
    */
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/tangle-outruns-the-judge.md",
-      withExceptions = AssertionError.class)
   void commitsThatDependOnEachOtherShareTheirRoundTripsToo() {
     long[] folders = scene.plant(ROOT, 201, 200, false);
     for (int i = 1; i < folders.length; i += 2) {
@@ -135,6 +131,20 @@ class BacklogCostTest {
     scene.settle();
 
     assertThat(scene.counter("judge_rounds")).isLessThan(folders.length / 4);
+  }
+
+  /** Many guesses are wrong here, and the oracle checks each verdict. */
+  @Test
+  void aTangleThatIsRehearsedAgainIsJudgedExactly() {
+    RandomTangle tangle = new RandomTangle(scene, 1, 1_000);
+    tangle.change(1_000);
+    scene.settle();
+
+    tangle.change(2_000);
+    scene.settle();
+
+    assertThat(scene.counter("commits_rehearsed_again")).isPositive();
+    scene.assertIndexIsTheGraph();
   }
 
   /** Its rows fit a batch, where the walks cost only processor time. */

@@ -55,6 +55,7 @@ final class BatchRows {
   private Promise<Boolean> nextRound = new Promise<>();
   private boolean fetching;
   private long weight;
+  private long rounds;
 
   /** For the commits after one, and through that of the context's lens. */
   BatchRows(SearchContext context, long after) {
@@ -94,6 +95,11 @@ final class BatchRows {
   /** How many rows it holds. Many references count as one more. */
   long weight() {
     return weight;
+  }
+
+  /** How often it has asked the partitions for rows or for a page. */
+  long roundTrips() {
+    return rounds + pages.size();
   }
 
   private void hold(JudgeCalls.DatedRows reply, IdSet asked) {
@@ -221,6 +227,7 @@ final class BatchRows {
               }
             });
         replica.counters().get("judge_rounds").increment();
+        rounds++;
         round.complete(true);
       } catch (Unavailable e) {
         round.fail(e);

@@ -20,6 +20,11 @@ import winnow.runtime.Promise;
  * <p>They must be judged in order, but hardly ever depend on each other. So each is first rehearsed
  * by itself, all side by side, which fetches their rows in a few shared round trips. The real pass
  * then seldom has to wait. A rehearsal that runs out of {@link SearchMemory} just ends.
+ *
+ * <p>Where commits do depend on each other, rehearsals fetch the wrong rows. Take a document in two
+ * folders, which two commits drop: neither orphans it by itself. So whenever the real pass has
+ * waited often, the next commits are rehearsed again, from its decisions and the {@link Guesses} of
+ * the commits between.
  */
 final class CommitBatch {
   private static final int COMMITS_A_TURN = 64;
@@ -28,15 +33,26 @@ final class CommitBatch {
   /** A commit that gives so many objects yet another rank has walked a long way again. */
   private static final int LONG_WAY = 32;
 
+  /** So many round trips of the real pass pay for rehearsing so many commits again. */
+  private static final int WAITS_BEFORE_REHEARSING = 8;
+
+  private static final int COMMITS_REHEARSED_AGAIN = 256;
+
+  /** Their memory, which also bounds the processor time that they take. */
+  private static final int ROWS_REHEARSED_AGAIN = 8 * COMMITS_REHEARSED_AGAIN;
+
+  /** Rehearsals that run side by side, up to a TID or until the batch holds so many rows. */
+  private record Stage(long through, Pass.Premise premise, long mostRows) {}
+
   private final SearchContext context;
   private final Loop loop;
   private final Judged before;
   private final BatchRows rows;
   private final Agenda agenda;
-  private final List<JudgeRecord.Pin> pins;
   private final SearchMemory.Share realLooks = SearchMemory.unshared();
   private final boolean mayPin;
   private final Pass real;
+  private final Guesses guesses = new Guesses();
   private final List<JudgeRecord.Size> sizes = new ArrayList<>();
 
   /** Commits whose rehearsal was too large, perhaps only for not knowing of the earlier ones. */
@@ -53,9 +69,9 @@ final class CommitBatch {
     loop = context.replica().loop();
     rows = new BatchRows(context, before.through());
     agenda = rows.listEvents(false);
-    pins = before.standingPins();
+    List<JudgeRecord.Pin> pins = before.standingPins();
     pins.forEach(pin -> agenda.lookAt(pin.paste(), pin.id()));
-    real = new Pass(context, rows, agenda, pins, realLooks, mayPin);
+    real = new Pass(context, rows, agenda, Pass.Premise.NOTHING, pins, realLooks, mayPin);
     reachable = before.reachable();
   }
 
@@ -90,14 +106,14 @@ final class CommitBatch {
 
   /** In a fiber. */
   JudgeRecord.Verdict judge(long name) {
-    List<Promise<Boolean>> rehearsals = new ArrayList<>();
-    Map<Long, LongSet> listed = agenda.commitsThrough(agenda.through());
-    SearchMemory memory = new SearchMemory(mostRehearsed(), listed.size());
-    listed.forEach(
-        (tid, ids) -> rehearsals.add(loop.fork(() -> rehearse(tid, ids, memory.share()))));
-    Promise.awaitAll(rehearsals);
+    rehearse(new Stage(agenda.through(), Pass.Premise.NOTHING, mostRehearsed()), mostRehearsed());
+    long rehearsedAt = rows.roundTrips();
     long turnBegan = 0;
     for (int commits = 1; real.next(agenda.through()) != 0; commits++) {
+      if (rows.roundTrips() - rehearsedAt >= WAITS_BEFORE_REHEARSING && !repeatsItself) {
+        rehearseAgain();
+        rehearsedAt = rows.roundTrips();
+      }
       judgeNext(real.next(agenda.through()));
       if (commits % COMMITS_A_TURN == 0 || realLooks.used() - turnBegan > LOOKS_A_TURN) {
         loop.giveWay();
@@ -108,15 +124,41 @@ final class CommitBatch {
     return verdict(name);
   }
 
+  /** It takes only a part of the room that the batch has left, so the real pass gets to use it. */
+  private void rehearseAgain() {
+    List<Long> next =
+        agenda.commitsThrough(agenda.through()).keySet().stream()
+            .limit(COMMITS_REHEARSED_AGAIN)
+            .toList();
+    long room = Math.clamp((2 * mostRehearsed() - rows.weight()) / 4, 0, ROWS_REHEARSED_AGAIN);
+    Pass.Premise premise = guesses.take(next.getFirst(), next.getLast(), real.changed());
+    rehearse(new Stage(next.getLast(), premise, rows.weight() + room), room);
+    context.replica().counters().get("commits_rehearsed_again").add(next.size());
+  }
+
+  private void rehearse(Stage stage, long rowsOfMemory) {
+    List<Promise<Boolean>> rehearsals = new ArrayList<>();
+    Map<Long, LongSet> listed = agenda.commitsThrough(stage.through());
+    SearchMemory memory = new SearchMemory(rowsOfMemory, listed.size());
+    listed.forEach(
+        (tid, ids) -> {
+          if (!seemLarge.contains(tid)) {
+            rehearsals.add(loop.fork(() -> rehearse(stage, tid, ids, memory.share())));
+          }
+        });
+    Promise.awaitAll(rehearsals);
+  }
+
   /** It goes on to the later commits that this one bears on. */
-  private boolean rehearse(long tid, LongSet ids, SearchMemory.Share memory) {
-    Agenda own = new Agenda(agenda.through());
+  private boolean rehearse(Stage stage, long tid, LongSet ids, SearchMemory.Share memory) {
+    Agenda own = new Agenda(stage.through());
     ids.forEach(id -> own.lookAt(tid, id));
-    Pass pass = new Pass(context, rows, own, pins, memory, mayPin);
-    for (long next; (next = pass.next(agenda.through())) != 0 && !holdsMoreThan(1); ) {
+    Pass pass = new Pass(context, rows, own, stage.premise(), real.pins(), memory, mayPin);
+    for (long next;
+        (next = pass.next(stage.through())) != 0 && rows.weight() <= stage.mostRows(); ) {
       try {
         long listed = own.everListed();
-        pass.judgeNext();
+        guesses.add(pass.judgeNext().graph());
         memory.take(own.everListed() - listed);
       } catch (TooLarge e) {
         if (memory.isSpent()) {

@@ -1,5 +1,6 @@
 package winnow.collector.judge;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectFunction;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -9,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import winnow.collector.index.CollectorTuning;
 import winnow.collector.index.Hints;
 import winnow.collector.index.past.Dates;
@@ -43,7 +45,7 @@ final class GraphAt {
 
   private final long tid;
   private final BatchRows rows;
-  private final Long2ObjectMap<Standing> before;
+  private final Long2ObjectFunction<@Nullable Standing> before;
   private final List<JudgeRecord.Pin> pins;
   private final CollectorTuning limits;
   private final SearchMemory.Share memory;
@@ -59,7 +61,7 @@ final class GraphAt {
   GraphAt(
       long tid,
       BatchRows rows,
-      Long2ObjectMap<Standing> before,
+      Long2ObjectFunction<@Nullable Standing> before,
       List<JudgeRecord.Pin> pins,
       CollectorTuning limits,
       SearchMemory.Share memory) {

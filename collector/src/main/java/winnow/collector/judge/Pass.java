@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import winnow.collector.index.past.Dates;
 import winnow.collector.search.SearchContext;
 import winnow.model.Ids;
@@ -17,6 +18,14 @@ import winnow.model.log.JudgeRecord.Pin;
 
 /** Goes through an agenda in order, and keeps what it has decided. */
 final class Pass {
+  /** What a pass takes the commits outside its agenda to have done. */
+  interface Premise {
+    Premise NOTHING = (_, _) -> null;
+
+    /** Null if no commit of the batch before this one has changed the object. */
+    @Nullable Standing before(long tid, long id);
+  }
+
   /** Of the commits that link an object later in the batch, so many are tried as its paste. */
   private static final int PASTES_TRIED = 4;
 
@@ -25,6 +34,7 @@ final class Pass {
   private final SearchContext context;
   private final BatchRows rows;
   private final Agenda agenda;
+  private final Premise premise;
   private final SearchMemory.Share memory;
   private final boolean mayPin;
   private final Long2ObjectMap<Standing> changed = new Long2ObjectLinkedOpenHashMap<>(4);
@@ -35,6 +45,7 @@ final class Pass {
       SearchContext context,
       BatchRows rows,
       Agenda agenda,
+      Premise premise,
       List<Pin> pins,
       SearchMemory.Share memory,
       boolean mayPin) {
@@ -42,6 +53,7 @@ final class Pass {
     this.context = context;
     this.rows = rows;
     this.agenda = agenda;
+    this.premise = premise;
     this.pins = pins;
     this.memory = memory;
   }
@@ -89,13 +101,19 @@ final class Pass {
   }
 
   private SmallCommit judge(long tid, LongList touched, List<Pin> holding, int parts) {
-    SmallCommit commit =
-        new SmallCommit(
-            new GraphAt(tid, rows, changed, holding, context.limits(), memory),
-            context.replica().loop());
+    SmallCommit commit = new SmallCommit(graphAt(tid, holding), context.replica().loop());
     commit.graph().divideShare(parts);
     commit.judge(touched);
     return commit;
+  }
+
+  private GraphAt graphAt(long tid, List<Pin> holding) {
+    return new GraphAt(tid, rows, id -> before(tid, id), holding, context.limits(), memory);
+  }
+
+  private @Nullable Standing before(long tid, long id) {
+    Standing own = changed.get(id);
+    return own == null ? premise.before(tid, id) : own;
   }
 
   /**
@@ -105,7 +123,7 @@ final class Pass {
    */
   private Optional<SmallCommit> asAMove(long tid, LongList touched, int parts) {
     try {
-      GraphAt graph = new GraphAt(tid, rows, changed, pins, context.limits(), memory);
+      GraphAt graph = graphAt(tid, pins);
       graph.fetch(touched);
       List<Pin> pasted = new ArrayList<>();
       for (long id : touched.toLongArray()) {
