@@ -12,6 +12,8 @@ They are in `./winnow status --json` and `/metrics`, for each node.
 | `due_rows_read` | Rows read to find later uses above an orphan, for the lag and for previews |
 | `judge_rounds`, `commits_judged_alone`, `verdicts_retried`, `objects_overtaking` | The judge's rounds of reads for batches; its large commits; its attempts that failed; orphans of commits that overtook it |
 | `rehearsals_cut_short` | Rehearsals of commits that ended because their batch's shared memory was used up |
+| `commits_rehearsed_again` | Commits that were put up for another rehearsal, because the real pass had waited often |
+| `paths_found_by_samples` | Live paths that were too long for the judge to hold, and that it read in pieces |
 | `candidates_kept`, `candidates_parked` | Candidates found alive or left to another turn; each time that one waited for an older walk |
 | `ranks_lowered` | Lines of `Rerank` records, and of the judge's searches for large commits |
 | `sweeps_executed`, `objects_swept`, `objects_spared` | Sweeps that reclaimed something, what they reclaimed, and what they condemned and let go |

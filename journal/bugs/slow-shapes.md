@@ -82,9 +82,40 @@ Before the third fix it had not gone after 130 s, and with it after 90 s, on cro
 
 **Cost.** The judge holds about 50 bytes for each link of a path, up to a million links. A live list of over 8,192 links is now surveyed for jumps, which scans a small index.
 
+## A live path that is too long to hold
+
+Beyond a million links, `BulkPathFinder` gave up, and the path was climbed again and lowered a link at a time.
+
+**Fix.** `SampledPath` climbs from a sample of the visited objects, side by side, each as far as the next samples. It keeps only the ends of those pieces, and reads the pieces on the path again as it lowers them from the top down.
+Every support is a reference that it has just read. If it gives up, the old way is taken.
+
+**Tests.** `aLivePathThatIsTooLongToHold` failed before, and passes with its bound unchanged. `LongPathTest` checks every rank and support on other rings, and after a crash half way.
+
+| attempt, on a path of 10,000 links with room for 2,048 | round trips until the orphan went; the bound is 5,000 |
+| --- | --- |
+| A fixed number of climbs, planned to fill a quarter of the memory. It gave up if they overflowed | 5,125 |
+| Climbs for half of the memory, of which half are put back if they overflow | 3,750 |
+
+**A mistake on the way.** Putting climbs back could keep the one that was too wide, whose second reading then failed at every attempt. We saw that by sending every path through `SampledPath`:
+seeds 62 and 138 of `RandomHistoryTest` never settled. Such a piece now makes it give up before it lowers anything.
+
+**Cost.** The path's rows are read twice after the climb. It has run only in the simulator, with that small memory.
+
+## What the test of the large history shows
+
+`aHistoryThatIsTooLargeForASift` sets four candidates a sweep, to make a sift give up early. That also makes the judge's batches tiny. We tried giving the judge the standard 2,048 while the sift's bound stayed small.
+
+| batches of 2,048 in | round trips; the bound is 3,000 | sifts | rows read, for 23,796 orphans |
+| --- | --- | --- | --- |
+| neither | 6,000 | 0 | 94,246 |
+| `Search` | 6,000 | 0 | 94,246 |
+| `Extend` | 5,000 | 14 | 316,665 |
+| both | 1,375 | 1 | 218,553 |
+
+The last would pass the test. We did not keep it: with the standard tuning it changes nothing, so no real history would go sooner.
+
 ### Still open
 
-- **The time is linear in the history,** and one collector leads each sift, which reads the dead about three times. At the rate above, ten minutes hold about 5 million orphans. A window that is longer than the walk hides it, but later large detaches wait.
-  Spreading the sifts was not built. `aHistoryThatIsTooLargeForASift` is still expected to fail, though it shows another slowness: its judge confirms four shared objects at a time. Larger batches in `Extend` alone did not make it pass.
-- **A live path of over a million links** that changes partition at each link is still lowered a link at a time. `aLivePathThatIsTooLongToHold` is expected to fail.
-  A fix would keep only the sampled links of the path, and read the pieces between them again as it lowers them.
+- **The time is linear in the history,** and one collector leads each sift, which reads the dead about three times. With 4.3M orphans in 477 s, ten minutes hold about 5 million. A window that is longer than the walk hides it, but later large detaches wait.
+  Spreading the sifts was not built. Workers would need two more kinds of flood, and the sift's shortcuts. `aLargeSiftDoesNotPassEveryRowThroughOneCollector` is expected to fail for this reason, and the test above for its own.
+- **A live path of over a million links that samples do not cut into pieces** is still lowered slowly, as when each link refers to the next four. `LongPathTest.linksThatReferToTheNextFour` is expected to fail.

@@ -197,8 +197,7 @@ final class Scene {
     for (String node : NODES) {
       IdSet rows = new IdSet();
       for (Replica replica : replicas.get(node).values()) {
-        IndexView view =
-            world.call(replica.loop(), () -> new FrozenIndex(replica.checkpoint(marker), limits));
+        IndexView view = view(replica, marker);
         view.forEachParked(release -> fail("%s is still parked", release));
         assertThat(view.queued()).isEqualTo(IdSet.of());
         for (IndexView.Row row : view.scan(0, Integer.MAX_VALUE)) {
@@ -213,6 +212,26 @@ final class Scene {
       }
       assertThat(rows).as("the rows on %s", node).isEqualTo(graph.living());
     }
+  }
+
+  /** With no garbage left, each object's support must refer to it, and rank lower. */
+  void assertEachObjectIsSupported() {
+    long marker = ledger.append(new Notice.Marker());
+    Map<Long, IndexView.Row> rows = new TreeMap<>();
+    for (Replica replica : replicas.get(NODES.getFirst()).values()) {
+      view(replica, marker).scan(0, Integer.MAX_VALUE).forEach(row -> rows.put(row.id(), row));
+    }
+    assertThat(rows.values())
+        .filteredOn(row -> row.id() != Ids.ROOT)
+        .isNotEmpty()
+        .allMatch(row -> rows.containsKey(row.support()), "has a support")
+        .allMatch(
+            row -> LongArrayList.wrap(graph.refs(row.support())).contains(row.id()), "is held")
+        .allMatch(row -> rows.get(row.support()).rank().maySupport(row.rank()), "ranks above it");
+  }
+
+  private IndexView view(Replica replica, long marker) {
+    return world.call(replica.loop(), () -> new FrozenIndex(replica.checkpoint(marker), limits));
   }
 
   /** The first node's copy. */

@@ -15,6 +15,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.collector.index.CollectorTuning;
+import winnow.collector.search.SearchCalls;
+import winnow.collector.search.SearchCalls.Along;
 import winnow.model.IdSet;
 import winnow.model.message.LedgerCalls;
 
@@ -258,9 +260,8 @@ class SlowShapesTest {
     jumpAcrossARing(20_000);
   }
 
-  /** With so few candidates a sweep, a path is read in bulk only up to 2,048 links. */
+  /** With so few candidates a sweep, the judge holds only 2,048 links of a path. */
   @Test
-  @ExpectedToFail(value = OPEN, withExceptions = AssertionError.class)
   void aLivePathThatIsTooLongToHold() {
     begin(new CollectorTuning(64, 256, 4, 16_384, 50_000, 32_768, 131_072, 16_384, 2 << 20));
     jumpAcrossARing(20_000);
@@ -307,13 +308,43 @@ class SlowShapesTest {
     assertThat(scene.counter("sweeps_executed")).isLessThan(folders.length / 10);
   }
 
-  /** With so few candidates a sweep, a sift gives up after 8,192 rows. */
+  /** With so few candidates a sweep, the judge confirms its shared objects four at a time. */
   @Test
   @ExpectedToFail(value = OPEN, withExceptions = AssertionError.class)
   void aHistoryThatIsTooLargeForASift() {
     begin(new CollectorTuning(64, 256, 4, 16_384, 50_000, 32_768, 131_072, 16_384, 2 << 20));
 
     assertGoneInRoundTrips(COMMITS, history(COMMITS, 200).tips());
+  }
+
+  /** Other large floods move to workers on all collectors, and so gain from more machines. */
+  @Test
+  @ExpectedToFail(value = OPEN, withExceptions = AssertionError.class)
+  void aLargeSiftDoesNotPassEveryRowThroughOneCollector() {
+    scene =
+        new Scene(
+            1,
+            CollectorTuning.STANDARD.with(
+                new CollectorTuning.Spreading(1_024, 16, 64, 131_072, 256, 120_000, 32)));
+    long[] links = chain(ROOT, 20_000, 2);
+    scene.settle();
+    long[] sifted = {0};
+    scene
+        .world
+        .wires()
+        .watch(
+            message -> {
+              if (message.request() instanceof SearchCalls.Follow follow
+                  && List.of(Along.BELOW, Along.ABOVE).contains(follow.along())
+                  && message.reply() instanceof SearchCalls.Followed reply) {
+                sifted[0] += reply.visited().size();
+              }
+            });
+
+    scene.edit().unlink(ROOT, links[0]).commit();
+    scene.settle();
+
+    assertThat(sifted[0]).as("rows that the sift's leader handled").isLessThan(links.length);
   }
 
   @Test

@@ -5,6 +5,8 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Optional;
+import java.util.function.LongConsumer;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 
@@ -18,6 +20,18 @@ import winnow.model.Ids;
 final class BulkPathFinder {
   private static final int NONE = -1;
   private static final int REFERRERS_AN_OBJECT = 4;
+
+  private record HeldPath(LongList ids) implements FoundPath {
+    @Override
+    public long mostObjects() {
+      return ids.size();
+    }
+
+    @Override
+    public void forEachFromTheTop(LongConsumer action) {
+      ids.forEach(action);
+    }
+  }
 
   private final SearchContext context;
 
@@ -41,23 +55,28 @@ final class BulkPathFinder {
   }
 
   /**
-   * In a fiber: the path from the top down to the start, with both. It is empty if there are too
-   * many objects, or if the path needs a referrer that a wide row's sketch leaves out.
+   * In a fiber: the path from the top down to the start. It is empty if the path needs a referrer
+   * that a wide row's sketch leaves out. With too many objects, it tries a {@link SampledPath}.
    */
-  static LongList find(SearchContext context, long top, long start, IdSet visited) {
-    return visited.size() > context.limits().mostShared()
-        ? LongList.of()
-        : new BulkPathFinder(context).between(top, start, visited);
+  static Optional<FoundPath> find(SearchContext context, long top, long start, IdSet visited) {
+    if (visited.size() <= context.limits().mostShared()) {
+      Optional<LongList> held = new BulkPathFinder(context).between(top, start, visited);
+      if (held.isPresent()) {
+        return held.filter(path -> !path.isEmpty()).map(HeldPath::new);
+      }
+    }
+    return SampledPath.find(context, top, start, visited);
   }
 
-  private LongList between(long topId, long startId, IdSet visited) {
+  /** Absent if there are too many objects, and an empty list if there is no path. */
+  private Optional<LongList> between(long topId, long startId, IdSet visited) {
     int top = number(topId);
     int start = number(startId);
     below.set(start, start);
     visited.forEach(this::number);
     for (int read = top + 1; below.getInt(top) == NONE; ) {
       if (read == ids.size() || isFull()) {
-        return LongList.of();
+        return isFull() ? Optional.empty() : Optional.of(LongList.of());
       }
       context.checkStillWanted();
       int end = Math.min(ids.size(), read + context.limits().followRows());
@@ -70,7 +89,7 @@ final class BulkPathFinder {
       path.add(ids.getLong(below.getInt(at)));
     }
     context.replica().counters().get("paths_found_in_bulk").increment();
-    return path;
+    return Optional.of(path);
   }
 
   private boolean isFull() {

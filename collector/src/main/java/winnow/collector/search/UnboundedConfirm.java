@@ -1,7 +1,7 @@
 package winnow.collector.search;
 
-import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.LongSummaryStatistics;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import winnow.collector.search.SearchCalls.Halt;
 import winnow.model.IdSet;
@@ -54,7 +54,7 @@ final class UnboundedConfirm {
   private boolean gaveUp;
 
   /** From the keeper down to the object, if the last flood was along a chain and it was found. */
-  private LongList path = LongList.of();
+  private Optional<FoundPath> path = Optional.empty();
 
   private long keeper;
   private Rank keeperRank = Rank.TOP;
@@ -106,7 +106,7 @@ final class UnboundedConfirm {
     }
     do {
       // If it found too little room, the next walk asks for much more than that one needed.
-      goal = ceiling.plus(-MORE_ROOM * visited.size() * visited.size());
+      goal = ceiling.plus(-MORE_ROOM * slotsNeeded() * slotsNeeded());
       alongHints();
       if (halt == Halt.NONE && !gaveUp) {
         overReferrers();
@@ -114,7 +114,7 @@ final class UnboundedConfirm {
       if (gaveUp) {
         return Verdict.TANGLED;
       }
-    } while (halt == Halt.LOWER && !Slots.fit(visited.size(), keeperRank, ceiling));
+    } while (halt == Halt.LOWER && !Slots.fit(slotsNeeded(), keeperRank, ceiling));
     if (halt.keeps()) {
       lowerPath();
     }
@@ -124,6 +124,10 @@ final class UnboundedConfirm {
       case ROW_MISSING -> Verdict.UNKNOWN;
       case ROOT, LOWER, RECLAIMED, USED -> Verdict.KEPT;
     };
+  }
+
+  private long slotsNeeded() {
+    return Math.max(visited.size(), path.map(FoundPath::mostObjects).orElse(0L));
   }
 
   /** Only a flood over all referrers can jump, so a very long chain of hints is left to that. */
@@ -158,7 +162,7 @@ final class UnboundedConfirm {
   private boolean flood(SearchCalls.Along along, PartitionedWalk.Course course) {
     PartitionedWalk flood = new PartitionedWalk(context.below(goal), along, findings);
     visited = flood.visited();
-    path = LongList.of();
+    path = Optional.empty();
     flood.leaveGapsTo(this::findPath);
     boolean ranOut =
         flood.run(
@@ -176,13 +180,12 @@ final class UnboundedConfirm {
         && SharedReferentSearch.isOnAChain(flood, context.limits())) {
       findPath(keeper, visited);
     }
-    visited.addAll(IdSet.of(path.toLongArray()));
     return ranOut;
   }
 
   private boolean findPath(long top, IdSet met) {
-    path = context.view().judges() ? BulkPathFinder.find(context, top, id, met) : LongList.of();
-    return !path.isEmpty();
+    path = context.view().judges() ? BulkPathFinder.find(context, top, id, met) : Optional.empty();
+    return path.isPresent();
   }
 
   private @Nullable IdSet onward(SearchCalls.Followed reply) {
@@ -203,8 +206,8 @@ final class UnboundedConfirm {
         halt == Halt.ROOT || halt == Halt.LOWER
             ? Slots.above(keeperRank, ceiling)
             : Slots.below(ceiling);
-    if (!path.isEmpty()) {
-      lowerFoundPath(slots);
+    if (path.isPresent()) {
+      lowerFoundPath(path.get(), slots);
       return;
     }
     PathReranker way = new PathReranker(context, slots, visited, id);
@@ -215,17 +218,20 @@ final class UnboundedConfirm {
   }
 
   /** The judge's keeper either ranks low enough, or hangs from the root and is lowered too. */
-  private void lowerFoundPath(Slots slots) {
-    if (halt == Halt.ROOT) {
-      path.addFirst(Ids.ROOT);
-    }
+  private void lowerFoundPath(FoundPath found, Slots slots) {
     Lowering lowering = new Lowering(context);
-    for (int depth = 1; depth < path.size(); depth++) {
-      lowering.lower(path.getLong(depth), slots.at(depth), path.getLong(depth - 1));
-      if (depth % context.limits().paging().recordIds() == 0) {
-        lowering.send();
-      }
-    }
+    long[] support = {Ids.ROOT};
+    long[] depth = {0};
+    found.forEachFromTheTop(
+        link -> {
+          if (link != keeper || halt == Halt.ROOT) {
+            lowering.lower(link, slots.at(++depth[0]), support[0]);
+            if (depth[0] % context.limits().paging().recordIds() == 0) {
+              lowering.send();
+            }
+          }
+          support[0] = link;
+        });
     lowering.send();
   }
 }
