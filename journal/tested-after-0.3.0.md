@@ -40,6 +40,7 @@ A third group worked in the same way.
 | Fixes to the stores and to `_p_mtime` | 4 | Three stores that lost their last bytes 40 times under load |
 | Fixes to outcomes and to inherited questions | 5 | Lasting aborts. Questions under a leader of 0.3.0, with a lost index, and through finalizing |
 | Fixes to undo, backups and imports | 5 | An outage of the collector for 11 minutes. A backup that was 700 MB behind |
+| Fixes to the judge, handshakes and full disks | 5 | Sound TLS clients beside 8,000 half-finished handshakes. Rebuilds on a disk that kept filling |
 
 ## Leads that nobody has followed
 
@@ -50,6 +51,7 @@ Each was read in the code, unless it says seen.
 - A collector whose calls to its peers are cut one way raised the lag to 12.6 s (seen once).
 - `up` gives up ballast only for the nodes that it starts. `liveRowBytes` can be too low by half of the table.
 - An import that begins at cluster version 4 keeps no digests.
+- A rebuild may run out of heap before its bound on marks refuses it.
 - Commits stopped for 52 s after both gateways were killed, on four crowded cores (seen once).
 - The reclaim lag was over 2 s too low near a fault in 21 of 1,036 statuses (seen). One of eight previews failed just after a collector was frozen (seen).
 - The simulator has one stored schema for all nodes, so it cannot see a node that writes before it has learnt the version.
@@ -67,6 +69,7 @@ Each was read in the code, unless it says seen.
 
 - A window shorter than a transaction, or an election between a refused vote and its abort, may give 0.3.0's clients `forgotten`.
 - An upload's keep-alive under the overload brake. Java pipes a read by its count of ids, and not by its size.
+- `abort` may give 0 for a stored undated id, after a late copy of other content that had been refused under that id.
 - The rebased writes of a vote in parts all go in one `prepare`. With a `timeout` over 60 s, one database's `finish` can outlast another's lease.
 
 **Backups and ZODB**
@@ -80,6 +83,7 @@ Each was read in the code, unless it says seen.
 - The oracle accepts a lock's repeated `CONFLICT` with no ids for a request from before finalizing, since the log of 0.3.0 has no field for them.
 - The oracle accepts [one needless refusal](bugs/undo-refused-before-finalizing.md) of an undo before finalizing.
 - Most tests of the collector run only at cluster version 5.
+- `RecentRequestsTest` also takes an abort that is in doubt. `ClientTest`'s slow upload begins again after a measured stall, with no bound on the rounds.
 - The benchmark [rebuilds under a hold](bugs/rebuild-past-the-judge-asks.md), so no window ends during its build.
 - `aPictureThatADeletedSiblingSharedIsNotTakenForAParent` passed, and is now [expected to fail](bugs/subtree-brought-back-its-parent.md).
 - Two stories of questions in an upgrade now expect [more approvals](bugs/another-approval-takes-edited-trash.md).

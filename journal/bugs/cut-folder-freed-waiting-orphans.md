@@ -10,7 +10,15 @@
 
 ## What is left
 
-Both were only read in the code.
+A second independent tester (a model) then showed three more cases on real processes. In each, 40 objects went unapproved under a limit of 10. No fix has been tried.
 
-- A pin that is logged before its paste is judged cannot be taken back. A detach that is first asked about inside that same move can still lose orphans in this way.
-- A live subtree that is moved into the cut folder, and deleted there in pieces, counts as those small deletes. It would without the cut too, and nobody was ever asked about it.
+| case | fault needed | cause, by reading |
+| --- | --- | --- |
+| The cut itself is past the limit. Documents are dropped from the folder five at a time, and it is linked again | None, for a folder of 60,000 | The pin makes the cut orphan nothing. `Moves.distorts` looks at each commit inside, and not at their sum |
+| The first history, with the limit set after the paste | The same | `mayReviveWhatWaits` knows only the limit of that moment |
+| A large detach is first asked about inside the move | A frozen collector | The batch ends before that detach, with a pin that cannot be taken back |
+
+The tester suggests rejecting every pin under which something is revived, whatever the limit is. That would not cover the first case.
+`LimitInAMoveStoriesTest.andAlsoIfTheJudgeSeesAllThatAtOnce` shows the first, and is expected to fail. The other two have no test. The oracle takes sizes from the judge's own marks, so it cannot see the first two.
+
+A live subtree that is moved into the cut folder, and deleted there in pieces, counts as those small deletes. It would without the cut too.

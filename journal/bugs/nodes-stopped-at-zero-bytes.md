@@ -42,3 +42,10 @@ A build or a new copy that runs out is deleted, and tried again later.
 - **Limits.** A closed copy answers no reads. A few single writes between two generations, such as the mark of damage, only look for room first. The failure is recognised by the English text of `ENOSPC`.
 - **Tests.** `aStoreWhoseSaveIsUnderWayWaitsToo`, `collectorsWhoseSavesAreUnderWayKeepTheirIndex` and `aStoreWithNoSpaceToNoteItsDamageRepairsItLater` failed with the handling switched off. So did `aCollectorOutlastsTheLossOfItsLastByteInABuild`, and one case of `soDoesAStoreThatCopiesAPartition`. The simulator's disk now needs a byte to create a file.
   On real processes under load, a program took one store's last bytes again and again. Copies were closed three times, the store stayed up, the audit was clean, and that store alone then gave the newest bodies.
+
+## Open: two stops around a new copy
+
+An independent tester (a model) showed each twice on real processes. Nothing was lost. Neither has a fix or a test.
+
+- `PeerCopier.copyFromPeer` deletes the other generations while it holds the new one open. If that finds no space, nobody closes the table, and the next opening stops the store on RocksDB's lock.
+- `ReplicaLifecycle.giveUp` lies outside `ifItFits`, and deleting a generation writes to its table.

@@ -50,6 +50,13 @@ The real pass sees none of those guesses, so a wrong one can only waste reads or
 
 ## Still open
 
-The fix has not been timed, nor run under the tester's load on real processes. Where round trips are very short, the added work may cancel the gain.
+The fix has not been timed on a backlog, nor run under the tester's load. Where round trips are very short, the added work may cancel the gain.
+
+A steady load showed no gain. We ran `bench tangle --rate 4000 --warm-up 10s --duration 35s --no-audit` on 12 idle cores, before and after the fix in turn. The first run before it was cut off at 110 s, and gave no figures.
+
+| in the last quarter | before | after |
+| --- | --- | --- |
+| The highest reclaim lag, in seconds | 1.3, 1.1 | 1.5, 1.3, 1.6 |
+| The collectors' CPU for a commit, in µs | 711, 604 | 763, 644, 657 |
 
 The judge is serial, so some rate of tangled commits will always outrun it. It then reports its lag.

@@ -52,7 +52,7 @@ public final class Backpressure {
   private long reportsDueMs = Long.MAX_VALUE;
   private long nextLookMs = Long.MIN_VALUE;
   private long storeLagMs;
-  private RescueRefused refusedRescue;
+  private RescueRefused refusedRescue = RescueRefused.NONE;
   private int unservedPartitions;
 
   public Backpressure(Loop loop, Sequencer sequencer, LedgerState state, NodeReports roster) {
@@ -60,7 +60,11 @@ public final class Backpressure {
     this.sequencer = sequencer;
     this.state = state;
     this.roster = roster;
-    refusedRescue = state.refusedRescue();
+  }
+
+  /** This leader's last refusal, or else the one that an earlier leader logged. */
+  private RescueRefused lastRefusal() {
+    return refusedRescue.equals(RescueRefused.NONE) ? state.refusedRescue() : refusedRescue;
   }
 
   /** Reads the heartbeats, which would cost too much for each commit. */
@@ -156,7 +160,7 @@ public final class Backpressure {
 
   /** Whether the disks would take a relink, and also the largest that they have lately refused. */
   public boolean hasRoomForRescues() {
-    return disks.hasRoomForRescue(refusedRescue.bytesAt(state.clockMs()));
+    return disks.hasRoomForRescue(lastRefusal().bytesAt(state.clockMs()));
   }
 
   /** Like {@link #awaitTurn()}, for a request that needs room on the stores. */
@@ -200,9 +204,9 @@ public final class Backpressure {
 
   /** The next leader must stop the windows too. Quick repeats are logged only once. */
   private void noteRefusedRescue(long bytes) {
-    long before = refusedRescue.bytesAt(state.clockMs());
+    long before = lastRefusal().bytesAt(state.clockMs());
     long untilMs = state.clockMs() + RESCUE_WAITS_MS;
-    if (bytes > before || untilMs > refusedRescue.untilMs()) {
+    if (bytes > before || untilMs > lastRefusal().untilMs()) {
       refusedRescue = new RescueRefused(Math.max(before, bytes), untilMs + Heartbeat.INTERVAL_MS);
       if (state.topology().clusterVersion() >= 5) {
         sequencer.append(refusedRescue);

@@ -105,6 +105,7 @@ abstract class RebuiltQuestionStories extends SweepLimitStories {
     assertThat(waiting()).extracting(Status.Sweep::id).startsWith(earlier, edited);
     assertThat(waiting())
         .extracting(Status.Sweep::objects)
+        .as("the two detaches, and what has left the tops")
         .isEqualTo(clusterVersion() < 5 ? List.of(21L, 31L, 1L) : List.of(21L, 31L));
     assertThat(story.ask(() -> story.client.explain(second[1])).detachment().commit())
         .as("the commit of what both refer to")
