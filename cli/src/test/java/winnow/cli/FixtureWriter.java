@@ -188,6 +188,12 @@ final class FixtureWriter {
     client.operator().pause(Fixture.PAUSE);
     client.commit(lastEdit(client.read(EDITED).getVersion()));
     assertThatThrownBy(() -> client.commit(REFUSED)).isInstanceOf(WinnowException.class);
+    // After an import, the outcome of an undated id that the ledger has never seen is not known.
+    client.prepare(
+        PrepareRequest.newBuilder()
+            .setRequestId(Fixture.ABORTED)
+            .addWrites(Write.newBuilder().setId(HUB).setVersion(client.read(HUB).getVersion()))
+            .build());
     client.abort(Fixture.ABORTED);
     PrepareRequest.Builder prepared =
         PrepareRequest.newBuilder()
