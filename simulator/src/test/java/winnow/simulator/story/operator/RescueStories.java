@@ -1,6 +1,7 @@
 package winnow.simulator.story.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.google.common.primitives.Bytes;
@@ -11,12 +12,21 @@ import winnow.model.Role;
 import winnow.model.message.Api;
 import winnow.model.message.Order;
 import winnow.runtime.Unavailable;
+import winnow.simulator.cluster.Node;
 import winnow.simulator.oracle.Life;
 import winnow.simulator.story.Story;
 
 /** What the stories of an operator's undo and relink share. */
 public abstract class RescueStories {
-  protected final Story story = new Story();
+  protected final Story story;
+
+  protected RescueStories() {
+    this(new Story());
+  }
+
+  protected RescueStories(Story story) {
+    this.story = story;
+  }
 
   protected final Order.Ticket ticket() {
     return story.ask(story.client::newTicket);
@@ -42,6 +52,34 @@ public abstract class RescueStories {
 
   protected final void stopCollectors() {
     story.fleet.nodes(Role.COLLECTOR).forEach(node -> node.machine().crash());
+  }
+
+  protected final long detachWhoseUndoFindsNoRoom(long[] folder) {
+    story.order(new Order.SetGrace(20_000));
+    story.commit(400_000, draft -> draft.write(folder[0]));
+    story.world.runFor(10_000);
+    leaveFree(600_000);
+    long tid = story.unlink(folder[0], folder[1]);
+    Supplier<Api.Undone> call = story.client.undo(ticket(), tid, false);
+    assertThatThrownBy(() -> story.rest.within("an answer", call)).hasMessageContaining("is full");
+    return tid;
+  }
+
+  protected final void assertItWaitsForRoom(long[] folder, long tid) {
+    story.world.runFor(60_000);
+    assertThat(story.present(folder[1])).as("the orphan").isNotEmpty();
+    assertThat(story.status().windowStopped()).contains("is full");
+
+    story.fleet.nodes(Role.STORE).forEach(store -> store.machine().disk().relent());
+    assertThat(undo(tid, false).written()).containsExactly(folder[0]);
+  }
+
+  protected final void leaveFree(long bytes) {
+    for (Node store : story.fleet.nodes(Role.STORE)) {
+      store.machine().disk().setTotalBytes(20 << 20);
+      store.machine().disk().fill(bytes);
+    }
+    story.world.runFor(2_000);
   }
 
   /** Sends the call once, and does not wait for its answer. */

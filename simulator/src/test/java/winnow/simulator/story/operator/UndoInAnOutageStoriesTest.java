@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.gateway.Refusal;
 import winnow.model.Role;
 import winnow.model.message.Order;
@@ -44,6 +45,20 @@ class UndoInAnOutageStoriesTest extends RescueStories {
     undo(tid, true);
 
     assertThat(newest(parent).refs()).contains(folder[1]);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/undo-ended-while-orphans-stayed.md",
+      withExceptions = Refusal.class)
+  void whereBodiesHoldIdsTheWholeUndoOutlastsTheWindow() {
+    story.ask(() -> story.client.declare(true));
+    long tid = detachAndStopCollectors(1_000);
+    story.world.runFor(30_000);
+
+    undo(tid, false);
+
+    assertThat(newest(parent).refs()).containsExactly(folder[1], folder[2], folder[3]);
   }
 
   @Test

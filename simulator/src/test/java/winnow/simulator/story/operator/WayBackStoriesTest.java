@@ -2,7 +2,6 @@ package winnow.simulator.story.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.simulator.story.Story.ROOT;
 
 import com.google.common.primitives.Longs;
@@ -23,7 +22,6 @@ import winnow.model.Role;
 import winnow.model.message.Api;
 import winnow.model.message.Order;
 import winnow.model.message.UndoCalls;
-import winnow.simulator.cluster.Node;
 import winnow.simulator.oracle.Life;
 
 /** While an orphan exists it can be got back, and what the operator is told about that is true. */
@@ -218,40 +216,20 @@ class WayBackStoriesTest extends RescueStories {
     story.order(new Order.SetGrace(20_000));
     long tid = story.unlink(parent, folder[1]);
     leaveFree(60_000);
-    assertItWaitsForRoom(tid);
+    assertItWaitsForRoom(folder, tid);
   }
 
   @Test
   void soItDoesOnceALargeUndoHasFoundNone() {
-    assertItWaitsForRoom(detachWhoseUndoFindsNoRoom());
+    assertItWaitsForRoom(folder, detachWhoseUndoFindsNoRoom(folder));
   }
 
   @Test
   void andUnderTheNextLeaderToo() {
-    long tid = detachWhoseUndoFindsNoRoom();
+    long tid = detachWhoseUndoFindsNoRoom(folder);
     story.world.runFor(500);
     story.restart(story.fleet.nodes(Role.LEDGER));
-    assertItWaitsForRoom(tid);
-  }
-
-  private long detachWhoseUndoFindsNoRoom() {
-    story.order(new Order.SetGrace(20_000));
-    story.commit(400_000, draft -> draft.write(parent));
-    story.world.runFor(10_000);
-    leaveFree(600_000);
-    long tid = story.unlink(parent, folder[1]);
-    Supplier<Api.Undone> call = story.client.undo(ticket(), tid, false);
-    assertThatThrownBy(() -> story.rest.within("an answer", call)).hasMessageContaining("is full");
-    return tid;
-  }
-
-  private void assertItWaitsForRoom(long tid) {
-    story.world.runFor(60_000);
-    assertThat(story.present(folder[1])).as("the orphan").isNotEmpty();
-    assertThat(story.status().windowStopped()).contains("is full");
-
-    story.fleet.nodes(Role.STORE).forEach(store -> store.machine().disk().relent());
-    assertThat(undo(tid, false).written()).containsExactly(parent);
+    assertItWaitsForRoom(folder, tid);
   }
 
   @Test
@@ -291,14 +269,6 @@ class WayBackStoriesTest extends RescueStories {
                 editTheFolder();
               }
             });
-  }
-
-  private void leaveFree(long bytes) {
-    for (Node store : story.fleet.nodes(Role.STORE)) {
-      store.machine().disk().setTotalBytes(20 << 20);
-      store.machine().disk().fill(bytes);
-    }
-    story.world.runFor(2_000);
   }
 
   private void editTheFolder() {
