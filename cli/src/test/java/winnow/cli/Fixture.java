@@ -32,6 +32,11 @@ final class Fixture {
   /** Detached with its one child, and kept by the hold or, from 0.2.0, by the sweep limit. */
   static final long ORPHAN = 9;
 
+  /** That child. From 0.4.0 it keeps the version that it was imported with. */
+  static final long CHILD = 11;
+
+  static final long CHILD_VERSION = 2_000;
+
   /** Rewritten by {@link #REQUEST}. The hold keeps the version before. */
   static final long EDITED = 10;
 

@@ -98,8 +98,9 @@ final class FixtureWriter {
     writer.add(0, new long[] {HUB, RECLAIMED, ORPHAN, EDITED, FAR}, new byte[0]);
     writer.add(HUB, new long[] {HUB, 0, 0}, body(HUB, 100_000).toByteArray());
     writer.add(RECLAIMED, new long[] {HUB}, body(RECLAIMED, 50_000).toByteArray());
-    writer.add(ORPHAN, new long[] {11}, new byte[] {0, -1});
-    writer.add(new BulkCalls.Item(11, new long[] {ORPHAN}, new byte[0], 2_000));
+    writer.add(ORPHAN, new long[] {Fixture.CHILD}, new byte[] {0, -1});
+    writer.add(
+        new BulkCalls.Item(Fixture.CHILD, new long[] {ORPHAN}, new byte[0], Fixture.CHILD_VERSION));
     writer.add(new BulkCalls.Item(EDITED, new long[0], body(EDITED, 10).toByteArray(), 1_000));
     writer.add(FAR, new long[0], body(FAR, 10).toByteArray());
     writer.flush();

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -79,6 +80,18 @@ class NewerFormatsTest {
     try (TestCluster cluster = TestCluster.in(dir)) {
       assertThatThrownBy(() -> cluster.client().operator().undo(Long.MAX_VALUE))
           .hasMessageContaining("no commit with the TID");
+    } finally {
+      local.down();
+    }
+  }
+
+  @Test
+  void theOriginalVersionOfAnImportIsStillThere() throws IOException {
+    Fixture.unpack(Fixture.FOLDER.resolve("0.4.0.zip"), dir);
+    LocalCluster local = LocalCluster.up(dir, TestCluster.smallest());
+    try (TestCluster cluster = TestCluster.in(dir)) {
+      assertThat(cluster.client().read(Fixture.CHILD).getOriginalVersion())
+          .isEqualTo(Fixture.CHILD_VERSION);
     } finally {
       local.down();
     }
