@@ -9,3 +9,10 @@
 **Not mended.** 0.3.0's own `restore` still refuses such a moment.
 
 **Test.** `BackedUpStateTest.aSweepCountsOnceALaterOneDoesWhateverTheirDates` failed before.
+
+## The rerun of an interrupted restore
+
+An independent tester (a model) read that `withReclaimed` lacked this rule. It finds the state that an interrupted restore was loading by its count of reclaimed objects.
+In a log that both programs wrote, it chose a state with three for a count of two. It now dates each sweep no later than any newer one.
+
+`aRerunFindsTheStateThatItsCountCameFromWhateverTheSweepsDates` failed before. The case was not run on real processes.

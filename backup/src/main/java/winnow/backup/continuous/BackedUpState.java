@@ -11,6 +11,7 @@ import java.util.SequencedMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
@@ -116,7 +117,9 @@ record BackedUpState(
             later.computeIfAbsent(by, _ -> new IdSet()).addAll(ids.without(reclaimed.among(ids)));
           }
         };
-    for (Stretch stretch : sources) {
+    // As in withoutLaterSweeps, a sweep counts as soon as any newer one does.
+    AtomicLong earliest = new AtomicLong(Long.MAX_VALUE);
+    for (Stretch stretch : sources.reversed()) {
       long until = undatedUntil(stretch);
       if (isNeeded(stretch)) {
         FrameReader.readWhole(
@@ -128,7 +131,8 @@ record BackedUpState(
           stretch,
           piece -> {
             if (piece instanceof Piece.Reclaimed gone) {
-              goneBy.accept(gone.ids(), Math.max(until, gone.after() + 1));
+              long by = earliest.accumulateAndGet(Math.max(until, gone.after() + 1), Math::min);
+              goneBy.accept(gone.ids(), Math.max(until, by));
             }
           });
     }

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import winnow.backup.folder.Catalog;
 import winnow.backup.reach.ScratchGraph;
@@ -68,7 +69,9 @@ public final class Subtree {
    */
   public IdSet formerParents(WinnowClient client) {
     IdSet all = formerParents.and(members);
-    LongStream.of(shared.toArray()).filter(id -> !isReachable(client, id)).forEach(all::add);
+    LongStream.of(shared.toArray())
+        .filter(id -> isDeleted(id, it -> client.explain(it).getFate()))
+        .forEach(all::add);
     return all;
   }
 
@@ -216,14 +219,23 @@ public final class Subtree {
     return found;
   }
 
-  private static boolean isReachable(WinnowClient client, long id) {
+  static boolean isDeleted(long id, LongFunction<Fate> explain) {
+    Fate fate;
     try {
-      return client.explain(id).getFate() == Fate.REACHABLE;
+      fate = explain.apply(id);
     } catch (WinnowException e) {
-      throw new TransferFailure(
-          "the objects refer to %d, and it is not known whether that was deleted too. With --with-parents they are restored either way. The check failed: %s"
-              .formatted(id, e.getMessage()));
+      throw notKnown(id, "The check failed: " + e.getMessage());
     }
+    if (fate == Fate.UNDECIDED) {
+      throw notKnown(id, "The check had no time to look everywhere");
+    }
+    return fate != Fate.REACHABLE;
+  }
+
+  private static TransferFailure notKnown(long id, String reason) {
+    return new TransferFailure(
+        "the objects refer to %d, and it is not known whether that was deleted too. With --with-parents they are restored either way. %s"
+            .formatted(id, reason));
   }
 
   private static void requireIn(BackedUpState state, IdSet inBackup, long id) {

@@ -88,6 +88,24 @@ class BackedUpStateTest {
   }
 
   @Test
+  void aRerunFindsTheStateThatItsCountCameFromWhateverTheSweepsDates() {
+    scan(1, 30, 31, false);
+    log(
+        70,
+        draftAt(35),
+        new Piece.Reclaimed(60, IdSet.of(DRAFT)),
+        new Piece.Reclaimed(40, IdSet.of(DRAFT + 1)),
+        new Piece.Reclaimed(55, IdSet.of(DRAFT + 2)));
+    List<Stretch> sources = BackedUpState.of(path, folder.catalog(), OptionalLong.of(50)).sources();
+    var state = new BackedUpState(path, folder.catalog(), sources, 50, Long.MAX_VALUE);
+
+    BackedUpState found = state.withReclaimed(count -> count == 2).orElseThrow();
+
+    assertThat(found.read(_ -> {}).reclaimed().size()).isEqualTo(2);
+    assertThat(state.withReclaimed(count -> count == 1)).isEmpty();
+  }
+
+  @Test
   void whatWentAtAnUnknownMomentIsKeptUntilItHadSurelyGone() {
     folder.beginCatchingUp(head(30));
     log(70, new Piece.Reclaimed(60, new IdSet()));
