@@ -34,9 +34,21 @@ The build's rules about counts and the leader's deferring are deleted. What hang
 | Let the question lapse once its tops are back and the doubtful rest is within the limit | yes | The oracle wants whatever waited before a rebuild to go on waiting, and failed 6 of 1,000 histories. The oracle stayed as it was |
 
 **What it costs.** Older orphans wait for the answer too, and the status says so. An undone detach that was due at the build still needs an approval while any of them is left.
-A collector that runs 0.3.0 does not know the rule. An independent tester (a model) lost 30 orphans by going back to it. The leader ran 0.3.0 too, so no new program could have refused; the manual says to pause first.
+A collector that runs 0.3.0 does not know the rule. An independent tester (a model) lost 30 orphans by going back to it. The leader ran 0.3.0 too, so no new program could have refused; the manual says to pause first. [That is still open](#going-back-to-030).
 
 **Tests.** In `QuestionsInAnUpgradeStoriesTest`, `aQuestionThatWasAskedInsideAMoveKeepsWhatHasLeftItsTops` and `aQuestionWhoseTopsAreBackKeepsItsOwnCommit` were expected to fail, and `aRelinkOfOnlyTheTopFreesNoOtherApproval` is new.
 `ProtectionHistoriesTest` now always runs histories that begin at version 4. Before the fix, 7 of the first 1,000 failed. With it, none of 2,500 did. The relink of only the top also passed on real processes, under a leader of 0.3.0.
 
 At version 5, 2 of the first 1,200 histories failed, each for a real bug that is fixed: [a later share](share-counted-a-cut-folder.md), and a question that a higher limit had put aside. The next 2,000 passed.
+
+## Going back to 0.3.0
+
+This is open. The ledger has the approval of the build's made-up commit, and the index has marks of that commit. Once every node runs 0.3.0 again, only what the build left in the marks or the ledger can keep those orphans.
+
+| option | built | result |
+| --- | --- | --- |
+| If one inherited question stands, mark all unknown garbage with its commit | yes | The tester's script passed. But unrelated orphans are then blamed on that commit, and its approval takes more than the count that it shows: 21 for 20, in `olderGarbageThatRefersIntoADetachDoesNotTakeItInLaterRebuilds`. Three of 22 stories failed. A mark has one commit, so it cannot cover two questions |
+| Make the doubtful orphans tops of the question | no | Each second, the review of 0.3.0 withdraws every top that its marks do not give to that commit |
+| The build pauses reclaiming | no | Nothing would be reclaimed after any such rebuild, whether or not anybody goes back |
+
+`OlderReleasesTest.goingBackAfterARebuildKeepsWhatAwaitsApproval` runs the real program of 0.3.0, and is expected to fail.
