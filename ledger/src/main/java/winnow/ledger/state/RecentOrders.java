@@ -11,7 +11,7 @@ public final class RecentOrders {
   private static final int MOST = 2_048;
 
   /** An order whose record is at {@code position}. */
-  record Entry(long position, long clockMs, Ordered order) {}
+  public record Entry(long position, long clockMs, Ordered order) {}
 
   record Saved(long forgottenThrough, List<Entry> entries) {
     static final Saved START = new Saved(0, List.of());
@@ -34,6 +34,11 @@ public final class RecentOrders {
                 .filter(entry -> entry.position() > position)
                 .map(Entry::order)
                 .toList());
+  }
+
+  /** The newest with this effect. */
+  public Optional<Entry> last(String effect) {
+    return entries.reversed().stream().filter(it -> it.order().effect().equals(effect)).findFirst();
   }
 
   void add(long position, long clockMs, Ordered order) {

@@ -3,7 +3,6 @@ package winnow.simulator.story.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.collector.index.CollectorTuning;
 import winnow.model.Role;
 import winnow.model.message.Order;
@@ -23,9 +22,6 @@ class RefusedRescueInAnUpgradeStoriesTest extends RescueStories {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/election-forgot-a-refused-rescue.md",
-      withExceptions = AssertionError.class)
   void theNextLeaderWaitsForRoom() {
     long tid = detachWhoseUndoFindsNoRoom(folder);
     elect();
@@ -34,9 +30,6 @@ class RefusedRescueInAnUpgradeStoriesTest extends RescueStories {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/election-forgot-a-refused-rescue.md",
-      withExceptions = AssertionError.class)
   void alsoIfTheUpgradeIsFinalizedInBetween() {
     long tid = detachWhoseUndoFindsNoRoom(folder);
     story.order(new Order.FinalizeUpgrade(5));
