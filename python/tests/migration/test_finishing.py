@@ -20,6 +20,12 @@ from winnow_zodb.migrate._opening import open_source
 
 pytestmark = pytest.mark.filterwarnings("ignore::ResourceWarning", "ignore::DeprecationWarning")
 
+KILLED_IN_THE_WALK = """
+import os
+from winnow_zodb.migrate import _deletions
+_deletions._deleted_tops = lambda *_: os._exit(9)
+"""
+
 # A job that connects, commits and leaves, after the command has begun and before its first round.
 VISITING = """
 import ZODB.config
@@ -245,6 +251,18 @@ def test_a_move_during_the_release_is_not_listed(cluster: Cluster, tmp_path: Pat
         move.run("--release", first=MOVING.format(cluster.urls, cluster.application_token))
         assert "page" in move.new().root
         assert move.listed("deleted") == {}
+        assert not move.client.operator.list_holds()
+
+
+def test_a_release_ends_the_hold_of_a_killed_one(cluster: Cluster, tmp_path: Path) -> None:
+    with Move("file", cluster, tmp_path) as move:
+        move.finish_with(folder=PersistentMapping())
+        move.source = []
+        move.attempt("--release", first=KILLED_IN_THE_WALK)
+        assert move.client.operator.list_holds()
+
+        move.run("--release", "--without-list")
+
         assert not move.client.operator.list_holds()
 
 

@@ -21,7 +21,7 @@ from ZODB.POSException import POSError
 import winnow
 from winnow_zodb.migrate import MigrationError, _keeper
 from winnow_zodb.migrate._checklist import Checklist, Step
-from winnow_zodb.migrate._deletions import list_deletions
+from winnow_zodb.migrate._deletions import end_leftover_hold, list_deletions
 from winnow_zodb.migrate._migration import Migration
 from winnow_zodb.migrate._opening import open_source
 from winnow_zodb.migrate._report import report
@@ -105,6 +105,7 @@ def _run(options: argparse.Namespace) -> None:
 
 
 def _release(client: winnow.Client, options: argparse.Namespace) -> None:
+    end_leftover_hold(client)
     if tid := _keeper.release_garbage(client, partial(_find_deleted, client, options)):
         print(f"Commit {tid} has detached what the root does not reach, as you asked.")
     if tid := _keeper.release_deleted(client):

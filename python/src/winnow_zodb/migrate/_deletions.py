@@ -32,6 +32,12 @@ def list_deletions(client: winnow.Client, checklist: Checklist, work: Path) -> S
     return list(islice(dict.fromkeys(id for id, _, _ in tops), _MOST_TOPS))
 
 
+def end_leftover_hold(client: winnow.Client) -> None:
+    """A run that was killed in its walk would otherwise stop reclaiming for a day."""
+    if any(it.name == _HOLD for it in client.operator.list_holds()):
+        client.operator.release_hold(_HOLD)
+
+
 def _deleted_tops(
     client: winnow.Client, checklist: Checklist, at: winnow.HasSnapshot, progress: Progress
 ) -> Iterator[tuple[int, str, int]]:
