@@ -8,6 +8,6 @@
 
 That alone would let a flood close a new client sooner. So the connection that makes way is now the oldest of the host that has the most, on every port.
 
-**What remains.** A flood from the client's own address, as behind a proxy, or from thousands of addresses, can still close it before it shows its token. It then connects again. Nothing tells the two apart before the token.
+**What remains.** A flood from the client's own address, as behind a proxy, or from thousands of addresses, can still close it before it shows its token. It then connects again. Nothing tells the two apart before the token. `aFloodClosesNoConnectionOfItsOwnHost` is expected to fail.
 
 **Tests.** In `StalledClientsTest`, `underTlsOnlyAQuarterOfTheConnectionsMayLackAToken` and `aFloodClosesNoConnectionOfAnotherHost` fail without the fix. No test measures the memory.

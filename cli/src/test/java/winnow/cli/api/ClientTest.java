@@ -144,14 +144,14 @@ class ClientTest {
 
   @Test
   void anUploadOutlastsTheWindowHoweverSlowItsSourceIs() throws IOException {
-    while (true) {
+    for (int round = 1; ; round++) {
       try (var stalls = new StallWatch()) {
         try {
           uploadForTwoWindows();
           return;
         } catch (WinnowException lost) {
           // It is used every quarter of a window, which a process that does not run cannot do.
-          if (lost.error() != Failure.Error.RECLAIMED || stalls.longestMs() < 2_250) {
+          if (lost.error() != Failure.Error.RECLAIMED || stalls.longestMs() < 2_250 || round == 3) {
             throw lost;
           }
         }

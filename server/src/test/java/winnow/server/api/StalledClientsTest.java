@@ -15,6 +15,7 @@ import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.net.SocketException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.client.WinnowClient;
 import winnow.platform.security.Secret;
 import winnow.server.api.clients.ClientConnection.Patience;
@@ -141,6 +143,18 @@ class StalledClientsTest {
 
   @Test
   void aFloodClosesNoConnectionOfAnotherHost() throws Exception {
+    assertThat(answerAfterAFloodFrom("127.0.0.2")).contains("alive");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/handshakes-used-up-a-gateway.md",
+      withExceptions = {AssertionError.class, SocketException.class})
+  void aFloodClosesNoConnectionOfItsOwnHost() throws Exception {
+    assertThat(answerAfterAFloodFrom("127.0.0.1")).contains("alive");
+  }
+
+  private String answerAfterAFloodFrom(String host) throws Exception {
     budget = new Budget(4_000, 64 * MIB, Patience.STANDARD, 20);
     gateway = new TestGateway(0, budget);
     opened.add(gateway);
@@ -148,15 +162,14 @@ class StalledClientsTest {
 
     List<Socket> flood = new ArrayList<>();
     for (int i = 0; i < 100; i++) {
-      flood.add(
-          new Socket("127.0.0.1", gateway.server.port(), InetAddress.ofLiteral("127.0.0.2"), 0));
+      flood.add(new Socket("127.0.0.1", gateway.server.port(), InetAddress.ofLiteral(host), 0));
     }
     opened.addAll(flood);
 
     assertThat(flood.getFirst().getInputStream().read()).isEqualTo(-1);
     String last = "GET /healthz HTTP/1.1\r\nHost: x\r\nConnection: close\r\n\r\n";
     slow.getOutputStream().write(last.getBytes(StandardCharsets.UTF_8));
-    assertThat(slow.getInputStream().readAllBytes()).asString().contains("alive");
+    return new String(slow.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
   }
 
   @Test
