@@ -14,5 +14,10 @@
 Another tester (a model) got the same 0 after a late copy of a content or a part that had been refused for reusing the id. Such a refusal now also marks the id for good, and no versions vouch for a marked id.
 `aLateCopyOfWhatWasRefusedForReusingAnIdDoesNotDenyItsCommit` failed without that.
 
+A third tester (a model) suspected the other order: a content is refused for a lock or a dangling reference, and its id then commits other content. Its script gave 0 in all four such cases, on real processes.
+A refusal of that kind leaves the request's versions current, so they dated the id for ever. Now every lasting refusal marks its id with the TID of the first one, and nothing vouches for a later time. That costs one more row for each refused id.
+For the same reason an undated `TOO_LARGE` is always logged, and an edited object dates the id only until it is reclaimed. Doubting every marked id would make 0.3.0's clients wait out their timeout after each refusal.
+The script passes with the fix. `RefusedIdStoriesTest` has the four grounds, but was not run without the fix. A `stage` that is refused as too large marks no id; that was only read.
+
 **What is left.** Nothing is kept of a commit from before an upgrade was finalized. Over 10 minutes later, a copy of its left-out part still makes `abort` give 0, as 0.3.0 always did, and a copy of an undated edit is `INVALID`, with a message that warns of this.
 Both look just like new requests. Doubting all of those would make 0.3.0's clients wait out their timeout after parts that lapse or are too large, and would hide the error that asks for a date. `noLateCopyDeniesAnUndatedCommitFromBeforeFinalizing` is expected to fail.

@@ -418,8 +418,9 @@ public final class Commits {
           case DANGLING_REFERENCE -> Ground.DANGLING_REFERENCE;
           case CONFLICT ->
               expectsVersionAfter(transaction, fresh.position()) ? Ground.FUTURE_VERSION : null;
-          // An edited object may shrink.
-          case TOO_LARGE -> transaction.edits().isEmpty() ? null : Ground.TOO_LARGE;
+          // An edited object may shrink, and no version dates this refusal.
+          case TOO_LARGE ->
+              transaction.edits().isEmpty() && transaction.after() != 0 ? null : Ground.TOO_LARGE;
           case RECLAIMED, SNAPSHOT_TOO_OLD, UNAVAILABLE, EXPIRED, FORGOTTEN -> null;
         };
     return ground == null

@@ -72,9 +72,12 @@ record LateCopyCheck(Cluster cluster, NewestPosition newestPosition, SnapshotRea
     long past = named > newestPosition.known() ? Math.min(named, endOfLog()) : named;
     List<Api.Check> replaced =
         Lists.transform(transaction.writes(), put -> new Api.Check(put.id(), put.version()));
+    // An edit takes any version, until its object is reclaimed.
+    List<Api.Check> edited =
+        Lists.transform(transaction.edits(), edit -> new Api.Check(edit.id(), Long.MAX_VALUE));
     // With no write, a request cannot conflict with its own commit.
     return vouch(key, Math.max(past, cluster.topology().founded()))
-        || vouch(key, lastWithoutConflict(Iterables.concat(replaced, transaction.checks())))
+        || vouch(key, lastWithoutConflict(Iterables.concat(replaced, edited, transaction.checks())))
         || replaced.isEmpty()
         || vouch(NO_REQUEST, lastUnchanged(Lists.partition(replaced, MOST_IDS_READ).getFirst(), 1));
   }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import winnow.ledger.CommitCalls.Ground;
 import winnow.model.codec.Codec;
 import winnow.model.log.LedgerRecord;
 import winnow.model.log.RequestKey;
@@ -43,6 +44,9 @@ public final class RecentRequests {
   /** The content in a lasting abort's entry. */
   private static final long LASTING_ABORT = -2;
 
+  /** The date of an id that was already in use at its first refusal. */
+  private static final long LONG_AGO = 1;
+
   // An entry is four longs.
   private static final int HIGH = 0;
   private static final int LOW = 1;
@@ -52,7 +56,8 @@ public final class RecentRequests {
 
   /**
    * How a request id committed. Under {@link RequestKey#ofRefusal} the content is the ground, and a
-   * negative TID is the complement of an id at fault.
+   * negative TID is the complement of an id at fault. For the refusal of an id with no content, the
+   * content is a TID before which that id did not commit.
    */
   public record Known(long content, long tid) {
     /** Whether the id was aborted, and so has no commit. */
@@ -207,7 +212,11 @@ public final class RecentRequests {
 
   void add(LedgerRecord.Refused refusal, long tid) {
     long named = refusal.atFault().length == 0 ? 0 : ~refusal.atFault()[0];
-    add(refusal.request().ofRefusal().withContent(refusal.ground()), named, tid, refusal.lasts());
+    long content = refusal.ground();
+    if (refusal.request().content() == 0) {
+      content = List.of(Ground.values()).get(refusal.ground()) == Ground.ID_REUSED ? LONG_AGO : tid;
+    }
+    add(refusal.request().ofRefusal().withContent(content), named, tid, refusal.lasts());
   }
 
   void add(LedgerRecord.Aborted abort, long tid) {

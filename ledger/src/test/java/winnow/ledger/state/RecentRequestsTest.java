@@ -71,9 +71,9 @@ class RecentRequestsTest {
 
     assertThat(requests.count()).isZero();
     for (RecentRequests each : List.of(requests, new RecentRequests(table, new ReadDamage()))) {
-      assertThat(find(each, numbered(1))).isNotNull().matches(RecentRequests.Known::aborted);
+      assertThat(find(each, numbered(1))).isEqualTo(new RecentRequests.Known(-2, 0));
       assertThat(find(each, numbered(2))).isNull();
-      assertThat(find(each, numbered(aborts))).isNotNull().matches(RecentRequests.Known::aborted);
+      assertThat(find(each, numbered(aborts))).isEqualTo(new RecentRequests.Known(-2, 0));
     }
   }
 

@@ -342,23 +342,40 @@ public final class Admission {
     return verdict;
   }
 
-  /** Each refusal binds for at least ten minutes of its own, so a repeat is logged again. */
+  /** In a fiber. Each refusal binds for ten minutes of its own, so a repeat is logged again. */
   private void logRefusal(RequestKey key, boolean undated, Ground ground, long... atFault) {
     if (loop.millis() - justRefusedSinceMs >= RENEW_MS) {
       justRefused.clear();
       justRefusedSinceMs = loop.millis();
     }
+    boolean lasts = undated && ground != Ground.TOO_OLD && isUpgraded();
     if (justRefused.add(key)) {
       int named = isUpgraded() ? Math.min(1, atFault.length) : 0;
-      boolean lasts = undated && ground != Ground.TOO_OLD && isUpgraded();
       appendInFlight(
           key.ofRefusal(),
           new LedgerRecord.Refused(
               key, GROUNDS.indexOf(ground), Arrays.copyOf(atFault, named), lasts));
-      if (lasts && ground == Ground.ID_REUSED) {
-        // This marks the id itself, for which a late copy of the refused content must not vouch.
-        logRefusal(key.withoutContent(), true, ground);
-      }
+    }
+    if (lasts) {
+      markId(key, ground);
+    }
+  }
+
+  /**
+   * In a fiber. Other content may commit under a refused request's id, so the log notes the id's
+   * first refusal. No late copy can then vouch for the time since.
+   */
+  private void markId(RequestKey key, Ground ground) {
+    RequestKey id = key.withoutContent();
+    RecentRequests.Lookup mark = state.requests().lookUp(id.ofRefusal());
+    RecentRequests.Lookup earlier = state.requests().lookUp(id);
+    do {
+      mark.readRows(loop);
+    } while (earlier.readRows(loop));
+    if (isUnused(id.ofRefusal(), mark)) {
+      Ground noted = isUnused(id, earlier) ? ground : Ground.ID_REUSED;
+      appendInFlight(
+          id.ofRefusal(), new LedgerRecord.Refused(id, GROUNDS.indexOf(noted), new long[0], true));
     }
   }
 

@@ -102,8 +102,8 @@ public record PreparedOutcomes(
 
   /** In a fiber. */
   private Verdict vouch(RequestKey request) {
-    RecentRequests.Lookup reuse = state.requests().lookUp(request.withoutContent().ofRefusal());
-    reuse.readRows(loop);
+    RecentRequests.Lookup mark = state.requests().lookUp(request.withoutContent().ofRefusal());
+    mark.readRows(loop);
     RecentRequests.Lookup earlier = state.requests().lookUp(request);
     earlier.readRows(loop);
     RecentRequests.Known known = earlier.known();
@@ -112,8 +112,9 @@ public record PreparedOutcomes(
         && admission.horizon().remembersAllSince(request.content())) {
       return new CommitCalls.Aborted();
     }
-    return admission.isNew(request, earlier)
-            && (reuse.known() != null || admission.horizon().doubts(request, request.content()))
+    RecentRequests.Known refused = mark.known();
+    long date = Math.min(request.content(), refused == null ? Long.MAX_VALUE : refused.content());
+    return admission.isNew(request, earlier) && admission.horizon().doubts(request, date)
         ? new CommitCalls.RefusedBefore(CommitCalls.Ground.TOO_OLD)
         : new CommitCalls.NotCommitted(state.newest(), state.nextId());
   }
