@@ -48,7 +48,20 @@ The real pass sees none of those guesses, so a wrong one can only waste reads or
 | Keep rows from one batch to the next | no | Each row comes with its batch's changes, and sweeps change ranks in between |
 | Begin the real pass while the deepest rehearsals still run | no | It helps only where those are wrong |
 
+## Why the fix stays
+
+We counted two more backlogs of `RandomTangle`, once each, with the small batches of `BacklogCostTest`. A third, of 20,000 commits, was cut off and gave no figures. We did not count the serial work again.
+
+| size | commits | rounds without the new rehearsals | with them | index rows read without | with |
+| --- | --- | --- | --- | --- | --- |
+| 1,000 | 2,000 | 45 | 33 | 5,040 | 5,049 |
+| 5,000 | 5,000 | 257 | 257 | 25,067 | 26,109 |
+
+So on three backlogs it saved 44%, 27% and none of the rounds. It stays because unshared rounds were half of the real backlog's time. We did not trace why one backlog gained nothing.
+
 ## Still open
+
+`BacklogCostTest.theCommitsOfALargerTangleShareTheirRoundTripsAsWell` is that backlog, and is expected to fail. It wants under 100 rounds, which is about the smaller tangle's rate.
 
 The fix has not been timed on a backlog, nor run under the tester's load. Where round trips are very short, the added work may cancel the gain.
 

@@ -6,6 +6,7 @@ import static winnow.model.Ids.ROOT;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.collector.index.CollectorTuning;
 import winnow.model.log.Notice;
 
@@ -145,6 +146,24 @@ class BacklogCostTest {
 
     assertThat(scene.counter("commits_rehearsed_again")).isPositive();
     scene.assertIndexIsTheGraph();
+  }
+
+  /** A tangle of a fifth of this size takes one round for 60 commits. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/tangle-outruns-the-judge.md",
+      withExceptions = AssertionError.class)
+  void theCommitsOfALargerTangleShareTheirRoundTripsAsWell() {
+    int commits = 5_000;
+    RandomTangle tangle = new RandomTangle(scene, 2, 5_000);
+    tangle.change(commits);
+    scene.settle();
+    long before = scene.counter("judge_rounds");
+
+    tangle.change(commits);
+    scene.settle();
+
+    assertThat(scene.counter("judge_rounds") - before).isLessThan(commits / 50);
   }
 
   /** Its rows fit a batch, where the walks cost only processor time. */
