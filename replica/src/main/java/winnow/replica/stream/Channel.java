@@ -69,6 +69,7 @@ final class Channel {
   private @Nullable Tail tail;
   private Position head = Position.START;
   private boolean leading;
+  private long tailExpiresAtMs = Long.MAX_VALUE;
 
   Channel(
       Host host,
@@ -123,6 +124,11 @@ final class Channel {
     post(() -> extend(batch));
   }
 
+  /** For any thread. */
+  void expireTailAt(long millis) {
+    mail.add(() -> tailExpiresAtMs = millis);
+  }
+
   Position head() {
     readMail();
     return new Position(tail().head(), head.term());
@@ -157,10 +163,10 @@ final class Channel {
     pulls.increment();
     Held waiter = new Held(pull);
     readMail();
-    if (waiter.after >= tail().start() && !wantsAny(waiter)) {
+    if (waiter.after >= servedFrom() && !wantsAny(waiter)) {
       hold(waiter);
     }
-    if (waiter.after >= tail().start()) {
+    if (waiter.after >= servedFrom()) {
       return answer(pull, tail().after(waiter.after));
     }
     return oldStretches
@@ -219,7 +225,7 @@ final class Channel {
   private StreamCalls.Written written(StreamCalls.GetWritten request) {
     long headTid = head().tid();
     Topology topology = membership.topology();
-    if (request.after() < tail().start()
+    if (request.after() < servedFrom()
         || headTid < Math.max(request.through(), request.asker().tid())
         || topology == null
         || topology.contradicts(head)
@@ -275,6 +281,11 @@ final class Channel {
     }
     pieces.add(piece);
     return piece.bytes().length;
+  }
+
+  /** The lowest position from which the tail is served now. */
+  private long servedFrom() {
+    return loop.millis() < tailExpiresAtMs ? tail().start() : tail().head();
   }
 
   private Tail tail() {

@@ -49,7 +49,7 @@ public final class LogServer implements StreamSink {
   }
 
   /** Starts to serve whatever is put into the returned sink. */
-  public static StreamSink serve(
+  public static LogServer serve(
       Host host, Membership membership, List<ReplicaKind<?>> kinds, History history) {
     LogServer feed = new LogServer(host, membership, kinds, history);
     Loop loop = feed.relays.loop();
@@ -76,6 +76,11 @@ public final class LogServer implements StreamSink {
   public void leading(boolean leading) {
     channels.forEach(channel -> channel.leading(leading));
     relays.loop().execute(() -> leads.set(leading));
+  }
+
+  /** From this time on, pulls get none of the records in memory, until a later time is set. */
+  void expireTailAt(long millis) {
+    channels.forEach(channel -> channel.expireTailAt(millis));
   }
 
   private void answerQuestions(Network network) {

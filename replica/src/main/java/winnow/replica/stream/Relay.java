@@ -3,7 +3,6 @@ package winnow.replica.stream;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import winnow.model.Position;
 import winnow.model.Role;
 import winnow.model.Topology;
@@ -34,17 +33,20 @@ public final class Relay {
   private static final long FORWARD_TIMEOUT_MS = 700;
   private static final long GIVE_UP_LAG_MS = 10_000;
 
-  /** The log ticks ten times a second, so after this long the ledger is down or cut off. */
+  /**
+   * The log ticks ten times a second, so after this long the ledger is down or cut off, and may
+   * come back without its newest records. A store that missed those must not get them from here,
+   * since it may be the only one that can go on with that ledger.
+   */
   private static final long SILENCE_MS = 2_000;
 
   private final Loop loop;
   private final Network network;
   private final Routes routes;
   private final Upstream upstream;
-  private final StreamSink feed;
+  private final LogServer feed;
   private final Map<String, Heartbeat> gathered = new LinkedHashMap<>();
   private boolean cutOff;
-  private Loop.@Nullable Timer silence;
 
   private Relay(Host host, Membership membership, List<ReplicaKind<?>> kinds) {
     this.loop = host.newLoop("relay");
@@ -76,30 +78,23 @@ public final class Relay {
     }
     feed.topology(topology);
     feed.restart(position);
-    dropTailUnlessMoreComes(position);
-    while (upstream.pull(Role.RELAY, true, new int[] {LogServer.WHOLE}, List.of(position))
-        instanceof StreamCalls.Records records) {
+    while (true) {
+      // A reply can be of any age, since this process may have been frozen while it waited.
+      long askedAtMs = loop.millis();
+      if (!(upstream.pull(Role.RELAY, true, new int[] {LogServer.WHOLE}, List.of(position))
+          instanceof StreamCalls.Records records)) {
+        return;
+      }
       for (StreamCalls.Piece piece : records.pieces()) {
         Batch batch = Batch.decode(piece.bytes());
+        feed.expireTailAt(askedAtMs + SILENCE_MS);
         passOn(batch);
         position = batch.end(position);
-        dropTailUnlessMoreComes(position);
       }
       if (records.lagMs() > GIVE_UP_LAG_MS) {
         return;
       }
     }
-  }
-
-  /**
-   * A silent ledger may come back without its newest records. A store that starts meanwhile must
-   * not get them from here, since it may be the only one that can go on with that ledger.
-   */
-  private void dropTailUnlessMoreComes(Position head) {
-    if (silence != null) {
-      silence.cancel();
-    }
-    silence = loop.after(SILENCE_MS, () -> feed.restart(head));
   }
 
   private void passOn(Batch batch) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.collector.index.CollectorTuning;
 import winnow.model.Role;
 import winnow.model.message.Status;
@@ -21,9 +20,6 @@ class RelayRecoveryStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/frozen-relay-passes-on-lost-records.md",
-      withExceptions = AssertionError.class)
   void norFromRelaysThatWereFrozenWhileTheLedgerWasLost() {
     assertRecovers(true);
   }
