@@ -39,13 +39,20 @@ A build or a new copy that runs out is deleted, and tried again later.
 | Repeat the failed write | RocksDB keeps a failure of its log, and a failed fsync may not be repeated |
 | The same handling in the simulator for any lack of space | It would no longer notice a step that overfills its disk. There it applies only if something else has left exactly nothing |
 
-- **Limits.** A closed copy answers no reads. A few single writes between two generations, such as the mark of damage, only look for room first. The failure is recognised by the English text of `ENOSPC`.
+- **Limits.** A closed copy answers no reads. The failure is recognised by the English text of `ENOSPC`.
 - **Tests.** `aStoreWhoseSaveIsUnderWayWaitsToo`, `collectorsWhoseSavesAreUnderWayKeepTheirIndex` and `aStoreWithNoSpaceToNoteItsDamageRepairsItLater` failed with the handling switched off. So did `aCollectorOutlastsTheLossOfItsLastByteInABuild`, and one case of `soDoesAStoreThatCopiesAPartition`. The simulator's disk now needs a byte to create a file.
   On real processes under load, a program took one store's last bytes again and again. Copies were closed three times, the store stayed up, the audit was clean, and that store alone then gave the newest bodies.
 
-## Open: two stops around a new copy
+## Stops around a new copy
 
-An independent tester (a model) showed each twice on real processes. Nothing was lost. Neither has a fix or a test.
+An independent tester (a model) showed each twice on real processes. Nothing was lost.
 
-- `PeerCopier.copyFromPeer` deletes the other generations while it holds the new one open. If that finds no space, nobody closes the table, and the next opening stops the store on RocksDB's lock.
-- `ReplicaLifecycle.giveUp` lies outside `ifItFits`, and deleting a generation writes to its table.
+- `PeerCopier.copyFromPeer` deleted the other generations while it held the new one open. If that found no space, nobody closed the table, and the next opening stopped the store on RocksDB's lock.
+- `ReplicaLifecycle.giveUp` lay outside the handling of such failures, and deleting a generation writes to its table.
+
+**Fix.** The handling now surrounds a partition's whole life, including its removal, where it had covered two steps. The mark of damage is tried until it fits, and a new copy's table is closed on failure.
+
+**Test.** `RefusedWriteStoriesTest` runs five stories once for each write that the node makes, and refuses that write, or that and the next. Seven of its ten cases failed before.
+It found two more stops: deleting a partition that had moved away, and creating an empty generation, which also left its table open.
+
+**Limit,** by reading. A new node still needs space to note its database when it first joins.

@@ -55,6 +55,8 @@ public final class MemoryDisk implements Disk {
   private int stepsToCrash = -1;
   private int stepsToFailure = -1;
   private int readsToFail;
+  private int writesToShortage;
+  private int writesToRefuse;
   private int life;
   private long largestWrite;
   private @Nullable Runnable stall;
@@ -175,8 +177,23 @@ public final class MemoryDisk implements Disk {
     stepsToFailure = steps;
   }
 
-  /** Undoes {@link #fill}, {@link #crashAfter}, {@link #failAfter} and {@link #failReads}. */
+  /**
+   * After so many more writes, something else takes the last byte just before each of the next few,
+   * and gives it back at once. So looking for room first does not help.
+   */
+  public void refuseWrites(int after, int writes) {
+    writesToShortage = after;
+    writesToRefuse = writes;
+  }
+
+  /** How many of the failures that {@link #refuseWrites} planned are still to come. */
+  public int writesToRefuse() {
+    return writesToRefuse;
+  }
+
+  /** Undoes {@link #fill}, and forgets the crashes and failures that are planned. */
   public void relent() {
+    writesToRefuse = 0;
     foreignBytes = 0;
     stepsToCrash = -1;
     stepsToFailure = -1;
@@ -320,6 +337,10 @@ public final class MemoryDisk implements Disk {
 
   void claim(long bytes) {
     largestWrite = Math.max(largestWrite, bytes);
+    if (bytes > 0 && writesToRefuse > 0 && writesToShortage-- <= 0) {
+      writesToRefuse--;
+      throw new Failure(TAKEN);
+    }
     boolean roomy = foreignBytes == 0 && totalBytes >= 1L << 40;
     if (!roomy && bytes > freeBytes()) {
       throw new Failure(foreignBytes > 0 && freeBytes() == 0 ? TAKEN : NO_SPACE);

@@ -39,9 +39,11 @@ public final class PartitionRemoval {
   boolean reportAndDelete() {
     LongAdder waiting = lane.host().counters().get(Upkeep.PARTITIONS_TO_DELETE);
     waiting.increment();
-    boolean deleted = delete();
-    waiting.decrement();
-    return deleted;
+    try {
+      return delete();
+    } finally {
+      waiting.decrement();
+    }
   }
 
   /** Deletes the partition once two of its new holders serve it. False if it came back first. */

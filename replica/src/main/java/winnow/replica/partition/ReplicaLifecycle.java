@@ -4,7 +4,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Supplier;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -120,19 +120,21 @@ final class ReplicaLifecycle<S> {
   private void run() {
     // The partition can come back during any wait, even while its folder is being deleted.
     do {
-      hold();
+      if (!fits(this::hold)) {
+        keepIfOfAnotherHistory();
+      }
       awaitSpaceUnlessTakenAway();
       if (!held.belongsHere()) {
         copyRoom.end();
       }
-    } while (held.belongsHere() || !removal.reportAndDelete() || held.belongsHere());
+    } while (held.belongsHere() || !succeeds(removal::reportAndDelete) || held.belongsHere());
     lane.membership().stopReporting(partition);
     lane.membership().forgetOldFiles(partition);
   }
 
   /** Follows the log until the partition is taken away, or stops and no peer can replace it. */
   private void hold() {
-    Generation.Opened opened = ifItFits(this::open);
+    Generation.Opened opened = open();
     while (opened != null) {
       Stop reason = follow(opened);
       copyRoom.release();
@@ -150,7 +152,7 @@ final class ReplicaLifecycle<S> {
         break;
       }
       if (reason == Stop.DAMAGED && lane.role() == Role.STORE) {
-        loop.awaitOffloaded(opened.folder()::markDamaged);
+        markDamaged(opened.folder());
       }
       if (reason == Stop.DIVERGED && !held.keepUntilGivenUp()) {
         loop.sleep(RETRY_MS);
@@ -159,15 +161,26 @@ final class ReplicaLifecycle<S> {
       if (reason == Stop.BEHIND_THE_LOG) {
         removal.offerBodies();
       }
-      Generation.Opened stopped = opened;
-      opened = reason == Stop.TAKEN_AWAY ? null : ifItFits(() -> replace(reason, stopped));
+      opened = reason == Stop.TAKEN_AWAY ? null : replace(reason, opened);
       if (opened != null) {
         rebuilds.endShortage();
       }
     }
+    keepIfOfAnotherHistory();
+  }
+
+  private void keepIfOfAnotherHistory() {
     if (lane.topology().contradicts(held.place())) {
       held.keepUntilGivenUp();
     }
+  }
+
+  /** It waits for space, since a copy that is opened again might not meet its damage for long. */
+  private void markDamaged(Generation folder) {
+    boolean marked;
+    do {
+      marked = fits(() -> loop.awaitOffloaded(folder::markDamaged));
+    } while (!marked && held.belongsHere());
   }
 
   /** Opening a table writes to it, but deleting one does not. Returns whether there is space. */
@@ -205,20 +218,35 @@ final class ReplicaLifecycle<S> {
       return;
     }
     if (held.isDamaged()) {
-      loop.awaitOffloaded(opened.folder()::markDamaged);
+      markDamaged(opened.folder());
     }
     loop.awaitOffloaded(opened.folder()::giveUpCatchingUp);
   }
 
-  private Generation.@Nullable Opened ifItFits(Supplier<Generation.@Nullable Opened> opening) {
+  private boolean fits(Runnable work) {
+    return succeeds(
+        () -> {
+          work.run();
+          return true;
+        });
+  }
+
+  /**
+   * Any write may find that something else has taken the last byte. Then this waits for space, and
+   * returns false. The work must have closed its tables, and may leave whatever a crash could.
+   */
+  private boolean succeeds(BooleanSupplier work) {
     try {
-      return opening.get();
+      return work.getAsBoolean();
     } catch (UncheckedIOException failure) {
       held.requireLackOfSpace(failure);
       rebuilds.abandon();
       copyRoom.release();
       awaitLastingSpace();
-      return null;
+      if (!held.belongsHere()) {
+        loop.sleep(RETRY_MS);
+      }
+      return false;
     }
   }
 
@@ -251,10 +279,15 @@ final class ReplicaLifecycle<S> {
   private Generation.Opened create(AppliedPosition start) {
     Generation folder = Generation.fresh(disk, partition);
     KeyValues table = folder.openTable();
-    if (!folder.others().isEmpty()) {
-      table.write(List.of(StandIn.mark()));
+    try {
+      if (!folder.others().isEmpty()) {
+        table.write(List.of(StandIn.mark()));
+      }
+      return folder.finish(table, start);
+    } catch (UncheckedIOException failure) {
+      table.close();
+      throw failure;
     }
-    return folder.finish(table, start);
   }
 
   private Stop follow(Generation.Opened opened) {

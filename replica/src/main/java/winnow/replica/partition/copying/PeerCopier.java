@@ -1,5 +1,6 @@
 package winnow.replica.partition.copying;
 
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -116,7 +117,12 @@ public final class PeerCopier {
     if (copy.whole()) {
       noteCopied(peer.standing().damaged());
     } else if (wasEmpty) {
-      loop.awaitOffloaded(copy.folder()::deleteOthers);
+      try {
+        loop.awaitOffloaded(copy.folder()::deleteOthers);
+      } catch (UncheckedIOException failure) {
+        loop.awaitOffloaded(copy.table()::close);
+        throw failure;
+      }
     }
     return copy;
   }
