@@ -429,16 +429,21 @@ Each file records one bug, with its cause and what was done about it. The [known
 
 - [The blob cache filled its disk, and stayed full](blob-cache-filled-its-disk.md)
 - [A blob that ended like a migrated record could not be read](blob-taken-for-a-migrated-record.md)
+- [One database of a transaction can commit without the other](finish-tears-two-databases.md)
+- [A historical connection saw half of a transaction from before a migration's end](historical-read-saw-an-earlier-copy.md)
 - [An import or a restore resets `_p_mtime`](import-resets-modification-times.md)
 - [The keeper hid a deletion that was made before the release](keeper-hides-a-deletion.md)
+- [A killed `--release` stopped reclaiming for a day](killed-release-left-its-hold.md)
 - [The migration checked its copy against the iterator that made it](migration-checked-itself.md)
 - [`--finish` ended the migration while a worker went on committing](migration-ended-beside-a-writer.md)
 - [What only a mounted database referred to was reclaimed after a migration](migration-lost-what-a-mount-used.md)
 - [The migration copied a lagging ZEO replica](migration-read-a-replica.md)
+- [A migration took a mounted database for the main one](migration-took-a-mounted-database.md)
 - [A blob in a snapshot past the window was called missing](old-blob-was-called-missing.md)
 - [An ordinary pack forced a new migration](pack-ended-the-migration.md)
 - [`relink` was taken between a migration and the site's first start](relink-taken-after-a-migration.md)
 - [The runbook led to an undo of the migration](runbook-undid-the-migration.md)
+- [A second `--finish` vouched for a blob that the first had left out](second-finish-compared-nothing.md)
 - [An exception from a signal broke a ZODB connection](signal-broke-a-zodb-connection.md)
 - [One later edit ended every undo of a deleted Plone folder](undo-tab-promised-too-much.md)
 - [`winnow undo` turned a migrated object's `_p_serial` back](undo-turned-a-serial-back.md)

@@ -5,7 +5,7 @@ from collections.abc import Iterator, Sequence
 
 import winnow
 from winnow import api
-from winnow_zodb._bodies import record_and_serial, record_in
+from winnow_zodb._bodies import has_serial, record_and_serial, record_in
 from winnow_zodb._serials import tid_before
 from winnow_zodb._site_client import SiteClient
 
@@ -48,6 +48,8 @@ def read_before(client: SiteClient, id: int, serial: bytes) -> tuple[api.StoredO
     brought = read_as_of(client, id, client.declared_at())
     if brought and record_and_serial(brought[0])[1] < serial:
         return brought
+    if brought and has_serial(brought[0].data):
+        return None  # An earlier run's copy does not say when the old database replaced it.
     return read_as_of(client, id, tid)
 
 

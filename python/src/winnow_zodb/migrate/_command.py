@@ -178,10 +178,22 @@ def _advance(
         # Not sooner, since the storage takes the declaration's TID for the migration's end.
         target.client.declare_bodies_hold_ids()
         migration.refuse_later_commits()
+        if options.finish and not finishing:
+            _repeat_the_ending(checklist, options)
         print("The migration has ended: start the application on the cluster.", flush=True)
     if not doubtful:
         migration.mark()
         report(checklist, options.work)
+
+
+def _repeat_the_ending(checklist: Checklist, options: argparse.Namespace) -> None:
+    if not options.allow_missing_blobs and any(checklist.needed_at(Step.NO_BLOB)):
+        raise MigrationError(
+            "an earlier run ended the migration without the blobs in missing-blobs.csv, and"
+            " nothing is copied after that; upload them through the site, or migrate to a new"
+            " cluster"
+        )
+    print("An earlier run made the final check. This one has copied and compared nothing.")
 
 
 def _refuse_obstacles(checklist: Checklist, steps: list[Step]) -> None:

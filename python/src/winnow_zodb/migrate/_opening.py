@@ -22,6 +22,9 @@ _SECTION = re.compile(
     r"^[ \t]*<(blobstorage|filestorage|zeoclient|clientstorage|relstorage)\b.*?^[ \t]*</\1>",
     re.M | re.S | re.I,
 )
+_INCLUDE = re.compile(r"^[ \t]*%include\s", re.M)
+_DATABASE = re.compile(r"^[ \t]*<zodb_db\b.*?^[ \t]*</zodb_db>", re.M | re.S | re.I)
+_MOUNTED_AT_ROOT = re.compile(r"^[ \t]*mount-point[ \t]+/\s*$", re.M | re.I)
 
 
 @contextlib.contextmanager
@@ -58,6 +61,13 @@ def _storage_section(path: Path, text: str) -> Any:
         raise MigrationError(
             f"{path} must be a Data.fs, or a configuration with one <filestorage>, <zeoclient>,"
             f" <clientstorage> or <relstorage>; it has {len(sections)}"
+        )
+    if _INCLUDE.search(text) and not any(
+        sections[0] in it and _MOUNTED_AT_ROOT.search(it) for it in _DATABASE.findall(text)
+    ):
+        raise MigrationError(
+            f"{path} has an %include, which may hold the main database; give a file with only the"
+            " storage that you want to move"
         )
     wanted = io.StringIO("\n".join([*_DIRECTIVE.findall(text), *sections]))
     return ZConfig.loadConfigFile(ZODB.config.getStorageSchema(), wanted)[0].storage
