@@ -42,6 +42,14 @@ A third group worked in the same way.
 | Fixes to undo, backups and imports | 5 | An outage of the collector for 11 minutes. A backup that was 700 MB behind |
 | Fixes to the judge, handshakes and full disks | 5 | Sound TLS clients beside 8,000 half-finished handshakes. Rebuilds on a disk that kept filling |
 
+The last three tried the result before the release. Each was cut short, and covered only a part of its task. No tester has tried the fixes that followed them.
+
+| part | finds | what held |
+| --- | --- | --- |
+| The core, with a checked record | 0 | 44,017 commits under faults had no lost commit or early reclaim. The run failed on three late undos of links that appended a reference, which the manual allows and the checker did not. 40,403 tangled commits were judged exactly |
+| ZODB and Plone | 3 | A stopped Plone site of 11,915 objects was copied and finished. The later steps were not run |
+| The upgrade and the runbook | 0 | A rolling upgrade from 0.3.0 with a pause, back and forward, in 8,519 commits. The run failed on two objects that ZODB writes outside the tester's record. An undo, a forced recovery, restores and a salvage by the runbook, on 31 objects |
+
 ## Leads that nobody has followed
 
 Each was read in the code, unless it says seen.
@@ -52,6 +60,8 @@ Each was read in the code, unless it says seen.
 - `up` gives up ballast only for the nodes that it starts. `liveRowBytes` can be too low by half of the table.
 - An import that begins at cluster version 4 keeps no digests.
 - A rebuild may run out of heap before its bound on marks refuses it.
+- `InheritedLists` has the stores send whole bodies, with a timeout of 1 s. A large or lost body may make a new leader keep room for that edit until its transaction ends.
+- The judge had not caught up 85 s after a ring of 1.15 million links was made, on four crowded cores (seen once). `SampledPath` has not run on real processes.
 - Commits stopped for 52 s after both gateways were killed, on four crowded cores (seen once).
 - The reclaim lag was over 2 s too low near a fault in 21 of 1,036 statuses (seen). One of eight previews failed just after a collector was frozen (seen).
 - The simulator has one stored schema for all nodes, so it cannot see a node that writes before it has learnt the version.
@@ -69,12 +79,14 @@ Each was read in the code, unless it says seen.
 
 - A window shorter than a transaction, or an election between a refused vote and its abort, may give 0.3.0's clients `forgotten`.
 - An upload's keep-alive under the overload brake. Java pipes a read by its count of ids, and not by its size.
-- `abort` may give 0 for a stored undated id, after a late copy of other content that had been refused under that id.
+- A `stage` that is refused as too large marks no id.
 - The rebased writes of a vote in parts all go in one `prepare`. With a `timeout` over 60 s, one database's `finish` can outlast another's lease.
 
 **Backups and ZODB**
 
 - `restore-subtree` of 0.3.0 takes no turn beside a newer one. It makes a second copy unasked even when it runs alone.
+- In Plone, the preview's top may be a child of the deleted folder, which `link_again.py` would refuse. A historical connection may get `POSKeyError` for a blob past the window.
+- `--release` does not look for later commits in the old database.
 
 ## Checks that are still looser than they were
 
@@ -83,7 +95,7 @@ Each was read in the code, unless it says seen.
 - The oracle accepts a lock's repeated `CONFLICT` with no ids for a request from before finalizing, since the log of 0.3.0 has no field for them.
 - The oracle accepts [one needless refusal](bugs/undo-refused-before-finalizing.md) of an undo before finalizing.
 - Most tests of the collector run only at cluster version 5.
-- `RecentRequestsTest` also takes an abort that is in doubt. `ClientTest`'s slow upload begins again after a measured stall, with no bound on the rounds.
+- `ClientTest`'s slow upload begins again after a measured stall, for up to three rounds.
 - The benchmark [rebuilds under a hold](bugs/rebuild-past-the-judge-asks.md), so no window ends during its build.
 - `aPictureThatADeletedSiblingSharedIsNotTakenForAParent` passed, and is now [expected to fail](bugs/subtree-brought-back-its-parent.md).
 - Two stories of questions in an upgrade now expect [more approvals](bugs/another-approval-takes-edited-trash.md).
