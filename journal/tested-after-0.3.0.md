@@ -50,6 +50,10 @@ The last three tried the result before the release. Each was cut short, and cove
 | ZODB and Plone | 3 | A stopped Plone site of 11,915 objects was copied and finished. The later steps were not run |
 | The upgrade and the runbook | 0 | A rolling upgrade from 0.3.0 with a pause, back and forward, in 8,519 commits. The run failed on two objects that ZODB writes outside the tester's record. An undo, a forced recovery, restores and a salvage by the runbook, on 31 objects |
 
+One more tester checked a record of `f20a8993`: 737,071 commits at 3,625 a second, with five stores and 61 faults, beside other work on the machine. No rule on lost data, early reclaiming or wrong reads broke.
+The run failed on one refused undo of 432, which the tester took for a gap in the checker. Of 67 planted lies, 62 were caught, one had no place, and four got no verdict in time.
+Near faults, `erasureLagMs` seemed too low in 3 of 12 looks: a ledger's log held a body 51 s after its reclaim, while the status said 23 s. `reachableObjects` was off in 7 of 39. Neither was followed up.
+
 ## Leads that nobody has followed
 
 Each was read in the code, unless it says seen.

@@ -21,5 +21,7 @@ A build therefore takes [their marks from the ledger](../marks-in-the-ledger.md)
 
 - The ledger has no marks until the upgrade to cluster version 5 is finalized. In a rebuild before that, due detaches lose their commit, and wait beside any question.
   `QuestionsInAnUpgradeStoriesTest.aSmallDetachBesideAQuestionNeedsNoApprovalAfterARebuild` is expected to fail.
-- They still ask after an upgrade from 0.2.0, which is the first tester's case. That release counted a commit only when it swept it, so nothing has compared these with the limit, and the versions that would show it are pruned.
+- They still ask after an upgrade from 0.2.0, which is the first tester's case. That release counted due commits in a pause too, but only its memory knew how far it had come, and the versions that would show their sizes are pruned.
   Thirty small detaches then look like one emptied folder, and asking is the only safe answer. The same holds for commits that leave their window while there is no index.
+  A build that clears all old garbage was tried. The tester's script passed, but an emptied folder of 3,000, which 0.2.0 had not counted, went unapproved under a limit of 1,000.
+  The index of 0.2.0 has each object's last drop, so reading it might tell the two apart. That was not built.

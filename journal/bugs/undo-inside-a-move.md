@@ -8,7 +8,7 @@ Keeping every commit under a pin was rejected: where editors cut and paste all t
 The oracle now excuses a commit only if its first verdict gives it no orphans, a pin holds at it, and it is not itself a cut.
 
 **The product was wrong next door.** A rebuild judges the window again, and sees pastes that the first judge did not. An orphan can so pass to a commit that the ledger had noted as harmless.
-`preview` then names a commit whose undo is refused, in the middle of a pause (the story is now `aPauseKeepsBothCommitsIfARebuildSeesThePaste`).
+`preview` then names a commit whose undo is refused, in the middle of a pause (`aPauseKeepsBothCommitsIfARebuildGivesAnOrphanToAnother`).
 My first fix let the new verdicts replace the old. That would lose the commit that `preview` had named before the rebuild. So no commit that is judged twice counts as harmless, and a pause keeps one window's moves for each rebuild.
 
 **The excuse was taken out again.** The promise is about every detach, and this commit did cut an object off from the root. `VerdictHistory` now clears no commit between a cut and its paste.

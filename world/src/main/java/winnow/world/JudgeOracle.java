@@ -218,15 +218,10 @@ public final class JudgeOracle {
     return found;
   }
 
-  /**
-   * A cut counts as a move only if nothing is orphaned through its paste, which the root reaches.
-   * Otherwise the pin could give one commit the orphans of another.
-   */
+  /** A cut counts as a move only if it orphans nothing else, and the root reaches the paste. */
   private void checkPins(long tid, boolean orphanedNothing) {
     for (Pin pin : pins) {
-      require(
-          orphanedNothing || tid < pin.cut() || tid > pin.paste(),
-          pin + " may hide whose orphans are given to " + tid);
+      require(pin.cut() != tid || orphanedNothing, pin + " is only a part of what was cut");
       require(pin.paste() != tid || reach(tid, List.of()).contains(pin.id()), pin + " is no paste");
     }
     proven.removeIf(pin -> pin.paste() < tid);

@@ -15,11 +15,8 @@ import winnow.model.message.LimitCalls.Terms;
 
 /**
  * Keeps pins from misleading the sweep limit. A pinned folder counts as reachable from its cut to
- * its paste, so a commit in between may be given the orphans of another.
- *
- * <p>A new pin therefore stands only if its own verdict shows that nothing is orphaned from the cut
- * through the paste. Every mark then ends as it would without the pin, whatever the limit is or
- * becomes.
+ * its paste. So a commit in between seems to take a smaller share, and its orphans may be given to
+ * another commit.
  *
  * @param before what had been judged before the verdict
  * @param terms as they were at some time after the verdict's commits
@@ -30,21 +27,20 @@ record Moves(Judged before, Terms terms) {
 
   /** Whether the limit needs the truth about some commit that a new pin of the verdict spans. */
   boolean mislead(Verdict verdict) {
-    return verdict.result().moves().stream()
+    return verdict.result().pins().stream()
         .filter(pin -> pin.cut() > before.through())
         .anyMatch(
             pin ->
-                pin.paste() > verdict.result().through()
-                    || verdict.sizes().stream().anyMatch(size -> spans(pin, size.commit()))
-                    || terms.questions().stream()
-                        .anyMatch(question -> spans(pin, question.commit())));
+                terms.questions().stream().anyMatch(question -> spans(pin, question.commit()))
+                    || verdict.sizes().stream().anyMatch(size -> distorts(pin, size))
+                    || (pin.isMove() && mayReviveWhatWaits(pin, verdict))
+                    || (isShare(terms) && pin.paste() > verdict.result().through()));
   }
 
   /**
    * Replaces the number of reachable objects for each commit inside a move. A small one gets a
    * lower bound, in case a share is set later. The status shows the number of a large one, so that
-   * is logged as not known, which the limit takes for the worst. Only a pin that a judge of release
-   * 0.3.0 left standing has such commits.
+   * is logged as not known, which the limit takes for the worst.
    *
    * @param leastReachable gives such a bound, and may stop once it has reached its argument
    */
@@ -76,6 +72,27 @@ record Moves(Judged before, Terms terms) {
   /** Under a share, even one orphan may be past the limit while a large folder is cut. */
   static boolean isShare(Terms terms) {
     return terms.limit().kind() == SweepLimit.Kind.SHARE;
+  }
+
+  /**
+   * An orphan that is linked into a pinned folder seems reachable again, and would leave its
+   * question. A new limit may be about to ask one.
+   */
+  private boolean mayReviveWhatWaits(Pin pin, Verdict verdict) {
+    boolean someMayWait =
+        !terms.forgotten().reviewed()
+            || terms.questions().stream().anyMatch(question -> !terms.approves(question.commit()));
+    boolean mayRevive = !verdict.revived().isEmpty() || pin.paste() > verdict.result().through();
+    return (someMayWait && mayRevive)
+        || verdict.sizes().stream()
+            .filter(size -> size.commit() < pin.cut())
+            .anyMatch(size -> terms.limit().isPassedBy(size.objects(), size.reachable()));
+  }
+
+  private boolean distorts(Pin pin, Size size) {
+    return pin.isMove()
+        && spans(pin, size.commit())
+        && (!isSmall(size) || terms.limit().isPassedBy(size.objects(), 0));
   }
 
   private static boolean isSmall(Size size) {

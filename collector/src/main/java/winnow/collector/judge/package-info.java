@@ -10,7 +10,7 @@
  * <p>If the judge sees a paste before it has finished with the cut, it pins the object, and the cut
  * orphans nothing. A later paste costs one walk to mark and one to unmark. With parent pointers,
  * each link to a leaf of a detached tree therefore walks that tree, and a graph that is loaded
- * bottom-up is walked twice. {@link Moves} refuses a pin if anything is orphaned before its paste.
+ * bottom-up is walked twice. {@link Moves} refuses the pins that would mislead the sweep limit.
  *
  * <p>{@link Lookahead} also pins objects, but only those that the root is proven to reach all the
  * time. Such a pin spares walks, and changes no mark.

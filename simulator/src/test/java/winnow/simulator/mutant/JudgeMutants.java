@@ -217,19 +217,15 @@ final class JudgeMutants {
               "aSearchDoesNotEndWhileABatchIsOnItsWay",
               "WRONG_VERDICT"),
           new Told(
-              new Mutant(
-                  "no_pin_over_orphans",
-                  never("collector/judge/Moves", "spans(pin, size.commit())")),
-              "judge.LimitInAMoveStoriesTest",
-              "andAlsoIfTheJudgeSeesAllThatAtOnce",
-              "may hide whose orphans"),
+              new Mutant("all_or_no_pins", never(PASS, "commit.orphans() > 0")),
+              STORIES,
+              "aPasteOfTheLargerPartDoesNotLetTheSmallerGo",
+              "only a part of what was cut"),
           new Told(
-              new Mutant(
-                  "no_pin_beyond_its_verdict",
-                  never("collector/judge/Moves", "pin.paste() > verdict.result().through()")),
-              "judge.LimitInAMoveStoriesTest",
-              "aLargeDetachInsideAMoveKeepsWhatPassesThroughTheFolder",
-              "may hide whose orphans"),
+              new Mutant("pin_holds_in_large", swap(READING, "pin.id() == id &&", "false &&")),
+              STORIES,
+              "aPinHoldsThroughALargeCommit",
+              "WRONG_VERDICT"),
           new Told(
               new Mutant(
                   "paste_ends_walk",

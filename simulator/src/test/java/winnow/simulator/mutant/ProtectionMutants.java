@@ -29,6 +29,12 @@ final class ProtectionMutants {
               "norDoTheyBesideAnotherQuestion",
               "30L"),
           new Told(
+              new Mutant(
+                  "questions_in_moves", swap(FORMER, "return inMoves;", "return List.of();")),
+              QUESTIONS,
+              "soDoesWhatHasLeftItsTops",
+              "PAST_THE_LIMIT"),
+          new Told(
               new Mutant("newest_question_first", swap(OLD, "questions.reversed()", "questions")),
               UPGRADE,
               "anEditedDetachKeepsWhatAnEarlierOneRefersTo",
@@ -53,6 +59,13 @@ final class ProtectionMutants {
                   swap("model/InheritedQuestions", "this::latestMark", "_ -> 0")),
               UPGRADE,
               "whatHasLeftTheTopsWaitsForTheApprovalOfItsOwnDetach",
+              "PAST_THE_LIMIT"),
+          new Told(
+              new Mutant(
+                  "no_pin_over_a_question",
+                  never("collector/judge/Moves", "spans(pin, question.commit())")),
+              QUESTIONS,
+              "aRebuildDoesNotTakeAnAskedCommitForAMove",
               "PAST_THE_LIMIT"),
           new Told(
               new Mutant(

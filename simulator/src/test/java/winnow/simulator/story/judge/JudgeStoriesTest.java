@@ -61,7 +61,7 @@ class JudgeStoriesTest extends SweepLimitStories {
           a paste that cuts its new parent  |      | -0>1; -0>6 +6>1                           | 6
           a rebuild over small detaches     |      | -1>2; -1>4; rebuild                       | 2 3 4 5
           a rebuild over a partial relink   |      | -0>1; +6>2; rebuild                       |
-          a cut folder keeps nothing alive  | +6>2 +6>4 | -0>6; -0>1; +0>6                     |
+          a pin keeps what it shares        | +6>2 +6>4 | -0>6; -0>1; +0>6                     | 1
           """)
   void onlyWhatIsWithinTheLimitGoes(String name, String more, String steps, String gone) {
     long[] ids = story.newIds(7);
@@ -422,7 +422,7 @@ class JudgeStoriesTest extends SweepLimitStories {
   }
 
   @Test
-  void aLargeCommitCountsWhatOnlyACutFolderStillHolds() {
+  void aPinHoldsThroughALargeCommit() {
     long[] folder = story.folder(LARGE, 1);
     long pinned = story.child(ROOT);
     story.link(pinned, folder[1]);
@@ -436,7 +436,7 @@ class JudgeStoriesTest extends SweepLimitStories {
     judge.machine().resume();
     awaitVerdicts();
 
-    assertThat(story.oracle.verdicts().sizes().get(dropped).objects()).isEqualTo(LARGE + 1);
+    assertThat(story.oracle.verdicts().sizes().get(dropped).objects()).isEqualTo(LARGE);
   }
 
   @Test
