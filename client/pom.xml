@@ -12,7 +12,7 @@
   <properties>
     <!-- Applications need not run the servers' JDK. -->
     <maven.compiler.release>17</maven.compiler.release>
-    <grpc.version>1.85.1</grpc.version>
+    <grpc.version>1.86.0</grpc.version>
     <protobuf.version>4.36.2</protobuf.version>
   </properties>
 

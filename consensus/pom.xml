@@ -11,7 +11,7 @@
 
   <properties>
     <!-- The adapter extends Ratis's internals: read journal/consensus-library.md before a change. -->
-    <ratis.version>3.3.0</ratis.version>
+    <ratis.version>3.3.1</ratis.version>
   </properties>
 
   <dependencies>
@@ -28,7 +28,7 @@
     <dependency>
       <groupId>org.apache.ratis</groupId>
       <artifactId>ratis-metrics-default</artifactId>
-      <version>${ratis.version}</version>
+      <version>3.3.0</version>
     </dependency>
     <dependency>
       <groupId>com.google.guava</groupId>

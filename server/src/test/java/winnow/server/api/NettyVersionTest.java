@@ -6,12 +6,15 @@ import io.netty.util.Version;
 import org.junit.jupiter.api.Test;
 
 class NettyVersionTest {
-  /** Netty serves the public port, and 4.2.7 has CVE-2026-33870 and CVE-2026-33871. */
+  /**
+   * In 4.2.21 a growing buffer can overwrite others. Netty also serves the public port, and 4.2.7
+   * has CVE-2026-33870 and CVE-2026-33871.
+   */
   @Test
   void noDependencyBringsBackAnOlderNetty() {
     Version http = Version.identify().get("netty-codec-http");
 
     assertThat(Runtime.Version.parse(http.artifactVersion().replace(".Final", "")))
-        .isGreaterThanOrEqualTo(Runtime.Version.parse("4.2.21"));
+        .isGreaterThanOrEqualTo(Runtime.Version.parse("4.2.22"));
   }
 }
