@@ -16,7 +16,7 @@ public interface Codec<T> {
    * The newest schema version that this release knows. It reads every earlier one. The one that a
    * cluster writes is its cluster version.
    */
-  int SCHEMA = 5;
+  int SCHEMA = 6;
 
   /**
    * The first cluster version. A process writes it until it learns the cluster's, and bytes that do
