@@ -23,7 +23,7 @@ import winnow.replica.Cluster;
 
 /**
  * The marks that a build's old garbage had in the last index. Each object belongs to the newest
- * commit that lists it in the ledger's history. There is no such history below cluster version 5.
+ * commit that lists it in the ledger's history.
  *
  * <p>A question always keeps its orphans. One verdict must hold all the marks, so of the other
  * commits only the newest do. None of those does if some commits were never judged, since they may
@@ -69,7 +69,7 @@ final class FormerMarks {
   private final Cluster cluster;
   private final BuildCalls.Build build;
   private final LimitCalls.Terms terms;
-  private final boolean hasHistory;
+
   private final int mostSmallGroups;
   private final IdSet unlisted;
   private final IdSet kept = new IdSet();
@@ -84,20 +84,15 @@ final class FormerMarks {
     this.cluster = cluster;
     this.build = build;
     this.terms = terms;
-    hasHistory = cluster.topology().clusterVersion() >= 5;
+
     mostSmallGroups =
         Math.min(MOST_SMALL_GROUPS, MOST_SIZES_SENT / cluster.topology().partitions());
     unlisted = garbage.copy();
-    if (hasHistory) {
-      read(build.base(), 1, this::take);
-      terms.questions().stream()
-          .filter(it -> it.commit() > build.base())
-          .forEach(this::readIfInAMove);
-    }
-  }
 
-  boolean hasHistory() {
-    return hasHistory;
+    read(build.base(), 1, this::take);
+    terms.questions().stream()
+        .filter(it -> it.commit() > build.base())
+        .forEach(this::readIfInAMove);
   }
 
   /** A question's may have no orphans. */

@@ -13,7 +13,6 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import winnow.model.IdSet;
 import winnow.model.Ids;
-import winnow.model.InheritedQuestions;
 import winnow.model.log.CollectorRecord;
 import winnow.model.log.JudgeRecord;
 import winnow.model.log.JudgeRecord.OfBuild;
@@ -37,7 +36,7 @@ import winnow.runtime.Promise;
  *
  * <p>The ledger has only the tops and the count of a question from before cluster version 5. What
  * hangs from those tops is listed under that commit. That need not be all of its orphans, nor only
- * those, so {@link InheritedQuestions} keeps them whatever their marks are.
+ * those, so the leader has paused reclaiming.
  */
 final class OldGarbage {
   private static final int COMMITS_AT_ONCE = 16;
@@ -87,9 +86,8 @@ final class OldGarbage {
     madeUp.add(unknown);
     takeTheRest(unknown);
 
-    var inherited = new InheritedQuestions(terms, build.marker());
     for (Question question : questions) {
-      if (build.unjudged() && !terms.approves(question.commit()) && !inherited.has(question)) {
+      if (build.unjudged() && !terms.approves(question.commit())) {
         protect(unknown, question);
       }
     }
@@ -126,7 +124,7 @@ final class OldGarbage {
             List.of(),
             new IdSet(),
             List.of(),
-            former.hasHistory() ? new OfBuild(madeUp, former.formerParents()) : OfBuild.NONE));
+            new OfBuild(madeUp, former.formerParents())));
     clearance.ifPresent(
         size -> cluster.submit(new LedgerRecord.Recount(size.commit(), size.objects(), true)));
     for (IdSet rest = tops.copy(); !rest.isEmpty(); ) {

@@ -8,7 +8,6 @@ import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import winnow.collector.index.CollectorTuning;
-import winnow.model.codec.Codec;
 import winnow.model.log.Notice;
 
 /**
@@ -22,14 +21,9 @@ class JumpingPointerTest {
   void provenPinsHideNoDetach() {
     long pins = 0;
     for (int seed = 0; seed < RINGS; seed++) {
-      pins += new Playlist(seed, Codec.SCHEMA).play();
+      pins += new Playlist(seed).play();
     }
     assertThat(pins).as("proven pins").isGreaterThan(RINGS);
-  }
-
-  @Test
-  void aClusterThatIsBeingUpgradedGetsNone() {
-    assertThat(new Playlist(0, 4).play()).isZero();
   }
 
   private static final class Playlist {
@@ -38,12 +32,12 @@ class JumpingPointerTest {
     private final LongArrayList ring = new LongArrayList();
     private long pointer;
 
-    Playlist(int seed, int clusterVersion) {
+    Playlist(int seed) {
       random = new SplittableRandom(seed);
       int inline = random.nextBoolean() ? 1 : 64;
       int followRows = random.nextBoolean() ? 8 : 2_048;
       var limits = new CollectorTuning(inline, 4, 8, 16, 200, followRows, 64, 64, 2 << 20);
-      scene = new Scene(seed, limits, clusterVersion);
+      scene = new Scene(seed, limits);
       pointer = scene.farId();
     }
 

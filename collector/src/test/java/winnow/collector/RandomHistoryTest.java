@@ -52,7 +52,7 @@ class RandomHistoryTest {
           new Scene(
               seed,
               seed % 5 == 0 ? CollectorTuning.STANDARD : tinyLimits(),
-              seed % 4 == 3 ? Codec.BASE_SCHEMA : Codec.SCHEMA);
+              seed % 4 == 3 ? Codec.PREVIOUS_SCHEMA : Codec.SCHEMA);
       scene.ledger.early = random.nextInt(4) > 0;
     }
 

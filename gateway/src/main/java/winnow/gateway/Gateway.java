@@ -256,9 +256,7 @@ public final class Gateway implements Database {
   @Override
   public long commitUnlessDropped(
       Api.Transaction transaction, ReferenceSet references, long since) {
-    ReferenceSet watched =
-        evidence.knowsDrops() ? references : ReferenceSet.allTo(references.ids());
-    return refusing(() -> commits.commit(transaction, new Purpose.Relink(watched, since)));
+    return refusing(() -> commits.commit(transaction, new Purpose.Relink(references, since)));
   }
 
   @Override

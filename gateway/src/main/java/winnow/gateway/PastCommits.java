@@ -31,8 +31,7 @@ final class PastCommits {
     try {
       return inTheStores(tid, whole, maxBytes);
     } catch (Refusal refusal) {
-      if (refusal.code() != Refusal.Code.SNAPSHOT_TOO_OLD
-          || cluster.topology().clusterVersion() < 5) {
+      if (refusal.code() != Refusal.Code.SNAPSHOT_TOO_OLD) {
         throw refusal;
       }
       UndoCalls.Dropped noted =

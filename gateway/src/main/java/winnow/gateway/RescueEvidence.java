@@ -6,12 +6,9 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Supplier;
-import winnow.ledger.CommitCalls;
 import winnow.model.IdSet;
 import winnow.model.ReferenceSet;
 import winnow.model.Role;
-import winnow.model.log.Commit;
-import winnow.model.log.RequestKey;
 import winnow.model.message.Api;
 import winnow.model.message.IndexCalls;
 import winnow.model.message.StoreCalls;
@@ -45,8 +42,7 @@ public final class RescueEvidence {
   /** Whether nothing can have been reclaimed that was detached after this commit. */
   public boolean isRecent(long tid) {
     return tid >= newestPosition.ask().oldestSnapshot()
-        || (knowsDrops()
-            && tid >= cluster.askLedger(new UndoCalls.GetReclaimedThrough(position())).tid());
+        || tid >= cluster.askLedger(new UndoCalls.GetReclaimedThrough(position())).tid();
   }
 
   /**
@@ -95,19 +91,6 @@ public final class RescueEvidence {
         Role.COLLECTOR, new IndexCalls.GetReferrers(partition, need, id, from, limit));
   }
 
-  /**
-   * Whether the ledger answers {@link #droppedAfter}, and tells references apart by their parents.
-   */
-  public boolean knowsDrops() {
-    return cluster.topology().clusterVersion() >= 5;
-  }
-
-  /** Whether an abort cannot carry this date yet, and no recovery has been forced since then. */
-  boolean doubtsOnlyForLackOf(long date) {
-    return cluster.topology().clusterVersion() < 5
-        && date >= Math.max(cluster.topology().epoch(), cluster.topology().founded());
-  }
-
   /** Places in a set of references. See {@link UndoCalls.Drops}. */
   public record Dropped(BitSet possible, BitSet certain) {}
 
@@ -135,19 +118,7 @@ public final class RescueEvidence {
 
   /** Whether a commit after the TID may have dropped some reference to one of these objects. */
   public boolean mayHaveLostAReference(IdSet ids, long after, long need) {
-    if (knowsDrops()) {
-      return !droppedAfter(after, ReferenceSet.allTo(ids.toArray()), need).possible().isEmpty();
-    }
-    // Until then the ledger tells that only to a relink. This one is out of date, so it cannot
-    // commit.
-    long[] none = {};
-    var key = new RequestKey(loop.random().nextLong(), loop.random().nextLong(), 1);
-    var empty = new CommitCalls.Propose(new Commit(key, List.of()), 0, 0, none, none, none, false);
-    return switch (cluster.askLedger(new CommitCalls.Relink(empty.asRescue(), after, ids, none))) {
-      case CommitCalls.DroppedSince _ -> true;
-      case CommitCalls.NotCommitted _ -> false;
-      default -> throw new Unavailable("the ledger did not say which references were dropped");
-    };
+    return !droppedAfter(after, ReferenceSet.allTo(ids.toArray()), need).possible().isEmpty();
   }
 
   /** The references that a commit added to those of these objects that it also dropped. */

@@ -275,9 +275,9 @@ public final class Rescues {
      * committed.
      */
     private long madeDespite(Refusal refusal) {
-      boolean wasBarred = saysBarred(refusal);
+      boolean wasBarred = refusal.code() == Refusal.Code.EXPIRED;
       if (refusal.code() == Refusal.Code.UNAVAILABLE
-          || (refusal.code() == Refusal.Code.FORGOTTEN && !wasBarred)
+          || refusal.code() == Refusal.Code.FORGOTTEN
           || reads.mayPassWithMore(refusal)) {
         throw refusal;
       }
@@ -295,22 +295,11 @@ public final class Rescues {
       try {
         return database.abort(requestId, after);
       } catch (Refusal refusal) {
-        if (saysBarred(refusal)) {
+        if (refusal.code() == Refusal.Code.EXPIRED) {
           return OptionalLong.empty();
         }
         throw refusal;
       }
-    }
-
-    /**
-     * A ledger that is not told an abort's date bars the id, but doubts that it never committed. It
-     * would remember a commit as recent as this call, unless a recovery has lost it.
-     */
-    private boolean saysBarred(Refusal refusal) {
-      return refusal.code() == Refusal.Code.EXPIRED
-          || (refusal.code() == Refusal.Code.FORGOTTEN
-              && database.evidence().doubtsOnlyForLackOf(after)
-              && after >= database.positionAgo(TICKET_MS));
     }
   }
 }

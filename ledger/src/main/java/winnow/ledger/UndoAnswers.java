@@ -111,9 +111,7 @@ final class UndoAnswers {
             true,
             false,
             kept.getFirst().rewritten(),
-            kept.getFirst().unexamined()
-                && table.state().topology().clusterVersion() >= 5
-                && VersionKeeper.wasNeverLetGo(table.state(), tid));
+            kept.getFirst().unexamined() && VersionKeeper.wasNeverLetGo(table.state(), tid));
   }
 
   /** The history of drops is whole only for the commits whose versions may be kept. */

@@ -41,11 +41,6 @@ public record ForgottenSizes(
     return new ForgottenSizes(through, largest, inDoubt, reviewed, commits);
   }
 
-  /** Every commit through this TID, which is not before the base, is then past any limit. */
-  public ForgottenSizes unboundedThrough(long tid) {
-    return new ForgottenSizes(tid, largest, new Size(0, Long.MAX_VALUE, 0), reviewed, new IdSet());
-  }
-
   /** What a mark's size counts as, under the limit. */
   public Size atWorst(Size size) {
     boolean isForgotten =

@@ -1,7 +1,6 @@
 package winnow.replica;
 
 import java.util.List;
-import winnow.model.Topology;
 import winnow.model.message.Upkeep;
 import winnow.runtime.Disk;
 import winnow.runtime.Loop;
@@ -31,18 +30,10 @@ final class ErasureNote {
                 () -> {
                   long erasedMs = membership.leastErasedMs(_ -> true);
                   // Otherwise each start would move the note on by a turn.
-                  if (erasedMs != Upkeep.UNKNOWN
-                      && membership.oldFilesMs() == Upkeep.UNKNOWN
-                      && isKeptByEveryProgram(membership)) {
+                  if (erasedMs != Upkeep.UNKNOWN && membership.oldFilesMs() == Upkeep.UNKNOWN) {
                     loop.awaitOffloaded(() -> write(disk, Long.toString(erasedMs)));
                   }
                 }));
-  }
-
-  /** Below cluster version 5 the node may go back to a program that would let it grow stale. */
-  private static boolean isKeptByEveryProgram(Membership membership) {
-    Topology topology = membership.topology();
-    return topology != null && topology.clusterVersion() >= 5;
   }
 
   private static void write(Disk disk, String name) {

@@ -22,7 +22,7 @@ public final class ClusterVersion {
     }
   }
 
-  private volatile int current = Codec.BASE_SCHEMA;
+  private volatile int current = Codec.PREVIOUS_SCHEMA;
   private IntConsumer keeper = _ -> {};
 
   public int current() {
@@ -31,7 +31,7 @@ public final class ClusterVersion {
 
   /** Starts from a version that was saved. {@code save} gets each later one before it is used. */
   public synchronized void resume(int saved, IntConsumer save) {
-    current = saved;
+    current = Math.max(saved, Codec.PREVIOUS_SCHEMA);
     keeper = save;
   }
 

@@ -20,10 +20,6 @@ public record PackedItems(byte[] bytes, @Since(5) long[] originalVersions) {
     return packed.build();
   }
 
-  public PackedItems withoutOriginalVersions() {
-    return new PackedItems(bytes, new long[0]);
-  }
-
   public void forEach(Consumer<BulkCalls.Item> receiver) {
     Decoder in = new Decoder(bytes);
     long id = 0;

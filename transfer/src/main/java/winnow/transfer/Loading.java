@@ -53,9 +53,7 @@ public record Loading(long tid, SlowStores slowStores) {
 
   /** The same for objects that are packed already. */
   public void send(TransferClient transferClient, int partition, PackedItems items, IdSet lost) {
-    boolean takesOriginals = transferClient.cluster().topology().clusterVersion() >= 5;
-    PackedItems taken = takesOriginals ? items : items.withoutOriginalVersions();
-    load(transferClient, new BulkCalls.Load(partition, tid, taken, lost));
+    load(transferClient, new BulkCalls.Load(partition, tid, items, lost));
   }
 
   /**

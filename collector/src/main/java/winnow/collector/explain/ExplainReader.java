@@ -58,10 +58,7 @@ final class ExplainReader {
     IdSet unread =
         IdSet.of(Arrays.stream(ids.toArray()).filter(id -> !readAhead.containsKey(id)).toArray());
     if (!unread.isEmpty() || ids.isEmpty()) {
-      boolean isChain =
-          unread.size() <= CHAIN_WIDTH
-              && ++narrowLoads > CHAIN_LOADS
-              && replica.cluster().topology().clusterVersion() >= 5;
+      boolean isChain = unread.size() <= CHAIN_WIDTH && ++narrowLoads > CHAIN_LOADS;
       read(unread, isChain ? ROWS_AHEAD : 0).forEach(row -> readAhead.put(row.id(), row));
     }
     return Arrays.stream(ids.toArray()).mapToObj(readAhead::remove).toList();

@@ -42,7 +42,7 @@ public final class Marks {
   /** The marker and the base of the build that made this index are 0 if none did. */
   private record Saved(long builtAt, long base, Judged judged) {}
 
-  /** The marks that stand for no real commit. Below cluster version 5 it is just the base. */
+  /** The marks that stand for no real commit. */
   private record MadeUp(IdSet commits) {}
 
   /** One commit's new orphans in this partition. */

@@ -64,8 +64,7 @@ final class BatchRows {
     view = context.view();
     this.after = after;
     judgedEvents = context.limits().sweeping().judgedEvents();
-    mostAhead =
-        replica.cluster().topology().clusterVersion() < 5 ? 0 : context.limits().quickRows() / 2;
+    mostAhead = context.limits().quickRows() / 2;
   }
 
   /**

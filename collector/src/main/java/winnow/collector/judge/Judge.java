@@ -257,9 +257,7 @@ public final class Judge {
 
   /** Returns whether it has logged new pins, with which the large commit may be a small one. */
   private boolean pinAhead(Verdicts verdicts, long tid, long lastCommit) {
-    if (tid == lastCommit
-        || !lookahead.isWorthTrying()
-        || replica.cluster().topology().clusterVersion() < 5) {
+    if (tid == lastCommit || !lookahead.isWorthTrying()) {
       return false;
     }
     long dueMs = replica.time().clockMs();

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import winnow.model.InheritedQuestions;
 import winnow.model.message.LimitCalls;
 import winnow.replica.Replica;
 
@@ -15,14 +14,12 @@ import winnow.replica.Replica;
  */
 public final class Approvals {
   private final Replica replica;
-  private final long builtAt;
+
   private final Map<Long, List<Runnable>> parked = new TreeMap<>();
   private LimitCalls.@Nullable Terms terms;
   private long askedAtMs;
 
-  /** {@code builtAt} is the marker of the index's build, or 0. */
-  public Approvals(Replica replica, long builtAt) {
-    this.builtAt = builtAt;
+  public Approvals(Replica replica) {
     this.replica = replica;
     replica.loop().repeat(LimitCalls.POLL_MS, this::poll);
   }
@@ -35,7 +32,7 @@ public final class Approvals {
 
   /** In a fiber: what a sweep may take, under recent terms. */
   public LimitCalls.Allowance allowance() {
-    return new InheritedQuestions(terms(), builtAt).allowance();
+    return terms().allowance();
   }
 
   /** Starts a job once no question keeps this commit's orphans. */
@@ -67,9 +64,9 @@ public final class Approvals {
       return;
     }
     LimitCalls.Terms now = fetch();
-    long keptThrough = new InheritedQuestions(now, builtAt).keptThrough();
+
     for (long commit : List.copyOf(parked.keySet())) {
-      if (commit > keptThrough && now.standing(commit).isEmpty()) {
+      if (now.standing(commit).isEmpty()) {
         parked.getOrDefault(commit, List.of()).forEach(replica.loop()::execute);
         parked.remove(commit);
       }

@@ -52,7 +52,7 @@ final class DetachCensus {
   }
 
   private void run() {
-    if (!replica.leads() || replica.paused() || replica.cluster().topology().clusterVersion() < 5) {
+    if (!replica.leads() || replica.paused()) {
       return;
     }
     long due = Math.min(marks.judged().through(), replica.time().oldestSnapshot());

@@ -12,7 +12,6 @@ import winnow.collector.reading.IndexClient;
 import winnow.collector.reading.Viewpoint;
 import winnow.model.ForgottenSizes;
 import winnow.model.IdSet;
-import winnow.model.InheritedQuestions;
 import winnow.model.SweepLimit;
 import winnow.model.log.JudgeRecord;
 import winnow.model.log.LedgerRecord;
@@ -35,7 +34,7 @@ import winnow.runtime.Promise;
 public final class QuestionReview {
   private static final int DETACHES_A_READ = 256;
   private static final int READS_A_REQUEST = 16;
-  private static final int MOST_COUNTED = 4_096;
+
   private static final int TOPS_A_READ = 1_024;
   private static final int TOPS_A_REQUEST = 65_536;
 
@@ -63,7 +62,7 @@ public final class QuestionReview {
   private final IndexClient copies;
   private final Approvals approvals;
   private final DetachCensus census;
-  private final OlderMarks olderMarks;
+
   private final int pieceIds;
 
   /** The last setting of the limit for which older commits have been looked at. */
@@ -77,7 +76,7 @@ public final class QuestionReview {
     this.copies = copies;
     this.approvals = approvals;
     this.pieceIds = pieceIds;
-    olderMarks = new OlderMarks(replica, marks, copies, pieceIds);
+
     census = new DetachCensus(replica, marks, copies);
     replica.network().serve(GetRemains.class, replica.partition(), this::remains);
     replica.network().serve(FindPast.class, replica.partition(), this::past);
@@ -87,7 +86,6 @@ public final class QuestionReview {
   public void start() {
     replica.loop().repeat(LimitCalls.POLL_MS, this::run);
     census.start();
-    olderMarks.start();
   }
 
   private void run() {
@@ -106,7 +104,7 @@ public final class QuestionReview {
     List<LimitCalls.Question> judged =
         terms.questions().stream().filter(it -> it.commit() <= marks.judged().through()).toList();
     if (!judged.isEmpty()) {
-      review(judged, new InheritedQuestions(terms, marks.builtAt()));
+      review(judged);
     }
   }
 
@@ -132,7 +130,7 @@ public final class QuestionReview {
   }
 
   /** Marks only ever go, so partitions that answer at different times give an upper bound. */
-  private void review(List<LimitCalls.Question> questions, InheritedQuestions inherited) {
+  private void review(List<LimitCalls.Question> questions) {
     long[] commits = questions.stream().mapToLong(LimitCalls.Question::commit).toArray();
     long position = replica.position();
     List<AllRemains> replies = askEveryPartition(to -> ask(new GetRemains(to, position, commits)));
@@ -144,26 +142,16 @@ public final class QuestionReview {
         tops.addAll(reply.each().get(i).tops());
       }
       LimitCalls.Question question = questions.get(i);
-      long updatedAt = updateTops(question, tops);
+      updateTops(question, tops);
       // The rest of a detach from before the build's base may be marked as any other old garbage.
       boolean topsAreBack = tops.isEmpty() && question.commit() > marks.base();
-      if (inherited.has(question)) {
-        boolean isAll =
-            objects >= question.objects() || (objects > 0 && marks.knownCommit(commits[i]) == 0);
-        long most = isAll ? objects : markedEarly(question, inherited, updatedAt);
-        objects = Math.min(question.objects(), most);
-        // If the ledger has no top, it may never have been told of them.
-        topsAreBack &= !question.tops().isEmpty();
-      }
       if (objects != question.objects() || (topsAreBack && objects != question.mostObjects())) {
         replica.cluster().submit(new LedgerRecord.Recount(commits[i], objects, topsAreBack));
       }
     }
   }
 
-  /** Returns a position in the log that is not before any top's withdrawal. */
-  private long updateTops(LimitCalls.Question question, IdSet tops) {
-    long position = replica.position();
+  private void updateTops(LimitCalls.Question question, IdSet tops) {
     long commit = question.commit();
     for (IdSet added = tops.without(question.tops()); !added.isEmpty(); ) {
       var ask =
@@ -172,33 +160,8 @@ public final class QuestionReview {
       replica.cluster().askLedger(new LimitCalls.Ask(ask));
     }
     for (IdSet gone = question.tops().without(tops); !gone.isEmpty(); ) {
-      position =
-          replica.cluster().submit(new LedgerRecord.WithdrawQuestion(commit, gone.take(pieceIds)));
+      replica.cluster().submit(new LedgerRecord.WithdrawQuestion(commit, gone.take(pieceIds)));
     }
-    return position;
-  }
-
-  /**
-   * How many orphans have marks that an inherited question's could have. If thousands of commits
-   * have such orphans, it gives the question's own count.
-   */
-  private long markedEarly(
-      LimitCalls.Question question, InheritedQuestions inherited, long position) {
-    long through = inherited.latestMark(question);
-    ForgottenSizes all = inherited.terms().forgotten().unboundedThrough(through);
-    SweepLimit limit = SweepLimit.DEFAULT;
-    IdSet commits = IdSet.of(question.commit());
-    for (Past past : askEveryPartition(to -> ask(new FindPast(to, position, limit, all, 0)))) {
-      past.sizes().forEach(size -> commits.add(size.commit()));
-      if ((past.next() >= 0 && past.next() < through) || commits.size() > MOST_COUNTED) {
-        return question.objects();
-      }
-    }
-    long[] early = commits.takeThrough(through).toArray();
-    return askEveryPartition(to -> ask(new GetRemains(to, position, early))).stream()
-        .flatMap(reply -> reply.each().stream())
-        .mapToLong(Remains::objects)
-        .sum();
   }
 
   private <R> List<R> askEveryPartition(IntFunction<Promise<R>> call) {

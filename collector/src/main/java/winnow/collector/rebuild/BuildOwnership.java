@@ -18,9 +18,6 @@ import winnow.runtime.Unavailable;
 /**
  * This collector's turn as the one owner of a build. The log says which build stands and who owns
  * it. Only the owner may finish the build or give it up, and it asks the ledger before either.
- *
- * <p>Below cluster version 5 the log names no owner. A build then keeps its first deputy, whose
- * word decides who owns it.
  */
 final class BuildOwnership {
   /** A turn begins as {@link #OWNED}, and each other state is final. */
@@ -51,7 +48,7 @@ final class BuildOwnership {
   private final Supplier<List<String>> others;
   private final Progress from;
   private final BuildCalls.Build build;
-  private final boolean logged;
+
   private final long name;
 
   private State state = State.OWNED;
@@ -71,30 +68,19 @@ final class BuildOwnership {
     this.others = others;
     this.from = from;
     build = cluster.askLedger(new BuildCalls.GetBuild(from.marker()));
-    logged = isLogged(cluster);
+
     name = loop.random().nextLong() | 1;
     deputy = others.get().stream().findFirst();
-    if (logged) {
-      cluster.submit(claim(false));
-    }
+    cluster.submit(claim(false));
     askTheLedger();
     require();
   }
 
-  static boolean isLogged(Cluster cluster) {
-    return cluster.topology().clusterVersion() >= 5;
-  }
-
   /** In a fiber: the build that stands, if one is wanted. */
   static Optional<Attempt> wanted(Cluster cluster) {
-    var newest = cluster.askLedger(new LedgerCalls.GetNewest());
-    if (!newest.rebuilding()) {
-      return Optional.empty();
-    }
-    return Optional.of(
-        isLogged(cluster)
-            ? cluster.askLedger(new BuildCalls.GetAttempt())
-            : new Attempt(newest.rebuildMarker(), Owner.NONE));
+    return cluster.askLedger(new LedgerCalls.GetNewest()).rebuilding()
+        ? Optional.of(cluster.askLedger(new BuildCalls.GetAttempt()))
+        : Optional.empty();
   }
 
   Progress from() {
@@ -136,7 +122,7 @@ final class BuildOwnership {
     Attempt attempt = wanted(cluster).orElse(new Attempt(0, Owner.NONE));
     if (attempt.marker() != from.marker()) {
       end(State.ENDED);
-    } else if (attempt.owner().name() != (logged ? name : 0)) {
+    } else if (attempt.owner().name() != name) {
       end(State.MOVED);
     }
     confirmedAtMs = loop.millis();
@@ -162,7 +148,7 @@ final class BuildOwnership {
     if (answers.values().stream().anyMatch(RebuildScheduler.Heard::takenOver)) {
       end(State.MOVED);
     }
-    if (answers.isEmpty() && logged && deputy.equals(asked)) {
+    if (answers.isEmpty() && deputy.equals(asked)) {
       List<String> up = others.get();
       int next = asked.map(up::indexOf).orElse(-1) + 1;
       deputy = up.isEmpty() ? Optional.empty() : Optional.of(up.get(next % up.size()));
@@ -187,10 +173,8 @@ final class BuildOwnership {
    * In a fiber, once the copies are written: whether this owner is the first to say so. Only that
    * one may run the {@link HintFlood}.
    */
-  boolean claimTheHints(Supplier<Progress> progress) {
-    if (!logged) {
-      return deputy.isEmpty() || reportFirmly(progress);
-    }
+  boolean claimTheHints() {
+
     Retries.untilAnswered(loop, RETRY_MS, () -> cluster.submit(claim(true)));
     return Retries.untilAnswered(loop, RETRY_MS, this::askTheLedger).writtenBy() == name;
   }

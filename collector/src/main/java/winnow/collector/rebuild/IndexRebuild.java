@@ -260,7 +260,7 @@ public final class IndexRebuild {
       return false;
     }
     hinted = true;
-    return ownership.claimTheHints(this::progress);
+    return ownership.claimTheHints();
   }
 
   private void begin(int partition, Topology topology) {

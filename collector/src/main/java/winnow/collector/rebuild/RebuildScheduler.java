@@ -130,7 +130,7 @@ final class RebuildScheduler {
     boolean withoutWindow =
         wrongMarkers.size() >= WRONG_UNTIL_WITHOUT_WINDOW
             || (own != null && own.state() == State.CRAMPED);
-    var notice = new Notice.Rebuild(withoutWindow, BuildOwnership.isLogged(cluster) ? replaces : 0);
+    var notice = new Notice.Rebuild(withoutWindow, replaces);
     return Optional.of(claimFromItsStart(new Attempt(cluster.submit(notice), Owner.NONE)));
   }
 
@@ -151,7 +151,6 @@ final class RebuildScheduler {
     return loop.millis() - reportedAtMs >= (written ? SILENCE_ONCE_WRITTEN_MS : SILENCE_MS);
   }
 
-  /** Unless the log names the owner, only a new marker can stop one that is merely silent. */
   private Optional<BuildOwnership> takeUpIfAbandoned(Attempt attempt, int unansweredBefore) {
     if (roles(attempt.marker()).stream().noneMatch(part -> part.coordinates() || part.standsBy())) {
       unanswered = unansweredBefore + 1;
@@ -160,9 +159,7 @@ final class RebuildScheduler {
       return Optional.empty();
     }
     unanswered = 0;
-    return BuildOwnership.isLogged(cluster)
-        ? Optional.of(claimFromItsStart(attempt))
-        : start(attempt.marker());
+    return Optional.of(claimFromItsStart(attempt));
   }
 
   /** This collector stands by meanwhile, so a claim that fails is made again. */
@@ -189,7 +186,7 @@ final class RebuildScheduler {
     return new Part(
         ownOf(ask.marker()).filter(BuildOwnership::isAsserted).isPresent(),
         last.isPresent(),
-        BuildOwnership.isLogged(cluster) ? last.map(Progress::version).orElse(0L) : 0);
+        last.map(Progress::version).orElse(0L));
   }
 
   private Heard hear(Report report) {

@@ -23,9 +23,7 @@ final class PreparedWait {
 
   /** In a fiber: returns once one of them has ended, and at once if there are none. */
   static void await(Replica replica, long sweep) {
-    if (replica.cluster().topology().clusterVersion() < 5) {
-      return;
-    }
+
     long untilMs = replica.loop().millis() + LONGEST_MS;
     try {
       int atFirst = keepers(replica, sweep);

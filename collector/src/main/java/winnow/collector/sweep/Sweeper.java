@@ -79,7 +79,7 @@ public final class Sweeper {
 
     queue = index.queue();
     marks = index.marks();
-    approvals = new Approvals(replica, marks.builtAt());
+    approvals = new Approvals(replica);
     contexts = new SearchContexts(replica, index, copies, approvals);
     QuestionReview review =
         new QuestionReview(replica, index, copies, approvals, limits.condemnIds());

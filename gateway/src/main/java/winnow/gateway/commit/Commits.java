@@ -101,23 +101,13 @@ public final class Commits {
   /** Asks the ledger first, so that a renewal needs no store. Only a new request is validated. */
   Api.Vote prepare(RequestKey key, long after, Api.Lease lease, Supplier<Api.Vote> ifNew) {
     try {
-      var earlier = verdict(new PrepareCalls.Renew(key, lease.ms(), sendable(after)), key, after);
+      var earlier = verdict(new PrepareCalls.Renew(key, lease.ms(), after), key, after);
       return earlier instanceof CommitCalls.NotCommitted ? ifNew.get() : voteFor(earlier);
     } catch (Refusal refusal) {
       if (lease.keepLocks()) {
-        unlock(key, lease.ms());
+        cluster.askLedger(new PrepareCalls.Unlock(key));
       }
       throw refusal;
-    }
-  }
-
-  private void unlock(RequestKey key, long leaseMs) {
-    if (isUpgraded()) {
-      cluster.askLedger(new PrepareCalls.Unlock(key));
-    } else {
-      // A request that claims other locks gives up those that it has kept.
-      var plain = new Api.Lease(leaseMs, false);
-      cluster.askLedger(PrepareCalls.Prepare.locksOnly("", plain, key, new long[0], 0, 0));
     }
   }
 
@@ -132,11 +122,11 @@ public final class Commits {
 
   /**
    * Only a date stops a late copy of edits with no write. Release 0.3.0 asks for none, so an
-   * attempt from before the upgrade was finalized may have an outcome, or may still be on its way.
+   * attempt from before an upgrade may have an outcome.
    */
   void checkDated(Api.Transaction whole, Supplier<RequestKey> keyOfWhole) {
     boolean onlyEdits = whole.writes().isEmpty() && !whole.edits().isEmpty();
-    if (!onlyEdits || RequestIds.dateOf(whole) != 0 || !isUpgraded()) {
+    if (!onlyEdits || RequestIds.dateOf(whole) != 0) {
       return;
     }
     RequestKey key = keyOfWhole.get();
@@ -150,7 +140,7 @@ public final class Commits {
       case CommitCalls.NotCommitted open when open.newest().term() == term ->
           throw new Refusal(
               Refusal.Code.INVALID,
-              "a request with edits and no writes needs \"after\", so that a late copy of it cannot be made again. Read no ids, and send that reply's tid as \"after\" with every attempt, under a new requestId. If you first sent this request before an upgrade from 0.3.0 was finalized, it may have committed then, so read its objects first");
+              "a request with edits and no writes needs \"after\", so that a late copy of it cannot be made again. Read no ids, and send that reply's tid as \"after\" with every attempt, under a new requestId. If you first sent this request before an upgrade from 0.3.0, it may have committed then, so read its objects first");
       case CommitCalls.Verdict other -> throw failureFor(other);
     }
   }
@@ -167,7 +157,7 @@ public final class Commits {
     long precededBy = recoveryBeforeThisCall();
     RequestKey key = keyOf(requestId);
     long after = RequestIds.dateOf(requestId);
-    var finish = new PrepareCalls.Finish(key, dateOfEnd(key, after), isUpgraded() ? recovery : 0);
+    var finish = new PrepareCalls.Finish(key, after, recovery);
     return end(confirmedIfUndated(cluster.askLedger(finish), key, after, precededBy), key, after)
         .orElseThrow(Refusal::expired);
   }
@@ -178,7 +168,7 @@ public final class Commits {
 
   public OptionalLong abort(String requestId, long after) {
     RequestKey key = keyOf(requestId);
-    return end(cluster.askLedger(new PrepareCalls.Abort(key, dateOfEnd(key, after))), key, after);
+    return end(cluster.askLedger(new PrepareCalls.Abort(key, after)), key, after);
   }
 
   /**
@@ -200,23 +190,6 @@ public final class Commits {
   /** A forced recovery that certainly came before the call that arrives now, or 0. */
   private long recoveryBeforeThisCall() {
     return stalls.hasBacklog() ? 0 : cluster.topology().epoch();
-  }
-
-  /** The date for a finish or an abort to carry. If that cannot carry one yet, it is sent ahead. */
-  private long dateOfEnd(RequestKey key, long after) {
-    if (!isUpgraded() && after != 0 && after >= cluster.topology().epoch()) {
-      lateCopies.vouch(key, after);
-    }
-    return sendable(after);
-  }
-
-  /** A ledger of release 0.3.0 takes a request's date only with a proposal. */
-  long sendable(long after) {
-    return isUpgraded() ? after : 0;
-  }
-
-  private boolean isUpgraded() {
-    return cluster.topology().clusterVersion() >= 5;
   }
 
   /** The TID at which the request id has committed, or nothing if it is aborted. */
@@ -374,7 +347,7 @@ public final class Commits {
             refusal = finalAt == null ? null : e;
             request =
                 finalAt == null
-                    ? purpose.ifDoubted(key, sendable(transaction.after()), e)
+                    ? purpose.ifDoubted(key, transaction.after(), e)
                     : lastWord(transaction, key, e, finalAt);
           }
           // After this check, a freeze makes the validation too old for the leader.
@@ -399,8 +372,7 @@ public final class Commits {
   CommitCalls.Verdict madeFinal(CommitCalls.Verdict verdict, RequestKey key, long after) {
     return lateCopies.withDate(
         verdict instanceof CommitCalls.IdReused
-            ? cluster.askLedger(
-                new CommitCalls.Refuse(key, Ground.ID_REUSED, 0, after == 0 && isUpgraded()))
+            ? cluster.askLedger(new CommitCalls.Refuse(key, Ground.ID_REUSED, 0, after == 0))
             : verdict,
         key,
         after);
@@ -426,11 +398,7 @@ public final class Commits {
     return ground == null
         ? new CommitCalls.Recall(key)
         : new CommitCalls.Refuse(
-            key,
-            ground,
-            fresh.term(),
-            isUpgraded() ? refusal.ids() : new long[0],
-            transaction.after() == 0 && isUpgraded());
+            key, ground, fresh.term(), refusal.ids(), transaction.after() == 0);
   }
 
   private static boolean expectsVersionAfter(Api.Transaction transaction, long tid) {
@@ -446,8 +414,7 @@ public final class Commits {
   /** In a fiber. */
   public void refuseAsTooLarge(RequestKey key) {
     long term = cluster.topology().term();
-    var verdict =
-        cluster.askLedger(new CommitCalls.Refuse(key, Ground.TOO_LARGE, term, isUpgraded()));
+    var verdict = cluster.askLedger(new CommitCalls.Refuse(key, Ground.TOO_LARGE, term, true));
     boolean barred =
         verdict instanceof CommitCalls.Aborted
             || (verdict instanceof CommitCalls.NotCommitted open && open.newest().term() == term);

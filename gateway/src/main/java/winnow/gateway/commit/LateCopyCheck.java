@@ -41,12 +41,7 @@ record LateCopyCheck(Cluster cluster, NewestPosition newestPosition, SnapshotRea
 
   /** Call it before a refusal or a conflict is reported. It throws if that would not be certain. */
   void requireNew(Api.Transaction transaction, RequestKey key) {
-    long date = RequestIds.dateOf(transaction);
-    boolean certain =
-        date == 0
-            ? vouchByContent(transaction, key)
-            : cluster.topology().clusterVersion() >= 5 || vouch(key, date);
-    if (!certain) {
+    if (RequestIds.dateOf(transaction) == 0 && !vouchByContent(transaction, key)) {
       throw Refusal.repeated(CommitCalls.Ground.TOO_OLD);
     }
   }

@@ -42,7 +42,7 @@ public record Parts(Cluster cluster, Commits commits) {
             Amount.of(part),
             CONTENT.encodeVersioned(new Content(part.writes(), part.checks())),
             leaseMs,
-            commits.sendable(RequestIds.dateOf(part)));
+            RequestIds.dateOf(part));
     vouchFor(part, hashes);
     return switch (commits
         .lateCopies()

@@ -7,7 +7,6 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import winnow.gateway.Refusal;
@@ -40,7 +39,7 @@ final class LinksUndo implements UndoPlanner {
   private final Api.Undo undo;
 
   /** The ledger refuses the commit for any drop after this position. */
-  private long since;
+  private final long since;
 
   /** One search is enough, because it reaches past {@link #since}. */
   private @Nullable ReferenceSet droppedAgain;
@@ -119,15 +118,7 @@ final class LinksUndo implements UndoPlanner {
 
   @Override
   public Refusal giveUp(Refusal last) {
-    if (last.code() != Refusal.Code.CONFLICT) {
-      return UndoPlanner.busy();
-    }
-    return evidence.knowsDrops() || since != undo.tid()
-        ? last
-        : Refusal.naming(
-            Refusal.Code.INVALID,
-            last.ids(),
-            "nothing was undone. Relink the objects, or finalize the upgrade. Until then it is not known whether later commits have deleted or moved these");
+    return last.code() == Refusal.Code.CONFLICT ? last : UndoPlanner.busy();
   }
 
   private IdSet takenFromNewPlaces(List<UndoCalls.Earlier> dropped) {
@@ -161,23 +152,13 @@ final class LinksUndo implements UndoPlanner {
   }
 
   private BitSet placesDroppedAgain(ReferenceSet doubted) {
-    StoredDrops stored = new StoredDrops(reads, undo.tid(), doubted);
-    if (!evidence.knowsDrops()) {
-      Optional<BitSet> found = stored.find();
-      since = found.isPresent() ? since : Math.min(since, undo.tid());
-      return found.orElseGet(BitSet::new);
-    }
     RescueEvidence.Dropped noted = evidence.droppedAfter(undo.tid(), doubted, evidence.position());
-    if (noted.possible().equals(noted.certain())) {
-      return noted.certain();
-    }
-    Optional<BitSet> found = stored.find();
-    if (found.isEmpty() && !undo.despiteLaterWork()) {
+    if (!noted.possible().equals(noted.certain()) && !undo.despiteLaterWork()) {
       throw Refusal.naming(
           Refusal.Code.CONFLICT,
           noted.possible().stream().mapToLong(place -> doubted.ids()[place]).distinct().toArray(),
-          "nothing was undone. With --skip-conflicts, the undo puts back all but what is known to be in the way. It is not known whether commits from before the upgrade was finalized have deleted or moved these");
+          "nothing was undone. With --skip-conflicts, the undo puts back all but what is known to be in the way. It is not known whether commits from before an upgrade from 0.3.0 have deleted or moved these");
     }
-    return found.orElse(noted.certain());
+    return noted.certain();
   }
 }

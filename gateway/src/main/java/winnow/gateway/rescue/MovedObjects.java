@@ -12,9 +12,7 @@ record MovedObjects(RescueReads reads, long tid) {
   /** In a fiber: those that later commits have taken from every place where it put them. */
   IdSet goneFromTheirNewPlaces(IdSet dropped) {
     RescueEvidence evidence = reads.database().evidence();
-    if (!evidence.knowsDrops()) {
-      return new IdSet();
-    }
+
     ReferenceSet moves = evidence.movesOf(tid, dropped.toArray());
     if (moves.ids().length == 0) {
       return new IdSet();

@@ -136,7 +136,7 @@ final class ClusterController {
   private void propose(Set<String> drain) {
     Topology next = planner.next(state.topology(), state.clockMs(), drain);
     Topology last = state.topology();
-    if (state.bodiesHoldIdsAt() != 0 && !last.bodiesHoldIds() && last.clusterVersion() >= 5) {
+    if (state.bodiesHoldIdsAt() != 0 && !last.bodiesHoldIds()) {
       next = Objects.requireNonNullElse(next, last).withBodiesHoldingIds();
     }
     if (next != null) {

@@ -41,7 +41,7 @@ final class Imports {
 
   Answer begin(ImportCalls.Begin request) {
     if (current.tid() == 0 && !state.gaveIds() && admission.closeIfNew()) {
-      var loading = new Notice.Loading(request.load(), state.topology().clusterVersion() >= 5);
+      var loading = new Notice.Loading(request.load(), true);
       long tid = sequencer.appendAbove(request.aboveTid(), _ -> loading).tid();
       current = new LedgerState.Import(request.load(), tid, true);
     }

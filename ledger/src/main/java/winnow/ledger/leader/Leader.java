@@ -12,7 +12,6 @@ import winnow.ledger.PartCalls;
 import winnow.ledger.PrepareCalls;
 import winnow.ledger.leader.commit.Admission;
 import winnow.ledger.leader.commit.Backpressure;
-import winnow.ledger.leader.commit.InheritedLists;
 import winnow.ledger.leader.commit.LeasePauses;
 import winnow.ledger.leader.commit.LockHolders;
 import winnow.ledger.leader.commit.Locks;
@@ -263,8 +262,6 @@ public final class Leader {
 
     every(Heartbeat.INTERVAL_MS, settings::check);
     every(Timekeeper.TICK_MS, timekeeper::tick);
-    var lists = new InheritedLists(loop, host.network(loop), state, backpressure);
-    loop.spawn(() -> lists.measure(sequencer::stopped));
     LeasePauses leases = new LeasePauses(sequencer, state, roster, holders, staging);
     every(
         Timekeeper.TICK_MS,

@@ -360,10 +360,7 @@ final class Orders {
     String reason =
         "the order's ticket is too old, so it is not known whether an earlier attempt was carried out."
             + " Check the status, and give the order with a new ticket if it is still wanted";
-    return new Objection(
-        state.topology().clusterVersion() < 5
-            ? new Order.Outdated(reason)
-            : new Order.Forgotten(reason));
+    return new Objection(new Order.Forgotten(reason));
   }
 
   private static Objection outdated(String why) {

@@ -84,10 +84,11 @@ final class Submissions {
   private boolean mayBegin(Notice.Rebuild build) {
     boolean namesTheLast =
         state.position() >= markedAt && build.replaces() == state.rebuild().attempt();
-    return state.rebuild().wanted() && (namesTheLast || state.topology().clusterVersion() < 5);
+    return state.rebuild().wanted() && namesTheLast;
   }
 
   private Sequencer.Appended begin(Notice.Rebuild build) {
+    OldQuestions.pauseFor(state, Long.MAX_VALUE).ifPresent(sweeps::pause);
     Sequencer.Appended marker = sweeps.rebuild(build);
     markedAt = marker.tid();
     return marker;

@@ -7,6 +7,7 @@ import winnow.ledger.state.LedgerState;
 import winnow.model.Ids;
 import winnow.model.Lineage;
 import winnow.model.Topology;
+import winnow.model.codec.Codec;
 import winnow.model.log.Commit;
 import winnow.model.log.LedgerRecord;
 import winnow.model.log.LedgerRecord.SkipIds;
@@ -64,7 +65,8 @@ record TermStart(Lineage.Term term, boolean forced, Sequencer.Appended firstReco
 
   /**
    * A term's first records, which commit as one batch. Their topology also replaces any that nodes
-   * took from a part of the log that is lost.
+   * took from a part of the log that is lost. It raises a cluster version that is older than the
+   * last release's, since no program that needs it can be running.
    */
   private static Sequencer.Appended beginTerm(
       Sequencer sequencer,
@@ -75,11 +77,16 @@ record TermStart(Lineage.Term term, boolean forced, Sequencer.Appended firstReco
     long epoch = forced ? startEpoch(sequencer, state) : 0;
     Sequencer.Appended notice = sequencer.append(new Notice.NewLeader(term));
     var gap = new Topology.Gap(term.after(), forced ? epoch : notice.tid(), forced);
-    Topology inTerm = state.topology().withTerm(term);
+    Topology inTerm =
+        state
+            .topology()
+            .withTerm(term)
+            .withClusterVersion(Math.max(state.topology().clusterVersion(), Codec.PREVIOUS_SCHEMA));
     Topology next =
         forced || gap.before() - gap.after() > NOTEWORTHY_GAP_MICROS ? inTerm.withGap(gap) : inTerm;
     sequencer.append(tid -> new LedgerRecord.Placement(next.withVersion(tid)));
     skip.ifPresent(sequencer::append);
+    OldQuestions.atStartOfTerm(state).forEach(sequencer::append);
     return notice;
   }
 

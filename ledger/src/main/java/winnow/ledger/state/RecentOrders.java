@@ -36,11 +36,6 @@ public final class RecentOrders {
                 .toList());
   }
 
-  /** The newest with this effect. */
-  public Optional<Entry> last(String effect) {
-    return entries.reversed().stream().filter(it -> it.order().effect().equals(effect)).findFirst();
-  }
-
   void add(long position, long clockMs, Ordered order) {
     entries.add(new Entry(position, clockMs, order));
     expire(clockMs);

@@ -24,6 +24,9 @@ public interface Codec<T> {
    */
   int BASE_SCHEMA = 4;
 
+  /** The last release's. A cluster runs at no lower version, and older data is only read. */
+  int PREVIOUS_SCHEMA = 5;
+
   @SuppressWarnings("unchecked") // The codec was derived from this very class.
   static <T> Codec<T> of(Class<T> type) {
     return (Codec<T>) Codecs.of(type);

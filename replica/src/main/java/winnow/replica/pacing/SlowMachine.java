@@ -56,16 +56,13 @@ public final class SlowMachine {
     loop.execute(() -> new SlowMachine(host, loop).beat(loop.millis()));
   }
 
-  /** Below cluster version 5 the others cannot be told, so no node counts as slow. */
-  public static boolean isSlow(Host host, Topology topology) {
-    return topology.clusterVersion() >= 5 && host.counters().get(COUNTER).sum() > 0;
+  public static boolean isSlow(Host host) {
+    return host.counters().get(COUNTER).sum() > 0;
   }
 
   /** In a fiber: for the address of each collector that answers, whether it is slow. */
   public static Map<String, Boolean> askCollectors(Network network, Topology topology) {
-    if (topology.clusterVersion() < 5) {
-      return Map.of();
-    }
+
     List<String> up =
         topology.nodes(Role.COLLECTOR).stream()
             .filter(Topology.Node::up)

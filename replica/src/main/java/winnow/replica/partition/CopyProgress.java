@@ -88,6 +88,6 @@ final class CopyProgress {
         copy.isDamaged(),
         upkeep.unchecked(),
         upkeep.bytes(),
-        SlowMachine.isSlow(lane.host(), lane.topology()));
+        SlowMachine.isSlow(lane.host()));
   }
 }

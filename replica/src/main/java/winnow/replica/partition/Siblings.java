@@ -118,7 +118,7 @@ public final class Siblings {
   }
 
   private boolean isSlow() {
-    return SlowMachine.isSlow(lane.host(), lane.topology());
+    return SlowMachine.isSlow(lane.host());
   }
 
   private List<Sibling> probe(List<Topology.Node> nodes) {

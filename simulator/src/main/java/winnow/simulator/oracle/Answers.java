@@ -68,9 +68,6 @@ public final class Answers {
 
   public void sent(Api.Transaction transaction) {
     oracle.requests().sent(transaction);
-    if (oracle.topology().filter(it -> it.clusterVersion() < 5).isPresent()) {
-      oracle.requests().sentBeforeFinalizing(transaction.requestId());
-    }
   }
 
   public void acknowledged(Api.Transaction transaction, long tid) {

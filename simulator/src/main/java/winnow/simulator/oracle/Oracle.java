@@ -238,9 +238,6 @@ public final class Oracle {
     long reachableBefore = (long) graph.present().size() - graph.orphans().size();
     Set<Long> candidates = graph.commit(position, commit.writes());
     undos.committed(position, commit);
-    if (topology == null || topology.clusterVersion() < 5) {
-      undos.rescues().committedAtAnOlderVersion(position);
-    }
     candidates.forEach(id -> coverage.queue(id, position, position));
     detaches.committed(position, candidates, reachableBefore);
     protections.committed(position, candidates, reachableBefore);

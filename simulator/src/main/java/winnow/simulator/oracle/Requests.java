@@ -19,7 +19,6 @@ import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import winnow.gateway.Refusal;
-import winnow.ledger.CommitCalls;
 import winnow.model.log.Commit;
 import winnow.model.log.LedgerRecord;
 import winnow.model.message.Api;
@@ -57,7 +56,6 @@ final class Requests {
   private final Map<String, Long> firstSentMs = new HashMap<>();
   private final TwoSteps twoSteps;
   private final LongSupplier trueMs;
-  private final Set<String> sentBeforeFinalizing = new HashSet<>();
   private boolean anyLocks;
 
   Requests(Graph graph, TwoSteps twoSteps, LongSupplier trueMs) {
@@ -73,12 +71,6 @@ final class Requests {
 
   void expectLocks() {
     anyLocks = true;
-  }
-
-  /** The log of release 0.3.0 names neither a commit's parts nor a refusal's object. */
-  void sentBeforeFinalizing(String requestId) {
-    sentBeforeFinalizing.add(requestId);
-    twoSteps.parts().mayBeUnnamed(List.of(requestId));
   }
 
   boolean isPastStaging(String requestId) {
@@ -219,11 +211,7 @@ final class Requests {
         .filter(rival -> !rival.transaction.requestId().equals(transaction.requestId()))
         .forEach(rival -> contended.addAll(TwoSteps.locked(rival.transaction)));
     contended.retainAll(TwoSteps.locked(transaction));
-    return refusal.ids().length > 0
-        ? contended.containsAll(Graph.list(refusal.ids()))
-        : !contended.isEmpty()
-            && refusal.getMessage().equals(Refusal.repeated(CommitCalls.Ground.LOCKED).getMessage())
-            && sentBeforeFinalizing.contains(transaction.requestId());
+    return refusal.ids().length > 0 && contended.containsAll(Graph.list(refusal.ids()));
   }
 
   private List<Long> atFault(Api.Transaction transaction, Refusal.Code code) {

@@ -81,10 +81,9 @@ public final class RescueOutcomes {
   private final Map<RequestKey, Call> calls = new HashMap<>();
   private final Set<RequestKey> barred = new HashSet<>();
   private boolean bodiesHoldIds;
-  private long movesAreNotedAfter;
+
   private long clockMs;
   private long recoveredAt;
-  private long finalizedAt = Long.MAX_VALUE;
 
   RescueOutcomes(Graph graph) {
     this.graph = graph;
@@ -106,7 +105,6 @@ public final class RescueOutcomes {
         refusal ->
             (isForDeclaration(refusal)
                     && (undo.linksOnly() || refusals.namesOnlyReclaimed(refusal)))
-                || (since < finalizedAt && refusals.isUnknownBeforeFinalizing(undo, refusal))
                 || refusals.justify(undo, since, refusal));
   }
 
@@ -128,9 +126,6 @@ public final class RescueOutcomes {
   public void logged(Entry entry) {
     if (entry.record() instanceof Notice.Tick tick) {
       clockMs = tick.clockMs();
-    } else if (entry.record() instanceof LedgerRecord.Placement placement
-        && placement.topology().clusterVersion() >= 5) {
-      finalizedAt = Math.min(finalizedAt, entry.tid());
     } else if (entry.record() instanceof LedgerRecord.Epoch) {
       recoveredAt = entry.tid();
     } else if (entry.record() instanceof LedgerRecord.Aborted aborted) {
@@ -162,9 +157,7 @@ public final class RescueOutcomes {
     String name = "the undo of " + tid;
     if (undo.linksOnly()) {
       requireNoDropTakenBack(writes, Math.min(tid, since));
-      if (tid > movesAreNotedAfter) {
-        requireNoDeleteOfAMoveTakenBack(writes, tid, since);
-      }
+      requireNoDeleteOfAMoveTakenBack(writes, tid, since);
       require(effects.restoreLinks(writes, undo, since), name + " puts back other links");
       return;
     }
@@ -191,11 +184,6 @@ public final class RescueOutcomes {
             "a rescue puts back " + id + ", which was dropped at its new place");
       }
     }
-  }
-
-  /** The ledger does not note where a commit moves objects until the cluster version is 5. */
-  void committedAtAnOlderVersion(long tid) {
-    movesAreNotedAfter = tid;
   }
 
   private boolean isForDeclaration(Refusal refusal) {

@@ -38,16 +38,6 @@ record RescueRefusals(Graph graph) {
     };
   }
 
-  /**
-   * Until an upgrade is finalized, the ledger tells that an object was dropped again, but not by
-   * which parent.
-   */
-  boolean isUnknownBeforeFinalizing(Api.Undo undo, Refusal refusal) {
-    return undo.linksOnly()
-        && refusal.getMessage().contains("finalize the upgrade")
-        && names(refusal, id -> wasDropped(id, graph.all(), undo.tid()));
-  }
-
   boolean justifyForRelink(long parent, long since, Refusal refusal) {
     return switch (refusal.code()) {
       case CONFLICT -> names(refusal, id -> wasDropped(id, graph.all(), since));

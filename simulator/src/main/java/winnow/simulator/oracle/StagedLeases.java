@@ -10,9 +10,7 @@ import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import java.nio.charset.StandardCharsets;
-import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -37,9 +35,6 @@ final class StagedLeases {
   private final SetMultimap<String, Long> names = HashMultimap.create();
   private final Set<Api.Transaction> acknowledged = Sets.newIdentityHashSet();
 
-  /** The ledger cannot tell their new parts from repeats, because of an upgrade. */
-  private final Set<String> unnamed = new HashSet<>();
-
   void sent(String requestId) {
     byte[] hash = Hashing.sha256().hashString(requestId, StandardCharsets.UTF_8).asBytes();
     requestIds.put(Longs.fromByteArray(hash), requestId);
@@ -54,14 +49,10 @@ final class StagedLeases {
     return Optional.ofNullable(requestIds.get(key.high()));
   }
 
-  void mayBeUnnamed(Collection<String> requestIds) {
-    unnamed.addAll(requestIds);
-  }
-
   void acknowledged(Api.Transaction part, long name) {
     if (names.containsEntry(part.requestId(), name)) {
       acknowledged.add(part);
-    } else if (!unnamed.contains(part.requestId())) {
+    } else {
       throw new Violation(LOST_COMMIT, "the log lacks an acknowledged part of " + part.requestId());
     }
   }

@@ -31,14 +31,14 @@ final class TwoSteps {
   private static final class Prepared {
     final Api.Transaction transaction;
     final long sinceMs;
-    final boolean namesItsParts;
+
     long untilMs;
     long pausedMs;
 
     Prepared(Api.Transaction transaction, LedgerRecord.Prepared record) {
       this.transaction = transaction;
       sinceMs = record.sinceMs();
-      namesItsParts = record.namesItsParts();
+
       untilMs = record.untilMs();
     }
   }
@@ -106,7 +106,7 @@ final class TwoSteps {
     Prepared prepared = new Prepared(transaction, record);
     open.put(record.commit().request().withoutContent(), prepared);
     ever.put(transaction.requestId(), prepared);
-    excuseIfOld(prepared);
+
     parts.end(transaction.requestId());
   }
 
@@ -119,15 +119,6 @@ final class TwoSteps {
         || aborted.contains(transaction.requestId())) {
       throw new Violation(
           CONFLICTING_COMMIT, transaction.requestId() + " commits, and not as it stands prepared");
-    } else {
-      excuseIfOld(finished);
-    }
-  }
-
-  /** Parts are known by name only after the last commit that was prepared before finalizing. */
-  private void excuseIfOld(Prepared prepared) {
-    if (!prepared.namesItsParts) {
-      parts.mayBeUnnamed(ever.keySet());
     }
   }
 

@@ -9,8 +9,6 @@ import winnow.simulator.mutant.ToldMutants.Told;
 
 /** The rules by which a question outlasts rebuilds and moves. */
 final class ProtectionMutants {
-  private static final String OLD = "audit/OldGarbage";
-  private static final String UPGRADE = "judge.QuestionsInAnUpgradeStoriesTest";
   private static final String FORMER = "audit/FormerMarks";
   private static final String QUESTIONS = "judge.LastingQuestionStoriesTest";
 
@@ -33,32 +31,6 @@ final class ProtectionMutants {
                   "questions_in_moves", swap(FORMER, "return inMoves;", "return List.of();")),
               QUESTIONS,
               "soDoesWhatHasLeftItsTops",
-              "PAST_THE_LIMIT"),
-          new Told(
-              new Mutant("newest_question_first", swap(OLD, "questions.reversed()", "questions")),
-              UPGRADE,
-              "anEditedDetachKeepsWhatAnEarlierOneRefersTo",
-              "what both refer to"),
-          new Told(
-              new Mutant(
-                  "rest_counts_as_asked",
-                  drop(OLD, "objects = Math.max(objects, asked.objects());")),
-              UPGRADE,
-              "anEditedDetachKeepsWhatAnEarlierOneRefersTo",
-              "what has left the tops"),
-          new Told(
-              new Mutant(
-                  "inherited_count",
-                  never("collector/limit/QuestionReview", "inherited.has(question)")),
-              UPGRADE,
-              "aRelinkOfOnlyTheTopFreesNoOtherApproval",
-              "PAST_THE_LIMIT"),
-          new Told(
-              new Mutant(
-                  "inherited_questions_keep",
-                  swap("model/InheritedQuestions", "this::latestMark", "_ -> 0")),
-              UPGRADE,
-              "whatHasLeftTheTopsWaitsForTheApprovalOfItsOwnDetach",
               "PAST_THE_LIMIT"),
           new Told(
               new Mutant(

@@ -206,7 +206,7 @@ public final class Admission {
     }
     boolean undated =
         proposal.after() == 0 && (prepare == null || RequestIds.dateOf(prepare.requestId()) == 0);
-    horizon.noteAttempt(key);
+
     if (!dropped.isEmpty()) {
       return new CommitCalls.DroppedSince(dropped.copy());
     }
@@ -288,8 +288,8 @@ public final class Admission {
             request.kept(),
             nowMs,
             nowMs + request.lease().ms(),
-            isUpgraded() ? 1 + EditedLists.wholeBytes(proposal) : 0,
-            isUpgraded() ? state.staged().namesOf(proposal.commit().request()) : new long[0]);
+            1 + EditedLists.wholeBytes(proposal),
+            state.staged().namesOf(proposal.commit().request()));
     if (!holders.add(record, claim)) {
       return new CommitCalls.Overloaded(
           "the ledger has no memory for more prepared transactions of this size");
@@ -302,14 +302,16 @@ public final class Admission {
   /** Appends an abort, for a request id that {@link #isUnused}. */
   void abort(RequestKey key, long after) {
     boolean certain = horizon.hasNeverCommitted(key, after);
-    boolean lasts = certain && after == 0 && isUpgraded();
+    boolean lasts = certain && after == 0;
     appendInFlight(key, new LedgerRecord.Aborted(certain ? key : key.inDoubt(), lasts));
     holders.end(key);
   }
 
-  /** In a fiber. An abort from before finalizing must last once it has been repeated since. */
+  /**
+   * In a fiber. An abort from before cluster version 5 must last once it has been repeated since.
+   */
   void makeLast(RequestKey key, RecentRequests.@Nullable Known known) {
-    if (known != null && known.isPassingAbort() && isUpgraded()) {
+    if (known != null && known.isPassingAbort()) {
       sequencer.append(new LedgerRecord.Aborted(key, true)).await();
     }
   }
@@ -348,9 +350,9 @@ public final class Admission {
       justRefused.clear();
       justRefusedSinceMs = loop.millis();
     }
-    boolean lasts = undated && ground != Ground.TOO_OLD && isUpgraded();
+    boolean lasts = undated && ground != Ground.TOO_OLD;
     if (justRefused.add(key)) {
-      int named = isUpgraded() ? Math.min(1, atFault.length) : 0;
+      int named = Math.min(1, atFault.length);
       appendInFlight(
           key.ofRefusal(),
           new LedgerRecord.Refused(
@@ -383,7 +385,7 @@ public final class Admission {
   public Verdict recall(RequestKey key) {
     // A request that has gone out of date does not come back for its locks.
     waitingRoom.giveUpPlace(key);
-    horizon.noteAttempt(key);
+
     RecentRequests.Lookup earlier = state.requests().lookUp(key);
     earlier.readRows(loop);
     return recall(key, earlier);
@@ -464,10 +466,6 @@ public final class Admission {
     inFlight.add(id);
     appended.durable().whenDone(() -> inFlight.remove(id));
     return appended;
-  }
-
-  private boolean isUpgraded() {
-    return state.topology().clusterVersion() >= 5;
   }
 
   private static RequestId idOf(RequestKey key) {

@@ -15,7 +15,6 @@ import winnow.ledger.state.LedgerState;
 import winnow.model.Role;
 import winnow.model.log.Amount;
 import winnow.model.log.Commit;
-import winnow.model.log.LedgerRecord.Ordered;
 import winnow.model.log.LedgerRecord.RescueRefused;
 import winnow.model.message.Heartbeat;
 import winnow.runtime.Loop;
@@ -34,12 +33,6 @@ public final class Backpressure {
 
   /** After a rescue has found no room, its operator has so long to make some, or to pause. */
   private static final long RESCUE_WAITS_MS = 600_000;
-
-  /**
-   * Before cluster version 5, the log has such a rescue as a refused order with this effect, whose
-   * content is the size.
-   */
-  private static final String FOUND_NO_ROOM = "found no room";
 
   private static final long FIRST_REPORTS_MS = 4 * Heartbeat.INTERVAL_MS;
   private static final long LOOK_AGAIN_MS = 20;
@@ -71,16 +64,7 @@ public final class Backpressure {
 
   /** This leader's last refusal, or else the one that an earlier leader logged. */
   private RescueRefused lastRefusal() {
-    if (!refusedRescue.equals(RescueRefused.NONE)) {
-      return refusedRescue;
-    }
-    return state.refusedRescue().equals(RescueRefused.NONE)
-        ? state
-            .orders()
-            .last(FOUND_NO_ROOM)
-            .map(it -> new RescueRefused(it.order().content(), it.clockMs() + RESCUE_WAITS_MS))
-            .orElse(RescueRefused.NONE)
-        : state.refusedRescue();
+    return refusedRescue.equals(RescueRefused.NONE) ? state.refusedRescue() : refusedRescue;
   }
 
   /** Reads the heartbeats, which would cost too much for each commit. */
@@ -224,24 +208,13 @@ public final class Backpressure {
     long untilMs = state.clockMs() + RESCUE_WAITS_MS;
     if (bytes > before || untilMs > lastRefusal().untilMs()) {
       refusedRescue = new RescueRefused(Math.max(before, bytes), untilMs + Heartbeat.INTERVAL_MS);
-      sequencer.append(
-          state.topology().clusterVersion() >= 5
-              ? refusedRescue
-              : new Ordered(loop.random().nextLong(), 0, FOUND_NO_ROOM, refusedRescue.bytes()));
+      sequencer.append(refusedRescue);
     }
   }
 
   /** Other commits must leave this one's space on the disks, until {@link #releaseRoom}. */
   void reserveRoom(Commit commit, long listBytes) {
     disks.reserve(commit, listBytes);
-  }
-
-  boolean hasUnmeasuredLists(Commit commit) {
-    return disks.hasUnmeasuredLists(commit);
-  }
-
-  void measuredLists(Commit commit, long bytes) {
-    disks.measuredLists(commit, bytes);
   }
 
   void releaseRoom(Commit commit) {

@@ -154,18 +154,9 @@ final class DiskRoom {
     }
   }
 
-  boolean hasUnmeasuredLists(Commit commit) {
-    return unmeasuredEdits.contains(commit.request());
-  }
-
-  /** Does nothing if the transaction has ended meanwhile. */
-  void measuredLists(Commit commit, long bytes) {
-    if (unmeasuredEdits.setCount(commit.request(), 0) > 0) {
-      keepForLists(commit, bytes);
-    }
-  }
-
-  /** Until {@link InheritedLists} has measured a list, it counts as the widest. */
+  /**
+   * A prepare of release 0.3.0 does not say how wide its lists are, so each counts as the widest.
+   */
   private long unmeasuredBytes() {
     return ListEdits.mostDiskBytes((long) unmeasuredEdits.size() * Api.MAX_REFS);
   }

@@ -50,10 +50,8 @@ public final class LeasePauses {
     }
     if (nowMs - settledMs >= SILENT_MS / 2) {
       long byMs = nowMs - settledMs;
-      // A leader of release 0.3.0 could not renew a lease that is past its five minutes.
-      long pausedMs = state.topology().clusterVersion() >= 5 ? byMs : 0;
-      staging.postpone(byMs, pausedMs);
-      holders.postpone(byMs, pausedMs, sequencer::append);
+      staging.postpone(byMs);
+      holders.postpone(byMs, sequencer::append);
       settledMs = nowMs;
     }
     return true;

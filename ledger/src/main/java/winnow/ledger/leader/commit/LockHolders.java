@@ -144,12 +144,12 @@ public final class LockHolders {
   }
 
   /** Lengthens every lease, and reports where each prepared transaction's then ends. */
-  void postpone(long byMs, long pausedMs, Consumer<Renewed> report) {
+  void postpone(long byMs, Consumer<Renewed> report) {
     for (Map.Entry<RequestKey, Holder> entry : holders.entrySet()) {
-      Holder holder = entry.getValue().extended(entry.getValue().untilMs() + byMs, pausedMs);
+      Holder holder = entry.getValue().extended(entry.getValue().untilMs() + byMs, byMs);
       entry.setValue(holder);
       if (holder.record() != null) {
-        report.accept(new Renewed(entry.getKey(), holder.untilMs(), pausedMs));
+        report.accept(new Renewed(entry.getKey(), holder.untilMs(), byMs));
       }
     }
   }

@@ -39,7 +39,6 @@ public record PreparedOutcomes(
     // A forced recovery may have lost an abort. No copy from before that abort can name it.
     long recovery = state.topology().epoch();
     if (call.recovery() != recovery
-        && state.topology().clusterVersion() >= 5
         && state.prepared().find(request).filter(open -> open.tid() < recovery).isPresent()) {
       return new CommitCalls.Unconfirmed(recovery);
     }

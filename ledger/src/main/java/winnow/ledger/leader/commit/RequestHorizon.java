@@ -22,14 +22,10 @@ public final class RequestHorizon {
   private final LedgerState state;
   private final NotedRequests knownNew;
 
-  /** A gateway of release 0.3.0 sends no dates, and aborts what it has just been refused. */
-  private final NotedRequests triedInUpgrade;
-
   RequestHorizon(Sequencer sequencer, LedgerState state) {
     this.sequencer = sequencer;
     this.state = state;
     knownNew = new NotedRequests(state::clockMs);
-    triedInUpgrade = new NotedRequests(state::clockMs);
   }
 
   /**
@@ -57,8 +53,7 @@ public final class RequestHorizon {
     if (hasPassed(date)) {
       return false;
     }
-    // Only a gateway of release 0.3.0 gives a finish or an abort a content.
-    if (knownNew.has(request) || (request.content() != 0 && triedInUpgrade.has(request))) {
+    if (knownNew.has(request)) {
       return true;
     }
     return remembersAllSince(date == 0 ? state.topology().founded() : date);
@@ -86,12 +81,6 @@ public final class RequestHorizon {
   /** For a request whose versions are current, which they would not be had it committed. */
   void noteValid(RequestKey request) {
     knownNew.add(request);
-  }
-
-  void noteAttempt(RequestKey request) {
-    if (state.topology().clusterVersion() < 5) {
-      triedInUpgrade.add(request);
-    }
   }
 
   /**

@@ -175,11 +175,11 @@ public final class Staging {
   }
 
   /** Lengthens the lease of each transaction's parts. */
-  void postpone(long byMs, long pausedMs) {
+  void postpone(long byMs) {
     for (Open open : staged.all()) {
       if (isAtRest(open.request())) {
-        long untilMs = Math.min(open.untilMs() + byMs, lastMsOf(open) + pausedMs);
-        append(open.request(), new LedgerRecord.Renewed(open.request(), untilMs, pausedMs));
+        long untilMs = Math.min(open.untilMs() + byMs, lastMsOf(open) + byMs);
+        append(open.request(), new LedgerRecord.Renewed(open.request(), untilMs, byMs));
       }
     }
   }
@@ -200,7 +200,6 @@ public final class Staging {
       }
     } while (earlier.readRows(loop));
     admission.refuseWhileImporting();
-    admission.horizon().noteAttempt(key);
     return admission.isNew(key, earlier);
   }
 

@@ -1,11 +1,8 @@
 package winnow.ledger.leader.reclaim;
 
 import java.util.List;
-import java.util.Optional;
 import winnow.ledger.leader.LeadershipCheck;
 import winnow.ledger.state.LedgerState;
-import winnow.model.IdSet;
-import winnow.model.InheritedQuestions;
 import winnow.model.message.LimitCalls;
 import winnow.model.message.Request;
 import winnow.model.message.Status;
@@ -17,21 +14,6 @@ public record AwaitedApprovals(LedgerState state, OpenSweeps sweeps, LeadershipC
     leadership.confirm();
     LimitCalls.Terms terms = state.sweepTerms();
     return terms.version() == request.knownVersion() ? terms.withQuestions(List.of()) : terms;
-  }
-
-  /** For the status. */
-  public static Optional<String> describeInherited(LedgerState state) {
-    var inherited = new InheritedQuestions(state.sweepTerms(), state.index().builtAt());
-    long[] commits = inherited.standing().stream().mapToLong(LimitCalls.Question::commit).toArray();
-    return commits.length == 0
-        ? Optional.empty()
-        : Optional.of(
-            "nothing that was detached through TID "
-                + inherited.keptThrough()
-                + " is reclaimed while the sweeps "
-                + IdSet.of(commits)
-                + " await approval. They are from before the upgrade was finalized, so the rebuilt"
-                + " index cannot tell which orphans are theirs");
   }
 
   /** In a fiber. */

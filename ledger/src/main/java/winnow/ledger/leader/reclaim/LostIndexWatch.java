@@ -27,7 +27,6 @@ public final class LostIndexWatch {
   private final NodeReports roster;
   private int checksWithLostIndex;
   private Rebuild watched;
-  private long markerSeenWritten;
 
   public LostIndexWatch(Sequencer sequencer, LedgerState state, NodeReports roster) {
     this.sequencer = sequencer;
@@ -41,7 +40,7 @@ public final class LostIndexWatch {
     int[] lost =
         IntStream.range(0, state.topology().partitions()).filter(this::isIndexLost).toArray();
     Rebuild rebuild = state.rebuild();
-    boolean unwritten = rebuild.wanted() && !isWritten(rebuild);
+    boolean unwritten = rebuild.wanted() && rebuild.owner().writtenBy() == 0;
     checksWithLostIndex =
         lost.length > 0 && rebuild.equals(watched) && !unwritten ? checksWithLostIndex + 1 : 0;
     watched = rebuild;
@@ -53,24 +52,6 @@ public final class LostIndexWatch {
               new LedgerRecord.WantRebuild("no copy of index partition " + lost[0] + " is left"))
           .await();
     }
-  }
-
-  /**
-   * Below cluster version 5 the owner logs nothing. A copy that has passed the marker then shows
-   * that all have begun, but it is still the owner who waits for room.
-   */
-  private boolean isWritten(Rebuild rebuild) {
-    if (state.topology().clusterVersion() >= 5 || rebuild.marker() == 0) {
-      return rebuild.owner().writtenBy() != 0;
-    }
-    if (IntStream.range(0, state.topology().partitions())
-        .mapToObj(partition -> roster.serving(state.topology(), Role.COLLECTOR, partition))
-        .flatMap(List::stream)
-        .anyMatch(copy -> copy.position() > rebuild.marker())) {
-      markerSeenWritten = rebuild.marker();
-    }
-    return markerSeenWritten == rebuild.marker()
-        && roster.up().stream().allMatch(node -> node.counter(Heartbeat.BUILDS_WITHOUT_ROOM) == 0);
   }
 
   private boolean isIndexLost(int partition) {

@@ -14,7 +14,6 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import winnow.ledger.leader.ConfiguredSettings;
-import winnow.ledger.leader.reclaim.AwaitedApprovals;
 import winnow.ledger.leader.reclaim.DetachWatch;
 import winnow.ledger.leader.reclaim.WrongIndexWatch;
 import winnow.ledger.leader.window.VersionKeeper;
@@ -246,7 +245,7 @@ public final class StatusReport {
   private void findWhatHoldsBackReclaiming() {
     state.pauses().forEach(pause -> blockers.add("reclaiming is paused: " + pause.reason()));
     blockers.addAll(VersionKeeper.describe(state));
-    AwaitedApprovals.describeInherited(state).ifPresent(blockers::add);
+
     if (state.windowsRestarted() && !state.rebuild().wanted()) {
       blockers.add(
           "the index was built without its window, as after an import, which started every orphan's window again");

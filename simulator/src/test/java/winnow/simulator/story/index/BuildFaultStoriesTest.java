@@ -15,7 +15,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import winnow.audit.Auditor;
 import winnow.collector.index.CollectorTuning;
 import winnow.model.Role;
-import winnow.model.codec.Codec;
 import winnow.model.log.LedgerRecord;
 import winnow.model.log.Notice;
 import winnow.model.message.BuildCalls;
@@ -153,7 +152,7 @@ class BuildFaultStoriesTest {
 
   @Test
   void aFormerOwnerThatBecomesTheDeputyLetsItsSuccessorFinish() {
-    Build build = new Build(Story.PARTITIONS, 2, Codec.SCHEMA);
+    Build build = new Build(Story.PARTITIONS, 2);
     build.orderASlowOne();
     build.pause(build.collector(Victim.COORDINATOR), 12_000);
     List<String> finishers = build.watchSenders(Moment.FINISHING);
@@ -165,10 +164,9 @@ class BuildFaultStoriesTest {
     build.assertEndsUnderItsFirstMarker();
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {4, 5})
-  void theLeaderNoticesThatAllWrittenCopiesOfAPartitionAreLost(int clusterVersion) {
-    Build build = new Build(Story.PARTITIONS, 4, clusterVersion);
+  @Test
+  void theLeaderNoticesThatAllWrittenCopiesOfAPartitionAreLost() {
+    Build build = new Build(Story.PARTITIONS);
     build.dropFor(10_000, it -> it.request() instanceof LedgerCalls.Submit(Notice.Marker _, _));
     build.order();
     build.story.world.runFor(8_000);
@@ -181,16 +179,6 @@ class BuildFaultStoriesTest {
 
     assertThat(build.attempts).as("builds begun").hasSize(2);
     assertThat(build.built).isTrue();
-  }
-
-  @Test
-  void belowClusterVersionFiveASlowCollectorIsWaitedFor() {
-    Build build = new Build(Story.PARTITIONS, 4, 4);
-    build.collector(Victim.RECEIVER).machine().setTimersLate(300);
-    build.story.world.runFor(20_000);
-    build.order();
-
-    build.assertEndsUnderItsFirstMarker();
   }
 
   @Test
@@ -300,16 +288,12 @@ class BuildFaultStoriesTest {
     private boolean built;
 
     Build(int partitions) {
-      this(partitions, 4, Codec.SCHEMA);
+      this(partitions, 4);
     }
 
-    Build(int partitions, int collectors, int clusterVersion) {
+    Build(int partitions, int collectors) {
       CollectorTuning tuning = WideBuildStoriesTest.fourCallsAtOnce();
-      story =
-          new Story(
-              1,
-              new Layout(3, 0, 3, collectors, 1, partitions, Story.GRACE_MS, tuning)
-                  .atClusterVersion(clusterVersion));
+      story = new Story(1, new Layout(3, 0, 3, collectors, 1, partitions, Story.GRACE_MS, tuning));
       wires = story.world.wires();
       kept = story.folder(4 * partitions, 0);
       orphan = story.child(ROOT);

@@ -11,7 +11,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import winnow.collector.index.CollectorTuning;
 import winnow.gateway.Refusal;
 import winnow.model.SweepLimit;
@@ -45,13 +44,7 @@ class ProtectionHistoriesTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void soItDoesInAnUpgrade(int seed) {
-    new History(seed, 4).run();
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {826, 983})
-  void andInUpgradesWhoseRebuildsCannotTellWhoseAnOrphanIs(int seed) {
-    new History(seed, 4).run();
+    new History(seed, Codec.PREVIOUS_SCHEMA).run();
   }
 
   @Test

@@ -75,14 +75,12 @@ abstract class RebuiltQuestionStories extends SweepLimitStories {
     for (int rebuilds = 0; rebuilds < 3; rebuilds++) {
       rebuild();
       story.world.runFor(LONG_ENOUGH_MS);
-      assertThat(waiting())
-          .extracting(Status.Sweep::objects)
-          .isEqualTo(clusterVersion() < 5 ? List.of(20L, 1L) : List.of(20L));
+      assertThat(waiting()).extracting(Status.Sweep::objects).isEqualTo(List.of(20L));
     }
 
     story.order(new Order.Resume(0));
     approveAllBut(detach);
-    assertThat(story.present(folder)).hasSize(clusterVersion() < 5 ? 21 : 20);
+    assertThat(story.present(folder)).hasSize(20);
     story.order(new Order.Approve(detach));
     story.world.runFor(LONG_ENOUGH_MS);
     assertThat(story.present(folder)).isEmpty();
@@ -106,7 +104,7 @@ abstract class RebuiltQuestionStories extends SweepLimitStories {
     assertThat(waiting())
         .extracting(Status.Sweep::objects)
         .as("the two detaches, and what has left the tops")
-        .isEqualTo(clusterVersion() < 5 ? List.of(21L, 31L, 1L) : List.of(21L, 31L));
+        .isEqualTo(List.of(21L, 31L));
     assertThat(story.ask(() -> story.client.explain(second[1])).detachment().commit())
         .as("the commit of what both refer to")
         .isEqualTo(edited);
@@ -245,9 +243,5 @@ abstract class RebuiltQuestionStories extends SweepLimitStories {
     judge.resume();
     story.world.runUntil(() -> story.oracle.verdicts().judged().through() >= paste);
     return tid;
-  }
-
-  private int clusterVersion() {
-    return story.status().clusterVersion();
   }
 }

@@ -38,18 +38,6 @@ class ErasureLagStoriesTest {
   }
 
   @Test
-  void noNoteIsLeftThatTheOlderProgramWouldLetGrowStale() {
-    Story upgrading = Story.beforeFinalizing();
-    MemoryDisk disk = upgrading.fleet.node("store-1").machine().disk();
-    upgrading.world.runFor(25_000);
-    assertThat(disk.list("erased")).isEmpty();
-
-    upgrading.finalizeUpgrade();
-    upgrading.world.runFor(25_000);
-    assertThat(disk.list("erased")).isNotEmpty();
-  }
-
-  @Test
   void electionsDoNotRestartTheLogsWaitForAStoreThatIsDown() {
     store.machine().crash();
     story.unlink(Story.ROOT, folder[0]);

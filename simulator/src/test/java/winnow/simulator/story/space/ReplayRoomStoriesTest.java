@@ -95,34 +95,31 @@ class ReplayRoomStoriesTest {
     assertFinishIsAppliedAfterUploads(300);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void theRoomKeptForAnInheritedEditIsWhatAStoreWaitsFor(boolean upgrading) {
-    begin(upgrading ? Story.beforeFinalizing() : story);
+  @Test
+  void theRoomKeptForAnInheritedEditIsWhatAStoreWaitsFor() {
+    begin(story);
     prepareEdit(700_000, 700_000, 30 << 20, 25 << 20);
     replaceLeader();
     assertFinishIsAppliedAfterUploads(300);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void inheritedEditsOfNarrowListsLeaveRoomForOtherCommits(boolean upgrading) {
-    Story own = upgrading ? Story.beforeFinalizing() : story;
-    own.fleet.nodes(Role.STORE).forEach(it -> it.machine().disk().setTotalBytes(100 << 20));
-    for (long list : own.folder(9, 1)) {
-      var edit = new Api.Edit(list, own.newIds(1), new long[0]);
-      List<Api.Put> writes = own.transaction(1, draft -> draft.create(edit.add())).writes();
+  @Test
+  void inheritedEditsOfNarrowListsLeaveRoomForOtherCommits() {
+    story.fleet.nodes(Role.STORE).forEach(it -> it.machine().disk().setTotalBytes(100 << 20));
+    for (long list : story.folder(9, 1)) {
+      var edit = new Api.Edit(list, story.newIds(1), new long[0]);
+      List<Api.Put> writes = story.transaction(1, draft -> draft.create(edit.add())).writes();
       var adds =
           new Api.Transaction(
               "add-" + list, writes, List.of(edit), List.of(), Longs.toByteArray(list));
-      own.ask(() -> own.client.prepare(adds, new Api.Lease(120_000, false)));
+      story.ask(() -> story.client.prepare(adds, new Api.Lease(120_000, false)));
     }
 
-    own.fleet.quorum().depose(0);
-    own.world.runFor(10_000);
+    story.fleet.quorum().depose(0);
+    story.world.runFor(10_000);
 
-    own.tryOnce(own.transaction(1, draft -> draft.create(own.newId())));
-    assertThat(own.status().windowStopped()).isEmpty();
+    story.tryOnce(story.transaction(1, draft -> draft.create(story.newId())));
+    assertThat(story.status().windowStopped()).isEmpty();
   }
 
   @Test
