@@ -17,6 +17,7 @@ import winnow.model.log.LedgerRecord;
 import winnow.model.log.Notice;
 import winnow.model.message.Heartbeat;
 import winnow.model.message.Request;
+import winnow.model.message.Upkeep;
 import winnow.replica.Peers;
 import winnow.replica.stream.History;
 import winnow.replica.stream.StreamSink;
@@ -103,19 +104,20 @@ public final class LedgerMember implements Consensus.Listener {
     leaderlessTime = new LeaderlessTime(loop);
   }
 
-  /**
-   * How far this member has applied the log, for its heartbeat. Its unfinished work is the oldest
-   * commit in its files.
-   */
+  /** How far this member has applied the log and erased its files, for its heartbeat. */
   public Heartbeat.Progress progress() {
     LedgerState state = folder.table().state();
+    long erasedMs = Math.max(Upkeep.UNKNOWN + 1, folder.table().erasedMs());
     return new Heartbeat.Progress(
         Request.NODE,
         consensus.proven(),
         state.position(),
         state.position(),
         state.clockMs(),
-        folder.table().oldestHeldMs());
+        // A leader of 0.4.0 reads only this, and adds the window.
+        erasedMs - state.clock().graceMs(),
+        state.clockMs(),
+        new Upkeep(erasedMs, false, 0, new long[0], 0));
   }
 
   @Override

@@ -38,6 +38,13 @@ public final class ClockHistory {
     return covering == samples.size() ? 0 : nowMs - samples.get(covering).clockMs();
   }
 
+  /** The newest known reading of the clock at or before this position, or 0. */
+  long notBeforeMs(long position) {
+    int found = Collections.binarySearch(Lists.transform(samples, Moment::position), position);
+    int before = found < 0 ? -found - 2 : found;
+    return before < 0 ? 0 : samples.get(before).clockMs();
+  }
+
   /** False for what a release that kept no samples wrote, whose age may be any. */
   public boolean covers(long position) {
     return !samples.isEmpty()

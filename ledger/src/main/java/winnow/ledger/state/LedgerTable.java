@@ -1,7 +1,5 @@
 package winnow.ledger.state;
 
-import com.google.common.primitives.Longs;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -15,6 +13,7 @@ import winnow.ledger.feed.VerdictHistory;
 import winnow.model.codec.Codec;
 import winnow.model.codec.Since;
 import winnow.model.log.Batch;
+import winnow.model.log.FloorHistory;
 import winnow.model.log.Notice;
 import winnow.model.message.LimitCalls;
 import winnow.runtime.Consensus;
@@ -33,11 +32,22 @@ public final class LedgerTable {
   static final byte[] HEAD_KEY = Keys.of('h');
 
   /** The log's files hold nothing up to the TID {@code heldAfter}. It is 0 if not known. */
-  record Head(Place place, SavedState state, RetainedLog.Saved log, @Since(3) long heldAfter) {
-    static final Head START = at(Place.START, SavedState.START, 0, 0);
+  record Head(
+      Place place,
+      SavedState state,
+      RetainedLog.Saved log,
+      @Since(3) long heldAfter,
+      @Since(6) FloorHistory.Saved floors) {
+    static final Head START = at(Place.START, SavedState.START, 0, 0, 0, new FloorHistory().save());
 
     /** The head of a member whose consensus log has nothing up to {@code place}. */
-    static Head at(Place place, SavedState state, long archivedAfter, long bodiesThrough) {
+    static Head at(
+        Place place,
+        SavedState state,
+        long archivedAfter,
+        long bodiesAfter,
+        long bodiesThrough,
+        FloorHistory.Saved floors) {
       return new Head(
           place,
           state,
@@ -45,7 +55,8 @@ public final class LedgerTable {
               List.of(new RetainedLog.Mark(state.position(), place.index() + 1)),
               archivedAfter,
               bodiesThrough),
-          state.position());
+          bodiesAfter,
+          floors);
     }
 
     static Head decode(byte[] row) {
@@ -67,10 +78,7 @@ public final class LedgerTable {
   private final DropHistory drops;
   private final VerdictHistory verdicts;
 
-  /** Where the log has been cut, and its files are not yet seen to be gone. Oldest first. */
-  private final ArrayDeque<RetainedLog.Mark> released = new ArrayDeque<>();
-
-  private long heldAfter;
+  private final HeldBodies held;
   private Place place;
 
   /** The last commit of a state that a release without a history of drops has saved, or 0. */
@@ -80,7 +88,6 @@ public final class LedgerTable {
     this.consensus = consensus;
     this.table = table;
     place = head.place();
-    heldAfter = head.heldAfter() != 0 ? head.heldAfter() : head.log().marks().getFirst().tid();
     state =
         new LedgerState(
             head.state(),
@@ -97,6 +104,8 @@ public final class LedgerTable {
     dropsMissingThrough = isOfOldRelease ? head.state().lastCommit() : 0;
     verdicts = new VerdictHistory(table);
     log = new RetainedLog(consensus, table, head.log());
+    long heldAfter = head.heldAfter() != 0 ? head.heldAfter() : head.log().marks().getFirst().tid();
+    held = new HeldBodies(state, heldAfter, head.floors());
   }
 
   public LedgerState state() {
@@ -114,20 +123,15 @@ public final class LedgerTable {
       verdicts.forgetAfter(floor);
     }
     changes.apply(batch);
+    held.apply(batch);
     drops.apply(batch, state.topology().clusterVersion());
     place = at;
     log.applied(state.position(), at.index(), bytes);
   }
 
-  /** The log's clock at the oldest commit that its files may hold, or else the present. */
-  public long oldestHeldMs() {
-    long nowMs = state.clockMs();
-    long inLogMs =
-        state.lastBodies() <= heldAfter ? nowMs : nowMs - state.history().ageMs(heldAfter, nowMs);
-    // Metadata is removed a window after its commit.
-    long metadataMs = Math.max(0, state.metadata().unerasedSinceMs() - state.clock().graceMs());
-    return Longs.min(
-        inLogMs, state.prepared().unerasedSinceMs(), state.staged().unerasedSinceMs(), metadataMs);
+  /** The member's files hold nothing that died before this time, on the log's clock. */
+  public long erasedMs() {
+    return held.erasedMs();
   }
 
   public ChangeHistory changes() {
@@ -169,10 +173,10 @@ public final class LedgerTable {
       dropsMissingThrough = 0;
     }
     long[] expiredMetadata = state.metadata().findExpired(state.clock().time().floor(), loop);
-    while (!released.isEmpty() && released.getFirst().index() <= consensus.firstHeld()) {
-      heldAfter = released.remove().tid();
+    if (!log.hasArchivedBodies()) {
+      held.deletedBefore(consensus.firstHeld());
     }
-    Head head = new Head(place, state.save(), log.save(), heldAfter);
+    Head head = new Head(place, state.save(), log.save(), held.heldAfter(), held.save());
     List<KeyValues.Change> rows = new ArrayList<>();
     state.requests().save(state.clockMs(), rows::add);
     state.openSets().save(rows::add);
@@ -208,8 +212,6 @@ public final class LedgerTable {
     state.marks().madeDurable();
     RetainedLog.Mark first = head.log().marks().getFirst();
     consensus.release(head.place(), first.index() - 1);
-    if (!first.equals(released.peekLast())) {
-      released.add(first);
-    }
+    held.release(first);
   }
 }

@@ -96,6 +96,10 @@ final class RetainedLog implements History {
     }
   }
 
+  boolean hasArchivedBodies() {
+    return bodiesThrough > 0;
+  }
+
   Saved save() {
     markEnd();
     return new Saved(List.copyOf(marks.values()), archivedAfter, bodiesThrough);

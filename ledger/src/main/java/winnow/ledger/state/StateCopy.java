@@ -84,13 +84,22 @@ final class StateCopy {
     }
     version.learn(head.state().topology().clusterVersion());
     LedgerRecord.Cut cut = head.state().cut();
-    long after = Math.max(head.log().marks().getFirst().tid(), Math.min(cut.stores(), cut.index()));
+    long bodiesAfter =
+        Math.max(head.log().marks().getFirst().tid(), Math.min(cut.stores(), cut.index()));
+    long after = bodiesAfter;
     while (after < head.state().position()) {
       RetainedLog.Page page = ask(address, new GetLog(copy, after));
       table.accept(List.of(page.toRow()));
       after = page.last();
     }
-    Head own = Head.at(head.place(), head.state(), head.log().archivedAfter(), after);
+    Head own =
+        Head.at(
+            head.place(),
+            head.state(),
+            head.log().archivedAfter(),
+            bodiesAfter,
+            after,
+            head.floors());
     table.accept(List.of(own.toRow()));
     return own;
   }

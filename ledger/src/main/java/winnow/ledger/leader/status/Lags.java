@@ -15,6 +15,7 @@ import winnow.model.Topology;
 import winnow.model.log.LedgerRecord;
 import winnow.model.message.Heartbeat;
 import winnow.model.message.Heartbeat.Progress;
+import winnow.model.message.Upkeep;
 
 /**
  * How far each stage of collecting is behind, in true time. What is not known to be done counts as
@@ -88,41 +89,63 @@ public final class Lags {
 
   /** The log's clock up to which the stores and the ledger's members have erased. */
   public long erasedMs() {
-    Map<String, Long> members = membersErasedMs();
     return Longs.min(
         stores.observe(unheardMs(inherited.erasedMs())),
         silentErasers.slowestBeside(stores.byStore()),
-        members.values().stream().reduce(state.clockMs(), Math::min),
-        silentMembers.slowestBeside(members));
+        membersErasedMs(),
+        silentMembers.slowestBeside(provenMembers()));
   }
 
   /** How long a body that should be gone has been left in a file of a running node. */
   long erasureMs() {
-    return Math.max(logErasureMs(), sinceMs(erasedMs()));
+    return sinceMs(erasedMs());
   }
 
-  /**
-   * The same for the ledger's log, whose oldest body may have died a window after it was written.
-   */
+  /** The same for the files of the ledger's members that are up. */
   long logErasureMs() {
-    long cut = state.cut().stores();
-    long ageMs = state.lastBodies() <= cut ? 0 : state.history().ageMs(cut, state.clockMs());
-    long cutMs = state.clockMs() - ageMs + state.clock().graceMs();
-    return Math.max(0, sinceMs(membersErasedMs().values().stream().reduce(cutMs, Math::min)));
+    return sinceMs(membersErasedMs());
   }
 
-  /** A member deletes its files some time after the cut, and only as far as it has applied. */
-  private Map<String, Long> membersErasedMs() {
-    Map<String, Long> erasedMs = new HashMap<>();
+  private long membersErasedMs() {
+    return memberReports().values().stream()
+        .mapToLong(this::erasedMs)
+        .reduce(state.clockMs(), Math::min);
+  }
+
+  /** A member that is not proven keeps the files that it has given up, and cannot date them. */
+  private Map<String, Long> provenMembers() {
+    Map<String, Long> reachedMs = new HashMap<>();
+    memberReports()
+        .forEach(
+            (name, progress) -> {
+              if (progress.serving()) {
+                reachedMs.put(name, erasedMs(progress));
+              } else {
+                silentMembers.limit(name, erasedMs(progress));
+              }
+            });
+    return reachedMs;
+  }
+
+  private Map<String, Progress> memberReports() {
+    Map<String, Progress> reports = new HashMap<>();
     for (Heartbeat node : roster.up()) {
       if (node.member().role() == Role.LEDGER) {
-        for (Progress progress : node.replicas()) {
-          long writtenMs = progress.position() > 0 ? progress.settledMs() : state.clockMs();
-          erasedMs.put(node.member().name(), writtenMs + state.clock().graceMs());
-        }
+        node.replicas().stream()
+            .filter(progress -> progress.position() > 0)
+            .forEach(progress -> reports.put(node.member().name(), progress));
       }
     }
-    return erasedMs;
+    return reports;
+  }
+
+  /** A member of 0.4.0 says only when its oldest body was written. */
+  private long erasedMs(Progress member) {
+    long erasedMs = member.upkeep().erasedMs();
+    if (erasedMs == Upkeep.UNKNOWN) {
+      return member.settledMs() + state.clock().graceMs();
+    }
+    return erasedMs < member.clockMs() ? erasedMs : broughtForwardMs(member.clockMs(), erasedMs);
   }
 
   /** The stores whose erasure is more than this far behind, each with its reason. */

@@ -2,9 +2,11 @@ package winnow.simulator.story.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import winnow.model.log.LedgerRecord;
 import winnow.replica.routing.RoutingCalls;
 import winnow.simulator.cluster.Node;
 import winnow.simulator.story.Story;
@@ -40,12 +42,22 @@ class ErasureLagStoriesTest {
   @Test
   void electionsDoNotRestartTheLogsWaitForAStoreThatIsDown() {
     store.machine().crash();
+    var cut = new AtomicReference<LedgerRecord.Cut>();
+    story.oracle.watch(
+        entry -> {
+          if (entry.record() instanceof LedgerRecord.Cut next) {
+            cut.set(next);
+          }
+        });
     story.unlink(Story.ROOT, folder[0]);
+    long recent = 0;
     for (int election = 0; election < 4; election++) {
       story.fleet.quorum().depose(0);
-      story.world.runFor(40_000);
+      story.world.runFor(25_000);
+      recent = story.oracle.position();
+      story.world.runFor(15_000);
     }
 
-    assertThat(story.status().erasureLagMs()).isLessThan(15_000);
+    assertThat(cut.get().stores()).isGreaterThan(recent);
   }
 }

@@ -10,6 +10,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import winnow.collector.index.CollectorTuning;
 import winnow.model.Role;
 import winnow.model.log.Notice;
+import winnow.model.message.Heartbeat;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.Status;
 import winnow.replica.RescueCalls;
@@ -171,10 +172,13 @@ class HealthStoriesTest {
   }
 
   @Test
-  void aStoreThatIsDownAddsNoPurgeLag() {
+  void aStoreThatIsDownAddsAPurgeLagUntilItIsTakenForDead() {
+    story.world.runFor(5_000);
     story.fleet.node("store-1").retire();
     story.world.runFor(30_000);
+    assertThat(story.status().purgeLagMs()).isBetween(29_000L, 35_000L);
 
+    story.world.runFor(Heartbeat.DEAD_MS - 25_000);
     assertThat(story.status().purgeLagMs()).isZero();
   }
 
@@ -206,14 +210,14 @@ class HealthStoriesTest {
     if (election) {
       story.fleet.quorum().depose(0);
     }
-    story.world.runFor(20_000);
+    story.world.runFor(Heartbeat.DEAD_MS - 80_000);
     assertThat(story.status().erasureLagMs()).isLessThan(15_000);
 
     store.machine().setSlowestOffload(86_400_000);
     store.start();
     story.world.runFor(5_000);
 
-    assertThat(story.status().erasureLagMs()).isBetween(115_000L, 130_000L);
+    assertThat(story.status().erasureLagMs()).isBetween(315_000L, 330_000L);
   }
 
   @Test

@@ -10,6 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import winnow.model.Role;
 import winnow.model.log.Notice;
+import winnow.model.message.Heartbeat;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.Order;
 import winnow.model.message.Status;
@@ -49,10 +50,11 @@ class RestartLagStoriesTest {
     if (election) {
       story.fleet.quorum().depose(0);
     }
-    story.world.runFor(40_000);
+    story.world.runFor(Heartbeat.DEAD_MS - 35_000);
+    assertThat(story.status().purgeLagMs()).isGreaterThan(Heartbeat.DEAD_MS + 80_000);
 
+    story.world.runFor(15_000);
     assertThat(story.status().purgeLagMs()).isZero();
-    story.world.runFor(35_000); // A new leader keeps the log for the store for another minute.
     assertThat(story.status().erasureLagMs()).isLessThan(15_000);
   }
 
