@@ -124,6 +124,11 @@ class Operator:
         request = api.RelinkRequest(id=id, under=under, only_copy_of=only_copy_of)
         return self._link("relink", request, api.CommitReply)
 
+    def relink_commit(self, commit: int, under: int) -> api.CommitReply:
+        """The same for all the tops of what a commit detached, so that all its orphans are kept."""
+        request = api.RelinkCommitRequest(commit=commit, under=under, ticket=self.ticket())
+        return self._calls.call("relink-commit", request, api.CommitReply, writes=True)
+
     def undo(self, tid: int, *, may_detach: bool = False) -> api.UndoReply:
         """Gives each object that this commit rewrote its earlier body and references. If some have
         been written since, it changes nothing, and a `ConflictError` names them. So it does if it

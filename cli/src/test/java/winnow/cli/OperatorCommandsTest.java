@@ -52,6 +52,24 @@ class OperatorCommandsTest {
   }
 
   @Test
+  void relinkTakesAllTheTopsOfACommit() {
+    long folder = cluster.publish();
+    long other = cluster.publish();
+    long tid =
+        cluster.client.update(
+            it -> {
+              it.unlink(0, folder);
+              it.unlink(0, other);
+            });
+
+    succeeds("relink", "--commit", tid, "--under", 0);
+
+    assertThat(cluster.client.read(0).getRefsList()).contains(folder, other);
+    assertThat(cluster.winnow("relink", folder, "--commit", tid, "--under", 0).exitCode())
+        .isEqualTo(2);
+  }
+
+  @Test
   void undoGivesBackTheBodyAndOrderOrElseTheLinks() {
     long folder = cluster.publish();
     StoredObject before = cluster.client.read(folder);
@@ -99,7 +117,9 @@ class OperatorCommandsTest {
     Output reverting = cluster.winnow("undo", tid, "--links-only");
     assertThat(reverting.exitCode()).isOne();
     assertThat(reverting.err()).contains(String.valueOf(document), "--skip-conflicts");
-    succeeds("undo", tid, "--links-only", "--skip-conflicts");
+    Output skipping = cluster.winnow("undo", tid, "--links-only", "--skip-conflicts");
+    assertThat(skipping.exitCode()).isZero();
+    assertThat(skipping.err()).contains("NOT PUT BACK", String.valueOf(document));
     assertThat(cluster.client.read(folder).getRefsList()).containsExactly(moved);
     cluster.client.operator().relink(document, folder);
   }

@@ -26,6 +26,7 @@ import winnow.v1.PreviewReply;
 import winnow.v1.PreviewRequest;
 import winnow.v1.RebuildRequest;
 import winnow.v1.ReleaseHoldRequest;
+import winnow.v1.RelinkCommitRequest;
 import winnow.v1.RelinkRequest;
 import winnow.v1.ResumeRequest;
 import winnow.v1.SetGraceRequest;
@@ -185,7 +186,13 @@ public final class Operator {
     return relink(request);
   }
 
-  /** The same, but {@code INVALID} if the parent has another restored copy of the original. */
+  /** The same for all the tops of what a commit detached, so that all its orphans are kept. */
+  public long relinkCommit(long commit, long parent) {
+    var request = RelinkCommitRequest.newBuilder().setCommit(commit).setUnder(parent).build();
+    return call(OperatorGrpc.getRelinkCommitMethod(), withTicket(request)).getTid();
+  }
+
+  /** Like a relink, but {@code INVALID} if the parent has another restored copy of the original. */
   public long linkOnlyCopy(long id, long parent, long original) {
     return linkOnlyCopies(Map.of(original, id), parent);
   }

@@ -2,6 +2,7 @@ package winnow.gateway;
 
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -11,10 +12,12 @@ import winnow.model.ReferenceSet;
 import winnow.model.Role;
 import winnow.model.message.Api;
 import winnow.model.message.IndexCalls;
+import winnow.model.message.LedgerCalls;
 import winnow.model.message.StoreCalls;
 import winnow.model.message.UndoCalls;
 import winnow.replica.Cluster;
 import winnow.runtime.Loop;
+import winnow.runtime.Promise;
 import winnow.runtime.Unavailable;
 
 /** What an undo asks the nodes, beyond the public interface. Each method waits in a fiber. */
@@ -81,6 +84,27 @@ public final class RescueEvidence {
         };
     long[] ids = objects.stream().mapToLong(Api.Check::id).toArray();
     return Scatter.ask(loop, partitions, ids, Scatter.inPieces(question, IDS_A_CALL));
+  }
+
+  /** Whether the nodes answer the calls that cluster version 6 brought. */
+  public boolean isUpgraded() {
+    return cluster.topology().clusterVersion() >= 6;
+  }
+
+  /** For each partition, what waits under a commit's mark. See {@link UndoCalls.GetOrphans}. */
+  public List<UndoCalls.Orphans> orphansOf(long commit, long judged, int most) {
+    LedgerCalls.Newest newest = newestPosition.ask();
+    if (newest.rebuilding()) {
+      throw new Unavailable("this needs the index, which is being built");
+    }
+    long through = Math.min(judged, newest.lastCommit());
+    List<Promise<UndoCalls.Orphans>> shares = new ArrayList<>();
+    for (int partition = 0; partition < cluster.topology().partitions(); partition++) {
+      CollectorQuestions.copiesUp(cluster, partition);
+      var request = new UndoCalls.GetOrphans(partition, newest.position(), through, commit, most);
+      shares.add(loop.fork(() -> cluster.askCopy(Role.COLLECTOR, request)));
+    }
+    return Promise.awaitAll(shares);
   }
 
   /** From a copy of the index that has reached {@code need}. */

@@ -13,14 +13,17 @@ import java.util.function.IntFunction;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import winnow.gateway.rescue.CommitTops;
 import winnow.gateway.rescue.RepeatedUndo;
 import winnow.gateway.rescue.RescueCommit;
 import winnow.gateway.rescue.RescueReads;
 import winnow.gateway.rescue.UndoPlanner;
 import winnow.model.IdSet;
+import winnow.model.Ids;
 import winnow.model.ReferenceSet;
 import winnow.model.SortedIds;
 import winnow.model.message.Api;
+import winnow.model.message.ExplainCalls;
 import winnow.model.message.Order;
 import winnow.model.message.StoreCalls;
 import winnow.model.message.StoreCalls.Stored;
@@ -36,6 +39,9 @@ import winnow.model.message.StoreCalls.Stored;
  */
 public final class Rescues {
   private static final int CHECKED_RELINK_TRIES = 20;
+
+  /** An edit meets no other version, but one of its objects may be reclaimed. */
+  private static final int TRIES_OF_AN_EDIT = 3;
 
   /** Within the ten minutes for which the ledger knows a request id and a dropped reference. */
   private static final long TICKET_MS = 480_000;
@@ -90,6 +96,11 @@ public final class Rescues {
     return "relink/%d/%d/%d".formatted(ticket.nonce(), allIds, parent);
   }
 
+  /** For the commits of a {@link #relinkCommit}, which are counted from 0. */
+  public static String requestId(Order.Ticket ticket, long commit, long parent, int round) {
+    return "relink/tops/%d/%d/%d/%d".formatted(ticket.nonce(), commit, parent, round);
+  }
+
   /**
    * Appends the references that a parent lacks. Returns a version of the parent that has them all.
    *
@@ -104,6 +115,34 @@ public final class Rescues {
     return call.once(
         () -> untilTaken(tries, _ -> tryRelink(call, ids, parent, checks), last -> last),
         made -> made);
+  }
+
+  /**
+   * Links the tops of all that waits under a commit's mark. Returns a version of the parent that
+   * has them all. A large detach takes another commit for whatever its first tops did not reach.
+   */
+  public long relinkCommit(Optional<Order.Ticket> brought, long commit, long parent) {
+    Order.Ticket ticket = brought.orElseGet(this::ownTicket);
+    long version = 0;
+    for (int round = 0; ; round++) {
+      Call call = new Call(requestId(ticket, commit, parent, round), ticket, brought.isPresent());
+      long before = version;
+      Round made;
+      try {
+        made =
+            call.once(
+                () ->
+                    untilTaken(
+                        TRIES_OF_AN_EDIT, _ -> tryTops(call, commit, parent, before), last -> last),
+                tid -> new Round(tid, false));
+      } catch (Refusal refusal) {
+        throw before == 0 ? refusal : partlyLinked(before, refusal);
+      }
+      if (made.isLast()) {
+        return made.version();
+      }
+      version = made.version();
+    }
   }
 
   /**
@@ -125,7 +164,7 @@ public final class Rescues {
                 planner.tries(),
                 overtaken -> tryUndo(call, undo, planner.plan(overtaken)),
                 planner::giveUp),
-        new RepeatedUndo(reads, undo.tid())::madeAt);
+        new RepeatedUndo(reads, undo)::madeAt);
   }
 
   /** What that undo would do now, or its refusal. It changes nothing. */
@@ -137,6 +176,50 @@ public final class Rescues {
   private Order.Ticket ownTicket() {
     ownTicket = Optional.of(ownTicket.orElseGet(database::backdatedTicket));
     return ownTicket.orElseThrow();
+  }
+
+  private record Round(long version, boolean isLast) {}
+
+  /** {@code before} is the parent's version after the last round, or 0. */
+  private Round tryTops(Call call, long commit, long parent, long before) {
+    reads.refuseIfBodiesHoldIds();
+    if (!database.evidence().isUpgraded()) {
+      throw new Refusal(
+          Refusal.Code.INVALID,
+          "the tops of a commit can be linked once the upgrade is finalized. Until then, relink them by their ids");
+    }
+    CommitTops tops = CommitTops.find(reads, commit, before == 0 ? commit : Long.MAX_VALUE);
+    if (tops.ids().length == 0 && before == 0) {
+      throw new Refusal(
+          Refusal.Code.INVALID,
+          "nothing waits in the trash under commit %d. Whatever it detached has been linked again, or reclaimed"
+              .formatted(commit));
+    }
+    if (tops.ids().length == 0) {
+      return new Round(before, true);
+    }
+    if (parent != Ids.ROOT && database.explain(parent).fate() == ExplainCalls.Fate.DETACHED) {
+      throw new Refusal(
+          Refusal.Code.INVALID,
+          "the parent %d is detached, so it would keep nothing. Choose one that the root reaches"
+              .formatted(parent),
+          parent);
+    }
+    long version = tryRelink(call, tops.ids(), parent, List.of());
+    if (version == before) {
+      throw new Refusal(Refusal.Code.INVALID, "the root does not reach " + parent, parent);
+    }
+    return new Round(version, tops.reachAll());
+  }
+
+  private Refusal partlyLinked(long version, Refusal refusal) {
+    return reads.mayPassWithMore(refusal)
+        ? refusal
+        : new Refusal(
+            refusal.code(),
+            "some tops are linked as of TID %d, but 'preview' may list more: %s"
+                .formatted(version, refusal.getMessage()),
+            refusal.ids());
   }
 
   private long tryRelink(Call call, long[] ids, long parentId, List<Consumer<Stored>> checks) {
@@ -177,14 +260,13 @@ public final class Rescues {
   private Api.Undone tryUndo(Call call, Api.Undo undo, UndoPlanner.Plan plan) {
     Api.UndoPlan effect = describe(undo, plan);
     if (effect.written().length > 0) {
-      return new Api.Undone(
-          call.commit(plan.commit()), effect.written(), effect.reclaimed(), false);
+      return effect.madeAt(call.commit(plan.commit()));
     }
     long now = database.versions(new long[0], 0).tid();
     OptionalLong made = call.madeAt();
     return made.isPresent()
-        ? new RepeatedUndo(reads, undo.tid()).madeAt(made.getAsLong())
-        : new Api.Undone(now, effect.written(), effect.reclaimed(), false);
+        ? new RepeatedUndo(reads, undo).madeAt(made.getAsLong())
+        : effect.madeAt(now);
   }
 
   private Api.UndoPlan describe(Api.Undo undo, UndoPlanner.Plan plan) {
@@ -193,7 +275,8 @@ public final class Rescues {
     IdSet reclaimed = reads.reclaimedAmong(leftOut.toArray());
     reclaimed.addAll(plan.gone());
     long[] unlinked = plan.commit().checks().stream().mapToLong(Api.Check::id).toArray();
-    return new Api.UndoPlan(written, reclaimed.toArray(), unlinked, plan.skipped().toArray());
+    return new Api.UndoPlan(
+        written, reclaimed.toArray(), unlinked, plan.skipped().toArray(), plan.inBoth().toArray());
   }
 
   private static <T> T untilTaken(

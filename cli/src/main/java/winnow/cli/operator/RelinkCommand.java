@@ -3,6 +3,7 @@ package winnow.cli.operator;
 import com.google.common.base.Joiner;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -16,8 +17,21 @@ import winnow.v1.ExplainReply;
     description =
         "Appends a reference to a parent. Unlike 'undo', it restores no body and no order.")
 public final class RelinkCommand extends ClusterCommand {
-  @Parameters(paramLabel = "ID", arity = "1..*", converter = WholeNumber.class)
-  List<Long> ids = List.of();
+  /** What to link. */
+  static final class Subject {
+    @Parameters(paramLabel = "ID", arity = "1..*", converter = WholeNumber.class)
+    List<Long> ids = List.of();
+
+    @Option(
+        names = "--commit",
+        paramLabel = "TID",
+        converter = WholeNumber.class,
+        description = "Links all the tops of what 'preview' lists under this commit.")
+    long commit;
+  }
+
+  @ArgGroup(multiplicity = "1")
+  Subject subject = new Subject();
 
   @Option(
       names = "--under",
@@ -29,6 +43,23 @@ public final class RelinkCommand extends ClusterCommand {
 
   @Override
   int run(WinnowClient client, Screen screen) {
+    return subject.ids.isEmpty()
+        ? linkTops(client, screen, subject.commit)
+        : link(client, screen, subject.ids);
+  }
+
+  private int linkTops(WinnowClient client, Screen screen, long commit) {
+    long tid = client.operator().relinkCommit(commit, parent);
+    screen.result(
+        CommitReply.newBuilder().setTid(tid).build(),
+        () ->
+            screen.line(
+                "All that still waited of commit %d's detach hangs from object %d, as of TID %d. No body or order was restored."
+                    .formatted(commit, parent, tid)));
+    return 0;
+  }
+
+  private int link(WinnowClient client, Screen screen, List<Long> ids) {
     long tid = client.operator().relink(ids, parent);
     screen.result(
         CommitReply.newBuilder().setTid(tid).build(),

@@ -77,14 +77,28 @@ public final class UndoCommand extends ClusterCommand {
     screen.result(reply, () -> screen.line(describe(reply)));
     if (reply.getIncomplete()) {
       screen.note(
-          "winnow: the first answer was lost, so it is not known whether the undo left out reclaimed objects.");
+          "winnow: the first answer was lost, so it is not known whether the undo left out any objects.");
     }
     if (reply.getReclaimedCount() > 0) {
       screen.note(
           "winnow: the commit also wrote or unlinked objects that have been reclaimed since, and are NOT RESTORED: "
-              + TransferFailure.some(IdSet.of(Longs.toArray(reply.getReclaimedList()))));
+              + some(reply.getReclaimedList()));
+    }
+    if (reply.getSkippedCount() > 0) {
+      screen.note(
+          "winnow: these were NOT PUT BACK, since later commits deleted or moved them: "
+              + some(reply.getSkippedList()));
+    }
+    if (reply.getInBothCount() > 0) {
+      screen.note(
+          "winnow: the commit moved these, and they are now in BOTH their old and their new places: "
+              + some(reply.getInBothList()));
     }
     return areReached(client, screen, reply) && reply.getReclaimedCount() == 0 ? 0 : 1;
+  }
+
+  private static String some(List<Long> ids) {
+    return TransferFailure.some(IdSet.of(Longs.toArray(ids)));
   }
 
   private String describe(UndoReply reply) {
@@ -99,8 +113,12 @@ public final class UndoCommand extends ClusterCommand {
     return reply.getWrittenCount() == 0
         ? "Every reference that commit %d dropped, and that can be put back, is there as of TID %d."
             .formatted(tid, reply.getTid())
-        : "The references that commit %d dropped are back in %s as of TID %d. No body was restored."
-            .formatted(tid, objects, reply.getTid());
+        : "%s references that commit %d dropped are back in %s as of TID %d. No body was restored."
+            .formatted(
+                reply.getSkippedCount() + reply.getReclaimedCount() == 0 ? "The" : "Some of the",
+                tid,
+                objects,
+                reply.getTid());
   }
 
   /**

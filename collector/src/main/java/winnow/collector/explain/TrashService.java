@@ -17,13 +17,16 @@ import winnow.model.log.JudgeRecord;
 import winnow.model.message.DetachCalls;
 import winnow.model.message.ExplainCalls.Cursor;
 import winnow.model.message.ExplainCalls.Totals;
+import winnow.model.message.UndoCalls;
 import winnow.replica.Replica;
 import winnow.runtime.Network;
+import winnow.runtime.Unavailable;
 
 /** Lists and counts one partition's marked objects that are not reclaimed. It changes nothing. */
 public final class TrashService {
   private static final int DETACHES_A_TURN = 128;
   private static final int MOST_UNFOLDED = 32_768;
+  private static final long JUDGE_PATIENCE_MS = 1_000;
 
   private final Replica replica;
   private final Index index;
@@ -44,6 +47,7 @@ public final class TrashService {
     network.serve(Questions.GetShares.class, replica.partition(), this::shares);
     network.serve(Questions.GetSum.class, replica.partition(), this::sum);
     network.serve(Questions.GetNews.class, replica.partition(), this::news);
+    network.serve(UndoCalls.GetOrphans.class, replica.partition(), this::orphans);
   }
 
   /** Is shown the old row of each object that a commit uses. */
@@ -134,6 +138,21 @@ public final class TrashService {
       replica.loop().giveWay();
     }
     return shares;
+  }
+
+  private UndoCalls.Orphans orphans(UndoCalls.GetOrphans question) {
+    await(new Questions.AsOf(question.need(), question.judged(), 0));
+    long deadlineMs = replica.loop().millis() + JUDGE_PATIENCE_MS;
+    Explainer.awaitVerdict(replica, index, question.judged(), deadlineMs);
+    if (index.marks().judged().through() < question.judged()) {
+      throw new Unavailable("the collectors have yet to judge commit " + question.judged());
+    }
+    IdSet ids = new IdSet();
+    Optional<Detach> detach = trash.find(question.commit());
+    detach.ifPresent(it -> it.groups().forEach(group -> ids.addAll(waiting(group))));
+    IdSet tops = detach.map(it -> it.tops().and(ids)).orElseGet(IdSet::new);
+    long count = ids.size();
+    return new UndoCalls.Orphans(ids.take(question.most()), tops.take(question.most()), count);
   }
 
   private Questions.Sum sum(Questions.GetSum question) {

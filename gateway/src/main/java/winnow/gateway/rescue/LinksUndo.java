@@ -108,7 +108,8 @@ final class LinksUndo implements UndoPlanner {
     return new Plan(
         new RescueCommit(puts, edits, List.of(), ReferenceSet.allTo(linked.toArray()), since),
         gone,
-        skipped);
+        skipped,
+        new MovedObjects(reads, undo.tid()).stillInANewPlace(linked, 0));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package winnow.gateway.rescue;
 
+import com.google.common.primitives.Longs;
 import java.util.Arrays;
 import java.util.BitSet;
 import winnow.gateway.RescueEvidence;
@@ -28,5 +29,17 @@ record MovedObjects(RescueReads reads, long tid) {
         Arrays.stream(IdSet.of(moves.ids()).toArray())
             .filter(id -> moves.placesOf(id).allMatch(lost::get))
             .toArray());
+  }
+
+  /** In a fiber: those that some place where it put them has at a TID, or now if that is 0. */
+  IdSet stillInANewPlace(IdSet dropped, long at) {
+    ReferenceSet moves = reads.database().evidence().movesOf(tid, dropped.toArray());
+    IdSet found = new IdSet();
+    for (Stored parent : reads.parents(IdSet.of(moves.parents()).toArray(), at)) {
+      Arrays.stream(parent.refs())
+          .filter(id -> Longs.contains(moves.parentsOf(id), parent.id()))
+          .forEach(found::add);
+    }
+    return found;
   }
 }

@@ -91,7 +91,7 @@ record WholeUndo(RescueReads reads, Api.Undo undo, long deadlineMs) implements U
         throw refusal;
       }
     }
-    return new Plan(check.guard(puts), gone, new IdSet());
+    return new Plan(check.guard(puts), gone, new IdSet(), new IdSet());
   }
 
   @Override

@@ -143,15 +143,27 @@ public final class Api {
    * The commit that undid another, and the objects that it wrote.
    *
    * @param reclaimed those that the other wrote or unlinked, and that are past restoring
+   * @param skipped those whose references it left out for the sake of later commits
+   * @param inBoth those that the other moved, and that are now in their old and their new places
    * @param incomplete whether this is a repeat that comes too late to know those objects
    */
-  public record Undone(long tid, long[] written, long[] reclaimed, boolean incomplete) {}
+  public record Undone(
+      long tid,
+      long[] written,
+      long[] reclaimed,
+      long[] skipped,
+      long[] inBoth,
+      boolean incomplete) {}
 
   /**
-   * What an undo would do.
+   * What an undo would do. See {@link Undone}.
    *
    * @param unlinked those that would go to the trash, unless something else links them
-   * @param skipped those whose references it would leave out for the sake of later commits
    */
-  public record UndoPlan(long[] written, long[] reclaimed, long[] unlinked, long[] skipped) {}
+  public record UndoPlan(
+      long[] written, long[] reclaimed, long[] unlinked, long[] skipped, long[] inBoth) {
+    public Undone madeAt(long tid) {
+      return new Undone(tid, written, reclaimed, skipped, inBoth, false);
+    }
+  }
 }

@@ -132,6 +132,21 @@ public final class UndoCalls {
   @Since(5)
   public record Dropped(boolean known, List<Earlier> parents) {}
 
+  /**
+   * Asks a copy of the index what waits under a commit's mark in its partition.
+   *
+   * @param judged the answer has the verdicts through this commit
+   * @param most how many ids each set in the answer may have
+   */
+  @Since(6)
+  @RequestId(0xeb2f0a897c14e847L)
+  public record GetOrphans(int partition, long need, long judged, long commit, int most)
+      implements Request<Orphans> {}
+
+  /** The first of those orphans, the first of their tops as they were judged, and their count. */
+  @Since(6)
+  public record Orphans(IdSet ids, IdSet tops, long count) {}
+
   /** Has the leader log that bodies hold ids, unless it has. With false, it only asks. */
   @RequestId(0x4a6b7fc1ee84af5dL)
   public record Declare(boolean bodiesHoldIds) implements Request<Declared> {}

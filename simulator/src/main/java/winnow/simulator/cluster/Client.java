@@ -5,6 +5,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -360,6 +361,22 @@ public final class Client {
     RescueOutcomes.Call judged = fleet.oracle().undos().rescues().relink(ticket, ids, parent);
     return () ->
         rescue(judged, rescues -> rescues.relink(Optional.of(ticket), ids, parent, List.of()));
+  }
+
+  /** The same for a relink of all the tops of a commit. */
+  public Supplier<Long> relinkCommit(Order.Ticket ticket, long commit, long parent) {
+    RescueOutcomes judge = fleet.oracle().undos().rescues();
+    Consumer<Refusal> refused = judge.relinkCommit(ticket, commit, parent);
+    return () -> {
+      try {
+        return call(
+            TIMEOUT_MS,
+            database -> new Rescues(database).relinkCommit(Optional.of(ticket), commit, parent));
+      } catch (Refusal refusal) {
+        refused.accept(refusal);
+        throw refusal;
+      }
+    };
   }
 
   private <T> T rescue(RescueOutcomes.Call judged, Function<Rescues, T> attempt) {

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import winnow.gateway.Refusal;
 import winnow.gateway.Rescues;
 import winnow.gateway.commit.ContentHash;
@@ -27,6 +28,9 @@ import winnow.model.message.Order;
 public final class RescueOutcomes {
   /** A little less than a ticket lasts. */
   private static final long TICKET_MS = 470_000;
+
+  /** No relink of a commit's tops needs more commits, at a simulation's size. */
+  private static final int MOST_ROUNDS = 4;
 
   /** All attempts with one ticket. */
   public final class Call {
@@ -113,14 +117,36 @@ public final class RescueOutcomes {
     return call(
         Rescues.requestId(ticket, ids, parent),
         since,
-        writes -> {
-          Write write = writes.getFirst();
-          require(
-              writes.size() == 1 && write.id() == parent && effects.adds(write, Graph.list(ids)),
-              "a relink under " + parent + " writes something else");
-          requireNoDropTakenBack(writes, since);
-        },
+        writes -> checkRelink(writes, parent, ids, since),
         refusal -> isForDeclaration(refusal) || refusals.justifyForRelink(parent, since, refusal));
+  }
+
+  /** Returns the judge of its refusals. */
+  public Consumer<Refusal> relinkCommit(Order.Ticket ticket, long commit, long parent) {
+    long since = ticket.position();
+    List<Call> rounds =
+        IntStream.range(0, MOST_ROUNDS)
+            .mapToObj(
+                round ->
+                    call(
+                        Rescues.requestId(ticket, commit, parent, round),
+                        since,
+                        writes ->
+                            checkRelink(writes, parent, writes.getFirst().diff().added(), since),
+                        refusal ->
+                            isForDeclaration(refusal)
+                                || refusals.justifyForTops(commit, parent, since, refusal)))
+            .toList();
+    return refusal ->
+        rounds.stream().filter(call -> !call.made).findFirst().orElseThrow().refused(refusal);
+  }
+
+  private void checkRelink(List<Write> writes, long parent, long[] ids, long since) {
+    Write write = writes.getFirst();
+    require(
+        writes.size() == 1 && write.id() == parent && effects.adds(write, Graph.list(ids)),
+        "a relink under " + parent + " writes something else");
+    requireNoDropTakenBack(writes, since);
   }
 
   public void logged(Entry entry) {

@@ -47,6 +47,15 @@ record RescueRefusals(Graph graph) {
     };
   }
 
+  boolean justifyForTops(long commit, long parent, long since, Refusal refusal) {
+    if (refusal.code() != Refusal.Code.INVALID) {
+      return justifyForRelink(parent, since, refusal);
+    }
+    return refusal.ids().length == 0
+        ? graph.orphans().stream().noneMatch(it -> it.orphanedAt == commit)
+        : !graph.isReachable(parent) || graph.get(parent).rescuedAt > since;
+  }
+
   boolean namesOnlyReclaimed(Refusal refusal) {
     return names(refusal, id -> graph.get(id).isReclaimed());
   }

@@ -35,6 +35,7 @@ import winnow.v1.ListHoldsReply;
 import winnow.v1.OperatorGrpc;
 import winnow.v1.PreviewReply;
 import winnow.v1.PreviewRequest;
+import winnow.v1.RelinkCommitRequest;
 import winnow.v1.RelinkRequest;
 import winnow.v1.SetSweepLimitRequest;
 import winnow.v1.TicketReply;
@@ -64,6 +65,7 @@ public final class OperatorCalls {
         Call.of(OperatorGrpc.getAuditMethod(), new Audits(lanes)::answer).withoutTimeout(),
         Call.of(OperatorGrpc.getPreviewMethod(), this::preview).withoutTimeout(),
         Call.of(OperatorGrpc.getRelinkMethod(), this::relink),
+        Call.of(OperatorGrpc.getRelinkCommitMethod(), this::relinkCommit),
         Call.of(OperatorGrpc.getUndoMethod(), this::undo),
         Call.of(OperatorGrpc.getPlanUndoMethod(), this::planUndo),
         Call.of(OperatorGrpc.getListHoldsMethod(), _ -> lanes.run(OperatorCalls::holds)),
@@ -198,6 +200,16 @@ public final class OperatorCalls {
         });
   }
 
+  private CompletableFuture<CommitReply> relinkCommit(RelinkCommitRequest request) {
+    long commit = inRange(request.getCommit(), "commit");
+    long parent = inRange(request.getUnder(), "under");
+    Optional<Order.Ticket> ticket = ticketOf(request);
+    return rescue(
+        (database, rescues) ->
+            TransactionCalls.committed(
+                database, () -> rescues.relinkCommit(ticket, commit, parent)));
+  }
+
   private CompletableFuture<UndoReply> undo(UndoRequest request) {
     Api.Undo undo = undoIn(request);
     Optional<Order.Ticket> ticket = ticketOf(request);
@@ -208,6 +220,8 @@ public final class OperatorCalls {
               .setTid(undone.tid())
               .addAllWritten(Longs.asList(undone.written()))
               .addAllReclaimed(Longs.asList(undone.reclaimed()))
+              .addAllSkipped(Longs.asList(undone.skipped()))
+              .addAllInBoth(Longs.asList(undone.inBoth()))
               .setIncomplete(undone.incomplete())
               .build();
         });
@@ -223,6 +237,7 @@ public final class OperatorCalls {
               .addAllReclaimed(Longs.asList(plan.reclaimed()))
               .addAllUnlinked(Longs.asList(plan.unlinked()))
               .addAllSkipped(Longs.asList(plan.skipped()))
+              .addAllInBoth(Longs.asList(plan.inBoth()))
               .build();
         });
   }

@@ -275,6 +275,20 @@ class LaterWorkStoriesTest extends RescueStories {
   }
 
   @Test
+  void theAnswerNamesWhatWasSkippedSinceThePlanAndWhatIsInBothPlaces() {
+    long deleted = story.child(other);
+    long tid = story.commit(draft -> draft.link(parent, moved).write(other).clear());
+    story.link(other, deleted);
+    story.unlink(other, deleted);
+
+    Supplier<Api.Undone> call = story.client.undo(ticket(), new Api.Undo(tid, true, true));
+    for (Api.Undone firstOrRepeat : List.of(story.ask(call), story.ask(call))) {
+      assertThat(firstOrRepeat.skipped()).containsExactly(deleted);
+      assertThat(firstOrRepeat.inBoth()).containsExactly(moved);
+    }
+  }
+
+  @Test
   void norOneInAFolderThatTheMoveCreatedUntilThatDeleteIsUndone() {
     long folder = story.newIds(1)[0];
     long tid =
