@@ -30,3 +30,7 @@ It gets a lower bound instead. `LeastReachable` walks down from the root over re
 An independent tester (a model) saw `largest_detach_ratio` at 1.0 for a detach of a tenth, whose `reachableBefore` was 0. The metric takes the present number of reachable objects in that case.
 Refusing every pin across a large commit would give the exact number. That was built and dropped, since `JudgeStoriesTest.aPinHoldsThroughALargeCommit` asks that such a folder not be walked twice.
 During a rebuild that number is 0 too, so the ratio was 1.0 again. It is then NaN, unless another detach's share is known. `ClusterMetricsTest` failed before. The status no longer calls such a detach "past the limit of 0".
+
+## Since then
+
+Moves [no longer get pins](cut-folder-freed-waiting-orphans.md#the-fix-a-cut-is-a-detach), so this cannot arise, and the judge's part of the fix is gone.

@@ -27,3 +27,7 @@ The last is a real limit: a lower limit cannot be held against a size that a reb
 
 One of 2,500 later seeds said that no candidate led to an orphan. The index had queued another suspect twice, under a mark newer than its last use, and the oracle only once.
 With three entries a tick, the oracle's queue so ran one entry ahead. The orphan went a tick later.
+
+## Since then
+
+Moves [no longer get pins](cut-folder-freed-waiting-orphans.md#the-fix-a-cut-is-a-detach), so this cannot arise, and the judge's part of the fix is gone.

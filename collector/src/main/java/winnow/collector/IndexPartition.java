@@ -56,7 +56,7 @@ final class IndexPartition implements PartitionState<Share> {
     IndexClient copies = new IndexClient(replica, limits);
     witness.serve(index, copies);
     sweeper = new Sweeper(replica, index, copies, limits);
-    judge = Judge.start(replica, index, copies, sweeper.forOvertaking(), sweeper.approvals());
+    judge = Judge.start(replica, index, copies, sweeper.forOvertaking());
     ExplainService.serve(replica, index, history, judge);
     purger = new Purger(replica, index, copies, limits, sweeper::isBehind);
   }

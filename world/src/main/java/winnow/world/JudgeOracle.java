@@ -29,7 +29,6 @@ public final class JudgeOracle {
   private final Consumer<String> onWrong;
   private final NavigableMap<Long, List<Write>> commits = new TreeMap<>();
   private final List<JudgeRecord.Piece> pieces = new ArrayList<>();
-  private final Set<Pin> pins = new HashSet<>();
   private final Set<Pin> proven = new HashSet<>();
   private final IdSet reclaimed = new IdSet();
 
@@ -101,7 +100,6 @@ public final class JudgeOracle {
     goneAtBuild = reclaimed.copy();
     List.of(graph, trueMarks, loggedMarks, sizes).forEach(Map::clear);
     pieces.clear();
-    pins.clear();
     proven.clear();
   }
 
@@ -123,12 +121,10 @@ public final class JudgeOracle {
     require(through >= judged.through(), "a verdict goes back to " + through);
     pieces.removeIf(piece -> piece.attempt() != verdict.attempt());
     if (through > judged.through()) {
-      // A proven pin must make no difference, so the truth is found without it.
-      pins.addAll(verdict.result().moves());
-      verdict.result().pins().stream().filter(pin -> !pin.isMove()).forEach(proven::add);
-
+      // A pin must make no difference, so the truth is found without it.
+      proven.addAll(verdict.result().pins());
       follow(verdict);
-      List<Size> expected = awaitsOldGarbage ? markOldGarbage(verdict) : replay(verdict);
+      List<Size> expected = awaitsOldGarbage ? markOldGarbage(verdict) : replay(through);
       expected.forEach(size -> sizes.put(size.commit(), size));
       require(
           verdict.sizes().equals(expected),
@@ -164,7 +160,7 @@ public final class JudgeOracle {
     require(verdict.result().through() == base, "the old garbage is not as of " + base);
     awaitsOldGarbage = false;
     commits.headMap(base, true).values().forEach(this::write);
-    reachable = reach(base, List.of());
+    reachable = reach();
     Map<Long, Long> counts = new TreeMap<>();
     for (long id : graph.keySet().toLongArray()) {
       if (!reachable.contains(id)) {
@@ -184,49 +180,32 @@ public final class JudgeOracle {
     return expected;
   }
 
-  /** Inside a move, a verdict may count fewer objects as reachable than the root truly reached. */
-  private List<Size> replay(JudgeRecord.Verdict verdict) {
-    long through = verdict.result().through();
+  private List<Size> replay(long through) {
     List<Size> found = new ArrayList<>();
-    IdSet detaching = IdSet.of(verdict.sizes().stream().mapToLong(Size::commit).toArray());
     commits
         .subMap(judged.through(), false, through, true)
         .forEach(
             (tid, writes) -> {
               LongSet orphans = new LongOpenHashSet(reachable);
               long before = reachable.size();
-              boolean inAMove = pins.stream().anyMatch(pin -> pin.isMove() && pin.holdsAt(tid - 1));
-              long mostInAMove =
-                  inAMove && detaching.contains(tid) ? reach(tid, List.of()).size() : -1;
               writes.stream().filter(Write::creates).forEach(write -> orphans.add(write.id()));
               write(writes);
-              reachable = reach(tid, pins);
+              reachable = reach();
               orphans.removeAll(reachable);
               trueMarks.keySet().removeIf((long id) -> reachable.contains(id));
               orphans.forEach((long id) -> trueMarks.put(id, tid.longValue()));
               if (!orphans.isEmpty()) {
-                found.add(
-                    verdict.sizes().stream()
-                        .filter(size -> size.commit() == tid && size.objects() == orphans.size())
-                        .filter(size -> size.reachable() <= mostInAMove)
-                        .findAny()
-                        .orElse(
-                            new Size(tid, orphans.size(), mostInAMove < 0 ? before : mostInAMove)));
+                found.add(new Size(tid, orphans.size(), before));
               }
-              checkPins(tid, orphans.isEmpty());
+              checkPins(tid);
             });
     return found;
   }
 
-  /** A cut counts as a move only if it orphans nothing else, and the root reaches the paste. */
-  private void checkPins(long tid, boolean orphanedNothing) {
-    for (Pin pin : pins) {
-      require(pin.cut() != tid || orphanedNothing, pin + " is only a part of what was cut");
-      require(pin.paste() != tid || reach(tid, List.of()).contains(pin.id()), pin + " is no paste");
-    }
+  private void checkPins(long tid) {
     proven.removeIf(pin -> pin.paste() < tid);
     for (Pin pin : proven) {
-      require(reach(tid, List.of()).contains(pin.id()), pin + " is not true of commit " + tid);
+      require(reachable.contains(pin.id()), pin + " is not true of commit " + tid);
     }
   }
 
@@ -236,13 +215,8 @@ public final class JudgeOracle {
         .forEach(write -> graph.put(write.id(), write.refs()));
   }
 
-  private LongSet reach(long tid, Iterable<Pin> holding) {
+  private LongSet reach() {
     LongArrayList front = LongArrayList.of(Ids.ROOT);
-    for (Pin pin : holding) {
-      if (pin.holdsAt(tid)) {
-        front.add(pin.id());
-      }
-    }
     LongSet seen = new LongOpenHashSet(front);
     while (!front.isEmpty()) {
       for (long referent : graph.getOrDefault(front.popLong(), new long[0])) {

@@ -50,7 +50,7 @@ final class CommitBatch {
   private final BatchRows rows;
   private final Agenda agenda;
   private final SearchMemory.Share realLooks = SearchMemory.unshared();
-  private final boolean mayPin;
+  private final List<JudgeRecord.Pin> pins;
   private final Pass real;
   private final Guesses guesses = new Guesses();
   private final List<JudgeRecord.Size> sizes = new ArrayList<>();
@@ -62,16 +62,15 @@ final class CommitBatch {
   private boolean repeatsItself;
 
   /** In a fiber. The context's lens is at the last commit that the batch may take. */
-  CommitBatch(SearchContext context, Judged before, boolean mayPin) {
-    this.mayPin = mayPin;
+  CommitBatch(SearchContext context, Judged before) {
     this.context = context;
     this.before = before;
     loop = context.replica().loop();
     rows = new BatchRows(context, before.through());
     agenda = rows.listEvents(false);
-    List<JudgeRecord.Pin> pins = before.standingPins();
+    pins = before.standingPins();
     pins.forEach(pin -> agenda.lookAt(pin.paste(), pin.id()));
-    real = new Pass(context, rows, agenda, Pass.Premise.NOTHING, pins, realLooks, mayPin);
+    real = new Pass(context, rows, agenda, Pass.Premise.NOTHING, pins, realLooks);
     reachable = before.reachable();
   }
 
@@ -153,7 +152,7 @@ final class CommitBatch {
   private boolean rehearse(Stage stage, long tid, LongSet ids, SearchMemory.Share memory) {
     Agenda own = new Agenda(stage.through());
     ids.forEach(id -> own.lookAt(tid, id));
-    Pass pass = new Pass(context, rows, own, stage.premise(), real.pins(), memory, mayPin);
+    Pass pass = new Pass(context, rows, own, stage.premise(), pins, memory);
     for (long next;
         (next = pass.next(stage.through())) != 0 && rows.weight() <= stage.mostRows(); ) {
       try {
@@ -238,7 +237,7 @@ final class CommitBatch {
         (group, ids) -> orphans.add(new JudgeRecord.Orphans(group.commit(), group.top(), ids)));
     return new JudgeRecord.Verdict(
         before.name(),
-        new Judged(name, agenda.through(), reachable, real.pins()),
+        new Judged(name, agenda.through(), reachable, pins),
         0,
         sizes,
         orphans,

@@ -8,13 +8,11 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.collector.index.Index;
-import winnow.collector.limit.Approvals;
 import winnow.collector.reading.IndexClient;
 import winnow.collector.reading.Lens;
 import winnow.collector.reading.Records;
 import winnow.collector.reading.Viewpoint;
 import winnow.collector.search.RankLog;
-import winnow.collector.search.Search;
 import winnow.collector.search.SearchContext;
 import winnow.model.IdSet;
 import winnow.model.Ids;
@@ -60,22 +58,16 @@ public final class Judge {
   private final Index index;
   private final IndexClient copies;
   private final Reclaimer reclaimer;
-  private final Approvals approvals;
   private final OrdinaryCommits ordinary;
   private final BatchSpan batchSpan;
   private final Lookahead lookahead = new Lookahead();
   private @Nullable LargeCommit large;
   private long largeSinceMs;
 
-  /** The newest use of the large commit's tops that has been tried as their paste. */
-  private long triedAsPaste;
-
   /** The due commits through this TID have been offered to the reclaimer. */
   private long overtaken;
 
-  private Judge(
-      Replica replica, Index index, IndexClient copies, Reclaimer reclaimer, Approvals approvals) {
-    this.approvals = approvals;
+  private Judge(Replica replica, Index index, IndexClient copies, Reclaimer reclaimer) {
     this.replica = replica;
     this.index = index;
     this.copies = copies;
@@ -86,12 +78,10 @@ public final class Judge {
   }
 
   /** Runs for as long as the copy lives. */
-  public static Judge start(
-      Replica replica, Index index, IndexClient copies, Reclaimer reclaimer, Approvals approvals) {
-    Judge judge = new Judge(replica, index, copies, reclaimer, approvals);
+  public static Judge start(Replica replica, Index index, IndexClient copies, Reclaimer reclaimer) {
+    Judge judge = new Judge(replica, index, copies, reclaimer);
     if (replica.partition() == partition(replica.partitions())) {
       replica.loop().repeat(Records.gatherMs(replica) / 2, judge::catchUp);
-      replica.loop().repeat(Records.gatherMs(replica), judge::lookForPaste);
       replica.loop().repeat(Records.gatherMs(replica), judge::overtake);
     }
     return judge;
@@ -151,27 +141,22 @@ public final class Judge {
    * Rows come with all their changes through the lens's commit, so that must be the batch's end.
    */
   private void judgeNext(Verdicts verdicts, long lastCommit) {
+    verdicts.endMoves();
     long after = verdicts.last().through();
     long end = batchSpan.end(after, lastCommit);
-    // Under a share most pins would mislead. Those of large folders are left to lookForPaste.
-    boolean mayPin = !Moves.isShare(approvals.terms());
-    CommitBatch batch = new CommitBatch(context(verdicts, end, false, 0), verdicts.last(), mayPin);
+    CommitBatch batch = new CommitBatch(context(verdicts, end, false, 0), verdicts.last());
     boolean wasTooLong = batch.end() < end;
     if (wasTooLong) {
       end = batch.end();
-      batch = new CommitBatch(context(verdicts, end, false, 0), verdicts.last(), mayPin);
+      batch = new CommitBatch(context(verdicts, end, false, 0), verdicts.last());
     }
     if (batch.isTooFullToRehearse()) {
       batchSpan.took(end - after, true, batch.fullness());
       return;
     }
     JudgeRecord.Verdict verdict = batch.judge(verdicts.newName());
-    if (misleads(verdicts, verdict)) {
-      batch = new CommitBatch(context(verdicts, end, false, 0), verdicts.last(), false);
-      verdict = batch.judge(verdicts.newName());
-    }
     if (verdict.result().through() > after) {
-      add(verdicts, verdict);
+      verdicts.add(verdict);
       ordinary.note(after, verdict, batch.orphansInUse());
     }
     if (batch.large() != 0) {
@@ -185,46 +170,6 @@ public final class Judge {
     } else {
       batchSpan.took(end - after, wasTooLong, batch.fullness());
     }
-  }
-
-  /** A verdict that makes a move of the large commit also ends its walk. */
-  private void lookForPaste() {
-    LargeCommit commit = large;
-    if (commit == null) {
-      return;
-    }
-    long used = Search.lastUse(present(), commit.tops());
-    if (used > Math.max(commit.tid(), triedAsPaste)) {
-      replica.awaitPosition(used);
-      Verdicts verdicts = new Verdicts(replica, index.marks());
-      if (verdicts.last().through() >= commit.tid()) {
-        return;
-      }
-      JudgeRecord.Verdict verdict;
-      try {
-        verdict =
-            new CommitBatch(context(verdicts, used, false, 0), verdicts.last(), true)
-                .judge(verdicts.newName());
-      } catch (Inconsistent e) {
-        throw new Unavailable("the walk has changed what the batch was reading");
-      }
-      if (verdict.result().through() >= commit.tid() && !misleads(verdicts, verdict)) {
-        add(verdicts, verdict);
-      }
-      triedAsPaste = used;
-    }
-  }
-
-  private boolean misleads(Verdicts verdicts, JudgeRecord.Verdict verdict) {
-    return !verdict.result().moves().isEmpty()
-        && new Moves(verdicts.last(), approvals.fetch()).mislead(verdict);
-  }
-
-  private void add(Verdicts verdicts, JudgeRecord.Verdict verdict) {
-    SearchContext context = context(verdicts, verdict.result().through(), false, 0);
-    long after = verdicts.last().through();
-    verdicts.add(
-        Moves.withoutFalseShares(verdict, enough -> LeastReachable.count(context, after, enough)));
   }
 
   private void overtake() {
@@ -248,11 +193,6 @@ public final class Judge {
         return;
       }
     }
-  }
-
-  private SearchContext present() {
-    SearchContext context = context(new Verdicts(replica, index.marks()), 0, false, 0);
-    return context.with(context.view().through(Lens.PRESENT));
   }
 
   /** Returns whether it has logged new pins, with which the large commit may be a small one. */
@@ -292,7 +232,7 @@ public final class Judge {
     LargeCommit commit = begin(verdicts, tid, dueMs);
     JudgeRecord.Verdict verdict = commit.judge();
     lookahead.noteNewRanks(commit.newRanks());
-    add(verdicts, verdict);
+    verdicts.add(verdict);
     large = null;
     replica.counters().get("commits_judged_alone").increment();
     if (commit.progress() > index.limits().quickRows()) {

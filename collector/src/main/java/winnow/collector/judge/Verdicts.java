@@ -55,8 +55,26 @@ final class Verdicts {
 
   /** In a fiber: logs pins, and judges no further commit. It drops all pieces. */
   void addPins(List<JudgeRecord.Pin> pins) {
-    var all = Stream.concat(last.standingPins().stream(), pins.stream()).toList();
-    addWithoutCommits(new Judged(newName(), last.through(), last.reachable(), all), 0, List.of());
+    setPins(Stream.concat(last.standingPins().stream(), pins.stream()).toList());
+  }
+
+  /**
+   * In a fiber: makes the moves that 0.4.0 left pinned end at the next TID. Their folders then
+   * count as detached by that, with all that is dropped from them before the paste.
+   */
+  void endMoves() {
+    long next = last.through() + 1;
+    List<JudgeRecord.Pin> ending =
+        last.standingPins().stream()
+            .map(pin -> pin.isMove() ? new JudgeRecord.Pin(pin.id(), pin.cut(), next) : pin)
+            .toList();
+    if (!ending.equals(last.standingPins())) {
+      setPins(ending);
+    }
+  }
+
+  private void setPins(List<JudgeRecord.Pin> pins) {
+    addWithoutCommits(new Judged(newName(), last.through(), last.reachable(), pins), 0, List.of());
   }
 
   private void addWithoutCommits(Judged same, long attempt, List<CollectorRecord.Lowered> lines) {

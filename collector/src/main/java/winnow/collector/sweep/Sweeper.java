@@ -106,10 +106,6 @@ public final class Sweeper {
     replica.loop().repeat(GATHERINGS_A_CURSOR * gatherMs, this::saveCursor);
   }
 
-  public Approvals approvals() {
-    return approvals;
-  }
-
   /** Takes the sets of commits that overtake the judge. */
   public Judge.Reclaimer forOvertaking() {
     return new OvertakingSets(this::maySweep, approvals, contexts, reclamations);

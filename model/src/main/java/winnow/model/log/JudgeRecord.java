@@ -146,10 +146,10 @@ public sealed interface JudgeRecord extends CollectorRecord {
   record Orphans(long commit, long top, IdSet ids) {}
 
   /**
-   * One commit cut the object off and a later one pasted it, which counts as a move. From the cut
-   * until the paste, the judge takes the root to refer to it.
+   * The judge takes the root to refer to the object, until the commit {@code paste}.
    *
-   * @param cut 0 if the pin is {@link #proven}
+   * @param cut 0 if the pin is {@link #proven}. Otherwise it is a move, which only 0.4.0 and older
+   *     logged: that commit cut the object off, and counted as orphaning nothing
    */
   record Pin(long id, long cut, long paste) {
     /**

@@ -25,7 +25,7 @@ final class LargeDetaches {
   /** By commit: the tops that have not been reachable again. */
   private final Map<Long, Set<Long>> topsAway = new TreeMap<>();
 
-  /** By commit: its true size, whatever is judged or pinned. */
+  /** By commit: its true size, whatever is judged. */
   private final Map<Long, Size> sizes = new TreeMap<>();
 
   /**
@@ -145,15 +145,15 @@ final class LargeDetaches {
     return isJudged(id) ? verdicts.markOf(id) : graph.get(id).orphanedAt;
   }
 
-  /** A judged commit counts as the checked verdicts have it, since a move may have been pinned. */
+  /** Only a build's old garbage counts as the checked verdicts have it. */
   private boolean waits(long id) {
     boolean judged = isJudged(id);
     long commit = commitOf(id);
-    Size size = (judged ? verdicts.sizes() : sizes).get(commit);
+    boolean isOld = commit <= base;
+    Size size = (judged && isOld ? verdicts.sizes() : sizes).get(commit);
     if (size == null || approved.contains(commit)) {
       return false;
     }
-    boolean isOld = commit <= base;
     if (isOld && isRestWithinLimit(graph.get(id).orphanedAt)) {
       return false;
     }

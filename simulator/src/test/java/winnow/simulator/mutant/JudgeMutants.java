@@ -19,7 +19,6 @@ final class JudgeMutants {
   private static final String LARGE = "collector/judge/LargeCommit";
   private static final String GRAPH = "collector/judge/GraphAt";
   private static final String PASS = "collector/judge/Pass";
-  private static final String BATCH = "collector/judge/CommitBatch";
   private static final String SERVICE = "collector/judge/JudgeService";
   private static final String WAY_DOWN = "collector/judge/WayDown";
   private static final String OVERTAKER = "collector/judge/Overtaker";
@@ -54,17 +53,6 @@ final class JudgeMutants {
 
   private static final List<Mutant> IN_BATCHES =
       List.of(
-          new Mutant(
-              "in_order",
-              drop(PASS, "changed.putAll(graph.changed());"),
-              swap(
-                  PASS,
-                  "Long2ObjectMap<Standing> changed() { return changed; }",
-                  "final Long2ObjectMap<Standing> all = new Long2ObjectLinkedOpenHashMap<>(); Long2ObjectMap<Standing> changed() { return all; }"),
-              swap(
-                  PASS,
-                  "GraphAt graph = commit.graph();",
-                  "GraphAt graph = commit.graph(); all.putAll(graph.changed());")),
           new Mutant(
               "follow_marked",
               drop(PASS, "change.forEachLinked(other -> agenda.lookAt(change.tid(), other));")),
@@ -101,21 +89,13 @@ final class JudgeMutants {
           new Mutant("rescue_below", drop(WAY_DOWN, "rescueBelow(id);")),
           new Mutant(
               "raise_the_rescued",
-              swap(WAY_DOWN, "above.isBelow(own) ? own : above.plus(Rank.GAP)", "own")),
-          new Mutant("prove_paste", swap(PASS, "then.rootReaches(id)", "true")),
-          new Mutant(
-              "pin_ends",
-              drop(PASS, "pasted.forEach(pin -> agenda.lookAt(pin.paste(), pin.id()));")),
-          new Mutant(
-              "pin_ends_later",
-              drop(BATCH, "pins.forEach(pin -> agenda.lookAt(pin.paste(), pin.id()));")));
+              swap(WAY_DOWN, "above.isBelow(own) ? own : above.plus(Rank.GAP)", "own")));
 
   private static final List<Mutant> BETWEEN_BATCHES =
       List.of(
           new Mutant(
               "read_after_verdict",
               swap(JUDGE, "new Viewpoint(position, position,", "new Viewpoint(tid, position,")),
-          new Mutant("pin_ends_in_large", swap(LARGE, "pin.paste() == tid", "false")),
           new Mutant(
               "behind_the_judge",
               swap(
@@ -216,25 +196,6 @@ final class JudgeMutants {
               "sweep.SpreadSearchStoriesTest",
               "aSearchDoesNotEndWhileABatchIsOnItsWay",
               "WRONG_VERDICT"),
-          new Told(
-              new Mutant("all_or_no_pins", never(PASS, "commit.orphans() > 0")),
-              STORIES,
-              "aPasteOfTheLargerPartDoesNotLetTheSmallerGo",
-              "only a part of what was cut"),
-          new Told(
-              new Mutant("pin_holds_in_large", swap(READING, "pin.id() == id &&", "false &&")),
-              STORIES,
-              "aPinHoldsThroughALargeCommit",
-              "WRONG_VERDICT"),
-          new Told(
-              new Mutant(
-                  "paste_ends_walk",
-                  drop(
-                      JUDGE,
-                      "replica.loop().repeat(Records.gatherMs(replica), judge::lookForPaste);")),
-              STORIES,
-              "aPasteEndsTheWalkOfItsCut",
-              "the last judged commit"),
           new Told(
               new Mutant(
                   "late_lines",

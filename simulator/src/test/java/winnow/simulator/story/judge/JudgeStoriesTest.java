@@ -61,7 +61,7 @@ class JudgeStoriesTest extends SweepLimitStories {
           a paste that cuts its new parent  |      | -0>1; -0>6 +6>1                           | 6
           a rebuild over small detaches     |      | -1>2; -1>4; rebuild                       | 2 3 4 5
           a rebuild over a partial relink   |      | -0>1; +6>2; rebuild                       |
-          a pin keeps what it shares        | +6>2 +6>4 | -0>6; -0>1; +0>6                     | 1
+          a cut folder keeps nothing alive  | +6>2 +6>4 | -0>6; -0>1; +0>6                     |
           """)
   void onlyWhatIsWithinTheLimitGoes(String name, String more, String steps, String gone) {
     long[] ids = story.newIds(7);
@@ -121,35 +121,20 @@ class JudgeStoriesTest extends SweepLimitStories {
   }
 
   @Test
-  void aPasteEndsTheWalkOfItsCut() {
+  void aPasteDuringTheWalkOfItsCutLeavesNoQuestion() {
     long shelf = story.child(ROOT);
-    long folder = story.folder(LARGE, 1)[0];
+    long[] folder = story.folder(LARGE, 1);
     story.order(new Order.SetSweepLimit(10));
-    long cut = beginLongWalk(ROOT, folder);
+    long cut = beginLongWalk(ROOT, folder[0]);
 
-    long paste = story.link(shelf, folder);
-    story.world.runFor(2_000);
+    story.link(shelf, folder[0]);
+    awaitVerdicts();
+    story.world.runFor(3_000);
 
-    assertThat(judged()).as("the last judged commit").isGreaterThanOrEqualTo(paste);
-    assertThat(story.oracle.verdicts().sizes()).doesNotContainKey(cut);
-    story.world.runFor(WALK_MS);
-    assertThat(log).noneMatch(JudgeRecord.Piece.class::isInstance);
+    assertThat(story.oracle.verdicts().sizes().get(cut).objects()).isEqualTo(folder.length);
     assertThat(waiting()).isEmpty();
     story.settle();
-  }
-
-  @Test
-  void aPasteOfTheLargerPartDoesNotLetTheSmallerGo() {
-    long[] tops = {story.folder(20, 1)[0], story.folder(4, 1)[0]};
-    story.order(new Order.SetSweepLimit(10));
-    Node judge = story.judge();
-
-    judge.machine().pause();
-    long dropped = drop(ROOT, tops);
-    story.link(ROOT, tops[0]);
-    judge.machine().resume();
-
-    assertWaiting(dropped, 5);
+    assertThat(story.present(folder)).hasSize(folder.length);
   }
 
   @Test
@@ -422,21 +407,21 @@ class JudgeStoriesTest extends SweepLimitStories {
   }
 
   @Test
-  void aPinHoldsThroughALargeCommit() {
+  void aLargeCommitCountsWhatOnlyACutFolderStillHolds() {
     long[] folder = story.folder(LARGE, 1);
-    long pinned = story.child(ROOT);
-    story.link(pinned, folder[1]);
+    long cut = story.child(ROOT);
+    story.link(cut, folder[1]);
     awaitVerdicts();
     Node judge = story.judge();
 
     judge.machine().pause();
-    story.unlink(ROOT, pinned);
+    story.unlink(ROOT, cut);
     long dropped = story.unlink(ROOT, folder[0]);
-    story.link(ROOT, pinned);
+    story.link(ROOT, cut);
     judge.machine().resume();
     awaitVerdicts();
 
-    assertThat(story.oracle.verdicts().sizes().get(dropped).objects()).isEqualTo(LARGE);
+    assertThat(story.oracle.verdicts().sizes().get(dropped).objects()).isEqualTo(LARGE + 1);
   }
 
   @Test

@@ -47,10 +47,10 @@ class LastingQuestionStoriesTest extends RebuiltQuestionStories {
   @Test
   void aQuestionThatWasAskedInsideAMoveOutlastsARebuild() {
     story.order(new Order.SetGrace(10_000));
-    long[] project = project(2, 4);
+    long[] project = project(2, 8);
     story.child(project[0]);
-    long dropped =
-        duringAMoveOf(project[0], () -> drop(project[0], new long[] {project[1], project[2]}));
+    duringAMoveOf(project[0], () -> drop(project[0], new long[] {project[1], project[2]}));
+    long cut = story.oracle.verdicts().markOf(project[2]);
     story.order(new Order.SetSweepLimit(8));
     story.world.runFor(3_000);
     story.link(ROOT, project[1]);
@@ -60,7 +60,7 @@ class LastingQuestionStoriesTest extends RebuiltQuestionStories {
     story.unlink(ROOT, other[0]);
     story.world.runFor(2 * LONG_ENOUGH_MS);
 
-    assertThat(waiting()).extracting(Status.Sweep::id).containsExactly(dropped);
+    assertThat(waiting()).extracting(Status.Sweep::id).containsExactly(cut);
     assertThat(story.status().objectsReclaimed()).isEqualTo(other.length);
   }
 
@@ -262,7 +262,7 @@ class LastingQuestionStoriesTest extends RebuiltQuestionStories {
   }
 
   private long cutAndPasteWithoutItsFolders(long[] project) {
-    story.child(project[0]); // An empty folder is never pinned.
+    story.child(project[0]);
     long cut = story.unlink(ROOT, project[0]);
     story.world.runUntil(() -> story.oracle.verdicts().judged().through() >= cut);
     Arrays.stream(project).skip(1).forEach(folder -> story.unlink(project[0], folder));

@@ -220,14 +220,15 @@ abstract class RebuiltQuestionStories extends SweepLimitStories {
     long moved = story.folder(2, 1)[0];
     long[] folder = story.folder(10, 1);
     story.commit(draft -> draft.unlink(ROOT, folder[0]).link(moved, folder[0]));
-    long dropped = duringAMoveOf(moved, () -> story.unlink(moved, folder[0]));
+    duringAMoveOf(moved, () -> story.unlink(moved, folder[0]));
+    long cut = story.oracle.verdicts().markOf(folder[0]);
     story.order(new Order.SetSweepLimit(8));
     story.unlink(folder[0], folder[1]);
     story.world.runFor(3_000);
 
     rebuild();
     story.world.runFor(LONG_ENOUGH_MS);
-    approveAllBut(dropped);
+    approveAllBut(cut);
 
     assertThat(story.present(folder)).hasSize(folder.length);
   }

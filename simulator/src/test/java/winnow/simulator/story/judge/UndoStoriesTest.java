@@ -175,7 +175,7 @@ class UndoStoriesTest extends RescueStories {
   }
 
   @Test
-  void aPauseKeepsBothCommitsIfARebuildGivesAnOrphanToAnother() {
+  void aPauseKeepsBothCommitsIfARebuildSeesThePaste() {
     story.order(new Order.SetGrace(30_000));
     story.order(new Order.Pause("accident"));
     long other = story.child(ROOT);
@@ -189,11 +189,11 @@ class UndoStoriesTest extends RescueStories {
     story.world.runFor(3_000);
     assertThat(story.oracle.verdicts().markOf(image)).isEqualTo(first);
 
-    // This time the judge sees the paste, and so takes the folder for attached throughout.
+    // This time the judge sees the paste, which must not give the orphan to another commit.
     story.order(new Order.Rebuild());
     story.world.runFor(LONG_MS);
 
-    assertThat(story.oracle.verdicts().markOf(image)).isEqualTo(second);
+    assertThat(story.oracle.verdicts().markOf(image)).isEqualTo(first);
     assertUndone(second);
     assertUndone(first);
   }

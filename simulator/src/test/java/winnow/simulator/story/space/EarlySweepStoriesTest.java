@@ -6,6 +6,8 @@ import static winnow.simulator.story.Story.ROOT;
 
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import winnow.collector.index.CollectorTuning;
 import winnow.model.Role;
 import winnow.model.Topology;
@@ -56,29 +58,19 @@ class EarlySweepStoriesTest {
     assertThat(rowsReadUntilGone(detach)).isZero();
   }
 
-  @Test
-  void aCutThatIsPastedSoonCostsTwoWalksAndNoSweep() {
+  @ParameterizedTest
+  @ValueSource(longs = {0, GRACE_MS / 20})
+  void aCutThatIsPastedSoonCostsTwoWalksAndNoSweep(long afterMs) {
     story.world.runFor(2 * GRACE_MS);
     long before = counted("index_rows_read");
     story.unlink(ROOT, folder[0]);
-    story.world.runFor(GRACE_MS / 20);
+    story.world.runFor(afterMs);
     story.link(ROOT, folder[0]);
     story.world.runFor(2 * GRACE_MS);
 
     // One read marks a member, one unmarks it, and one checks its support.
     assertThat(counted("index_rows_read") - before).isLessThan(3L * folder.length + 50);
     assertThat(counted("sweeps_early")).isZero();
-  }
-
-  @Test
-  void aCutThatIsPastedAtOnceCostsAFewRows() {
-    story.world.runFor(2 * GRACE_MS);
-    long before = counted("index_rows_read");
-    story.unlink(ROOT, folder[0]);
-    story.link(ROOT, folder[0]);
-    story.world.runFor(2 * GRACE_MS);
-
-    assertThat(counted("index_rows_read") - before).isLessThan(5);
   }
 
   @Test
