@@ -11,14 +11,12 @@
 
 ## Request ids without a date
 
-At first the rule held for all ids, and another tester (a model) showed that a client of 0.3.0 could then never finish across a recovery. So for an undated id the gateway names the recovery.
+At first the rule held for all ids, and another tester (a model) showed that a client of 0.3.0 could then never finish across a recovery. So in 0.4.0 the gateway named the recovery for an undated id.
 
-It did so even for a `finish` that it had itself held since before the abort, while it was frozen or cut off. Now it names only a recovery that it knew of when the call arrived, and none just after a freeze.
-Otherwise the answer is a plain `UNAVAILABLE`, which a client of 0.3.0 repeats unless it has aborted. `anUndatedFinishThatAFrozenGatewayHeldDoesNotCommitWhatLostItsAbort` failed without that.
+That needed a second special case, for a `finish` that a frozen gateway had held since before the abort. And it could not stop a copy that a proxy held through the whole recovery: such a copy has the same bytes as the honest repeat of a client that never aborted.
 
-**What no fix can reach** is a copy that a proxy or the network holds through the whole recovery. Compare two runs. In one, the client aborts, and its earlier `finish` arrives late. In the other it never aborts, and repeats its `finish`, as the manual of 0.3.0 tells it to.
-The recovered log and the bytes that arrive are the same, so both get the same answer. We commit, since refusing would tear every transaction of the second kind from its partner, and a forced recovery may lose any acknowledged step anyway.
-`aLateUndatedFinishDoesNotCommitWhatLostItsAbort` is expected to fail.
+**Fix.** The rule holds for all ids again, and both special cases are deleted. The clients of 0.4.0 name the recovery whatever the id. A program that calls `finish` by hand gets `forgotten` with a `recovery`, and the transaction stays prepared until it repeats the call with that number or its lease ends.
+`aLateUndatedFinishDoesNotCommitWhatLostItsAbort` was expected to fail, and now passes.
 
 | option | why not |
 | --- | --- |

@@ -50,11 +50,6 @@ public final class StallWatch {
     return longest.earliestSentMs(lookedMs);
   }
 
-  /** Whether a call that arrives now may have waited through a stall. */
-  public boolean hasBacklog() {
-    look();
-    return joined.hasBacklogAt(lookedMs);
-  }
 
   private void look() {
     long nowMs = loop.millis();

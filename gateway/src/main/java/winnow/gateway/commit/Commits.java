@@ -154,11 +154,11 @@ public final class Commits {
   }
 
   public long finish(String requestId, long recovery) {
-    long precededBy = recoveryBeforeThisCall();
+    
     RequestKey key = keyOf(requestId);
     long after = RequestIds.dateOf(requestId);
     var finish = new PrepareCalls.Finish(key, after, recovery);
-    return end(confirmedIfUndated(cluster.askLedger(finish), key, after, precededBy), key, after)
+    return end(cluster.askLedger(finish), key, after)
         .orElseThrow(Refusal::expired);
   }
 
@@ -171,26 +171,7 @@ public final class Commits {
     return end(cluster.askLedger(new PrepareCalls.Abort(key, after)), key, after);
   }
 
-  /**
-   * A program of release 0.3.0 dates no request id, and cannot name a recovery. So this gateway
-   * names it, unless the call may have waited here since before it. Such a program then repeats the
-   * call, if it has not aborted.
-   */
-  private CommitCalls.Verdict confirmedIfUndated(
-      CommitCalls.Verdict verdict, RequestKey key, long dateInId, long precededBy) {
-    if (dateInId != 0 || !(verdict instanceof CommitCalls.Unconfirmed(long recovery))) {
-      return verdict;
-    }
-    if (recovery != precededBy) {
-      throw new Unavailable("this call may be from before a forced recovery");
-    }
-    return cluster.askLedger(new PrepareCalls.Finish(key, 0, recovery));
-  }
 
-  /** A forced recovery that certainly came before the call that arrives now, or 0. */
-  private long recoveryBeforeThisCall() {
-    return stalls.hasBacklog() ? 0 : cluster.topology().epoch();
-  }
 
   /** The TID at which the request id has committed, or nothing if it is aborted. */
   private OptionalLong end(CommitCalls.Verdict answer, RequestKey key, long after) {
@@ -227,7 +208,7 @@ public final class Commits {
   private Api.Vote decide(Api.Transaction sent, Purpose purpose, RequestKey key, long sentMs) {
     Api.Transaction transaction = sent.sentAfter(RequestIds.dateOf(sent));
     long deadline = loop.millis() + tuning.commitMs();
-    long precededBy = recoveryBeforeThisCall();
+    
     Newest fresh = null;
     boolean askedForLocks = false;
     // Only a second validation can refuse, however long the first took.
@@ -239,11 +220,7 @@ public final class Commits {
       CommitCalls.Verdict verdict = outcome.verdict();
       if (verdict instanceof CommitCalls.PreparedBefore) {
         verdict =
-            confirmedIfUndated(
-                verdict(purpose.ifPrepared(key), key, transaction.after()),
-                key,
-                RequestIds.dateOf(sent.requestId()),
-                precededBy);
+            verdict(purpose.ifPrepared(key), key, transaction.after());
       }
       switch (verdict) {
         case CommitCalls.Committed committed -> {

@@ -271,12 +271,10 @@ class OutcomeStoriesTest extends OutcomeStories {
     story.ask(() -> story.client.prepare(undated, LEASE));
     direct.forceRecovery();
     story.world.runFor(1_000);
-    assertThat(answer(it -> it.finish(undated.requestId()))).isEqualTo("no error");
-
-    long recovery = refusal(it -> it.finish(waiting.requestId())).recovery().orElseThrow();
-
-    long tid = direct.ask(it -> it.finish(waiting.requestId(), recovery));
-    assertThat(tid).isEqualTo(story.oracle.lastCommit());
+    
+for (Api.Transaction each : List.of(waiting, undated)) {
+long recovery = refusal(it -> it.finish(each.requestId())).recovery().orElseThrow();
+long tid = direct.ask(it -> it.finish(each.requestId(), recovery)); assertThat(tid).isEqualTo(story.oracle.lastCommit()); }
   }
 
   @Test
@@ -376,21 +374,18 @@ class OutcomeStoriesTest extends OutcomeStories {
 
     frozen.machine().resume();
 
-    assertThatThrownBy(() -> direct.finish(held)).hasMessageContaining("before a forced recovery");
-    assertThat(answer(it -> it.finish(bare.requestId())))
-        .as("a client that goes on repeating")
-        .isEqualTo("no error");
+    assertThatThrownBy(() -> direct.finish(held)).hasMessageContaining("forced recovery");
+    assertThat(answer(it -> it.finish(bare.requestId()))).as("a repeat").isEqualTo("FORGOTTEN");
+    long recovery = refusal(it -> it.finish(bare.requestId())).recovery().orElseThrow();
+    assertThat(answer(it -> it.finish(bare.requestId(), recovery))).as("its owner's word").isEqualTo("no error");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/finish-after-a-lost-abort.md",
-      withExceptions = AssertionError.class)
   void aLateUndatedFinishDoesNotCommitWhatLostItsAbort() {
     Api.Transaction bare = story.transaction(16, draft -> draft.write(folder));
     loseTheAbortOf(bare);
 
-    assertThat(answer(it -> it.finish(bare.requestId()))).isNotEqualTo("no error");
+    assertThat(answer(it -> it.finish(bare.requestId()))).isEqualTo("FORGOTTEN");
   }
 
   @Test

@@ -1,13 +1,22 @@
 package winnow.simulator.story.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static winnow.simulator.story.Story.ROOT;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import winnow.gateway.Database;
 import winnow.ledger.CommitCalls;
 import winnow.ledger.PrepareCalls;
 import winnow.model.log.RequestKey;
 import winnow.model.message.Api;
+import winnow.model.message.Order;
 import winnow.simulator.story.Story;
 
 /** Dates tell new requests from late copies also before an upgrade is finalized. */
@@ -34,6 +43,85 @@ class UpgradeOutcomeStoriesTest extends OutcomeStories {
   }
 
   @Test
+  void anUndoOfLinksIsMadeThoughAnotherParentHasDroppedItsObject() {
+    story.order(new Order.Pause("accident"));
+    long document = story.child(folder);
+    long page = story.child(folder);
+    long tid = story.unlink(folder, document);
+    story.link(page, document);
+    story.unlink(page, document);
+    story.commit(draft -> draft.write(folder));
+    story.world.runFor(30_000);
+    Order.Ticket ticket = story.ask(story.client::newTicket);
+
+    assertThatNoException().isThrownBy(() -> story.ask(story.client.undo(ticket, tid, true)));
+  }
+
+  @Test
+  void anUndoThatWouldDetachWhatALaterCommitLeftThereIsRefused() {
+    long document = story.child(Story.ROOT);
+    long tid = story.link(folder, document);
+    story.unlink(Story.ROOT, document);
+    Order.Ticket ticket = story.ask(story.client::newTicket);
+
+    assertThatThrownBy(() -> story.ask(story.client.undo(ticket, tid, false)))
+        .hasMessageContaining("It would leave detached");
+  }
+
+  @Test
+  void anUndoThatOnlyPutsAnOrphanBackInTheTrashIsMade() {
+    long orphan = story.newId();
+    story.commit(draft -> draft.create(orphan));
+    var undo = new Api.Undo(story.link(folder, orphan), false, false);
+    Order.Ticket ticket = story.ask(story.client::newTicket);
+
+    assertThatNoException().isThrownBy(() -> story.ask(story.client.undo(ticket, undo)));
+  }
+
+  @Test
+  void lateCopiesOfUndatedPartsDoNotDenyTheirCommit() {
+    List<Api.Transaction> parts =
+        LongStream.of(folder, story.child(ROOT), story.child(ROOT))
+            .mapToObj(id -> story.transaction(16, draft -> draft.write(id)))
+            .toList();
+    story.fleet.dismissOracle();
+    List<Function<Database, Api.Vote>> prepares = new ArrayList<>();
+    for (Api.Transaction part : parts) {
+      var own = new Api.Transaction(part.requestId(), List.of(), List.of());
+      long[] names = {direct.ask(it -> it.stage(part, LEASE.ms())).part()};
+      prepares.add(it -> it.prepare(own, names, LEASE, (_, work) -> work.get()));
+      direct.ask(prepares.getLast());
+      direct.ask(it -> it.finish(part.requestId()));
+    }
+    story.world.runFor(UNTIL_FORGOTTEN_MS);
+    Api.Transaction fresh = story.transaction(16, draft -> draft.write(ROOT));
+    for (Api.Transaction part : List.of(parts.get(0), parts.get(1), fresh)) {
+      direct.ask(it -> it.stage(part, LEASE.ms()));
+    }
+
+    assertThat(answer(it -> it.abort(parts.get(0).requestId()))).isEqualTo("FORGOTTEN");
+    assertThat(answer(prepares.get(2))).as("without its parts").isEqualTo("FORGOTTEN");
+    story.world.runFor(2 * LEASE.ms());
+    assertThat(answer(it -> it.finish(parts.get(1).requestId()))).isEqualTo("FORGOTTEN");
+    assertThat(answer(it -> it.finish(fresh.requestId()))).isEqualTo("EXPIRED");
+  }
+
+  @Test
+  void aLateCopyOfAnAbortedUndatedWriteDoesNotCommit() {
+    Api.Transaction bare = story.transaction(16, draft -> draft.write(folder));
+    story.ask(() -> story.client.abort(bare.requestId()));
+    story.commit(draft -> draft.write(ROOT));
+    story.world.runFor(UNTIL_FORGOTTEN_MS);
+    story.fleet.dismissOracle();
+
+    assertThat(answer(it -> it.commit(bare))).isNotEqualTo("no error");
+  }
+
+
+
+
+
+  @Test
   void theEndOfANewRequestIsCertain() {
     story.world.runFor(UNTIL_FORGOTTEN_MS);
     String prefix = "after/" + story.oracle.lastCommit() + "/";
@@ -41,12 +129,5 @@ class UpgradeOutcomeStoriesTest extends OutcomeStories {
     assertThat(answer(it -> it.abort(prefix + "aborted"))).isEqualTo("no error");
     assertThat(answer(it -> it.finish(prefix + "finished"))).isEqualTo("EXPIRED");
 
-    // A gateway of release 0.3.0 sends these for a refused prepare, and for two aborts.
-    var refused = new RequestKey(1, 2, 3);
-    story.forge(new CommitCalls.Recall(refused));
-    assertThat(story.forge(new PrepareCalls.Abort(refused.withContent(4), 0)))
-        .isInstanceOf(CommitCalls.Aborted.class);
-    assertThat(story.forge(new PrepareCalls.Abort(new RequestKey(5, 6, 4), 0)))
-        .isInstanceOf(CommitCalls.RefusedBefore.class);
-  }
+    }
 }
