@@ -34,15 +34,7 @@ final class BinaryFrames implements Format {
   private static final int SCHEMA = 5;
 
   /** The version to write, or that of the file that is being read. */
-  private volatile int version;
-
-  BinaryFrames() {
-    this(VERSION);
-  }
-
-  BinaryFrames(int version) {
-    this.version = version;
-  }
+  private volatile int version = VERSION;
 
   static boolean begins(BufferedInputStream file) throws IOException {
     return Format.begins(file, SIGNATURE);

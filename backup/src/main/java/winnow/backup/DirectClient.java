@@ -14,7 +14,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import winnow.model.IdSet;
 import winnow.model.message.Announce;
-import winnow.model.message.LedgerCalls;
 import winnow.model.message.Request;
 import winnow.model.message.UndoCalls;
 import winnow.platform.RealHost;
@@ -100,17 +99,9 @@ public final class DirectClient implements AutoCloseable {
     return call(transferClient -> transferClient.askLedger(request));
   }
 
-  /** Unlike {@link #hasVersion}, it waits out an election. */
-  void awaitLedger() {
-    askLedger(LedgerCalls.GetMoment.NOW);
-  }
-
-  /** Has a ledger member log the command, unless the cluster may have members that cannot. */
+  /** Has a ledger member log the command. */
   public void announce(String command) {
-    awaitLedger();
-    if (hasVersion(5)) {
-      askLedger(new Announce(System.getProperty("user.name") + "@" + machine().strip(), command));
-    }
+    askLedger(new Announce(System.getProperty("user.name") + "@" + machine().strip(), command));
   }
 
   /** This machine's name as the kernel gives it, with a line break, or nothing. */
@@ -125,11 +116,6 @@ public final class DirectClient implements AutoCloseable {
   /** Declares that bodies hold ids or, with false, only asks. Returns whether that is now so. */
   public boolean declare(boolean bodiesHoldIds) {
     return askLedger(new UndoCalls.Declare(bodiesHoldIds)).bodiesHoldIdsAt() != 0;
-  }
-
-  /** Whether the cluster is known to have finalized its upgrade to this version. */
-  public boolean hasVersion(int version) {
-    return call(transferClient -> transferClient.cluster().topology().clusterVersion()) >= version;
   }
 
   public <R> R askStore(Request<R> request) {

@@ -40,23 +40,17 @@ public final class Export {
   }
 
   public static Result write(DirectClient cluster, Path path, boolean binary, Progress progress) {
-    return ExportFile.write(path, formFor(cluster, binary), progress, file -> fill(file, cluster));
+    return ExportFile.write(path, binary, progress, file -> fill(file, cluster));
   }
 
   /** If it fails, what was written lacks its last record, and no import takes it. */
   public static Result stream(
       DirectClient cluster, OutputStream out, boolean binary, Progress progress) {
     try {
-      return ExportFile.stream(
-          out, formFor(cluster, binary), progress, file -> fill(file, cluster));
+      return ExportFile.stream(out, binary, progress, file -> fill(file, cluster));
     } catch (IOException e) {
       throw new TransferFailure("cannot write the export: " + e);
     }
-  }
-
-  private static ExportFile.Form formFor(DirectClient cluster, boolean binary) {
-    cluster.awaitLedger();
-    return new ExportFile.Form(binary, cluster.hasVersion(5));
   }
 
   private static Result fill(ExportFile file, DirectClient cluster) {

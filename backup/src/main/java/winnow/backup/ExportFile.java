@@ -32,18 +32,6 @@ import winnow.transfer.TransferFailure;
 final class ExportFile {
   private static final String PARTIAL = ".winnow-partial";
 
-  /**
-   * @param finalized whether the cluster can no longer go back to 0.3.0, which must otherwise read
-   *     the file
-   */
-  record Form(boolean binary, boolean finalized) {
-    private Format format() {
-      int version = finalized ? Format.VERSION : Format.VERSION_OF_0_3_0;
-      return binary ? new BinaryFrames(version) : new JsonLines(version);
-    }
-  }
-
-  private final Form form;
   private final Format format;
   private final OutputStream file;
   private final Progress progress;
@@ -57,15 +45,15 @@ final class ExportFile {
   private long bytes;
   private long digest;
 
-  private ExportFile(Form form, OutputStream file, Progress progress) {
-    this.form = form;
-    format = form.format();
+  private ExportFile(boolean binary, OutputStream file, Progress progress) {
+
+    format = binary ? new BinaryFrames() : new JsonLines();
     this.file = file;
     this.progress = progress;
   }
 
   /** {@code filler} calls {@link #start} first. */
-  static <T> T write(Path path, Form form, Progress progress, Function<ExportFile, T> filler) {
+  static <T> T write(Path path, boolean binary, Progress progress, Function<ExportFile, T> filler) {
     if (path.toString().equals("-")) {
       throw new TransferFailure("this command cannot write to standard output; name a file");
     }
@@ -74,7 +62,7 @@ final class ExportFile {
       if (isPipe(path)) {
         TrustedPaths.require(path);
         try (OutputStream pipe = Compression.pack(path, new FileOutputStream(path.toFile()))) {
-          return stream(pipe, form, progress, filler);
+          return stream(pipe, binary, progress, filler);
         }
       }
       refuseExisting(path);
@@ -88,7 +76,7 @@ final class ExportFile {
         try (OutputStream out =
             Compression.pack(
                 path, CloseShieldOutputStream.wrap(Channels.newOutputStream(channel)))) {
-          result = stream(out, form, progress, filler);
+          result = stream(out, binary, progress, filler);
         }
         channel.force(true);
         Files.move(partial, path);
@@ -106,9 +94,9 @@ final class ExportFile {
 
   /** The same to a stream, which is left open. */
   static <T> T stream(
-      OutputStream out, Form form, Progress progress, Function<ExportFile, T> filler)
+      OutputStream out, boolean binary, Progress progress, Function<ExportFile, T> filler)
       throws IOException {
-    ExportFile export = new ExportFile(form, out, progress);
+    ExportFile export = new ExportFile(binary, out, progress);
     export.format.writePreamble(out);
     T result = filler.apply(export);
     export.end();
@@ -169,7 +157,7 @@ final class ExportFile {
                 it ->
                     lost.contains(it.id())
                         ? new Part.Lost(it.id(), it.refs())
-                        : new Part.Stored(form.finalized() ? it : it.withOriginalVersion(0)))
+                        : new Part.Stored(it))
             .toList());
     synchronized (this) {
       items.forEach(item -> objects.add(item.id()));

@@ -17,7 +17,7 @@ interface Format {
    */
   int VERSION = 7;
 
-  /** What is written until an upgrade from 0.3.0 is finalized. */
+  /** The last that has no original versions. */
   int VERSION_OF_0_3_0 = 4;
 
   /** No flipped bit turns one of these into another. */

@@ -68,10 +68,10 @@ final class JsonLine {
     }
   }
 
-  static void write(JsonGenerator json, Part part, int version) throws IOException {
+  static void write(JsonGenerator json, Part part) throws IOException {
     json.writeStartObject();
     switch (part) {
-      case Part.Start start -> writeStart(json, start, version);
+      case Part.Start start -> writeStart(json, start);
       case Part.Stored(BulkCalls.Item item) -> {
         writeIdAndRefs(json, item.id(), item.refs());
         json.writeBinaryField("data", item.body());
@@ -93,7 +93,7 @@ final class JsonLine {
       }
       case Part.BodiesHoldIds _ -> json.writeBooleanField(BODIES_HOLD_IDS, true);
       case Part.StartWithSettings(Part.Start start, Safeguards safeguards) -> {
-        writeStart(json, start, version);
+        writeStart(json, start);
         json.writeStringField("graceMs", Long.toString(safeguards.graceMs()));
         json.writeStringField("sweepLimit", safeguards.sweepLimit());
       }
@@ -106,9 +106,8 @@ final class JsonLine {
     json.writeEndObject();
   }
 
-  private static void writeStart(JsonGenerator json, Part.Start start, int version)
-      throws IOException {
-    json.writeNumberField("export", version);
+  private static void writeStart(JsonGenerator json, Part.Start start) throws IOException {
+    json.writeNumberField("export", Format.VERSION);
     json.writeStringField("tid", Long.toString(start.tid()));
     json.writeStringField("nextId", Long.toString(start.nextId()));
   }

@@ -15,16 +15,6 @@ import java.util.List;
 final class JsonLines implements Format {
   private static final int CHUNK_BYTES = 1 << 20;
 
-  private final int versionToWrite;
-
-  JsonLines() {
-    this(VERSION);
-  }
-
-  JsonLines(int versionToWrite) {
-    this.versionToWrite = versionToWrite;
-  }
-
   @Override
   public Cutter cut(InputStream file) {
     long[] line = {1};
@@ -90,7 +80,7 @@ final class JsonLines implements Format {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     try (JsonGenerator json = JsonLine.JSON.createGenerator(bytes).setRootValueSeparator(null)) {
       for (Part part : parts) {
-        JsonLine.write(json, part, versionToWrite);
+        JsonLine.write(json, part);
         json.writeRaw('\n');
       }
     } catch (IOException e) {

@@ -13,7 +13,6 @@ import winnow.platform.disk.ReadOnlyDisk;
 import winnow.replica.DatabaseIdentity;
 import winnow.runtime.Disk;
 import winnow.server.node.NodeFolder;
-import winnow.server.node.VersionFile;
 import winnow.transfer.SalvageReader;
 import winnow.transfer.TransferFailure;
 
@@ -42,7 +41,7 @@ public final class Salvage {
         opened.register(disk::close);
         disks.add(disk);
       }
-      var form = new ExportFile.Form(binary, stores.stream().anyMatch(VersionFile::isIn));
+
       SalvageReader remains =
           new SalvageReader(
               disks, damage -> warnings.accept("Damage is passed over: " + damage.getMessage()));
@@ -54,7 +53,7 @@ public final class Salvage {
             }
             Path earlier = placeForEarlierBodies(attempt, path);
             long objects =
-                ExportFile.write(path, form, progress, file -> fill(file, attempt, disks));
+                ExportFile.write(path, binary, progress, file -> fill(file, attempt, disks));
             return new Result(
                 attempt.tid(),
                 attempt.newestTid(),
@@ -114,7 +113,7 @@ public final class Salvage {
     }
     return ExportFile.write(
         path,
-        new ExportFile.Form(/* binary= */ false, /* finalized= */ false),
+        /* binary= */ false,
         (_, _, _) -> {},
         file -> {
           remains.readEarlierBodies(item -> file.addObjects(List.of(item), new IdSet()));

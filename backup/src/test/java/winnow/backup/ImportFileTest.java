@@ -126,7 +126,7 @@ class ImportFileTest {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     ExportFile.stream(
         bytes,
-        new ExportFile.Form(binary, true),
+        binary,
         QUIET,
         file -> {
           file.start(99, 100);
@@ -171,28 +171,6 @@ class ImportFileTest {
             .collect(Collectors.joining());
 
     assertThat(check(lines).objects()).isEqualTo(5_000);
-  }
-
-  @Test
-  void anExportHasTheOldFormatUntilTheUpgradeIsFinalized() throws IOException {
-    for (boolean binary : List.of(false, true)) {
-      ByteArrayOutputStream out = new ByteArrayOutputStream();
-      ExportFile.stream(
-          out,
-          new ExportFile.Form(binary, /* finalized= */ false),
-          QUIET,
-          file -> {
-            file.start(99, 70_000);
-            file.addObjects(
-                List.of(new BulkCalls.Item(0, new long[0], new byte[0], 98)), new IdSet());
-            return true;
-          });
-
-      assertThat(out.toString(StandardCharsets.ISO_8859_1))
-          .startsWith(binary ? "WINNOW\0\4" : "{\"export\":4,")
-          .doesNotContain("originalVersion");
-      assertThat(check(out.toByteArray()).objects()).isOne();
-    }
   }
 
   @Test
@@ -312,7 +290,7 @@ class ImportFileTest {
       ByteArrayOutputStream bytes = new ByteArrayOutputStream();
       ExportFile.stream(
           bytes,
-          new ExportFile.Form(binary, true),
+          binary,
           QUIET,
           file -> {
             file.start(99, 10);
@@ -387,8 +365,7 @@ class ImportFileTest {
   void anExportIsCompressedByItsNameAndOneThatIsCutIsRefused() throws IOException {
     for (String extension : List.of("gz", "zst", "xz", "bz2")) {
       Path path = folder.resolve("export." + extension);
-      ExportFile.write(
-          path, new ExportFile.Form(false, true), QUIET, ImportFileTest::rootOfAMegabyte);
+      ExportFile.write(path, false, QUIET, ImportFileTest::rootOfAMegabyte);
       byte[] packed = Files.readAllBytes(path);
 
       assertThat(packed.length).as(extension).isLessThan(20_000);
@@ -404,9 +381,7 @@ class ImportFileTest {
     assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
     var exported =
         CompletableFuture.supplyAsync(
-            () ->
-                ExportFile.write(
-                    pipe, new ExportFile.Form(true, true), QUIET, ImportFileTest::rootOfAMegabyte));
+            () -> ExportFile.write(pipe, true, QUIET, ImportFileTest::rootOfAMegabyte));
 
     assertThat(ImportFile.check(pipe, QUIET).objects()).isOne();
     assertThat(exported.join()).isTrue();
@@ -433,12 +408,7 @@ class ImportFileTest {
     Path slow = folder.resolve("slow");
 
     ExportFile.write(
-        slow,
-        new ExportFile.Form(true, true),
-        QUIET,
-        _ ->
-            ExportFile.write(
-                folder.resolve("quick"), new ExportFile.Form(true, true), QUIET, _ -> true));
+        slow, true, QUIET, _ -> ExportFile.write(folder.resolve("quick"), true, QUIET, _ -> true));
 
     assertThat(killed).doesNotExist();
     assertThat(other).exists();
@@ -467,13 +437,7 @@ class ImportFileTest {
 
   @Test
   void anExportOntoAFolderDoesNotAdviseRemovingIt() {
-    assertThatThrownBy(
-            () ->
-                ExportFile.write(
-                    folder,
-                    new ExportFile.Form(true, true),
-                    QUIET,
-                    ImportFileTest::rootOfAMegabyte))
+    assertThatThrownBy(() -> ExportFile.write(folder, true, QUIET, ImportFileTest::rootOfAMegabyte))
         .hasMessageContaining("is a folder")
         .hasMessageNotContaining("remove");
   }
@@ -493,7 +457,7 @@ class ImportFileTest {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     ExportFile.stream(
         bytes,
-        new ExportFile.Form(binary, true),
+        binary,
         QUIET,
         file -> {
           file.start(99, nextId);

@@ -19,6 +19,7 @@ import winnow.model.codec.Codec;
 import winnow.model.codec.Since;
 import winnow.model.log.Batch;
 import winnow.model.message.Request;
+import winnow.model.message.RequestCodecs;
 import winnow.model.message.RequestId;
 import winnow.model.message.Status;
 import winnow.replica.ReplicaKind;
@@ -47,7 +48,7 @@ class ReleasedFormsTest {
   static void freeze(String release) throws IOException {
     Files.write(
         Fixture.FOLDER.resolve(release + ".forms"),
-        Iterables.concat(List.of(HEAD + Codec.SCHEMA), Forms.of(sentOrStored(), Codec.SCHEMA)));
+        Iterables.concat(List.of(HEAD + Codec.SCHEMA), Forms.of(shared(), Codec.SCHEMA)));
   }
 
   @Test
@@ -56,7 +57,7 @@ class ReleasedFormsTest {
     if (name != null) {
       freeze(name);
     }
-    List<Class<?>> types = sentOrStored();
+    List<Class<?>> types = shared();
     assertThat(types).contains(Batch.class, Status.Get.class, Addressing.Envelope.class);
     for (Path file : MoreFiles.listFiles(Fixture.FOLDER)) {
       String release = MoreFiles.getNameWithoutExtension(file);
@@ -157,6 +158,13 @@ class ReleasedFormsTest {
     return Sets.union(
         Sets.difference(released, present),
         Sets.filter(Sets.difference(present, released), line -> line.startsWith(Forms.REQUEST)));
+  }
+
+  /** What programs of two releases may exchange. */
+  private static List<Class<?>> shared() throws IOException {
+    return sentOrStored().stream()
+        .filter(it -> !Request.class.isAssignableFrom(it) || !RequestCodecs.isAmongCollectors(it))
+        .toList();
   }
 
   static List<Class<?>> sentOrStored() throws IOException {

@@ -50,7 +50,6 @@ public final class StallWatch {
     return longest.earliestSentMs(lookedMs);
   }
 
-
   private void look() {
     long nowMs = loop.millis();
     if (nowMs - lookedMs >= LEAST_MS) {

@@ -12,6 +12,10 @@ import winnow.model.codec.Codec;
  * before it acts on that message, so it can store and pass on all that it has been told.
  */
 public final class ClusterVersion {
+  /** Why this program does not work beside a cluster below {@link Codec#PREVIOUS_SCHEMA}. */
+  public static final String CLUSTER_TOO_OLD =
+      "the cluster is older than a finalized 0.4.0, and cannot work with this program. Run 'winnow upgrade --finalize' with 0.4.0 first, or stop every node and then start all of them on this program";
+
   /** The cluster has been finalized at a version that this program does not know. */
   public static final class ProgramTooOld extends RuntimeException {
     public ProgramTooOld(int version) {
@@ -31,7 +35,7 @@ public final class ClusterVersion {
 
   /** Starts from a version that was saved. {@code save} gets each later one before it is used. */
   public synchronized void resume(int saved, IntConsumer save) {
-    current = Math.max(saved, Codec.PREVIOUS_SCHEMA);
+    current = saved;
     keeper = save;
   }
 

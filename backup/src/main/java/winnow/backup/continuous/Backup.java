@@ -177,7 +177,7 @@ public final class Backup implements AutoCloseable {
 
     folder.note(
         new Catalog.Settings(dated.safeguards(), retention.keep().toMillis()),
-        cluster.hasVersion(5) ? OptionalLong.of(dated.inForceBy()) : OptionalLong.empty());
+        OptionalLong.of(dated.inForceBy()));
     boolean reachedEnd = stepUnlessDamaged(end);
     Catalog catalog = folder.catalog();
     Optional<Catalog.Covered> newest = catalog.newest();

@@ -96,7 +96,7 @@ record LogTaker(
     String name = stretch.logFile(log.size());
     lists.begin(name, last.durable());
     try (FrameWriter file =
-        FrameWriter.after(folder.path(), name, last.durable(), cluster.hasVersion(5))) {
+        FrameWriter.after(folder.path(), name, last.durable(), /* forSequels= */ true)) {
       if (commits.isPresent() && !copyVersions(commits.get(), file, seen)) {
         return false;
       }
@@ -226,7 +226,7 @@ record LogTaker(
   }
 
   private BackupCalls.News news(BackupCalls.Place since) {
-    return cluster.askLedger(new BackupCalls.GetNews(since, cluster.hasVersion(5)));
+    return cluster.askLedger(new BackupCalls.GetNews(since, /* dated= */ true));
   }
 
   /** A ledger that gives no TIDs has reclaimed the ids by its newest position at the latest. */

@@ -37,14 +37,14 @@ record PartitionScan(
           Extent kept =
               FrameReader.readUnpublished(
                   folder, name, piece -> next[0] = ((Piece.Versions) piece).next());
-          FrameWriter file = FrameWriter.unpublished(folder, name, kept, cluster.hasVersion(5));
+          FrameWriter file = FrameWriter.unpublished(folder, name, kept, /* forImported= */ true);
           race(partition, name, file, next[0], saveSeen);
         });
   }
 
   /** Writes the file although another process has claimed it. Only the backup may do that. */
   void takeOver(int partition, String name, Runnable saveSeen) {
-    race(partition, name, FrameWriter.beside(folder, name, cluster.hasVersion(5)), 0, saveSeen);
+    race(partition, name, FrameWriter.beside(folder, name, /* forImported= */ true), 0, saveSeen);
   }
 
   /**

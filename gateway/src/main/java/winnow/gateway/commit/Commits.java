@@ -154,12 +154,11 @@ public final class Commits {
   }
 
   public long finish(String requestId, long recovery) {
-    
+
     RequestKey key = keyOf(requestId);
     long after = RequestIds.dateOf(requestId);
     var finish = new PrepareCalls.Finish(key, after, recovery);
-    return end(cluster.askLedger(finish), key, after)
-        .orElseThrow(Refusal::expired);
+    return end(cluster.askLedger(finish), key, after).orElseThrow(Refusal::expired);
   }
 
   public OptionalLong abort(String requestId) {
@@ -170,8 +169,6 @@ public final class Commits {
     RequestKey key = keyOf(requestId);
     return end(cluster.askLedger(new PrepareCalls.Abort(key, after)), key, after);
   }
-
-
 
   /** The TID at which the request id has committed, or nothing if it is aborted. */
   private OptionalLong end(CommitCalls.Verdict answer, RequestKey key, long after) {
@@ -208,7 +205,7 @@ public final class Commits {
   private Api.Vote decide(Api.Transaction sent, Purpose purpose, RequestKey key, long sentMs) {
     Api.Transaction transaction = sent.sentAfter(RequestIds.dateOf(sent));
     long deadline = loop.millis() + tuning.commitMs();
-    
+
     Newest fresh = null;
     boolean askedForLocks = false;
     // Only a second validation can refuse, however long the first took.
@@ -219,8 +216,7 @@ public final class Commits {
       Refusal refusal = outcome.refusal();
       CommitCalls.Verdict verdict = outcome.verdict();
       if (verdict instanceof CommitCalls.PreparedBefore) {
-        verdict =
-            verdict(purpose.ifPrepared(key), key, transaction.after());
+        verdict = verdict(purpose.ifPrepared(key), key, transaction.after());
       }
       switch (verdict) {
         case CommitCalls.Committed committed -> {

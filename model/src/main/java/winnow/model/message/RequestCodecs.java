@@ -15,6 +15,15 @@ public record RequestCodecs(Codec<Object> request, Codec<Object> reply) {
         }
       };
 
+  /**
+   * Whether only collectors send and answer this request. All collectors run one release, so its
+   * form and meaning may change freely. Stores take part in a rebuild.
+   */
+  public static boolean isAmongCollectors(Class<?> request) {
+    String name = request.getPackageName();
+    return name.startsWith("winnow.collector.") && !name.equals("winnow.collector.rebuild");
+  }
+
   public static RequestCodecs of(Class<?> request) {
     return KNOWN.get(request);
   }

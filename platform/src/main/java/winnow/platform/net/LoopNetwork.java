@@ -11,6 +11,7 @@ import winnow.model.codec.NeedsNewerSchema;
 import winnow.model.message.Request;
 import winnow.platform.net.RequestType.Addressed;
 import winnow.runtime.Addressing;
+import winnow.runtime.ClusterVersion;
 import winnow.runtime.Counters;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
@@ -90,6 +91,10 @@ final class LoopNetwork implements Network {
       Promise<R> result, RequestType type, Message answer, boolean ofOwnDatabase) {
     if (answer.kind() != Message.Kind.REPLY) {
       result.fail(new Unavailable(answer.reason()));
+      return;
+    }
+    if (answer.schema() < Codec.PREVIOUS_SCHEMA) {
+      result.fail(new Unavailable(ClusterVersion.CLUSTER_TOO_OLD));
       return;
     }
     if (ofOwnDatabase || answer.schema() > Codec.SCHEMA) {

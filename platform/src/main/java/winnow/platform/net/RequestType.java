@@ -13,7 +13,8 @@ import winnow.runtime.Addressing;
 /**
  * How one class of request, and its reply, travel.
  *
- * @param id its {@link RequestId}. A test's request may have none, and gets a hash of its name
+ * @param id its {@link RequestId}. A test's request may have none, and gets a hash of its name. One
+ *     among collectors has another id in each schema
  * @param request the codec of an {@link Addressed} request
  */
 record RequestType(long id, String name, Codec<Object> request, Codec<Object> reply) {
@@ -29,7 +30,7 @@ record RequestType(long id, String name, Codec<Object> request, Codec<Object> re
           RequestId given = type.getAnnotation(RequestId.class);
           return new RequestType(
               given != null
-                  ? given.value()
+                  ? given.value() + (RequestCodecs.isAmongCollectors(type) ? Codec.SCHEMA : 0)
                   : Hashing.sha256().hashString(type.getName(), StandardCharsets.UTF_8).asLong(),
               type.getSimpleName(),
               addressed(codecs.request()),

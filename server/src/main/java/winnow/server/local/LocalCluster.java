@@ -180,12 +180,12 @@ public final class LocalCluster {
         });
   }
 
-  /** Asks the node to stop, starts it again, and does not wait for it. */
-  void restart(Layout.Slot slot) {
+  /** Asks the nodes to stop, starts them again once all have, and does not wait for them. */
+  void restart(List<Layout.Slot> slots) {
     exclusively(
         () -> {
-          Processes.stop(process(slot.name()).stream().toList());
-          return launch(Layout.read(dir), List.of(slot));
+          Processes.stop(slots.stream().flatMap(slot -> process(slot.name()).stream()).toList());
+          return launch(Layout.read(dir), slots);
         });
   }
 

@@ -22,10 +22,11 @@ import winnow.platform.JsonFiles;
 import winnow.platform.SetupFailure;
 import winnow.runtime.ClusterVersion;
 import winnow.server.node.Durations;
-import winnow.server.node.NodeFolder;
+import winnow.server.node.VersionFile;
 
 /**
- * Restarts a local cluster's nodes one at a time, on this program, while commits go on. A node is
+ * Restarts a local cluster's nodes one at a time, on this program, while commits go on. The
+ * collectors go together, since those of two releases do not work with each other. A node is
  * stopped only while the cluster is healthy. Whatever cannot be done throws {@link SetupFailure},
  * and leaves the other nodes running.
  */
@@ -38,9 +39,9 @@ public final class RollingRestart {
    */
   private static final Duration SETTLING = Duration.ofSeconds(1);
 
-  /** Those that no commit waits for go first, so a program that does not start harms least. */
+  /** The leader pauses for old questions, so it must run this program before the collectors do. */
   private static final List<Role> ORDER =
-      List.of(Role.COLLECTOR, Role.STORE, Role.RELAY, Role.LEDGER, Role.GATEWAY);
+      List.of(Role.STORE, Role.RELAY, Role.LEDGER, Role.COLLECTOR, Role.GATEWAY);
 
   record Restarting(String name, long pid) {}
 
@@ -80,14 +81,19 @@ public final class RollingRestart {
     String leader = awaitHealthy(members);
     while (!waiting.isEmpty()) {
       Layout.Slot slot = next(waiting, leader);
-      waiting.remove(slot);
-      boolean alone =
-          layout.of(slot.role()).size() == 1
-              && slot.role() != Role.COLLECTOR
-              && slot.role() != Role.RELAY;
-      notes.accept(
-          "Restarting " + slot.name() + (alone ? ". It is the only one, so commits wait." : "."));
-      restartOne(slot);
+      if (slot.role() == Role.COLLECTOR) {
+        List<Layout.Slot> collectors =
+            waiting.stream().filter(it -> it.role() == Role.COLLECTOR).toList();
+        waiting.removeAll(collectors);
+        notes.accept("Restarting the collectors.");
+        cluster.restart(collectors);
+      } else {
+        waiting.remove(slot);
+        boolean alone = layout.of(slot.role()).size() == 1 && slot.role() != Role.RELAY;
+        notes.accept(
+            "Restarting " + slot.name() + (alone ? ". It is the only one, so commits wait." : "."));
+        restartOne(slot);
+      }
       leader = awaitHealthy(members);
     }
   }
@@ -99,7 +105,7 @@ public final class RollingRestart {
       if (running.contains(slot.name())) {
         continue;
       }
-      if (!mayBeDrained(slot) && NodeFolder.isVersioned(cluster.folder(slot.name()))) {
+      if (!mayBeDrained(slot) && VersionFile.isIn(cluster.folder(slot.name()))) {
         // The cluster may give no status until it runs.
         start(slot);
       } else {
@@ -127,7 +133,7 @@ public final class RollingRestart {
   private void restartOne(Layout.Slot slot) {
     long pid = cluster.process(slot.name()).map(ProcessHandle::pid).orElse(0L);
     JsonFiles.write(note(), new Restarting(slot.name(), pid));
-    cluster.restart(slot);
+    cluster.restart(List.of(slot));
     dropNote();
   }
 
@@ -141,7 +147,7 @@ public final class RollingRestart {
     ProcessHandle process = running.get(last.name);
     if (process == null ? !running.isEmpty() : process.pid() == last.pid) {
       notes.accept("Restarting " + last.name + ", as an interrupted command had begun to.");
-      cluster.restart(layout.slot(last.name));
+      cluster.restart(List.of(layout.slot(last.name)));
     }
     dropNote();
   }
@@ -176,9 +182,11 @@ public final class RollingRestart {
     if (!Processes.within(ANSWER_LIMIT, gateways::givesStatus)) {
       throw new SetupFailure("no node was restarted, because " + gateways.obstacle());
     }
-    if (gateways.clusterVersion() == 0) {
+    if (gateways.clusterVersion() < Codec.PREVIOUS_SCHEMA) {
       throw new SetupFailure(
-          "the cluster runs a release before 0.3.0, whose nodes cannot work with this one's. Upgrade it with 'winnow down' and 'winnow up'.");
+          "no node was restarted, because "
+              + ClusterVersion.CLUSTER_TOO_OLD
+              + " ('winnow down' and 'winnow up').");
     }
     if (gateways.clusterVersion() > Codec.SCHEMA) {
       throw new SetupFailure(

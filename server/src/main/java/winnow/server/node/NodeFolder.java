@@ -117,11 +117,6 @@ public final class NodeFolder implements AutoCloseable {
     return true;
   }
 
-  /** Whether a release with cluster versions has run in it, so that a start converts nothing. */
-  public static boolean isVersioned(Path dir) {
-    return Folders.exists(dir.resolve(LABEL)) && label(dir).format == FORMAT;
-  }
-
   @Override
   public void close() throws IOException {
     lock.close();

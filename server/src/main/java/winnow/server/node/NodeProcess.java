@@ -90,6 +90,13 @@ public final class NodeProcess {
     return text;
   }
 
+  private void checkSurroundings() {
+    requireFreePorts();
+    if (!VersionFile.isIn(node.dir())) {
+      OldClusterCheck.require(node.ledgers(), secret);
+    }
+  }
+
   private void requireFreePorts() {
     for (Address address : node.listensOn()) {
       address
@@ -104,7 +111,7 @@ public final class NodeProcess {
 
   private void run() throws IOException, InterruptedException {
     Libc.createForOwnerAlone();
-    try (var _ = NodeFolder.claim(node, secret.clusterId(), this::requireFreePorts)) {
+    try (var _ = NodeFolder.claim(node, secret.clusterId(), this::checkSurroundings)) {
       Path data = FolderDisk.dataFolder(node.dir());
       if (holdsData()) {
         Folders.create(data);

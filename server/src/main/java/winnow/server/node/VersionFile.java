@@ -16,13 +16,13 @@ import winnow.runtime.ClusterVersion;
 /**
  * The newest cluster version in which a node's folder may have been written. It is saved before
  * anything is written in that version, so an older program knows to leave the folder alone. A
- * folder without the file has the first version.
+ * folder without the file is new, or from before cluster version 5.
  */
 public record VersionFile(int clusterVersion) {
   private static final Logger LOG = LoggerFactory.getLogger(VersionFile.class);
   private static final String NAME = "version.json";
 
-  /** Whether the node of this folder has learnt a version above the first. */
+  /** Whether this program can use the folder without shutting an older one out. */
   public static boolean isIn(Path dir) {
     return Folders.exists(dir.resolve(NAME));
   }
@@ -32,17 +32,20 @@ public record VersionFile(int clusterVersion) {
     int version =
         isIn(dir)
             ? JsonFiles.read(dir.resolve(NAME), VersionFile.class).clusterVersion
-            : Codec.BASE_SCHEMA;
+            : Codec.PREVIOUS_SCHEMA;
     if (version > Codec.SCHEMA) {
       throw new SetupFailure(
           "cannot use the folder %s, because %s."
               .formatted(dir, new ClusterVersion.ProgramTooOld(version).getMessage()));
     }
-    return Math.max(version, Codec.BASE_SCHEMA);
+    return Math.max(version, Codec.PREVIOUS_SCHEMA);
   }
 
   /** Makes the folder, and all that this process stores, follow the cluster's version. */
   static void follow(Path dir, ClusterVersion cluster) {
+    if (!isIn(dir)) {
+      save(dir, Codec.PREVIOUS_SCHEMA);
+    }
     int saved = read(dir);
     if (saved < Codec.SCHEMA) {
       Ballast.keepLittle(dir);

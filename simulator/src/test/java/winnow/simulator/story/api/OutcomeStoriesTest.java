@@ -271,10 +271,12 @@ class OutcomeStoriesTest extends OutcomeStories {
     story.ask(() -> story.client.prepare(undated, LEASE));
     direct.forceRecovery();
     story.world.runFor(1_000);
-    
-for (Api.Transaction each : List.of(waiting, undated)) {
-long recovery = refusal(it -> it.finish(each.requestId())).recovery().orElseThrow();
-long tid = direct.ask(it -> it.finish(each.requestId(), recovery)); assertThat(tid).isEqualTo(story.oracle.lastCommit()); }
+
+    for (Api.Transaction each : List.of(waiting, undated)) {
+      long recovery = refusal(it -> it.finish(each.requestId())).recovery().orElseThrow();
+      long tid = direct.ask(it -> it.finish(each.requestId(), recovery));
+      assertThat(tid).isEqualTo(story.oracle.lastCommit());
+    }
   }
 
   @Test
@@ -377,7 +379,9 @@ long tid = direct.ask(it -> it.finish(each.requestId(), recovery)); assertThat(t
     assertThatThrownBy(() -> direct.finish(held)).hasMessageContaining("forced recovery");
     assertThat(answer(it -> it.finish(bare.requestId()))).as("a repeat").isEqualTo("FORGOTTEN");
     long recovery = refusal(it -> it.finish(bare.requestId())).recovery().orElseThrow();
-    assertThat(answer(it -> it.finish(bare.requestId(), recovery))).as("its owner's word").isEqualTo("no error");
+    assertThat(answer(it -> it.finish(bare.requestId(), recovery)))
+        .as("its owner's word")
+        .isEqualTo("no error");
   }
 
   @Test

@@ -10,11 +10,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.gateway.Database;
-import winnow.ledger.CommitCalls;
-import winnow.ledger.PrepareCalls;
-import winnow.model.log.RequestKey;
 import winnow.model.message.Api;
 import winnow.model.message.Order;
 import winnow.simulator.story.Story;
@@ -107,27 +103,11 @@ class UpgradeOutcomeStoriesTest extends OutcomeStories {
   }
 
   @Test
-  void aLateCopyOfAnAbortedUndatedWriteDoesNotCommit() {
-    Api.Transaction bare = story.transaction(16, draft -> draft.write(folder));
-    story.ask(() -> story.client.abort(bare.requestId()));
-    story.commit(draft -> draft.write(ROOT));
-    story.world.runFor(UNTIL_FORGOTTEN_MS);
-    story.fleet.dismissOracle();
-
-    assertThat(answer(it -> it.commit(bare))).isNotEqualTo("no error");
-  }
-
-
-
-
-
-  @Test
   void theEndOfANewRequestIsCertain() {
     story.world.runFor(UNTIL_FORGOTTEN_MS);
     String prefix = "after/" + story.oracle.lastCommit() + "/";
 
     assertThat(answer(it -> it.abort(prefix + "aborted"))).isEqualTo("no error");
     assertThat(answer(it -> it.finish(prefix + "finished"))).isEqualTo("EXPIRED");
-
-    }
+  }
 }
