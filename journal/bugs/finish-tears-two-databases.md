@@ -1,12 +1,35 @@
-# One database of a transaction can commit without the other
+# One database of a transaction could commit without the other
 
 - **Found by** an independent tester (a model), who read that one database's `finish` can outlast another's lease of five minutes.
-- **How it showed.** We ran a shorter case: the first `finish` commits, and all its answers are lost. ZODB then aborts the second database. The caller gets `UnfinishedCommitError`.
-- **Cause.** ZODB finishes its databases in turn, and no coordinator keeps its decision.
-- **Open.** No fix was built. `test_two_databases_agree_though_the_first_finish_is_never_answered` is expected to fail.
+- **How it showed.** The first `finish` commits, and all its answers are lost. ZODB then aborts the second database.
+- **Cause.** ZODB finishes its databases in turn, and after any exception it aborts them all. Nothing recorded what had been decided.
+
+Tests for the whole kind showed four more ways: a `finish` that arrives after the client has given up, a signal during either `finish`, an outage of the second database, and a second lease that has ended. In each a third database was aborted too.
+
+## Fix
+
+The outcome of the first database to finish is the decision, and that cluster keeps it for 10 minutes. The others' leases are renewed until it is known.
+
+1. If the first `finish` gets no answer, the storage sends `abort` until that gives a TID or 0. It changes over one timeout before the others' five minutes end.
+2. With a TID, every other database finishes, even if ZODB tells it to abort. With 0 they abort, and no late `finish` can commit.
+3. A later database whose lease has ended votes again, with ZODB's conflict resolution.
+
+A storage is given only a copy of the transaction's metadata. The copies share one `extension` dict, by which the storages find each other.
+
+## What is left
+
+The decision lives in the process, as it does for every ZODB storage. So a transaction can still tear if that process dies between two finishes, if a cluster is out of reach for nine minutes or loses the vote in a forced recovery, or if a conflicting commit comes after a lease has ended. Except for the first, the caller gets an `UnfinishedCommitError` that says what has committed.
 
 | option | why not |
 | --- | --- |
 | Give up the first `finish` before the other lease ends | A frozen gateway still delivers it later |
-| Finish the second database while the first is silent | If the client is only cut off from the first, that lease ends. This tears a transaction that now aborts whole |
+| Finish the second database while the first is silent | If the client is only cut off from the first, that lease ends. This tears a transaction that would abort whole |
 | Leases with no end | A hung client would keep its locks for ever |
+| Settle it in a background thread, and return sooner | A script exits after the error, and the thread ends with it |
+| Take all of a thread's votes for one transaction | A commit inside another resource's vote would decide for the transaction around it |
+| Let a later database learn its outcome by `abort` too | That frees its locks just when it must commit |
+| Let the second cluster ask the first when a lease ends | It would cover a dead process, but clusters would need each other's addresses and credentials |
+
+**Cost.** A commit to several databases may wait for minutes longer than `timeout`. A commit to one is as it was.
+
+**Tests.** `test_two_databases.py` replaces the expected failure. Eight of its nine cases failed before the fix, and the ninth guards against grouping by thread.

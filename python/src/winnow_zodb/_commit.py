@@ -12,11 +12,12 @@ from ZODB import POSException
 import winnow
 from winnow import api
 from winnow._parts import needs_parts, split
-from winnow._prepared import finish_unaborted
 from winnow._request_dates import LONG_AGO
 from winnow_zodb._bodies import serial_in
 from winnow_zodb._database import Database
+from winnow_zodb._decision import Decision
 from winnow_zodb._errors import UnfinishedCommitError
+from winnow_zodb._finishing import Finishing
 from winnow_zodb._history import metadata_of
 from winnow_zodb._pickles import merge
 from winnow_zodb._reader import Reader
@@ -31,9 +32,8 @@ _INLINE_BLOB_BYTES = 1 << 20
 _BLOB_WRITES_A_COMMIT = 2000
 _UPLOAD_LOST = "a recovery has lost part of a blob's upload"
 
-# A finish is tried for this many timeouts, but only while the cluster must remember the outcome.
-_FINISH_TIMEOUTS = 5
-_OUTCOME_KNOWN_SECONDS = 9 * 60
+# How often a database that must follow another is prepared anew, if its lease has ended.
+_NEW_VOTES = 3
 
 
 class Commit:
@@ -58,7 +58,11 @@ class Commit:
         self._rebased: set[int] = set()
         self._cleanup = contextlib.ExitStack()
         self.voted = False
-        self._finishing = False
+        self._voted_again = False
+        self._decision = Decision.join(transaction)
+        self._tid: int | None = None
+        """Once it is settled. It is 0 unless the transaction is known to have committed here."""
+        self._failure = ""
 
     def store(self, id: int, serial: bytes, data: bytes) -> None:
         self._write(id, self._reader.version_of(id, serial), serial, data)
@@ -81,10 +85,7 @@ class Commit:
                 f"two connections in one transaction both depend on object {min(ids):#x}, and one"
                 " of them changes it; make those changes through one connection"
             )
-        deadline = time.monotonic() + self._database.timeout
-        while blocked := self._try_to_prepare():
-            if time.monotonic() > deadline:
-                raise POSException.ConflictError("an object stayed locked", oid=oid_of(blocked[0]))
+        self._prepare_despite_conflicts()
         votes.add(self._vote)
         # Only now, since a recovery that keeps the prepare also keeps all that came before it.
         self._reader.refuse_lost_snapshot(self._history)
@@ -92,28 +93,35 @@ class Commit:
         return self._merged
 
     def finish(self) -> int:
-        self._finishing = True
+        self._decision.first = self._decision.first or self._settle
         try:
-            reply = self._finish_patiently()
-            self._reader.committed(self.writes, reply.tid)
+            if not (tid := self._settle()):
+                raise UnfinishedCommitError(self._failure)
+            if not self._voted_again:  # The connection has not heard of those merges.
+                self._reader.committed(self.writes, tid)
             for id, path in self._blob_files.items():
                 with contextlib.suppress(OSError):  # It can be downloaded.
-                    self._database.blob_files.keep(path, id, reply.tid)
-            return reply.tid
+                    self._database.blob_files.keep(path, id, tid)
+            return tid
         finally:
             self._clean_up()
 
     def abort(self) -> None:
-        """May be repeated. A finish that was interrupted is completed, since the transaction's
-        other resources may have committed."""
-        self._clean_up()
+        """May be repeated. Once any of the transaction's databases has begun to finish, this
+        completes the commit instead, since other resources may have committed."""
         try:
-            if self._finishing:
-                finish_unaborted(self._client, self._request_id)
-            else:
+            if self.voted and self._decision.first and self._decision.first():
+                if not self._settle():
+                    _log.error("%s", self._failure)
+            elif self._tid is None:
+                self._clean_up()
                 self._unlock()
+            else:
+                _log.warning("%s", self._failure)
         except winnow.WinnowError as error:
             _log.warning("An aborted transaction keeps its locks until its lease ends: %s", error)
+        finally:
+            self._clean_up()
 
     def _write(self, id: int, version: int, serial: bytes, data: bytes) -> None:
         refs = self._database.references_of(id, data)
@@ -165,7 +173,8 @@ class Commit:
 
     def _renew(self) -> None:
         self._client.read([])  # A small call finds out sooner that its gateway is frozen.
-        self._prepare(after=LONG_AGO)
+        if not self._voted_again:
+            self._prepare(after=LONG_AGO)
 
     def _prepare(self, after: int = 0) -> api.PrepareReply:
         writes, checks = self._content()
@@ -181,6 +190,12 @@ class Commit:
             metadata=metadata_of(self.transaction),
             after=after,
         )
+
+    def _prepare_despite_conflicts(self) -> None:
+        deadline = time.monotonic() + self._database.timeout
+        while blocked := self._try_to_prepare():
+            if time.monotonic() > deadline:
+                raise POSException.ConflictError("an object stayed locked", oid=oid_of(blocked[0]))
 
     def _try_to_prepare(self) -> list[int]:
         """Returns the objects that stood in the way. After a conflict their locks are ours."""
@@ -237,24 +252,51 @@ class Commit:
             self.store_over(theirs, merge(base, serial, ours.data, theirs))
             self._merged.add(ours.id)
 
-    def _finish_patiently(self) -> api.CommitReply:
-        # The time of day, since it also runs while the machine is suspended.
-        forgotten = time.time() + _OUTCOME_KNOWN_SECONDS
-        tries = 0
-        while True:
+    def _settle(self) -> int:
+        """Commits here if it can, and otherwise notes the failure. It may be repeated."""
+        if self._tid is None:
+            self._decision.close()
             try:
-                return finish_unaborted(self._client, self._request_id)
+                tid = self._lead() if self._leads() else self._follow()
+                outcome = "has not committed, since it was aborted or its lease ended"
+            except POSException.ConflictError as error:
+                tid, outcome = 0, f"has not committed, since its lease ended before this: {error}"
             except winnow.WinnowError as error:
-                tries += 1
-                left = forgotten - time.time()
-                expired = isinstance(error, winnow.ExpiredError) and left > 0
-                hopeless = isinstance(error, winnow.UnavailableError) and error.forgotten
-                out_of_time = tries == _FINISH_TIMEOUTS or left < self._database.timeout
-                if expired or hopeless or out_of_time:
-                    outcome = "has not committed" if expired else "may or may not have committed"
-                    raise UnfinishedCommitError(
-                        f"transaction {self._request_id} passed its vote, but {outcome}: {error}"
-                    ) from error
+                tid, outcome = 0, f"may or may not have committed: {error}"
+            yet = "passed its vote, but"
+            if not self._leads():
+                yet = "has committed in another database, but here it"
+            self._failure = f"transaction {self._request_id} {yet} {outcome}"
+            self._tid = tid
+        return self._tid
+
+    def _leads(self) -> bool:
+        return self._decision.first == self._settle
+
+    def _lead(self) -> int:
+        if self._decision.databases == 1:
+            return self._finishing().alone()
+        return self._finishing().first(self._decision.began)
+
+    def _follow(self) -> int:
+        for _ in range(_NEW_VOTES):
+            if tid := self._finishing().following():
+                return tid
+            self._vote_again()
+        return self._finishing().following()
+
+    def _vote_again(self) -> None:
+        self._database.votes.get().remove(self._vote)
+        self._voted_again, self._request_id = True, ""
+        try:
+            self._prepare_despite_conflicts()
+        except POSException.ConflictError:
+            with contextlib.suppress(winnow.WinnowError):
+                self._client.abort(self._request_id)
+            raise
+
+    def _finishing(self) -> Finishing:
+        return Finishing(self._client, self._request_id, self._database.timeout)
 
     def _unlock(self) -> None:
         if self._request_id:
@@ -262,6 +304,7 @@ class Commit:
             self._request_id = ""
 
     def _clean_up(self) -> None:
+        self._decision.close()
         self._database.votes.get().remove(self._vote)
         with contextlib.suppress(OSError):
             self._cleanup.close()

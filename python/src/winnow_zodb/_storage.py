@@ -22,6 +22,7 @@ from winnow_zodb._commit import Commit
 from winnow_zodb._database import Database
 from winnow_zodb._errors import UnfinishedCommitError, translated
 from winnow_zodb._exports import report_failed_loads
+from winnow_zodb._finishing import LONGEST_LEASE_SECONDS
 from winnow_zodb._history import Entry, part_of, revisions, transactions
 from winnow_zodb._reader import Reader
 from winnow_zodb._reads import read_before
@@ -62,8 +63,8 @@ class WinnowStorage(UndoLogCompatible):
         lease: float = 30,
         trust: str | os.PathLike[str] | ssl.SSLContext | None = None,
     ) -> None:
-        if not 1 <= lease <= 300:
-            raise ValueError("the lease must be from 1 to 300 s")
+        if not 1 <= lease <= LONGEST_LEASE_SECONDS:
+            raise ValueError(f"the lease must be from 1 to {LONGEST_LEASE_SECONDS} s")
         urls = [gateways] if isinstance(gateways, str) else list(gateways)
         self._client = SiteClient(urls, token, timeout=timeout, trust=trust)
         try:

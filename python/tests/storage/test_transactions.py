@@ -377,28 +377,6 @@ def test_a_transaction_in_parts_resolves_conflicts_and_has_one_tid(
     assert {it._p_serial for it in root["all"]} == {root["count"]._p_serial}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="finish-tears-two-databases.md")
-def test_two_databases_agree_though_the_first_finish_is_never_answered(
-    databases: Databases,
-) -> None:
-    session = databases.session()
-    session.put(a=Length(0), b=Length(0))
-    session.root["a"].set(1)
-    databases.db().open(session.manager).root()["b"].set(1)
-    finish = winnow.Client.finish
-
-    def lose_answer(client: winnow.Client, request_id: str, recovery: int) -> None:
-        finish(client, request_id, recovery=recovery)
-        raise winnow.UnavailableError("no answer")
-
-    with spy("finish", lose_answer), pytest.raises(UnfinishedCommitError, match="may or may not"):
-        session.manager.commit()
-
-    session.manager.abort()
-    root = databases.session().root
-    assert root["a"]() == root["b"]()
-
-
 def test_prefetched_objects_take_one_read(databases: Databases) -> None:
     written = [Length(n) for n in range(300)]
     # Too large to come along with the root.
