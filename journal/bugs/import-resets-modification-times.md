@@ -11,7 +11,9 @@ Exports, salvage and backups carry it on, and reads give it. The storage treats 
 
 - Exports had the new format before an upgrade was finalized, so 0.3.0 could not read them after going back. They now have format 4 until then, as does a salvage of such stores.
 - `loadBefore` found nothing just after an imported object's serial, which is older than its version. What an import or a migration brought now holds from its serial on.
-- An operator's undo writes a migrated body again, and after an import its old serial counts again. So the keeper noted the migration's end, and a later original version won. But after one import that keeps no original versions, all objects have a later one, and the next restore reset every migrated time. That part was taken out. `test_an_import_keeps_the_time_of_an_undo` is expected to fail.
+- An operator's undo writes a migrated body again, and after an import its old serial counts again. So the keeper noted the migration's end, and a later original version won. But after one import that keeps no original versions, all objects have a later one, and the next restore reset every migrated time. That part was taken out.
+  The missing fact was whether an original version comes from such an import, and the keeper has it: that import gives the keeper the same version as all others. So the old serial counts unless the original version is later than the migration's end and differs from the keeper's. The end is the keeper's own version, which a release notes in the body before it writes it.
+  A database that 0.4.0 released has no such note, so there the end is the release. One that 0.3.0 migrated has no keeper, and nothing else in it tells the two apart. There the migrated time still wins.
 
 **Cost.** Once the upgrade is finalized, exports have format 7, which 0.3.0 cannot import. An imported header grows by up to 8 bytes. From cluster version 5 on, a backup's bases have format 4.
 
@@ -25,4 +27,4 @@ Exports, salvage and backups carry it on, and reads give it. The storage treats 
 | Rows of their own for the original versions | Each read would need another row, and the purge and the copying would each need to know them |
 | A new kind of record in exports | It was built first. Giving the object's record the field took less code |
 
-**Tests.** `test_imports_and_restores_keep_every_time` replaces a strict expected failure. `CarriedStatesTest` checks both exports, salvage and a backup. `originalVersionsOutlastWritesRestartsAndNewCopies` checks each copy, and was seen to fail when a new copy dropped an old version's. `test_a_migrated_time_outlasts_any_import` and `anExportHasTheOldFormatUntilTheUpgradeIsFinalized` cover the later bugs, and the oracle checks every simulated export.
+**Tests.** `test_imports_and_restores_keep_every_time` replaces a strict expected failure. `CarriedStatesTest` checks both exports, salvage and a backup. `originalVersionsOutlastWritesRestartsAndNewCopies` checks each copy, and was seen to fail when a new copy dropped an old version's. `test_a_second_import_keeps_a_migrated_time_and_that_of_an_undo` and `anExportHasTheOldFormatUntilTheUpgradeIsFinalized` cover the later bugs, and the oracle checks every simulated export.

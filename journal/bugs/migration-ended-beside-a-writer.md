@@ -13,6 +13,15 @@
 **RelStorage** has no list of its clients, but its database has. The command closes its own storage, and counts the other sessions of PostgreSQL or MySQL, or tries the lock of SQLite's file. It refuses if it cannot tell: on Oracle, on a standby of PostgreSQL, or without MySQL's `PROCESS` privilege.
 Every session counts, since a DSN may give a client any name. For a monitor or a connection pool, the operator gives `--clients-stopped`. A commit during the run is refused even then.
 
-**What no check can see.** A job may connect after the end, with any storage. Another `--finish` then reports its commits, but cannot copy them, since the site may have changed the same objects. Only a write to the old database could keep the job out. `test_a_job_that_connects_after_the_end_loses_nothing` is expected to fail.
+**A job that connects after the end.** It can write to the old database with any storage, and `--release` did not look. So the operator could finish the whole procedure and never hear of it.
+Now the manual fences the old database before the site starts, and `--release` compares its last transaction again. It lists the late writes in `late.csv`, and releases nothing.
+
+| option | why not |
+| --- | --- |
+| Copy the late commits | The site may have changed the same objects |
+| Let the command fence the database | It would write to it, or change a server's accounts, and it promises only to read |
+| Keep the old storage's section in the work folder, since `zope.conf` no longer has it | It may hold a password, which the fence changes anyway. A `Data.fs` is found by its name. For any other, the operator gives it or its file |
+
+A test that a late write reaches the cluster or is refused was expected to fail, since no program that only reads can do either. `test_a_job_that_writes_after_the_end_stops_the_release` replaces it, and failed before the fix.
 
 **Tests.** `test_only_a_primary_that_is_left_alone_ends_it`, `test_an_idle_client_of_relstorage_stops_it` for SQLite, and `test_an_idle_client_is_seen_until_it_leaves` for PostgreSQL. MySQL 9.6 was tried by hand, with and without the privilege. Oracle and a standby were not.

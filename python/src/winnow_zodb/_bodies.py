@@ -44,6 +44,17 @@ def record_and_serial(stored: api.StoredObject) -> tuple[bytes, bytes]:
     return record_in(body), serial_in(body, stored.version, stored.original_version)
 
 
+def first_written(stored: api.StoredObject) -> int:
+    """The TID of this version, in the database that it was first written to."""
+    return stored.original_version or stored.version
+
+
+def migration_end(keeper: api.StoredObject) -> int:
+    """No migrated body was first written later. A release notes it, since it writes the keeper."""
+    noted = keeper.data.rpartition(b" ")[2]
+    return int(noted) if noted.isdigit() else first_written(keeper)
+
+
 def keeper_of(client: winnow.Client, root: api.StoredObject) -> api.StoredObject | None:
     last = client.get(root.refs[-1]) if root.refs else None
     return last if last and last.data.startswith(KEEPER) else None

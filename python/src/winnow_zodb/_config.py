@@ -9,7 +9,8 @@ from ZODB.config import BaseConfig
 
 from winnow_zodb._storage import WinnowStorage
 
-_SETTINGS = "name read_only cache_size blob_dir blob_cache_size timeout lease trust"
+_SETTINGS = """name read_only cache_size blob_dir blob_cache_size timeout lease trust
+    allow_outside_references"""
 
 
 class Section(BaseConfig):

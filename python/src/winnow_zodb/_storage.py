@@ -24,6 +24,8 @@ from winnow_zodb._errors import UnfinishedCommitError, translated
 from winnow_zodb._exports import report_failed_loads
 from winnow_zodb._finishing import LONGEST_LEASE_SECONDS
 from winnow_zodb._history import Entry, part_of, revisions, transactions
+from winnow_zodb._neighbours import refuse_outside_references
+from winnow_zodb._paths import local_path
 from winnow_zodb._reader import Reader
 from winnow_zodb._reads import read_before
 from winnow_zodb._serials import NO_SERIAL, id_of, oid_of, serial_of, tid_of
@@ -46,6 +48,8 @@ class WinnowStorage(UndoLogCompatible):
     blob_dir: where copies of blobs are kept. Without it, a temporary folder until `close`.
     blob_cache_size: the bytes to which that folder is trimmed.
     lease: for how many seconds a process that dies after its vote keeps its locks.
+    allow_outside_references: works beside a database that may store references into this one,
+        although they keep nothing from being reclaimed.
     """
 
     @translated
@@ -62,9 +66,11 @@ class WinnowStorage(UndoLogCompatible):
         timeout: float = 60,
         lease: float = 30,
         trust: str | os.PathLike[str] | ssl.SSLContext | None = None,
+        allow_outside_references: bool = False,
     ) -> None:
         if not 1 <= lease <= LONGEST_LEASE_SECONDS:
             raise ValueError(f"the lease must be from 1 to {LONGEST_LEASE_SECONDS} s")
+        blob_folder = local_path(blob_dir) if blob_dir else None
         urls = [gateways] if isinstance(gateways, str) else list(gateways)
         self._client = SiteClient(urls, token, timeout=timeout, trust=trust)
         try:
@@ -72,7 +78,7 @@ class WinnowStorage(UndoLogCompatible):
                 self._client,
                 read_only=read_only,
                 cache_size=cache_size,
-                blob_dir=blob_dir,
+                blob_dir=blob_folder,
                 blob_cache_size=blob_cache_size,
                 timeout=timeout,
                 lease=lease,
@@ -81,6 +87,7 @@ class WinnowStorage(UndoLogCompatible):
             self._client.close()
             raise
         self._name = name or f"Winnow at {', '.join(urls)}"
+        self._allows_outside_references = allow_outside_references
         self._begin_instance(first=True)
 
     def _begin_instance(self, *, first: bool) -> None:
@@ -337,4 +344,5 @@ class WinnowStorage(UndoLogCompatible):
 
 load_before_edits(WinnowStorage)
 guard_boundaries(WinnowStorage)
+refuse_outside_references(WinnowStorage)
 report_failed_loads(WinnowStorage)

@@ -14,5 +14,6 @@
     <key name="blob-cache-size" datatype="byte-size"/>
     <key name="timeout" datatype="time-interval"/>
     <key name="lease" datatype="time-interval"/>
+    <key name="allow-outside-references" datatype="boolean"/>
   </sectiontype>
 </component>

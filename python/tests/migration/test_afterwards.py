@@ -138,35 +138,28 @@ def test_imports_and_restores_keep_every_time(tmp_path: Path) -> None:
         assert contents(move.new()) == before
 
 
-@pytest.fixture(scope="module")
-def kept_by_a_second_import(tmp_path_factory: pytest.TempPathFactory) -> dict[str, bool]:
-    """Whether the times stay. The migrated object's original version is that of a first import,
-    as it is if that one kept none."""
-    folder = tmp_path_factory.mktemp("import")
-    export = folder / "site.jsonl"
-    with Cluster(folder / "a", offset=300) as cluster, Move("file", cluster, folder) as move:
+def test_a_second_import_keeps_a_migrated_time_and_that_of_an_undo(tmp_path: Path) -> None:
+    """The original version of the migrated object and of the keeper is
+    that of a first import, as it is if that one kept none."""
+    export = tmp_path / "site.jsonl"
+    with Cluster(tmp_path / "a", offset=300) as cluster, Move("file", cluster, tmp_path) as move:
         move.finish_with(migrated=Length(), undone=Length())
         new = move.new()
         with new.manager:
             new.root["undone"].change(1)
         late = move.client.operator.undo(int(new.db.undoLog()[0]["id"])).tid
-        ids, before = {name: id_of(it) for name, it in new.root.items()}, contents(new)
+        move.source = []
+        move.run("--release")
+        keeper = move.client.get(winnow.ROOT).refs[-1]
+        migrated, before = id_of(new.root["migrated"]), contents(new)
         cluster.command("export", export)
     lines = [json.loads(line) for line in export.read_text().splitlines()]
     del lines[-1]["digest"]
-    next(it for it in lines if it.get("id") == str(ids["migrated"]))["originalVersion"] = late
+    for id in migrated, keeper:
+        next(it for it in lines if it.get("id") == str(id))["originalVersion"] = late + 10**9
     export.write_text("\n".join(map(json.dumps, lines)))
-    with Cluster(folder / "b", offset=300) as cluster, Move("file", cluster, folder) as move:
+    with Cluster(tmp_path / "b", offset=300) as cluster, Move("file", cluster, tmp_path) as move:
         cluster.command("import", export)
         after = contents(move.new())
-    shutil.rmtree(folder)
-    return {name: before[id] == after[id] for name, id in ids.items()}
-
-
-def test_a_migrated_time_outlasts_any_import(kept_by_a_second_import: dict[str, bool]) -> None:
-    assert kept_by_a_second_import["migrated"]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its body has the migrated serial")
-def test_an_import_keeps_the_time_of_an_undo(kept_by_a_second_import: dict[str, bool]) -> None:
-    assert kept_by_a_second_import["undone"]
+    assert after == before
+    shutil.rmtree(tmp_path)

@@ -10,6 +10,7 @@ from cluster import Cluster, await_reclaimed, is_reclaimed, until
 from persistent.mapping import PersistentMapping
 from storage.databases import id_of
 from ZODB.blob import Blob
+from ZODB.FileStorage import FileStorage
 from ZODB.fsIndex import fsIndex
 from ZODB.POSException import ReadConflictError, StorageError
 
@@ -279,16 +280,43 @@ def test_the_preview_names_a_deletion_without_a_release(cluster: Cluster, tmp_pa
         assert {it.top: it for it in preview().subtrees}[id_of(migrated)]
 
 
-@pytest.mark.xfail(strict=True, raises=KeyError, reason="migration-ended-beside-a-writer.md")
-def test_a_job_that_connects_after_the_end_loses_nothing(cluster: Cluster, tmp_path: Path) -> None:
+@pytest.mark.parametrize("kind", ["file", "zeo"])
+def test_a_job_that_writes_after_the_end_stops_the_release(
+    cluster: Cluster, tmp_path: Path, kind: str
+) -> None:
+    with Move(kind, cluster, tmp_path) as move:
+        move.finish_with(orders=PersistentMapping())
+        job = move.old()
+        with job.manager:
+            job.root["orders"]["paid"] = 1
+        orders, commits = id_of(job.root["orders"]), move.client.status().commits
+        job.db.close()
+        FileStorage(str(tmp_path / "other.fs")).close()
+        move.source = []
+
+        if kind == "zeo":
+            assert "give its Data.fs" in move.run("--release", code=1)
+            assert "has taken commits since" in move.run("--release", "zope.conf", code=1)
+            assert "is not the old database" in move.run("--release", "other.fs", code=1)
+            move.source = ["Data.fs"]
+        assert "has taken commits since" in move.run("--release", code=1)
+
+        assert move.listed("late").keys() == {orders}
+        assert move.client.status().commits == commits
+        move.source = []
+        assert "has detached" in move.run("--release", "--without-comparing")
+
+
+def test_the_release_compares_the_file_of_a_stopped_server(
+    cluster: Cluster, tmp_path: Path
+) -> None:
     with Move("zeo", cluster, tmp_path) as move:
         move.finish_with(first=1)
-        new = move.new()
-        with contextlib.suppress(StorageError):  # A refusal would do as well.
-            move.old().put(order="paid")
-            move.attempt("--finish")
-            new.manager.begin()
-            assert new.root["order"] == "paid"
+        shutil.copy(tmp_path / "Data.fs", tmp_path / "fenced.fs")
+        (tmp_path / "fenced.fs").chmod(0o400)
+        move.source = ["fenced.fs"]
+
+        assert "has detached" in move.run("--release")
 
 
 def test_the_release_lists_what_emptied_buckets_held(cluster: Cluster, tmp_path: Path) -> None:

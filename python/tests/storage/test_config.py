@@ -40,6 +40,11 @@ def test_a_cluster_file_that_is_none_is_named(tmp_path: Path) -> None:
         opened(f"cluster {tmp_path}/empty")
 
 
+def test_a_url_is_no_folder_for_blobs(databases: Databases) -> None:
+    with pytest.raises(ValueError, match="only local paths"):
+        databases.storage(blob_dir="s3://bucket/blobs")
+
+
 def test_a_wrapper_that_changes_records_is_refused(databases: Databases) -> None:
     with pytest.raises(Unsupported):
         HexStorage(databases.storage())

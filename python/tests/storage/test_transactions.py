@@ -321,7 +321,7 @@ def test_a_transaction_that_outlasts_the_window_gets_a_conflict(databases: Datab
 
 def test_a_reference_into_another_database_is_refused(databases: Databases) -> None:
     db = ZODB.DB(databases.storage(), database_name="main")
-    ZODB.DB(None, databases=db.databases, database_name="other")
+    ZODB.DB(None, databases=db.databases, database_name="other", xrefs=False)
     session = Session(db)
 
     with pytest.raises(POSException.Unsupported, match="'other'"):

@@ -2,7 +2,8 @@
 
 The old database is only read, and may go on taking commits. Run this again to catch up, or after
 any interruption. At the end, stop the old database's clients, and run it with --finish.
-Every migrated object is then kept until you run it with --release.
+Every migrated object is then kept until you run it with --release. That first makes sure that the
+old database has taken no commit since the end.
 """
 
 import argparse
@@ -11,7 +12,7 @@ import json
 import logging
 import sqlite3
 import sys
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from functools import partial
 from pathlib import Path
 
@@ -19,12 +20,15 @@ from ZConfig import ConfigurationError
 from ZODB.POSException import POSError
 
 import winnow
+from winnow_zodb._paths import local_path
 from winnow_zodb.migrate import MigrationError, _keeper
 from winnow_zodb.migrate._checklist import Checklist, Step
 from winnow_zodb.migrate._deletions import end_leftover_hold, list_deletions
+from winnow_zodb.migrate._late_commits import refuse_late_commits
 from winnow_zodb.migrate._migration import Migration
 from winnow_zodb.migrate._opening import open_source
 from winnow_zodb.migrate._report import report
+from winnow_zodb.migrate._sources import Source
 from winnow_zodb.migrate._target import Target
 
 _NAME = "winnow-zodb-migrate"
@@ -48,7 +52,7 @@ def main(arguments: Sequence[str] | None = None) -> int:
 
 def _parse(arguments: Sequence[str] | None) -> argparse.Namespace:
     parser = argparse.ArgumentParser(_NAME, description=__doc__)
-    path = partial(parser.add_argument, type=Path, metavar="FILE")
+    path = partial(parser.add_argument, type=_path, metavar="FILE")
     flag = partial(parser.add_argument, action="store_true")
     path("source", metavar="SOURCE", nargs="?", help="a Data.fs, or a zope.conf with one storage")
     path("--blob-dir", metavar="FOLDER", help="the blobs of that Data.fs")
@@ -65,6 +69,7 @@ def _parse(arguments: Sequence[str] | None) -> argparse.Namespace:
     flag("--finish", help="compare it all, and open the cluster to ZODB with reclaiming paused")
     flag("--release", help="let migrated objects go, since no other database refers to them")
     flag("--without-list", help="release without listing what the site has deleted since the end")
+    flag("--without-comparing", help="release without looking for late commits to the old database")
     flag("--clients-stopped", help="finish on your word that the RelStorage has no other client")
     flag("--allow-missing-blobs", help="go on although the old database lacks some blobs' files")
     options = parser.parse_args(arguments)
@@ -72,9 +77,18 @@ def _parse(arguments: Sequence[str] | None) -> argparse.Namespace:
         parser.error("give --cluster, or else --gateway and --token-file")
     if not options.source and (options.finish or not options.release):
         parser.error("give the SOURCE")
-    if options.source and options.release and not options.finish:
-        parser.error("give --release with --finish, or afterwards with no SOURCE")
     return options
+
+
+def _path(text: str) -> Path:
+    try:
+        return local_path(text)
+    except ValueError as error:
+        raise argparse.ArgumentTypeError(str(error)) from None
+
+
+def _open(source: Path, options: argparse.Namespace) -> contextlib.AbstractContextManager[Source]:
+    return open_source(source, options.blob_dir, options.work / "winnow-downloads")
 
 
 def _connect(options: argparse.Namespace) -> winnow.Client:
@@ -90,7 +104,7 @@ def _connect(options: argparse.Namespace) -> winnow.Client:
 
 def _run(options: argparse.Namespace) -> None:
     with _connect(options) as client:
-        if options.source and not _migrate(client, options):
+        if (options.finish or not options.release) and not _migrate(client, options):
             print("To switch, stop all the old database's clients, and add --finish.")
             return
         if options.release:
@@ -98,7 +112,7 @@ def _run(options: argparse.Namespace) -> None:
         if _keeper.keeps_objects(client):
             print(
                 "Every migrated object is kept, even if it is deleted. Unless another database"
-                " refers into this one, run this with --release in place of the source."
+                " refers into this one, run this with --release."
             )
         if client.status().pause_reason:
             print("Nothing is reclaimed until 'winnow resume'.")
@@ -106,6 +120,8 @@ def _run(options: argparse.Namespace) -> None:
 
 def _release(client: winnow.Client, options: argparse.Namespace) -> None:
     end_leftover_hold(client)
+    if _keeper.keeps_objects(client) and not (options.finish or options.without_comparing):
+        _compare_again(client, options)
     if tid := _keeper.release_garbage(client, partial(_find_deleted, client, options)):
         print(f"Commit {tid} has detached what the root does not reach, as you asked.")
     if tid := _keeper.release_deleted(client):
@@ -115,23 +131,45 @@ def _release(client: winnow.Client, options: argparse.Namespace) -> None:
         )
 
 
+def _compare_again(client: winnow.Client, options: argparse.Namespace) -> None:
+    with _ended_checklist(client, options.work) as checklist:
+        # Only a file's name is enough to open it, and zope.conf now names the cluster.
+        source = options.source or Path(checklist["source"])
+        if not (options.source or (source.is_absolute() and source.exists())):
+            raise MigrationError(
+                f"{checklist['source']} must be checked for commits since the end; give its"
+                " Data.fs or its old configuration as SOURCE. If it is gone, add"
+                " --without-comparing"
+            )
+        with _open(source, options) as opened:
+            refuse_late_commits(opened, checklist, options.work)
+
+
 def _find_deleted(client: winnow.Client, options: argparse.Namespace) -> Sequence[int]:
     if options.without_list:
         return []
-    if (path := options.work / "checklist.sqlite").exists():
+    with _ended_checklist(client, options.work) as checklist:
+        return list_deletions(client, checklist, options.work)
+
+
+@contextlib.contextmanager
+def _ended_checklist(client: winnow.Client, work: Path) -> Iterator[Checklist]:
+    if (path := work / "checklist.sqlite").exists():
         with contextlib.closing(Checklist(path)) as checklist:
             if checklist["cluster"] == client.status().founded and checklist["ending"]:
-                return list_deletions(client, checklist, options.work)
+                yield checklist
+                return
     raise MigrationError(
-        "what the site has deleted since cannot be listed without the folder of this cluster's"
-        " migration; give it as --work, or add --without-list"
+        "what has changed in either database since the end cannot be found without the folder of"
+        " this cluster's migration; give it as --work, or add --without-list and"
+        " --without-comparing"
     )
 
 
 def _migrate(client: winnow.Client, options: argparse.Namespace) -> bool:
     """Returns whether the migration has ended."""
     work = options.work
-    source = partial(open_source, options.source, options.blob_dir, work / "winnow-downloads")
+    source = partial(_open, options.source, options)
     work.mkdir(0o700, parents=True, exist_ok=True)
     lasts: list[int] = []
 
@@ -177,7 +215,8 @@ def _advance(
         _keeper.seal(target.client)
         # Not sooner, since the storage takes the declaration's TID for the migration's end.
         target.client.declare_bodies_hold_ids()
-        migration.refuse_later_commits()
+        with _open(options.source, options) as source:
+            refuse_late_commits(source, checklist, options.work)
         if options.finish and not finishing:
             _repeat_the_ending(checklist, options)
         print("The migration has ended: start the application on the cluster.", flush=True)

@@ -50,7 +50,7 @@ class Copier:
             with file:
                 size += os.fstat(file.fileno()).st_size
                 write.refs.insert(0, self._attach(file, size))
-        self._checklist.describe(revision.id, size, _class_of(revision.data), refs)
+        self._checklist.describe(revision.id, size, class_of(revision.data), refs)
         self._objects[revision.id] = write
         self._bytes += size
         # So a large blob, which nothing reaches yet, is linked as soon as it is uploaded.
@@ -82,7 +82,7 @@ class Copier:
         return self._pieces[-1].id
 
 
-def _class_of(record: bytes) -> str:
+def class_of(record: bytes) -> str:
     """Only for the lists, so a pickle that ZODB cannot make out is no reason to stop."""
     try:
         return ".".join(get_pickle_metadata(record))

@@ -8,7 +8,7 @@ from collections.abc import Callable, Sequence
 
 import winnow
 from winnow import api
-from winnow_zodb._bodies import KEEPER, MARKER, keeper_of
+from winnow_zodb._bodies import KEEPER, MARKER, keeper_of, migration_end
 from winnow_zodb.migrate import MigrationError
 
 NEW = KEEPER + b"new"
@@ -32,13 +32,14 @@ def release_garbage(client: winnow.Client, find_deleted: Callable[[], Sequence[i
 
     An object that is made first holds those, so their release does not stop an undo of this.
     """
-    if not (keeper := _find(client)) or keeper.data == _ONLY_DELETED:
+    if not (keeper := _find(client)) or _is_released(keeper):
         return None
     holder = api.Write(refs=find_deleted(), id=client.new_id())
     refs = [*keeper.refs, holder.id]
-    both = api.Write(id=keeper.id, version=keeper.version, refs=refs, data=_SEALED)
+    end = b" %d" % migration_end(keeper)
+    both = api.Write(id=keeper.id, version=keeper.version, refs=refs, data=_SEALED + end)
     keeper.version = client.commit([both, holder]).tid
-    return _write(client, keeper, [holder.id], _ONLY_DELETED)
+    return _write(client, keeper, [holder.id], _ONLY_DELETED + end)
 
 
 def release_deleted(client: winnow.Client) -> int | None:
@@ -48,9 +49,13 @@ def release_deleted(client: winnow.Client) -> int | None:
     return None
 
 
+def _is_released(keeper: api.StoredObject) -> bool:
+    return keeper.data.startswith(_ONLY_DELETED)
+
+
 def _find_holder(client: winnow.Client) -> api.StoredObject | None:
     keeper = _find(client)
-    return client.get(keeper.refs[0]) if keeper and keeper.data == _ONLY_DELETED else keeper
+    return client.get(keeper.refs[0]) if keeper and _is_released(keeper) else keeper
 
 
 def _write(

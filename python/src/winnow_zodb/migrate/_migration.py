@@ -57,14 +57,6 @@ class Migration:
             if len({last_at_start, self._checklist["through"], source.last}) > 1:
                 raise MigrationError(in_use)
 
-    def refuse_later_commits(self) -> None:
-        with self._open_source() as source:
-            if source.last > self._checklist["through"]:
-                raise MigrationError(
-                    "the migration has ended, but the old database has taken commits since; the"
-                    " cluster does not have them"
-                )
-
     def mark(self) -> None:
         with Progress("walking from the root", "objects") as progress:
             for _ in self._checklist.mark():

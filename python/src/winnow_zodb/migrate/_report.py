@@ -20,15 +20,19 @@ def write_list(path: Path, what: str, column: str, rows: Iterable[tuple[int, str
     print(f"{count:>13,} {what}" + (f": {path}" if count else ""))
 
 
+def time_of(serial: int) -> str:
+    time = datetime.fromtimestamp(tid_of(oid_of(serial)) / 1e6, timezone.utc)
+    return f"{time:%Y-%m-%d %H:%M:%S} UTC"
+
+
 def report(checklist: Checklist, folder: Path) -> None:
     def listed(name: str, what: str, column: str, rows: Iterable[tuple[int, str, object]]) -> None:
         write_list(folder / f"{name}.csv", what, column, rows)
 
-    time = datetime.fromtimestamp(tid_of(oid_of(checklist["through"] or 0)) / 1e6, timezone.utc)
     garbage = sum(size for _, _, size in checklist.unreachable()) / 1e6
     dangling = ((id, name, hex(target)) for id, name, target in checklist.dangling())
     no_blob, failed = checklist.needed_at(Step.NO_BLOB), checklist.needed_at(Step.FAILED)
-    print(f"The old database, through its transaction of {time:%Y-%m-%d %H:%M:%S} UTC:")
+    print(f"The old database, through its transaction of {time_of(checklist['through'] or 0)}:")
     print(f"{checklist['reachable']:>13,} reachable objects")
     listed("failed", "objects not copied and verified", "problem", failed)
     listed("missing-blobs", "blobs that have no file", "problem", no_blob)
