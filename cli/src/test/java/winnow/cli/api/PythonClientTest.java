@@ -6,20 +6,38 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.Test;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import winnow.cli.SharedCluster;
 
+/** Each share of the Python tests is a test here, so that several forks can divide them. */
 @Timeout(value = 30, unit = TimeUnit.MINUTES)
 class PythonClientTest {
-  @Test
-  void passesItsLintItsTypeCheckAndItsTests() throws Exception {
-    check("--ignore=tests/storage", "--ignore=tests/migration");
+  static List<String> clientShares() {
+    return shares(4);
   }
 
-  @Test
-  void theZodbStoragePassesItsTests() throws Exception {
-    check("tests/storage");
+  static List<String> storageShares() {
+    return shares(6);
+  }
+
+  @ParameterizedTest
+  @MethodSource("storageShares")
+  void theZodbStoragePassesItsTests(String share) throws Exception {
+    check(share, "tests/storage");
+  }
+
+  @ParameterizedTest
+  @MethodSource("clientShares")
+  void passesItsLintItsTypeCheckAndItsTests(String share) throws Exception {
+    check(share, "--ignore=tests/storage", "--ignore=tests/migration");
+  }
+
+  /** Options for pytest that together select each test once. */
+  static List<String> shares(int count) {
+    return IntStream.rangeClosed(1, count).mapToObj(i -> "--share=" + i + "/" + count).toList();
   }
 
   static void check(String... pytestArguments) throws Exception {

@@ -1,30 +1,21 @@
 package winnow.cli.api;
 
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Each file is a test of its own, so that several forks can share them. */
+/** Most of these Python tests start a cluster of their own, so small shares cost little more. */
 @Timeout(value = 30, unit = TimeUnit.MINUTES)
 class ZodbMigrationTest {
-  static List<String> files() throws IOException {
-    try (Stream<Path> all = Files.list(Path.of("../python/tests/migration"))) {
-      return all.map(file -> "tests/migration/" + file.getFileName())
-          .filter(name -> name.contains("/test_"))
-          .sorted()
-          .toList();
-    }
+  static List<String> shares() {
+    return PythonClientTest.shares(20);
   }
 
   @ParameterizedTest
-  @MethodSource("files")
-  void passesItsTests(String file) throws Exception {
-    PythonClientTest.check(file);
+  @MethodSource("shares")
+  void passesItsTests(String share) throws Exception {
+    PythonClientTest.check(share, "tests/migration");
   }
 }
