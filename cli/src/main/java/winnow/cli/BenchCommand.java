@@ -176,8 +176,14 @@ final class BenchCommand implements Runnable {
   @Option(
       names = "--dir",
       paramLabel = "DIR",
-      description = "Uses this running cluster instead, and leaves its objects there.")
+      description = "Uses this new, running cluster instead, and leaves its objects there.")
   Optional<Path> dir = Optional.empty();
+
+  @Option(
+      names = "--even-if-used",
+      description =
+          "Accepts a database that has commits. The run changes its sweep limit and its window, ends its pauses, and leaves objects there.")
+  boolean evenIfUsed;
 
   @ArgGroup(exclusive = false)
   Nodes.@Nullable Fleet fleet;
@@ -189,9 +195,15 @@ final class BenchCommand implements Runnable {
     Scenario scenario = Scenario.named(name);
     Settings settings = settings(scenario);
     var report = new Report(new PrintWriter(System.out, true, StandardCharsets.UTF_8));
-    try (TestCluster cluster = cluster(scenario);
-        var _ = cold ? new ColdFiles(cluster, report) : null) {
-      scenario.run(cluster, settings, report);
+    try (TestCluster cluster = cluster(scenario)) {
+      if (!evenIfUsed && !cluster.isUnused()) {
+        throw new IllegalArgumentException(
+            "this database has been used, and a benchmark changes the sweep limit, the window and"
+                + " the pauses. Give it a new one. If nothing here matters, add --even-if-used");
+      }
+      try (var _ = cold ? new ColdFiles(cluster, report) : null) {
+        scenario.run(cluster, settings, report);
+      }
     }
     report.print();
   }

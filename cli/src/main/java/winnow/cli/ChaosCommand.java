@@ -15,6 +15,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import winnow.backup.DirectClient;
+import winnow.cli.operator.Reading;
 import winnow.platform.net.Address;
 import winnow.platform.security.Secret;
 import winnow.server.local.LocalCluster;
@@ -28,13 +29,14 @@ import winnow.testkit.chaos.fault.Namespaces;
 import winnow.testkit.chaos.fault.Rig;
 import winnow.testkit.chaos.fault.Volume;
 import winnow.testkit.chaos.load.Mix;
+import winnow.testkit.chaos.load.Workload;
 
 @Command(
     name = "chaos",
     sortOptions = false,
     description =
         "Records what clients send and get back while nodes fail under load, and checks the record against each promise. Exits 0 only if all were kept. With --url it needs a new database, and makes no faults. See docs/guarantees.md.")
-final class ChaosCommand implements Runnable {
+final class ChaosCommand implements Runnable, Reading {
   @Option(
       names = "--seed",
       paramLabel = "N",
@@ -140,6 +142,11 @@ final class ChaosCommand implements Runnable {
   Optional<Path> check = Optional.empty();
 
   @Override
+  public boolean onlyReads() {
+    return check.isPresent();
+  }
+
+  @Override
   public void run() {
     Path file = check.orElseGet(this::makeRecord);
     Verdict verdict = Chaos.check(file);
@@ -170,6 +177,9 @@ final class ChaosCommand implements Runnable {
         where.scratch = volume.folder();
       }
       try (TestCluster cluster = cluster(rig)) {
+        if (!cluster.isUnused()) {
+          throw Workload.usedDatabase();
+        }
         chaos.record(cluster, rig, cluster.isLocal() || exports != null, file, System.out::println);
       }
     }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import winnow.cli.operator.Reading;
 import winnow.consensus.restart.Condition;
 import winnow.consensus.restart.ForcedRecovery;
 import winnow.consensus.restart.Losses;
@@ -33,7 +34,7 @@ import winnow.transfer.CopyReadBack;
           + " members must be running, with empty folders if need be; the rest must be switched"
           + " off. Without --lose-commits it only shows what would be lost."
     })
-final class ForceRecoveryCommand implements Callable<Integer> {
+final class ForceRecoveryCommand implements Callable<Integer>, Reading {
   /** Above the TIDs of copies that did not answer, unless they are a second further still. */
   private static final long MARGIN_MICROS = 1_000_000;
 
@@ -44,6 +45,11 @@ final class ForceRecoveryCommand implements Callable<Integer> {
 
   @Option(names = "--lose-commits", description = "Goes ahead. This cannot be undone.")
   boolean loseCommits;
+
+  @Override
+  public boolean onlyReads() {
+    return !loseCommits;
+  }
 
   @Override
   public Integer call() throws InterruptedException {

@@ -9,9 +9,10 @@ import picocli.CommandLine.Parameters;
 import winnow.backup.DirectClient;
 import winnow.backup.ImportFile;
 import winnow.backup.reach.Unreached;
+import winnow.cli.operator.Reading;
 
 @Command(name = "import", description = "Loads a file, or restores an export, into a new cluster.")
-final class ImportCommand extends TransferCommand {
+final class ImportCommand extends TransferCommand implements Reading {
   @Parameters(
       paramLabel = "FILE",
       arity = "1..*",
@@ -23,6 +24,11 @@ final class ImportCommand extends TransferCommand {
   boolean checkOnly;
 
   @Mixin Losses losses = new Losses();
+
+  @Override
+  public boolean onlyReads() {
+    return checkOnly;
+  }
 
   @Override
   public void run() {

@@ -104,9 +104,11 @@ public final class Main {
 
   public static void main(String[] args) {
     try {
-      int exitCode = commandLine().execute(args);
+      CommandLine command = commandLine();
+      int exitCode = command.execute(args);
       if (System.out.checkError()) {
-        System.err.println("winnow: the output could not be written. The command may have acted.");
+        LostOutput.complaint(command.getParseResult(), LostOutput.goesIntoPipe())
+            .ifPresent(complaint -> System.err.println("winnow: " + complaint));
         exitCode = Math.max(exitCode, CommandLine.ExitCode.SOFTWARE);
       }
       System.exit(exitCode);

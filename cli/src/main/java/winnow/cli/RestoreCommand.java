@@ -14,11 +14,12 @@ import winnow.backup.DirectClient;
 import winnow.backup.continuous.Restore;
 import winnow.backup.continuous.Share;
 import winnow.backup.folder.FolderCheck;
+import winnow.cli.operator.Reading;
 import winnow.model.IdSet;
 import winnow.transfer.TransferFailure;
 
 @Command(name = "restore", description = "Restores a backup into a new cluster, paused.")
-final class RestoreCommand extends TransferCommand {
+final class RestoreCommand extends TransferCommand implements Reading {
   private static final Pattern SHARE = Pattern.compile("([1-9][0-9]{0,3})/([1-9][0-9]{0,3})");
 
   @Option(
@@ -54,6 +55,11 @@ final class RestoreCommand extends TransferCommand {
   @Nullable Long finish;
 
   @Mixin Losses losses = new Losses();
+
+  @Override
+  public boolean onlyReads() {
+    return checkOnly;
+  }
 
   @Override
   public void run() {

@@ -6,6 +6,7 @@ import java.util.concurrent.Callable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import winnow.cli.operator.Reading;
 import winnow.simulator.Simulation;
 import winnow.simulator.Survey;
 
@@ -13,7 +14,7 @@ import winnow.simulator.Survey;
     name = "simulate",
     sortOptions = false,
     description = "Runs whole clusters on seeded faults in virtual time, and checks every promise.")
-final class SimulateCommand implements Callable<Integer> {
+final class SimulateCommand implements Callable<Integer>, Reading {
   @Option(names = "--first", paramLabel = "SEED", description = "The first seed (0).")
   long first;
 

@@ -15,6 +15,7 @@ import winnow.client.WinnowClient;
 import winnow.model.message.LedgerCalls;
 import winnow.server.local.ClusterFile;
 import winnow.server.local.LocalCluster;
+import winnow.v1.StoredObject;
 
 /**
  * The cluster that a run drives: a throwaway one, one in a folder, or one known only by its URLs.
@@ -111,6 +112,18 @@ public final class TestCluster implements AutoCloseable {
             .directCallbacks();
     Path authority = access.authority();
     return (authority == null ? builder : builder.trust(authority)).connect();
+  }
+
+  public boolean isUnused() {
+    return isUnused(client);
+  }
+
+  /** A new database's only commit is the one that made its empty root. */
+  public static boolean isUnused(WinnowClient client) {
+    StoredObject root = client.read(0);
+    return client.status().getCommits() <= 1
+        && root.getRefsCount() == 0
+        && root.getData().isEmpty();
   }
 
   public boolean isLocal() {

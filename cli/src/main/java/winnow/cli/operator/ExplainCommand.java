@@ -7,7 +7,7 @@ import winnow.client.WinnowClient;
 import winnow.v1.ExplainReply;
 
 @Command(name = "explain", description = "Says what keeps an object, or when and why it went.")
-public final class ExplainCommand extends ClusterCommand {
+public final class ExplainCommand extends ClusterCommand implements Reading {
   @Parameters(paramLabel = "ID", converter = WholeNumber.class)
   long id;
 

@@ -71,7 +71,7 @@ public final class HoldCommand {
   }
 
   @Command(name = "list", description = "Lists the holds.")
-  static final class Listing extends ClusterCommand {
+  static final class Listing extends ClusterCommand implements Reading {
     @Override
     int run(WinnowClient client, Screen screen) {
       ListHoldsReply reply = client.operator().listHolds();

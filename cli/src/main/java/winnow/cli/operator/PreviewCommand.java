@@ -14,7 +14,7 @@ import winnow.v1.PreviewReply.Subtree;
 import winnow.v1.PreviewRequest;
 
 @Command(name = "preview", description = "Lists the detached subtrees that wait to be reclaimed.")
-public final class PreviewCommand extends ClusterCommand {
+public final class PreviewCommand extends ClusterCommand implements Reading {
   private static final int COMMITS_A_SCREEN = 30;
   private static final int ROWS_A_COMMIT = 30;
 

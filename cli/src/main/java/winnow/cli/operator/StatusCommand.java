@@ -11,7 +11,7 @@ import winnow.v1.StatusReply.Sweep;
 @Command(
     name = "status",
     description = "Says whether orphans go within 10 minutes and, if not, what blocks them.")
-public final class StatusCommand extends ClusterCommand {
+public final class StatusCommand extends ClusterCommand implements Reading {
   /** Past this many nodes, the table shows only those that need attention. */
   private static final int MAX_NODES = 40;
 

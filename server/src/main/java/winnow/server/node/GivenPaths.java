@@ -7,6 +7,10 @@ import java.util.regex.Pattern;
 public final class GivenPaths {
   private static final Pattern QUOTED = Pattern.compile("^[\"'`\\p{Pi}\\p{Pf}\u201A\u201E]");
 
+  /** Such as s3://bucket, host:/folder, user@host:folder or remote:folder. */
+  private static final Pattern ELSEWHERE =
+      Pattern.compile("[^/:]+:/|[^/:]+@[^/:]+:|[A-Za-z][A-Za-z0-9]{0,9}:");
+
   private GivenPaths() {}
 
   /** Refuses what Java would take as a place in the working directory, where none was meant. */
@@ -18,6 +22,12 @@ public final class GivenPaths {
       throw new IllegalArgumentException(
           "only a shell expands ~ and $, or removes quotes. Write the whole path, or ./%s if that is its name"
               .formatted(text));
+    }
+    if (ELSEWHERE.matcher(text).lookingAt()) {
+      // The rest may hold a password.
+      throw new IllegalArgumentException(
+          "%s: begins a URL or names another machine, and only local paths are supported. Mount it, or begin the path with ./ if it is one"
+              .formatted(text.substring(0, text.indexOf(':'))));
     }
     return Path.of(text);
   }

@@ -2,6 +2,7 @@ package winnow.testkit.graph;
 
 import java.util.ArrayList;
 import java.util.List;
+import winnow.testkit.TestCluster;
 import winnow.testkit.Time;
 import winnow.testkit.Violation;
 import winnow.v1.AuditReply;
@@ -24,10 +25,7 @@ public final class Site {
   Site(Session session, List<Known> imported) {
     this.session = session;
     this.before = session.client().status();
-    // The commit that creates the root is a new database's only one.
-    this.alone =
-        !imported.isEmpty()
-            || (before.getCommits() <= 1 && session.client().read(0).getRefsCount() == 0);
+    this.alone = !imported.isEmpty() || TestCluster.isUnused(session.client());
     holders.addAll(imported);
     this.top = session.attach();
   }

@@ -206,7 +206,7 @@ public final class Workload {
         });
   }
 
-  private static IllegalArgumentException usedDatabase() {
+  public static IllegalArgumentException usedDatabase() {
     return new IllegalArgumentException(
         "this database has been used. Give chaos a new one, with no other client.");
   }
