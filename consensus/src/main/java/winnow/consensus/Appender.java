@@ -1,5 +1,6 @@
 package winnow.consensus;
 
+import java.lang.reflect.Field;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.grpc.server.GrpcLogAppender;
@@ -11,6 +12,7 @@ import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.RaftLogIOException;
+import org.apache.ratis.thirdparty.io.grpc.stub.CallStreamObserver;
 import org.apache.ratis.util.AwaitForSignal;
 import org.jspecify.annotations.Nullable;
 
@@ -37,9 +39,18 @@ final class Appender extends GrpcLogAppender {
     }
   }
 
+  /** The last entry that went into a stream, which will answer for it or break. */
+  private record Sent(CallStreamObserver<?> stream, long index) {}
+
+  private static final Field STREAMS =
+      Internals.field(GrpcLogAppender.class, "appendLogRequestObserver");
+  private static final Field FOR_ENTRIES = Internals.field(STREAMS.getType(), "appendLog");
+  private static final long POLL_MS = 1;
+
   private final KeptSignal signal = new KeptSignal();
   private final RaftMessageFilter gate;
   private final Events events;
+  private volatile @Nullable Sent sent;
 
   Appender(
       RaftServer.Division server,
@@ -67,6 +78,7 @@ final class Appender extends GrpcLogAppender {
   /** Ratis never sends what a follower once acknowledged, so it would not refill a lost log. */
   @Override
   protected long getNextIndexForInconsistency(long requestFirstIndex, long replyNextIndex) {
+    sent = null;
     if (replyNextIndex > getFollower().getMatchIndex()) {
       return super.getNextIndexForInconsistency(requestFirstIndex, replyNextIndex);
     }
@@ -83,8 +95,56 @@ final class Appender extends GrpcLogAppender {
     return super.shouldNotifyToInstallSnapshot();
   }
 
+  /**
+   * Ratis forgets an append after 3 s. Its next heartbeat would then find the entries missing, and
+   * have them sent again over a link that is too slow already.
+   */
+  @Override
+  public boolean hasPendingDataRequests() {
+    Sent last = sent;
+    return super.hasPendingDataRequests()
+        || (last != null
+            && last.index() > getFollower().getMatchIndex()
+            && last.stream().equals(streamForEntries()));
+  }
+
+  @Override
+  public long getWaitTimeMs() {
+    CallStreamObserver<?> stream = streamForEntries();
+    return stream != null && !stream.isReady() && hasAppendEntries()
+        ? POLL_MS
+        : super.getWaitTimeMs();
+  }
+
+  /** Null until a request has opened the streams, and after they break. */
+  private @Nullable CallStreamObserver<?> streamForEntries() {
+    try {
+      Object streams = STREAMS.get(this);
+      return streams == null ? null : (CallStreamObserver<?>) FOR_ENTRIES.get(streams);
+    } catch (IllegalAccessException e) {
+      throw new LinkageError("this version of Ratis keeps its streams elsewhere", e);
+    }
+  }
+
+  /**
+   * Gives entries only to a stream that can take them. Ratis would wait for it, on the thread that
+   * also sends the heartbeats.
+   */
   @Override
   public @Nullable AppendEntriesRequestProto newAppendEntriesRequest(long callId, boolean heartbeat)
+      throws RaftLogIOException {
+    CallStreamObserver<?> stream = streamForEntries();
+    if (heartbeat || stream == null || getHeartbeatWaitTimeMs() <= 0) {
+      return stampedRequest(callId, true);
+    }
+    AppendEntriesRequestProto request = stream.isReady() ? stampedRequest(callId, false) : null;
+    if (request != null && request.getEntriesCount() > 0) {
+      sent = new Sent(stream, request.getEntriesList().getLast().getIndex());
+    }
+    return request;
+  }
+
+  private @Nullable AppendEntriesRequestProto stampedRequest(long callId, boolean heartbeat)
       throws RaftLogIOException {
     long next = getFollower().getNextIndex();
     AppendEntriesRequestProto request;

@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.util.function.LongPredicate;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.jspecify.annotations.Nullable;
+import winnow.consensus.pace.LeaderPace;
 import winnow.runtime.Consensus;
 import winnow.runtime.Consensus.Place;
 import winnow.runtime.Loop;
@@ -14,6 +15,7 @@ import winnow.runtime.Promise;
 final class Dispatch implements Events {
   private final Loop loop;
   private final Consensus.Listener listener;
+  private final LeaderPace pace;
   private final Promise<Boolean> ended = new Promise<>();
   private final LogRoom room;
   private volatile boolean outOfSpace;
@@ -26,10 +28,11 @@ final class Dispatch implements Events {
   /**
    * @param delivered the newest index that the listener has; a reopened log repeats some
    */
-  Dispatch(Loop loop, Consensus.Listener listener, long delivered, LogRoom room) {
+  Dispatch(Loop loop, Consensus.Listener listener, LeaderPace pace, long delivered, LogRoom room) {
     this.room = room;
     this.loop = loop;
     this.listener = listener;
+    this.pace = pace;
     this.delivered = delivered;
   }
 
@@ -65,10 +68,6 @@ final class Dispatch implements Events {
     return outOfSpace;
   }
 
-  boolean hasEnded() {
-    return ended.isDone();
-  }
-
   void end() {
     ended.complete(true);
     reviewRole();
@@ -83,6 +82,7 @@ final class Dispatch implements Events {
               stopLeading();
             }
             delivered = place.index();
+            pace.committed(place.term());
             listener.committed(place, entry);
           }
           done.run();

@@ -7,6 +7,7 @@ import java.net.BindException;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -16,13 +17,13 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.util.ExitUtils;
 import org.jspecify.annotations.Nullable;
+import winnow.consensus.pace.WorkQueue;
 import winnow.consensus.restart.RejoinTerms;
 import winnow.runtime.Consensus.Place;
 import winnow.runtime.Unavailable;
@@ -43,6 +44,7 @@ final class OpenLog implements Closeable {
   private final RaftStateMachine delivery;
   private final RaftMessageFilter gate;
   private final Retention retention = new Retention();
+  private final WorkQueue saves = new WorkQueue(() -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
   private final RaftServer server;
   private final RaftServer.Division division;
   private final AtomicBoolean closed = new AtomicBoolean();
@@ -74,7 +76,7 @@ final class OpenLog implements Closeable {
             .setStateMachine(delivery)
             .setProperties(RatisTuning.properties(settings))
             .setParameters(
-                new GatedTransport.Factory(settings, gate, events, retention).asParameters())
+                new GatedTransport.Factory(settings, gate, new Intake(gate, saves), events, retention).asParameters())
             .build();
     division = server.getDivision(settings.groupId());
     try {
@@ -89,6 +91,7 @@ final class OpenLog implements Closeable {
       throw taken;
     }
     VoteFile.install(division);
+    Eviction.install(division.getRaftLog());
     gate.setRunning(true);
     // A state that was copied, or outlived its log, may be from a term that the log never saw.
     // Ratis also reads a term file that it fails to look at as term 0.
@@ -211,17 +214,14 @@ final class OpenLog implements Closeable {
     }
   }
 
-  /** The newest index that a majority has fsynced without this member; none unless it leads. */
-  long heldByOthers() {
-    long[] matched =
-        retention.followers().stream().mapToLong(FollowerInfo::getMatchIndex).sorted().toArray();
-    return division.getInfo().isLeader() && matched.length >= 2
-        ? matched[matched.length / 2 - 1]
-        : RaftLog.INVALID_LOG_INDEX;
+  /** Each term opens with a configuration entry. */
+  boolean hasCommittedInTerm() {
+    return division.getRaftLog().getLastCommittedIndex()
+        >= division.getRaftConf().getLogEntryIndex();
   }
 
-  long flushed() {
-    return division.getRaftLog().getFlushIndex();
+  WorkQueue saves() {
+    return saves;
   }
 
   /** Blocks. Ends this member's term, and leaves the next to another. */

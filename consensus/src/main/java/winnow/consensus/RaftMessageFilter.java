@@ -73,6 +73,10 @@ final class RaftMessageFilter {
     this.running = running;
   }
 
+  boolean isRunning() {
+    return running;
+  }
+
   synchronized CompletableFuture<AppendEntriesReplyProto> append(AppendEntriesRequestProto request)
       throws IOException {
     admit(request.getServerRequest());

@@ -19,7 +19,7 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import winnow.consensus.disk.SlowLeaderWatch;
+import winnow.consensus.pace.LeaderPace;
 import winnow.consensus.restart.LeaderExitWatch;
 import winnow.consensus.restart.LeaderHandover;
 import winnow.consensus.restart.Losses;
@@ -27,10 +27,13 @@ import winnow.consensus.restart.MemberCalls;
 import winnow.consensus.restart.Participant;
 import winnow.consensus.restart.RestartRule;
 import winnow.model.log.LedgerRecord;
+import winnow.model.message.Heartbeat;
 import winnow.model.message.Request;
 import winnow.runtime.Addressing;
 import winnow.runtime.Consensus;
 import winnow.runtime.Consensus.Place;
+import winnow.runtime.Gauge;
+import winnow.runtime.Host;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
 import winnow.runtime.Unavailable;
@@ -105,6 +108,7 @@ public final class RatisConsensus implements Consensus, Closeable {
   private final MemberFile member;
   private final LogFolder folder;
   private final RestartRule rule;
+  private final LeaderPace pace;
 
   private volatile @Nullable OpenLog log;
   private volatile boolean closed;
@@ -116,8 +120,8 @@ public final class RatisConsensus implements Consensus, Closeable {
   /** Stores may still need the log from here, though the saved state is past it. */
   private long firstNeeded = Long.MAX_VALUE;
 
-  public RatisConsensus(Loop loop, Network network, Addressing addressing, Settings settings) {
-    this.addressing = addressing;
+  public RatisConsensus(Host host, Loop loop, Network network, Settings settings) {
+    this.addressing = host.addressing();
     this.loop = loop;
     this.network = network;
     this.settings = settings;
@@ -127,6 +131,8 @@ public final class RatisConsensus implements Consensus, Closeable {
         new RatisParticipant(
             loop, this::log, member, addressing, entry -> databaseOf.applyAsLong(entry));
     rule = new RestartRule(loop, network, settings.self(), settings.members(), participant);
+    var seat = new RatisSeat(this, new Gauge(host.counters(), Heartbeat.SLOW_PREDECESSOR));
+    pace = new LeaderPace(loop, network, settings.self(), settings.members(), seat);
   }
 
   @Override
@@ -134,6 +140,7 @@ public final class RatisConsensus implements Consensus, Closeable {
     saved = from;
     databaseOf = listener::databaseOf;
     rule.start();
+    pace.start();
     new LeaderExitWatch(
             loop,
             network,
@@ -158,7 +165,7 @@ public final class RatisConsensus implements Consensus, Closeable {
             if (lacksRoom) {
               room.awaitEnoughToOpen(loop);
             }
-            Dispatch run = new Dispatch(loop, listener, delivered, room);
+            Dispatch run = new Dispatch(loop, listener, pace, delivered, room);
             dispatch = run;
             runLog(run);
             delivered = closed ? delivered : recover(run, listener);
@@ -193,7 +200,6 @@ public final class RatisConsensus implements Consensus, Closeable {
         .ifPresent(
             open -> {
               run.attach(open);
-              loop.spawn(() -> handOverWhenSlow(open, run));
               boolean tidied = false;
               while (!run.endsWithin(UPKEEP_MS) && open.isAlive() && !run.ranOutOfSpace()) {
                 open.redialSilentFollowers();
@@ -204,14 +210,6 @@ public final class RatisConsensus implements Consensus, Closeable {
               }
             });
     run.end();
-  }
-
-  /** In a fiber, until the run ends. */
-  private void handOverWhenSlow(OpenLog open, Dispatch run) {
-    while (SlowLeaderWatch.awaitSlow(loop, open::heldByOthers, open::flushed, run::hasEnded)) {
-      LOG.warn("this member's disk is slower than the others', so it gives up the lead");
-      Blocking.await(loop, open::handOver);
-    }
   }
 
   private void purge(OpenLog open, Place durable, long upTo) {
@@ -276,6 +274,7 @@ public final class RatisConsensus implements Consensus, Closeable {
   public void append(long term, byte[] entry) {
     OpenLog open = log;
     if (open != null && dispatch != null && term == dispatch.leadingTerm()) {
+      pace.appended(term, entry.length);
       open.appends().append(term, entry);
     }
   }
@@ -336,7 +335,8 @@ public final class RatisConsensus implements Consensus, Closeable {
     loop.execute(() -> loop.fork(this::passOnTheLead).whenDone(done));
   }
 
-  private boolean passOnTheLead() {
+  /** In a fiber. Returns whether this member led. */
+  boolean passOnTheLead() {
     OpenLog open = log();
     boolean leads = open.leads(open.term());
     if (leads) {

@@ -45,8 +45,7 @@ final class RatisTuning {
     GrpcConfigKeys.Server.setPort(properties, address.getPort());
     GrpcConfigKeys.setFlowControlWindow(properties, SizeInBytes.valueOf("8MB"));
     GrpcConfigKeys.Server.setLeaderOutstandingAppendsMax(properties, APPENDS_IN_FLIGHT);
-    // A follower's pool has no limit by default. This leaves room for heartbeats beside the
-    // appends.
+    // A follower's pool has no limit by default. This leaves room for heartbeats.
     RaftServerConfigKeys.ThreadPool.setServerCached(properties, false);
     RaftServerConfigKeys.ThreadPool.setServerSize(properties, APPENDS_IN_FLIGHT + 4);
     Log.Appender.setBufferByteLimit(properties, APPEND_BYTES);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -129,6 +130,35 @@ class DiskTroubleTest {
         }
         assertThat(members.leader()).isNotEqualTo(slow);
       }
+      members.awaitAgreement();
+    }
+  }
+
+  /** Ratis forgets an append after 3 s, and sends more. */
+  @Test
+  void aFollowerWhoseDiskHangsTakesInNoMoreThanItsBound() throws IOException {
+    int mostEntries = (int) (Intake.MOST_UNSAVED_BYTES / EntryChunks.MAX_BYTES) + 4;
+    try (Members members = Members.started(root, 3)) {
+      int slow = members.follower();
+      OpenLog log = members.node(slow).consensus.log();
+      long saved = log.durable().index();
+      long[] mostUnsaved = {0};
+      List<Path> files = List.of(members.segments(slow).getLast());
+      try (var _ = Strace.inject("fdatasync", "delay_enter=10s", files)) {
+        for (int i = 0; i < 3 * mostEntries; i++) {
+          members.commit(ByteBuffer.allocate(EntryChunks.MAX_BYTES).putInt(i).array());
+        }
+        members.await(
+            "the fsync to end",
+            () -> {
+              long taken = log.last().index();
+              long flushed = log.durable().index();
+              mostUnsaved[0] = Math.max(mostUnsaved[0], taken - flushed);
+              return flushed > saved;
+            });
+      }
+
+      assertThat(mostUnsaved[0]).isLessThanOrEqualTo(mostEntries);
       members.awaitAgreement();
     }
   }

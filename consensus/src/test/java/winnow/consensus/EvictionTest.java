@@ -3,9 +3,15 @@ package winnow.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
+import org.apache.ratis.util.AwaitToRun;
+import org.assertj.core.util.introspection.FieldSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.platform.commons.support.ReflectionSupport;
@@ -47,6 +53,31 @@ class EvictionTest {
       members.await(
           "the follower's cache to shrink to its bound",
           () -> cachedSegments(members.node(follower)) <= RatisTuning.CACHED_SEGMENTS);
+    }
+  }
+
+  /** Ratis closes a log under this lock, and waits there for the thread that trims. */
+  @Test
+  void theTrimmingThreadEndsWhileATrimWaitsForTheLogsLock() throws Exception {
+    try (Members members = Members.started(root, 1)) {
+      var log = (SegmentedRaftLog) members.node(0).consensus.log().division().getRaftLog();
+      var trimmer = FieldSupport.extraction().fieldValue("cacheEviction", AwaitToRun.class, log);
+      var lock = FieldSupport.extraction().fieldValue("lock", ReentrantReadWriteLock.class, log);
+      Field bound = Internals.field(invoke(log, "getRaftLogCache").getClass(), "maxCachedSegments");
+      try (var _ = log.writeLock()) {
+        bound.setInt(invoke(log, "getRaftLogCache"), -1);
+        // The member's own upkeep is the first to wait.
+        members.await("the upkeep", lock::hasQueuedThreads);
+        int waiting = lock.getQueueLength();
+        Members.waitUntil(
+            "a trim",
+            () -> {
+              trimmer.signal();
+              return lock.getQueueLength() > waiting;
+            });
+
+        assertThat(Thread.startVirtualThread(trimmer::close).join(Duration.ofSeconds(30))).isTrue();
+      }
     }
   }
 

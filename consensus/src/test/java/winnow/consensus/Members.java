@@ -2,6 +2,8 @@ package winnow.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import com.google.common.io.MoreFiles;
 import java.io.Closeable;
 import java.io.IOException;
@@ -37,8 +39,8 @@ final class Members implements Closeable {
   final List<String> addresses = new ArrayList<>();
   final List<String> acknowledged = new ArrayList<>();
 
-  /** Where the others reach a member, if not at its own address. */
-  final Map<String, String> fronts = new HashMap<>();
+  /** Where one member reaches another, if not at that one's own address. */
+  final Table<Integer, Integer, String> fronts = HashBasedTable.create();
 
   IntFunction<RatisConsensus.Tls> tls = _ -> null;
   private final Path root;
@@ -93,8 +95,7 @@ final class Members implements Closeable {
 
   Node start(int member) {
     List<String> seen = new ArrayList<>(addresses);
-    seen.replaceAll(address -> fronts.getOrDefault(address, address));
-    seen.set(member, addresses.get(member));
+    fronts.row(member).forEach(seen::set);
     return start(member, seen);
   }
 

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import winnow.model.codec.Codec;
 import winnow.platform.RealHost;
 import winnow.platform.net.Address;
 import winnow.platform.net.Transport;
@@ -60,7 +61,8 @@ final class Node implements Consensus.Listener, Closeable {
             new RealHost.Settings(unused, transport, 1, 1 << 20, (_, e) -> failure.complete(e)));
     loop = host.newLoop("ledger");
     network = host.network(loop);
-    consensus = new RatisConsensus(loop, network, host.addressing(), settings);
+    consensus = new RatisConsensus(host, loop, network, settings);
+    host.addressing().clusterVersion().learn(Codec.SCHEMA);
     if (!entries.isEmpty()) {
       join(1);
     }

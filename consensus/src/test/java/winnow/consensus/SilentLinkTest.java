@@ -1,40 +1,26 @@
 package winnow.consensus;
 
-import com.google.common.net.HostAndPort;
-import java.io.Closeable;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.net.Socket;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import winnow.consensus.Relays.Relay;
 
-/** Raft's connections stay open and carry nothing more, as after a network fault. */
+/** Connections stay open and carry little or nothing more, as after a network fault. */
 class SilentLinkTest {
   @TempDir Path root;
-  private final List<Closeable> sockets = new CopyOnWriteArrayList<>();
-  private final List<Relay> raftRelays = new ArrayList<>();
   private Members members;
+  private Relays relays;
 
   @BeforeEach
   void startBehindRelays() throws IOException {
     members = new Members(root, 3);
-    for (String address : members.addresses) {
-      String front = members.freeAddress();
-      int from = HostAndPort.fromString(front).getPort();
-      int to = HostAndPort.fromString(address).getPort();
-      var _ = new Relay(from, to);
-      raftRelays.add(new Relay(from + 1, to + 1));
-      members.fronts.put(address, front);
-    }
+    relays = new Relays(members);
     members.startAll();
     members.commit("first");
     members.awaitAgreement();
@@ -42,15 +28,13 @@ class SilentLinkTest {
 
   @AfterEach
   void stop() throws IOException {
-    for (Closeable socket : sockets) {
-      socket.close();
-    }
+    relays.close();
     members.close();
   }
 
   @Test
   void theLeaderReachesAFollowerAgain() {
-    raftRelays.get(members.follower()).silence();
+    toAFollower().forEach(Relay::silence);
 
     members.commit("after the fault");
     members.awaitAgreement();
@@ -59,7 +43,7 @@ class SilentLinkTest {
   /** Heartbeats have a connection of their own. */
   @Test
   void theLeaderReachesAFollowerAgainThatStillAnswersHeartbeats() {
-    raftRelays.get(members.follower()).silenceTheNextThatCarriesMuch();
+    toAFollower().forEach(Relay::silenceTheNextThatCarriesMuch);
 
     members.commit("long ".repeat(20_000));
     members.awaitAgreement();
@@ -67,73 +51,36 @@ class SilentLinkTest {
 
   @Test
   void candidatesReachTheirVotersAgain() {
-    raftRelays.forEach(Relay::silence);
+    relays.ofRaft().forEach(Relay::silence);
     members.await("the leader to give up", () -> members.anyLeader().isEmpty());
 
     members.commit("after the fault");
     members.awaitAgreement();
   }
 
-  private interface Work {
-    void run() throws IOException;
+  @Test
+  void aLeaderWhoseHeartbeatsArriveAndWhoseEntriesDoNotHandsOver() {
+    int cutOff = members.leader();
+    relays.from(cutOff).forEach(Relay::silenceAllThatCarryMuch);
+
+    members.commit("long ".repeat(20_000));
+
+    assertThat(members.leader()).isNotEqualTo(cutOff);
+    members.awaitAgreement();
   }
 
-  /** Passes on the bytes of the connections that were made since it was last silenced. */
-  private final class Relay {
-    private final AtomicInteger silencings = new AtomicInteger();
-    private final AtomicBoolean awaitsMuch = new AtomicBoolean();
+  /** Each message with entries takes longer than an election's timeout. */
+  @Test
+  void heartbeatsPassALargeEntryOnThinLinks() {
+    relays.all().forEach(relay -> relay.limit(1 << 20));
 
-    Relay(int from, int to) throws IOException {
-      ServerSocket listener = new ServerSocket(from, 50, InetAddress.getLoopbackAddress());
-      sockets.add(listener);
-      background(
-          () -> {
-            while (true) {
-              Socket caller = listener.accept();
-              background(() -> join(caller, to));
-            }
-          });
-    }
+    members.commit(new byte[14 << 20]);
 
-    void silence() {
-      silencings.incrementAndGet();
-    }
+    members.awaitAgreement();
+  }
 
-    void silenceTheNextThatCarriesMuch() {
-      awaitsMuch.set(true);
-    }
-
-    private void join(Socket caller, int port) throws IOException {
-      int born = silencings.get();
-      try (caller;
-          Socket callee = new Socket(InetAddress.getLoopbackAddress(), port)) {
-        sockets.add(caller);
-        background(() -> pass(callee, caller, born));
-        pass(caller, callee, born);
-      }
-    }
-
-    private void pass(Socket from, Socket to, int born) throws IOException {
-      byte[] bytes = new byte[8192];
-      to.setTcpNoDelay(true);
-      boolean silent = false;
-      for (int count; (count = from.getInputStream().read(bytes)) > 0; ) {
-        silent |= count == bytes.length && awaitsMuch.getAndSet(false);
-        if (!silent && born == silencings.get()) {
-          to.getOutputStream().write(bytes, 0, count);
-        }
-      }
-    }
-
-    private static void background(Work work) {
-      Thread.startVirtualThread(
-          () -> {
-            try {
-              work.run();
-            } catch (IOException e) {
-              // One end has closed.
-            }
-          });
-    }
+  private Stream<Relay> toAFollower() {
+    int follower = members.follower();
+    return relays.ofRaft().filter(relay -> relay.callee == follower);
   }
 }

@@ -79,36 +79,6 @@ public final class Planner {
   }
 
   /**
-   * The open stores that could give some partition a third copy or rack, and have not been asked
-   * to.
-   */
-  public static Stream<String> storesStillNeeded(Topology topology) {
-    List<Node> open =
-        topology.nodes(Role.STORE).stream().filter(node -> node.up() && !node.draining()).toList();
-    return IntStream.range(0, topology.partitions())
-        .mapToObj(partition -> topology.copies(Role.STORE, partition))
-        .filter(copies -> !copies.isEmpty() && copies.size() <= ReplicaAssignment.COPIES)
-        .filter(copies -> racks(copies).size() < ReplicaAssignment.COPIES)
-        .distinct()
-        .flatMap(copies -> open.stream().filter(store -> wouldImprove(store, copies)))
-        .map(store -> store.member().name())
-        .distinct()
-        .sorted();
-  }
-
-  private static boolean wouldImprove(Node store, List<Node> copies) {
-    return copies.size() < ReplicaAssignment.COPIES
-        ? !copies.contains(store)
-        : !racks(copies).contains(ReplicaAssignment.rackOf(store.member()));
-  }
-
-  private static Set<String> racks(List<Node> copies) {
-    return copies.stream()
-        .map(it -> ReplicaAssignment.rackOf(it.member()))
-        .collect(Collectors.toSet());
-  }
-
-  /**
    * The next topology, with the version of the last, or null if nothing changes.
    *
    * @param drain names of nodes that start to drain
@@ -214,12 +184,12 @@ public final class Planner {
   private List<List<String>> place(
       Topology last, Role role, int founders, Collection<Node> nodes, long clockMs) {
     Map<String, ReplicaAssignment.Holder> holders = new TreeMap<>();
-    long[] copyBytes = copyBytes(last, role);
+    long[] copyBytes = copyBytes(last, role, roster);
     long largest = LongStream.of(copyBytes).max().orElse(0);
     for (Node node : nodes) {
       if (node.member().role() == role) {
         Room room = room(node);
-        mayChangeUnseen |= room.full() || room.fearedLevelWith(largest) < Room.PLENTY;
+        mayChangeUnseen |= !room.welcomes(largest) || room.fearedLevelWith(largest) < Room.PLENTY;
         holders.put(
             node.member().name(),
             new ReplicaAssignment.Holder(
@@ -270,7 +240,7 @@ public final class Planner {
   }
 
   /** What a new copy of each partition would take. The average stands for one not yet reported. */
-  private long[] copyBytes(Topology topology, Role role) {
+  static long[] copyBytes(Topology topology, Role role, NodeReports roster) {
     List<OptionalLong> reported =
         IntStream.range(0, topology.partitions())
             .mapToObj(

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import winnow.model.Member;
 import winnow.model.Role;
 
@@ -23,13 +24,16 @@ import winnow.model.Role;
  * more. The gap between the two rules keeps a copy from going back and forth, if it takes the space
  * that its holders report. A store whose room is in doubt is the last choice for a copy that is
  * lacking.
+ *
+ * <p>Only two things may take a store past {@link Room#MOST_FILL_PERCENT}: a second copy of a
+ * partition that has one, and the relief of a store that is far fuller. Otherwise a partition makes
+ * do with two copies, so that the loss of a zone does not fill the others.
  */
 final class ReplicaAssignment {
   static final int COPIES = 3;
   private static final int MAX_ARRIVALS = 2;
   private static final int MAX_DEPARTURES = 2;
   private static final int FAR_MORE_ROOM = 2;
-  private static final int NOT_LOW = 2;
   private static final Comparator<Holder> BY_LOAD = Comparator.comparingInt(holder -> holder.load);
 
   /** A question about a node's copy of a partition. */
@@ -51,9 +55,12 @@ final class ReplicaAssignment {
     }
 
     boolean isWorthMaking() {
+      if (!newcomer.welcomes(bytes) && !relieves()) {
+        return false;
+      }
       if (racksGained > 0) {
         // Such a copy is never handed back, so it must not take its store to the edge.
-        return roomGained() >= 0 || newcomer.nextLevel(bytes) >= NOT_LOW;
+        return roomGained() >= 0 || newcomer.nextLevel(bytes) >= Room.NOT_LOW;
       }
       return racksGained == 0 && roomGained() >= 0 && (loadGap() > 1 || relieves());
     }
@@ -104,6 +111,10 @@ final class ReplicaAssignment {
 
     private boolean mayFit(long bytes) {
       return room.isHeard() && !room.full() && room.levelWith(arrivingBytes + bytes) > 0;
+    }
+
+    private boolean welcomes(long bytes) {
+      return room.welcomes(arrivingBytes + bytes);
     }
 
     private void expect(long bytes) {
@@ -163,7 +174,7 @@ final class ReplicaAssignment {
   void found() {
     for (List<Holder> copies : partitions) {
       while (copies.size() < Math.min(COPIES, open.size())) {
-        add(copies, best(copies, copies, 0, BY_LOAD).orElseThrow());
+        add(copies, best(others(copies), copies, 0, BY_LOAD).orElseThrow());
       }
       shareDuties(copies);
     }
@@ -176,7 +187,7 @@ final class ReplicaAssignment {
   void replaceLost() {
     for (List<Holder> copies : partitions) {
       if (copies.stream().allMatch(holder -> holder.unwanted && !holder.up)) {
-        best(copies, List.of(), 0, BY_LOAD).ifPresent(newcomer -> add(copies, newcomer));
+        best(others(copies), List.of(), 0, BY_LOAD).ifPresent(newcomer -> add(copies, newcomer));
       }
     }
   }
@@ -194,7 +205,9 @@ final class ReplicaAssignment {
         List<Holder> wanted = wanted(partition);
         if (wanted.size() == left && mayGainACopy(role, partition)) {
           long bytes = copyBytes[partition];
-          best(copies, wanted, bytes, byRoom(bytes).thenComparing(BY_LOAD))
+          Stream<Holder> candidates =
+              others(copies).filter(holder -> wanted.size() < 2 || holder.welcomes(bytes));
+          best(candidates, wanted, bytes, byRoom(bytes).thenComparing(BY_LOAD))
               .filter(holder -> holder.arrivals < MAX_ARRIVALS && holder.mayFit(bytes))
               .ifPresent(newcomer -> startArrival(copies, newcomer, bytes));
         }
@@ -306,8 +319,9 @@ final class ReplicaAssignment {
         Comparator<Holder> byLevel =
             Comparator.<Holder, Boolean>comparing(
                     holder -> holder.nextLevel(bytes) < leaver.levelToReplaceIt())
-                .thenComparing(holder -> holder.nextLevel(bytes) < NOT_LOW);
-        best(copies, staying, bytes, byLevel.thenComparing(BY_LOAD).thenComparing(byRoom(bytes)))
+                .thenComparing(holder -> !holder.welcomes(bytes))
+.thenComparing(holder -> holder.nextLevel(bytes) < Room.NOT_LOW);
+        best(others(copies), staying, bytes, byLevel.thenComparing(BY_LOAD).thenComparing(byRoom(bytes)))
             .filter(holder -> holder.hasRoom(bytes))
             .map(
                 newcomer ->
@@ -346,14 +360,17 @@ final class ReplicaAssignment {
     newcomer.load++;
   }
 
+  private Stream<Holder> others(List<Holder> copies) {
+    return open.stream().filter(holder -> !copies.contains(holder));
+  }
+
   /**
-   * The first in this order of the nodes that could take a copy, on a new rack if there is one. A
+   * The first in this order of the candidates for a copy, on a new rack if there is one. A
    * node that it would not fit comes last: it would never finish the copy, and would stop commits.
    */
-  private Optional<Holder> best(
-      List<Holder> copies, List<Holder> staying, long bytes, Comparator<Holder> order) {
-    return open.stream()
-        .filter(holder -> !copies.contains(holder))
+  private static Optional<Holder> best(
+      Stream<Holder> candidates, List<Holder> staying, long bytes, Comparator<Holder> order) {
+    return candidates
         .min(
             Comparator.<Holder, Boolean>comparing(holder -> !holder.fits(bytes))
                 .thenComparing(holder -> !holder.mayFit(bytes))

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import winnow.ledger.Founding;
 import winnow.model.Member;
 import winnow.model.Role;
@@ -133,8 +134,12 @@ final class PlacedNodes {
     return topology.nodes().stream().map(Topology.Node::member).toList();
   }
 
+  Shortfalls shortfalls() {
+    return Shortfalls.find(topology, roster);
+  }
+
   List<String> storesStillNeeded() {
-    return Planner.storesStillNeeded(topology).toList();
+    return Stream.concat(shortfalls().willTake().stream(), shortfalls().lackRoom().stream()).toList();
   }
 
   static long racks(List<String> names) {

@@ -178,7 +178,7 @@ class PlacementByRoomTest {
 
   private static PlacedNodes twoStoresAndRoomForThreeCopiesOnAThird(boolean copiesArrive) {
     var nodes = stores(8, 20_000, "a", "b");
-    nodes.addWithDisk("c", 3 * 20_000 + 2 * RESERVE_BYTES);
+    nodes.addWithDisk("c", 3 * 20_000 + 3 * RESERVE_BYTES);
     nodes.machines.get("c").canCopy = copiesArrive;
     nodes.settle();
     return nodes;

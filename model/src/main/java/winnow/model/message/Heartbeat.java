@@ -73,6 +73,12 @@ public record Heartbeat(
    */
   public static final String MARKS_WITHOUT_MEMORY = "marks_without_memory";
 
+  /**
+   * The leader's counter of the ledger member that gave up the lead to it, and has proved to be the
+   * slow one: its position in the list of members, counted from 1.
+   */
+  public static final String SLOW_PREDECESSOR = "ledger_slow_member";
+
   /** The counter of the memory that the unsaved changes of the node's copies take. */
   public static final String UNSAVED_BYTES = "replica_unsaved_bytes";
 

@@ -94,6 +94,7 @@ public final class NodeJvm {
         // The C library keeps what RocksDB's cache frees, which can be three times that cache.
         "-XX:TrimNativeHeapInterval=30000",
         "-XX:+ExitOnOutOfMemoryError",
+        "-XX:MaxDirectMemorySize=" + DirectMemoryWatch.JVM_LIMIT_IN_HEAPS * heapMib + "m",
         "-XX:ErrorFile=" + settings.log() + ".crash",
         "-XX:+PerfDisableSharedMem");
   }

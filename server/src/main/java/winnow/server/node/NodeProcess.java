@@ -157,6 +157,7 @@ public final class NodeProcess {
     }
     VersionFile.follow(node.dir(), host.addressing().clusterVersion());
     Usage.report(host, node.dir());
+    DirectMemoryWatch.start(host);
     reportSettings(host);
     if (holdsData()) {
       keepBallast(host);
@@ -249,7 +250,7 @@ public final class NodeProcess {
         new Founding(node.partitions(), node.grace().toMillis(), node.stores(), node.collectors()),
         (loop, network) -> {
           CommandLog.serveOn(network);
-          RatisConsensus consensus = new RatisConsensus(loop, network, host.addressing(), raft);
+          RatisConsensus consensus = new RatisConsensus(host, loop, network, raft);
           atExit(consensus::retire, HAND_OVER, "The node stops before another has taken the lead.");
           return consensus;
         });

@@ -19,7 +19,7 @@ import winnow.ledger.leader.reclaim.WrongIndexWatch;
 import winnow.ledger.leader.window.VersionKeeper;
 import winnow.ledger.overload.Throttle;
 import winnow.ledger.placement.NodeReports;
-import winnow.ledger.placement.Planner;
+import winnow.ledger.placement.Shortfalls;
 import winnow.ledger.state.LedgerState;
 import winnow.model.Member;
 import winnow.model.Role;
@@ -83,6 +83,10 @@ public final class StatusReport {
   public Status build(
       List<String> unconfirmed, Lags lags, Optional<String> windowStopped, Status.Backup backup) {
     findUnhealthy();
+    Shortfalls shortfalls = Shortfalls.find(topology, roster);
+    note(
+        "some partitions lack a third copy or a third rack, until these stores have taken them",
+        shortfalls.willTake().stream());
     note("nodes that have just stopped or restarted", unconfirmed.stream());
     boolean hasRoom = roster.up().stream().noneMatch(node -> node.storesCommits() && node.full());
     boolean healthy = blockers.isEmpty() && windowStopped.isEmpty() && hasRoom;
@@ -98,8 +102,11 @@ public final class StatusReport {
           "erasure waits: the ledger's log, with its bodies, is kept for stores that are down, behind or copying, or a ledger member is slow to delete it");
     }
     note(
-        "some partitions lack a third copy or a third rack, until these stores have the room and the time to take them",
-        Planner.storesStillNeeded(topology));
+        "some partitions lack a third copy or a third rack, because it would fill these stores past "
+            + Shortfalls.MOST_FILL_PERCENT
+            + "%",
+        shortfalls.lackRoom().stream());
+    note("ledger members that gave up the lead because their disk, network or cores are slow", slowPredecessor());
     findSettingsThatDiffer();
     Status.Slowed slowed = Throttle.describe(state);
     if (slowed.writeLimit() > 0) {
@@ -189,14 +196,7 @@ public final class StatusReport {
                                 node.member().address().equals(address)
                                     && roster.caughtUp(
                                         node.member().name(), Request.NODE, state.clockMs())))
-            .map(
-                address ->
-                    topology.nodes(Role.LEDGER).stream()
-                        .map(Topology.Node::member)
-                        .filter(member -> member.address().equals(address))
-                        .map(Member::name)
-                        .findAny()
-                        .orElse(address)));
+            .map(this::nameOfLedgerMember));
     for (Role role : List.of(Role.STORE, Role.COLLECTOR)) {
       if (topology.copies(role, 0).isEmpty()) {
         blockers.add("waiting for more " + role.word() + "s to join before placing the partitions");
@@ -217,6 +217,22 @@ public final class StatusReport {
       note(role.word() + "s that are copying or catching up", behind.stream());
       note(role.word() + "s that are checking or repairing their bodies", unchecked.stream());
     }
+  }
+
+  private Stream<String> slowPredecessor() {
+    return Stream.ofNullable(roster.last(peers.self().name()))
+        .map(own -> (int) own.counter(Heartbeat.SLOW_PREDECESSOR))
+        .filter(position -> position > 0)
+        .map(position -> nameOfLedgerMember(peers.ledgers().get(position - 1)));
+  }
+
+  private String nameOfLedgerMember(String address) {
+    return topology.nodes(Role.LEDGER).stream()
+        .map(Topology.Node::member)
+        .filter(member -> member.address().equals(address))
+        .map(Member::name)
+        .findAny()
+        .orElse(address);
   }
 
   /** Returns how many there are. Each copy finds them for itself, so the highest count is taken. */
