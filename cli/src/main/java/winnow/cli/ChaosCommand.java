@@ -63,7 +63,7 @@ final class ChaosCommand implements Runnable, Reading {
   @Option(
       names = "--cut-links",
       description =
-          "Gives each node a network namespace, so that links can be cut. Needs root and iproute2.")
+          "Gives each node a network namespace, so that links can be cut or narrowed. Needs root and iproute2.")
   boolean cutLinks;
 
   @Option(
@@ -79,7 +79,7 @@ final class ChaosCommand implements Runnable, Reading {
 
   @Option(
       names = "--fail-reads",
-      description = "Lets the nodes' disks give read errors. Needs root and strace.")
+      description = "Lets the nodes' disks give read errors, or be slow. Needs root and strace.")
   boolean failReads;
 
   @Option(

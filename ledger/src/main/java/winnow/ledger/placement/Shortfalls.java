@@ -2,6 +2,7 @@ package winnow.ledger.placement;
 
 import static winnow.ledger.placement.ReplicaAssignment.COPIES;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
@@ -13,13 +14,13 @@ import winnow.model.Topology.Node;
 import winnow.model.message.Heartbeat;
 
 /**
- * The stores that could give some partition a third copy or a third rack, and have not been asked
- * to.
+ * Where the stores' copies fall short of three on three racks, and who could mend that.
  *
- * @param willTake those with room for such a copy, whose turn has not come
- * @param lackRoom those that such a copy would fill past {@link #MOST_FILL_PERCENT}
+ * @param sharingARack the partitions with two copies in one rack
+ * @param willTake the stores with room for a third copy or rack, whose turn has not come
+ * @param lackRoom the stores that such a copy would fill past {@link #MOST_FILL_PERCENT}
  */
-public record Shortfalls(SortedSet<String> willTake, SortedSet<String> lackRoom) {
+public record Shortfalls(BitSet sharingARack, SortedSet<String> willTake, SortedSet<String> lackRoom) {
   public static final int MOST_FILL_PERCENT = Room.MOST_FILL_PERCENT;
 
   private record Candidate(Node node, String rack, Room room) {}
@@ -32,7 +33,7 @@ public record Shortfalls(SortedSet<String> willTake, SortedSet<String> lackRoom)
             .toList();
     Set<String> openRacks = open.stream().map(Candidate::rack).collect(Collectors.toSet());
     long[] copyBytes = Planner.copyBytes(topology, Role.STORE, roster);
-    Shortfalls found = new Shortfalls(new TreeSet<>(), new TreeSet<>());
+    Shortfalls found = new Shortfalls(new BitSet(), new TreeSet<>(), new TreeSet<>());
     for (int partition = 0; partition < topology.partitions(); partition++) {
       List<Node> staying =
           topology.copies(Role.STORE, partition).stream()
@@ -40,6 +41,7 @@ public record Shortfalls(SortedSet<String> willTake, SortedSet<String> lackRoom)
               .filter(node -> roster.absentMs(node.member().name()) < Heartbeat.DEAD_MS)
               .toList();
       Set<String> racks = staying.stream().map(Shortfalls::rackOf).collect(Collectors.toSet());
+      found.sharingARack.set(partition, racks.size() < Math.min(COPIES, staying.size()));
       boolean lacksCopy = staying.size() < COPIES;
       if (staying.isEmpty()
           || racks.size() >= COPIES

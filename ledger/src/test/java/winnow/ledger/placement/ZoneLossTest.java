@@ -28,6 +28,7 @@ class ZoneLossTest {
     }
     nodes.settle();
     assertThat(nodes.machines.keySet()).allMatch(name -> nodes.load(name) == 24);
+    assertThat(nodes.shortfalls().sharingARack().isEmpty()).isTrue();
     assertThat(nodes.storesStillNeeded()).isEmpty();
   }
 
@@ -36,6 +37,7 @@ class ZoneLossTest {
     PlacedNodes nodes = afterTheLossOfZoneA(55);
 
     assertThat(SURVIVORS).allMatch(name -> nodes.load(name) == 36);
+    assertThat(nodes.shortfalls().sharingARack().cardinality()).isEqualTo(48);
     assertThat(nodes.storesStillNeeded()).isEmpty();
   }
 

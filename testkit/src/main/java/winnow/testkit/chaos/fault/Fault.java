@@ -25,6 +25,10 @@ public enum Fault {
   MUTE_LEADER,
   DEAFEN_LEADER,
   ONE_WAY_CUTS,
+  DROP_LEADERS_LARGE_PACKETS,
+  THIN_LEADERS_LINK,
+  STARVE_LEADER,
+  SLOW_LEDGER_DISK,
   WIPE_ONE_OF_EACH,
   WIPE_COLLECTORS,
   ROLL_BACK_ONE_OF_EACH,
@@ -87,6 +91,10 @@ public enum Fault {
       case MUTE_LEADER -> harm.cut(List.of(stage.leader()), true, false);
       case DEAFEN_LEADER -> harm.cut(List.of(stage.leader()), false, true);
       case ONE_WAY_CUTS -> harm.cutAtRandom();
+      case DROP_LEADERS_LARGE_PACKETS -> harm.narrow(stage.leader(), Namespaces.SMALL_PACKETS);
+      case THIN_LEADERS_LINK -> harm.narrow(stage.leader(), Namespaces.THIN);
+      case STARVE_LEADER -> harm.starve(stage.leader());
+      case SLOW_LEDGER_DISK -> harm.slowDisk(stage.oneOfEach().getFirst());
       case WIPE_ONE_OF_EACH -> harm.wipe(stage.oneOfEach());
       case WIPE_COLLECTORS -> harm.wipe(stage.all(Role.COLLECTOR));
       case ROLL_BACK_ONE_OF_EACH -> harm.rollBack(stage.oneOfEach(), List.of());

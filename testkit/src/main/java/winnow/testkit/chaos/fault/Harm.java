@@ -1,5 +1,7 @@
 package winnow.testkit.chaos.fault;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -23,6 +25,11 @@ record Harm(Stage stage) {
 
   /** Long enough for a node to start, and to begin its copies. */
   private static final Duration START = Duration.ofSeconds(8);
+
+  /** Several times what a slow leader may take to hand over. */
+  private static final Duration HALF_DEAD = Duration.ofSeconds(20);
+
+  private static final Duration BETWEEN_BURSTS = Duration.ofMillis(200);
 
   private static final Duration GIVEN_UP_AFTER = Duration.ofMinutes(5);
 
@@ -68,6 +75,32 @@ record Harm(Stage stage) {
     stage.cut(links);
     stage.linger();
     stage.network().heal();
+  }
+
+  void narrow(String node, String bucket) {
+    stage.begin(node);
+    stage.network().whileNarrowed(node, bucket, () -> Time.sleep(HALF_DEAD));
+  }
+
+  /** The node runs only in short bursts, which come often enough for its heartbeats. */
+  void starve(String node) {
+    stage.begin(node);
+    for (long start = System.nanoTime(); Time.since(start).compareTo(HALF_DEAD) < 0; ) {
+      stage.signal("STOP", List.of(node));
+      Time.sleep(BETWEEN_BURSTS);
+      stage.signal("CONT", List.of(node));
+      Time.sleep(BETWEEN_BURSTS.dividedBy(20));
+    }
+  }
+
+  void slowDisk(String node) {
+    stage.begin(node);
+    ProcessHandle process = stage.process(node).orElseThrow();
+    try (var _ = Strace.inject(process, "fsync,fdatasync", "delay_enter=450ms", List.of())) {
+      Time.sleep(HALF_DEAD);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   void wipe(List<String> nodes) {

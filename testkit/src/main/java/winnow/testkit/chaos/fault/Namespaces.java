@@ -14,6 +14,11 @@ public final class Namespaces implements AutoCloseable {
   /** Each link takes four of the subnet's addresses, and the first is the clients'. */
   private static final int MOST_NODES = 63;
 
+  /** A token bucket drops every packet that is larger than its burst. */
+  static final String SMALL_PACKETS = "rate 10gbit burst 1300 limit 1mb";
+
+  static final String THIN = "rate 1mbit burst 16kb latency 50ms";
+
   private final long owner = ProcessHandle.current().pid();
   private final String router = namespace("router");
 
@@ -53,6 +58,13 @@ public final class Namespaces implements AutoCloseable {
   void heal() {
     cuts.forEach(rule -> ip("-n %s rule del %s", router, rule));
     cuts.clear();
+  }
+
+  /** Puts what a node sends through a token bucket with these settings, for a while. */
+  void whileNarrowed(String node, String bucket, Runnable meanwhile) {
+    ip("netns exec %s tc qdisc add dev eth0 root tbf %s", namespace(node), bucket);
+    meanwhile.run();
+    ip("netns exec %s tc qdisc del dev eth0 root", namespace(node));
   }
 
   @Override
