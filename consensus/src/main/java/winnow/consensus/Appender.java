@@ -80,7 +80,10 @@ final class Appender extends GrpcLogAppender {
   protected long getNextIndexForInconsistency(long requestFirstIndex, long replyNextIndex) {
     sent = null;
     if (replyNextIndex > getFollower().getMatchIndex()) {
-      return super.getNextIndexForInconsistency(requestFirstIndex, replyNextIndex);
+      // After a forced recovery it may be ahead of this log. Only an entry of ours shows it that.
+      return Math.min(
+          super.getNextIndexForInconsistency(requestFirstIndex, replyNextIndex),
+          getRaftLog().getNextIndex());
     }
     // The one way to lower the match. Nothing is known to match until the next acknowledgement.
     synchronized (this) {

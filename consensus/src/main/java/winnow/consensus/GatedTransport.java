@@ -48,7 +48,11 @@ final class GatedTransport implements RaftServerRpc {
   }
 
   record Factory(
-      RatisConsensus.Settings settings, RaftMessageFilter gate, Intake intake, Events events, Retention retention)
+      RatisConsensus.Settings settings,
+      RaftMessageFilter gate,
+      Intake intake,
+      Events events,
+      Retention retention)
       implements ServerFactory {
     Parameters asParameters() {
       Parameters parameters = new Parameters();
@@ -84,7 +88,8 @@ final class GatedTransport implements RaftServerRpc {
               switch (method.getName()) {
                 case "getId" -> settings.peerId(settings.self());
                 case "getProperties" -> server.getProperties();
-                case "appendEntriesAsync" -> intake.append((AppendEntriesRequestProto) arguments[0]);
+                case "appendEntriesAsync" ->
+                    intake.append((AppendEntriesRequestProto) arguments[0]);
                 case "requestVote" -> gate.vote((RequestVoteRequestProto) arguments[0]);
                 case "installSnapshot" ->
                     gate.behindTheCut((InstallSnapshotRequestProto) arguments[0]);

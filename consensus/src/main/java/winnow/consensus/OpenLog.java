@@ -44,7 +44,8 @@ final class OpenLog implements Closeable {
   private final RaftStateMachine delivery;
   private final RaftMessageFilter gate;
   private final Retention retention = new Retention();
-  private final WorkQueue saves = new WorkQueue(() -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+  private final WorkQueue saves =
+      new WorkQueue(() -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
   private final RaftServer server;
   private final RaftServer.Division division;
   private final AtomicBoolean closed = new AtomicBoolean();
@@ -76,7 +77,9 @@ final class OpenLog implements Closeable {
             .setStateMachine(delivery)
             .setProperties(RatisTuning.properties(settings))
             .setParameters(
-                new GatedTransport.Factory(settings, gate, new Intake(gate, saves), events, retention).asParameters())
+                new GatedTransport.Factory(
+                        settings, gate, new Intake(gate, saves), events, retention)
+                    .asParameters())
             .build();
     division = server.getDivision(settings.groupId());
     try {

@@ -10,8 +10,7 @@ import winnow.runtime.Gauge;
  *
  * @param blamed shows a member's position, counted from 1
  */
-record RatisSeat(RatisConsensus consensus, Gauge blamed)
-    implements LeaderPace.Seat {
+record RatisSeat(RatisConsensus consensus, Gauge blamed) implements LeaderPace.Seat {
   @Override
   public long leadsInTerm() {
     OpenLog open = consensus.log();

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import winnow.replica.Replica;
+import winnow.runtime.Slowness;
 
 /** The collectors that one copy has lately found to be much slower than the others. */
 public final class SlowNodes {
@@ -17,11 +18,15 @@ public final class SlowNodes {
   private static final class Replies {
     long lastTookMs;
     long lastLateAtMs = Long.MIN_VALUE;
-    int lateInARow;
+    final Slowness slowness;
+
+    Replies(Slowness.Standard standard) {
+      slowness = new Slowness(standard);
+    }
   }
 
   private final Replica replica;
-  private final long lateMs;
+  private final Slowness.Standard standard;
   private final Map<String, Replies> replies = new HashMap<>();
   private final Map<String, Long> slowUntil = new HashMap<>();
 
@@ -30,7 +35,7 @@ public final class SlowNodes {
    */
   SlowNodes(Replica replica, long lateMs) {
     this.replica = replica;
-    this.lateMs = lateMs;
+    standard = new Slowness.Standard(lateMs, LATE_IN_A_ROW, TIMES_THE_USUAL);
   }
 
   public boolean contains(String address) {
@@ -48,14 +53,15 @@ public final class SlowNodes {
   /** Notes the reply to a request that takes little work. */
   void answered(String address, long askedAtMs) {
     long now = replica.loop().millis();
-    Replies own = replies.computeIfAbsent(address, _ -> new Replies());
+    Replies own = replies.computeIfAbsent(address, _ -> new Replies(standard));
     own.lastTookMs = now - askedAtMs;
-    if (own.lastTookMs <= lateMs) {
-      own.lateInARow = 0;
+    if (!standard.isLate(own.lastTookMs)) {
+      own.slowness.took(own.lastTookMs);
     } else if (askedAtMs >= own.lastLateAtMs) {
       // Requests that were under way together count once, since one pause delays them all.
       own.lastLateAtMs = now;
-      if (++own.lateInARow >= LATE_IN_A_ROW && isFarBehindTheOthers(own)) {
+      own.slowness.took(own.lastTookMs);
+      if (own.slowness.isSuspect() && isFarBehindTheOthers(own)) {
         add(address);
       }
     }
@@ -68,6 +74,6 @@ public final class SlowNodes {
             .map(other -> other.lastTookMs)
             .toList();
     return !others.isEmpty()
-        && own.lastTookMs > TIMES_THE_USUAL * Quantiles.median().compute(others);
+        && own.slowness.isFarSlowerThan((long) Quantiles.median().compute(others));
   }
 }

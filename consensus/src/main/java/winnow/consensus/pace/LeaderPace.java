@@ -104,8 +104,7 @@ public final class LeaderPace {
   private @Nullable Complaint complaint;
   private long complaintAtMs;
 
-  public LeaderPace(
-      Loop loop, Network network, String self, List<String> members, Seat seat) {
+  public LeaderPace(Loop loop, Network network, String self, List<String> members, Seat seat) {
     this.loop = loop;
     this.network = network;
     this.members = members;
@@ -156,8 +155,8 @@ public final class LeaderPace {
 
   private Estimate rehearse(Complaint heard) {
     if (heard.leader() >= members.size()) {
- throw new Unavailable("the caller has another list of members");
- }
+      throw new Unavailable("the caller has another list of members");
+    }
     remember(heard);
     String leader = members.get(heard.leader());
     return rehearsal.run(
@@ -183,7 +182,10 @@ public final class LeaderPace {
             : Optional.of(new WorkQueue.Wait(loop.millis() - led.beganMs, 0));
     usual.ifPresent(wait -> led.slowness.took(wait.millis()));
     weighPredecessor(led, usual.filter(wait -> STANDARD.isLate(wait.millis())).isPresent());
-    if (usual.isPresent() && led.slowness.isSuspect() && loop.millis() >= led.restsUntilMs && mayBeAtFault(led)) {
+    if (usual.isPresent()
+        && led.slowness.isSuspect()
+        && loop.millis() >= led.restsUntilMs
+        && mayBeAtFault(led)) {
       compareWithFollowers(led, usual.get().bytes());
     }
   }
@@ -219,7 +221,8 @@ public final class LeaderPace {
             .map(Estimate::millis)
             .min(Long::compare);
     led.restsUntilMs = loop.millis() + REST_PER_REHEARSAL * (loop.millis() - beganMs);
-    if (bestMs.filter(led.slowness::isFarSlowerThan).isPresent() && seat.leadsInTerm() == led.number) {
+    if (bestMs.filter(led.slowness::isFarSlowerThan).isPresent()
+        && seat.leadsInTerm() == led.number) {
       LOG.warn(
           "commits wait {} ms with this member, and would wait {} ms with another, so it gives up the lead; check its disk, network and cores",
           own.waitMs(),

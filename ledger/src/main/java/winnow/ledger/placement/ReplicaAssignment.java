@@ -320,8 +320,12 @@ final class ReplicaAssignment {
             Comparator.<Holder, Boolean>comparing(
                     holder -> holder.nextLevel(bytes) < leaver.levelToReplaceIt())
                 .thenComparing(holder -> !holder.welcomes(bytes))
-.thenComparing(holder -> holder.nextLevel(bytes) < Room.NOT_LOW);
-        best(others(copies), staying, bytes, byLevel.thenComparing(BY_LOAD).thenComparing(byRoom(bytes)))
+                .thenComparing(holder -> holder.nextLevel(bytes) < Room.NOT_LOW);
+        best(
+                others(copies),
+                staying,
+                bytes,
+                byLevel.thenComparing(BY_LOAD).thenComparing(byRoom(bytes)))
             .filter(holder -> holder.hasRoom(bytes))
             .map(
                 newcomer ->
@@ -365,17 +369,16 @@ final class ReplicaAssignment {
   }
 
   /**
-   * The first in this order of the candidates for a copy, on a new rack if there is one. A
-   * node that it would not fit comes last: it would never finish the copy, and would stop commits.
+   * The first in this order of the candidates for a copy, on a new rack if there is one. A node
+   * that it would not fit comes last: it would never finish the copy, and would stop commits.
    */
   private static Optional<Holder> best(
       Stream<Holder> candidates, List<Holder> staying, long bytes, Comparator<Holder> order) {
-    return candidates
-        .min(
-            Comparator.<Holder, Boolean>comparing(holder -> !holder.fits(bytes))
-                .thenComparing(holder -> !holder.mayFit(bytes))
-                .thenComparing(holder -> sharesRack(holder, staying))
-                .thenComparing(order));
+    return candidates.min(
+        Comparator.<Holder, Boolean>comparing(holder -> !holder.fits(bytes))
+            .thenComparing(holder -> !holder.mayFit(bytes))
+            .thenComparing(holder -> sharesRack(holder, staying))
+            .thenComparing(order));
   }
 
   private static Holder leastNeeded(List<Holder> copies, List<Holder> newcomers) {

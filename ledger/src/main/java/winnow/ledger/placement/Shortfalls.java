@@ -20,7 +20,8 @@ import winnow.model.message.Heartbeat;
  * @param willTake the stores with room for a third copy or rack, whose turn has not come
  * @param lackRoom the stores that such a copy would fill past {@link #MOST_FILL_PERCENT}
  */
-public record Shortfalls(BitSet sharingARack, SortedSet<String> willTake, SortedSet<String> lackRoom) {
+public record Shortfalls(
+    BitSet sharingARack, SortedSet<String> willTake, SortedSet<String> lackRoom) {
   public static final int MOST_FILL_PERCENT = Room.MOST_FILL_PERCENT;
 
   private record Candidate(Node node, String rack, Room room) {}

@@ -139,7 +139,8 @@ final class PlacedNodes {
   }
 
   List<String> storesStillNeeded() {
-    return Stream.concat(shortfalls().willTake().stream(), shortfalls().lackRoom().stream()).toList();
+    return Stream.concat(shortfalls().willTake().stream(), shortfalls().lackRoom().stream())
+        .toList();
   }
 
   static long racks(List<String> names) {

@@ -4,23 +4,24 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.netty.buffer.ByteBufAllocator;
-import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 
 @Isolated("it counts the whole process's buffers")
 class DirectMemoryWatchTest {
+  private final List<ByteBuffer> buffers = new ArrayList<>();
   private final int limit = Math.toIntExact(DirectMemoryWatch.usedBytes() + (16 << 20));
 
   @Test
   void theJdksBuffersCountWhileTheyAreLive() {
-    ByteBuffer buffer = ByteBuffer.allocateDirect(limit + 1);
+    buffers.add(ByteBuffer.allocateDirect(limit + 1));
     assertStops();
-    Reference.reachabilityFence(buffer);
 
-    buffer = null;
+    buffers.clear();
     check();
   }
 
@@ -36,7 +37,8 @@ class DirectMemoryWatchTest {
   @Test
   void andThoseOfTheNettyInRatis() {
     var buffer =
-        org.apache.ratis.thirdparty.io.netty.buffer.ByteBufAllocator.DEFAULT.directBuffer(limit + 1);
+        org.apache.ratis.thirdparty.io.netty.buffer.ByteBufAllocator.DEFAULT.directBuffer(
+            limit + 1);
     assertStops();
 
     buffer.release();

@@ -106,8 +106,12 @@ public final class StatusReport {
             + Shortfalls.MOST_FILL_PERCENT
             + "%",
         shortfalls.lackRoom().stream());
-    note("partitions with two copies in one rack, whose loss would take both", partitions(shortfalls.sharingARack()::get));
-    note("ledger members that gave up the lead because their disk, network or cores are slow", slowPredecessor());
+    note(
+        "partitions with two copies in one rack, whose loss would take both",
+        partitions(shortfalls.sharingARack()::get));
+    note(
+        "ledger members that gave up the lead because their disk, network or cores are slow",
+        slowPredecessor());
     findSettingsThatDiffer();
     Status.Slowed slowed = Throttle.describe(state);
     if (slowed.writeLimit() > 0) {

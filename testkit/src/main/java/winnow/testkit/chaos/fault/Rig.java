@@ -16,11 +16,19 @@ public record Rig(
 
   public boolean allows(Fault fault) {
     return switch (fault) {
-      case ISOLATE_LEADER, ISOLATE_ONE_OF_EACH, SPLIT, MUTE_LEADER, DEAFEN_LEADER, ONE_WAY_CUTS, DROP_LEADERS_LARGE_PACKETS, THIN_LEADERS_LINK ->
+      case ISOLATE_LEADER,
+          ISOLATE_ONE_OF_EACH,
+          SPLIT,
+          MUTE_LEADER,
+          DEAFEN_LEADER,
+          ONE_WAY_CUTS,
+          DROP_LEADERS_LARGE_PACKETS,
+          THIN_LEADERS_LINK ->
           network != null;
       case POWER_LOSS, KILL_ALL_THEN_POWER_LOSS, FILL_DISK, EXHAUST_DISK -> volume != null;
       case JUMP_CLOCKS -> clocks != null;
-      case FAIL_READS, FAIL_READS_AT_START, FAIL_READS_AND_REPLACE_STORES, SLOW_LEDGER_DISK -> strace;
+      case FAIL_READS, FAIL_READS_AT_START, FAIL_READS_AND_REPLACE_STORES, SLOW_LEDGER_DISK ->
+          strace;
       default -> true;
     };
   }
