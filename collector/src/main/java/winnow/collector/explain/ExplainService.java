@@ -145,12 +145,10 @@ public final class ExplainService {
 
   private Questions.Unjudged unjudged(Row row) {
     long judged = index.marks().judged().through();
-    List<Dates.Change> last = new ArrayList<>();
-    index.dates().forEachFrom(row.id(), row.used(), Math.max(judged, row.used() - 1), last::add);
-    if (last.isEmpty() || last.getFirst().referrers().added().length > 0) {
+    Dates.Change change = row.used() > judged ? index.dates().find(row.used(), row.id()) : null;
+    if (change == null || change.referrers().added().length > 0) {
       return Questions.Unjudged.since(row.used());
     }
-    Dates.Change change = last.getFirst();
     return new Questions.Unjudged(
         change.adrift() ? row.used() : Math.max(judged, change.previous()),
         firstFew(change.referrers().dropped()));

@@ -102,6 +102,11 @@ public record CollectorTuning(
     return Math.min(sweepCandidates, early.objects() - 1);
   }
 
+  /** Memory for the changes of the next commits to be judged, which bounds a verdict's commits. */
+  public long epochBytes() {
+    return cacheBytes;
+  }
+
   /** How many referents with several referrers a search holds at once. */
   public long mostShared() {
     return 512L * sweepCandidates;

@@ -12,6 +12,8 @@ import winnow.collector.index.dead.ParkedReleases;
 import winnow.collector.index.dead.ReleaseParking;
 import winnow.collector.index.dead.RowRemoval;
 import winnow.collector.index.past.Dates;
+import winnow.collector.index.past.Past;
+import winnow.collector.index.past.PastKeeper;
 import winnow.collector.index.trash.Mark;
 import winnow.gate.OpenSet;
 import winnow.model.IdSet;
@@ -45,7 +47,8 @@ public final class Index {
   private final CollectorTuning limits;
   private final Alarm alarm;
   private final IndexHeader header;
-  private final Dates dates;
+  private final Past past;
+  private final PastKeeper pastKeeper;
   private final Marks marks;
   private final RowTable rows;
   private final SearchCache searchCache;
@@ -84,8 +87,10 @@ public final class Index {
     searchCache = new SearchCache(replica.loop(), rows, spare, limits.cacheBytes());
     links = new RowLinks(stored, limits);
     dueTimes = new DueTimes(stored);
-    dates = new Dates(stored, limits.paging().dateChanges(), 2L * limits.cacheBytes());
-    marks = new Marks(replica, rows, links.referrers(), dates, limits, spare);
+    past = new Past(stored, limits, replica.counters(), Marks.judgedIn(stored).through());
+    pastKeeper = new PastKeeper(replica, past);
+    pastKeeper.wake();
+    marks = new Marks(replica, rows, links.referrers(), past, limits, spare);
     queue = new CandidateQueue(replica, limits, dueTimes, this::horizon);
     dead = new DeadRows(replica.rows(), replica.counters(), DeadRows.UNRELEASED, limits.purgeIds());
     released =
@@ -137,7 +142,16 @@ public final class Index {
   }
 
   public Dates dates() {
-    return dates;
+    return past.dates();
+  }
+
+  public Past past() {
+    return past;
+  }
+
+  /** In a fiber: waits until the {@link #past} knows the commits through a TID. */
+  public void awaitPast(long tid) {
+    pastKeeper.await(tid);
   }
 
   public Marks marks() {
@@ -195,16 +209,19 @@ public final class Index {
       }
       case Share.Judgement judgement -> marks.apply(tid, judgement.record());
     }
+    pastKeeper.wake();
   }
 
   /** Applies the rest of a commit in the middle of which the copy was last saved. */
   public void finishCommit(Runnable maySave) {
     commits.finishCommit(maySave);
+    pastKeeper.wake();
   }
 
   /** Applies a commit from before the build's marker, or the rest of it. */
   void replay(long tid, Share.Uses commit, Runnable maySave) {
     commits.replay(tid, commit, maySave);
+    pastKeeper.wake();
   }
 
   public void tick(long tid, Notice.Tick tick) {
@@ -245,7 +262,7 @@ public final class Index {
     rows.flush();
     header.flush();
     dueTimes.flush();
-    dates.flush();
+    dates().flush();
     marks.flush();
     commits.flush();
   }

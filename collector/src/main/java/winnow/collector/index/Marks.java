@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import winnow.collector.index.past.Dates;
+import winnow.collector.index.past.Past;
 import winnow.collector.index.trash.Detach;
 import winnow.collector.index.trash.Drafts;
 import winnow.collector.index.trash.Mark;
@@ -51,7 +52,7 @@ public final class Marks {
   private final Rows stored;
   private final RowTable rows;
   private final LinkChunks referrers;
-  private final Dates dates;
+  private final Past past;
   private final Trash trash;
   private final MarkFilter filter;
   private final Drafts drafts;
@@ -75,7 +76,7 @@ public final class Marks {
       Replica replica,
       RowTable rows,
       LinkChunks referrers,
-      Dates dates,
+      Past past,
       CollectorTuning limits,
       SpareMemory spare) {
     stored = replica.rows();
@@ -83,7 +84,7 @@ public final class Marks {
     largeObjects = limits.early().objects();
     this.rows = rows;
     this.referrers = referrers;
-    this.dates = dates;
+    this.past = past;
     trash = new Trash(stored);
     filter = new MarkFilter(replica.loop(), trash, spare);
     drafts = new Drafts(stored);
@@ -238,7 +239,7 @@ public final class Marks {
         found.put(size.commit(), mark(size, own, listed == null, draft.searched()));
       }
     }
-    dates.forEachPage(
+    past.judge(
         judged.through(),
         through,
         page -> {
@@ -251,13 +252,24 @@ public final class Marks {
               forgetLostSupport(change, orphans);
             }
           }
-          dates.remove(page);
         });
     inherit(verdict.ofBuild(), found);
     found.values().forEach(this::list);
-    changedSinceUse.values().removeIf((long used) -> used <= through);
+    forgetChangesUsedBy(through);
     judged = verdict.result();
     stored.put(KEY, CODEC.encode(new Saved(builtAt, base, judged)));
+  }
+
+  /** In a long backlog they would pile up. Each of its changes then costs a look at its row. */
+  private void forgetChangesUsedBy(long judgedTid) {
+    changedSinceUse.values().removeIf((long used) -> used <= judgedTid);
+    if (changedSinceUse.size() > mostInRows) {
+      changedSinceUse
+          .values()
+          .forEach((long used) -> allInDoubtThrough = Math.max(allInDoubtThrough, used));
+      changedSinceUse.clear();
+    }
+    changedSinceUse.trim();
   }
 
   private void inherit(JudgeRecord.OfBuild build, Map<Long, Found> found) {

@@ -3,20 +3,72 @@ package winnow.collector.judge;
 import it.unimi.dsi.fastutil.longs.Long2LongRBTreeMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import winnow.collector.reading.HedgedRound;
+import winnow.collector.reading.Viewpoint;
+import winnow.collector.search.SearchContext;
+import winnow.model.message.Request;
+import winnow.replica.Replica;
 
 /** The commits of one batch, with the objects to look at for each. */
 final class Agenda {
+  /** Ids are handed out in order, so however many partitions there are, about so many are busy. */
+  private static final int BUSY_PARTITIONS = 16;
+
   private final NavigableMap<Long, LongSet> objects = new TreeMap<>();
   private final Long2LongRBTreeMap created = new Long2LongRBTreeMap();
   private long through;
   private long large;
+
+  /** Some partition's epoch may end here, so that no row can be read as of a later commit. */
+  private long readable = Long.MAX_VALUE;
+
   private long everListed;
   private boolean orphansInUse;
 
   Agenda(long through) {
     this.through = through;
+  }
+
+  /**
+   * In a fiber: asks the partitions what there is to look at in the commits after one, and through
+   * that of the context's lens.
+   *
+   * @param keep gets the rows that come along
+   */
+  static Agenda list(
+      SearchContext context,
+      long after,
+      boolean everyDrop,
+      Consumer<List<JudgeCalls.DatedRow>> keep) {
+    Replica replica = context.replica();
+    Viewpoint view = context.view();
+    int enough =
+        Math.ceilDiv(
+            context.limits().sweeping().judgedEvents(),
+            Math.min(replica.partitions(), BUSY_PARTITIONS));
+    List<Request<JudgeCalls.Events>> requests = new ArrayList<>();
+    for (int to : partitionsToAsk(replica, after, view.lens().asOf())) {
+      requests.add(new JudgeCalls.GetEvents(to, view, after, enough, everyDrop));
+    }
+    Agenda agenda = new Agenda(view.lens().asOf());
+    for (JudgeCalls.Events events : HedgedRound.ask(replica, context.copies(), view, requests)) {
+      agenda.add(events);
+      keep.accept(events.rows());
+    }
+    return agenda;
+  }
+
+  private static int[] partitionsToAsk(Replica replica, long after, long through) {
+    boolean few = replica.partitions() <= replica.tuning(JudgeTuning.STANDARD).askAllUpTo();
+    Optional<int[]> written = few ? Optional.empty() : replica.partitionsWritten(after, through);
+    return written.orElseGet(() -> IntStream.range(0, replica.partitions()).toArray());
   }
 
   /** The batch's last TID. */
@@ -26,7 +78,7 @@ final class Agenda {
 
   /** The commit just after the batch if that must be judged by itself, or 0. */
   long large() {
-    return large == through + 1 ? large : 0;
+    return large == through + 1 && large <= readable ? large : 0;
   }
 
   /** A view, from which commits may be removed. */
@@ -38,7 +90,8 @@ final class Agenda {
     return orphansInUse;
   }
 
-  void add(JudgeCalls.Events events) {
+  private void add(JudgeCalls.Events events) {
+    readable = Math.min(readable, Math.max(events.through(), events.large()));
     orphansInUse |= events.orphansInUse();
     endAt(events.through());
     if (events.large() != 0) {

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.IntStream;
 import winnow.collector.index.past.PastLinks;
 import winnow.collector.judge.JudgeCalls.DatedRow;
 import winnow.collector.reading.HedgedRound;
@@ -22,38 +21,27 @@ import winnow.model.Ids;
 import winnow.model.message.Request;
 import winnow.replica.Replica;
 import winnow.runtime.Promise;
-import winnow.runtime.Unavailable;
 
-/**
- * The rows that have been read for one batch of commits. Many fibers ask at once, and all that they
- * lack is fetched in one round of calls, so a batch takes as many rounds as its deepest search.
- */
+/** The rows that have been read for one batch of commits, which many fibers share. */
 final class BatchRows {
-  /** Ids are handed out in order, so however many partitions there are, about so many are busy. */
-  private static final int BUSY_PARTITIONS = 16;
-
   private static final int MOST_CHAINS = 32;
 
   private record PageName(long id, boolean ofReferrers, long tid, long from, int limit) {}
 
+  private final SearchContext context;
   private final Replica replica;
   private final IndexClient copies;
   private final Viewpoint view;
   private final long after;
-  private final int judgedEvents;
+  private final SharedRounds fetching;
   private final Long2ObjectOpenHashMap<Optional<DatedRow>> rows = new Long2ObjectOpenHashMap<>();
   private final Map<PageName, Promise<PastLinks.Page>> pages = new HashMap<>();
-  private final Long2ObjectOpenHashMap<JudgeCalls.Sketch> sketches = new Long2ObjectOpenHashMap<>();
   private final long mostAhead;
 
   /** Rows that came ahead along a chain, and that no search has asked for. */
   private final IdSet unasked = new IdSet();
 
   private Set<JudgeCalls.Chain> chains = new LinkedHashSet<>();
-  private IdSet wanted = new IdSet();
-  private IdSet glanced = new IdSet();
-  private Promise<Boolean> nextRound = new Promise<>();
-  private boolean fetching;
   private long weight;
   private long rounds;
 
@@ -63,32 +51,16 @@ final class BatchRows {
     copies = context.copies();
     view = context.view();
     this.after = after;
-    judgedEvents = context.limits().sweeping().judgedEvents();
+    this.context = context;
+    fetching = new SharedRounds(replica.loop(), this::has, this::fetchRound);
     mostAhead = context.limits().quickRows() / 2;
   }
 
   /**
    * In a fiber: asks the partitions what there is to look at, and keeps the rows that come along.
    */
-  Agenda listEvents(boolean everyDrop) {
-    int enough = Math.ceilDiv(judgedEvents, Math.min(replica.partitions(), BUSY_PARTITIONS));
-    List<Request<JudgeCalls.Events>> requests = new ArrayList<>();
-    for (int to : partitionsToAsk()) {
-      requests.add(new JudgeCalls.GetEvents(to, view, after, enough, everyDrop));
-    }
-    Agenda agenda = new Agenda(view.lens().asOf());
-    for (JudgeCalls.Events events : HedgedRound.ask(replica, copies, view, requests)) {
-      agenda.add(events);
-      hold(events.rows());
-    }
-    return agenda;
-  }
-
-  private int[] partitionsToAsk() {
-    boolean few = replica.partitions() <= replica.tuning(JudgeTuning.STANDARD).askAllUpTo();
-    Optional<int[]> written =
-        few ? Optional.empty() : replica.partitionsWritten(after, view.lens().asOf());
-    return written.orElseGet(() -> IntStream.range(0, replica.partitions()).toArray());
+  Agenda listEvents() {
+    return Agenda.list(context, after, false, this::hold);
   }
 
   /** How many rows it holds. Many references count as one more. */
@@ -104,14 +76,9 @@ final class BatchRows {
   private void hold(JudgeCalls.DatedRows reply, IdSet asked) {
     // A search may have relied on what is there already.
     List<DatedRow> fresh =
-        reply.rows().stream()
-            .filter(row -> asked.contains(row.id()) || !hasOrSketches(row.id()))
-            .toList();
+        reply.rows().stream().filter(row -> asked.contains(row.id()) || !has(row.id())).toList();
     fresh.stream().filter(row -> !asked.contains(row.id())).forEach(row -> unasked.add(row.id()));
     hold(fresh);
-    reply.sketches().forEach(sketch -> sketches.put(sketch.id(), sketch));
-    weight += reply.sketches().size();
-    replica.counters().get("judge_sketches").add(reply.sketches().size());
   }
 
   private void hold(List<DatedRow> arrived) {
@@ -125,15 +92,6 @@ final class BatchRows {
     return id == Ids.ROOT || rows.containsKey(id);
   }
 
-  /** It is there only while the row is not. */
-  Optional<JudgeCalls.Sketch> sketch(long id) {
-    return has(id) ? Optional.empty() : Optional.ofNullable(sketches.get(id));
-  }
-
-  boolean hasOrSketches(long id) {
-    return has(id) || sketches.containsKey(id);
-  }
-
   /** The row must have been fetched. It is empty if it has been purged. */
   Optional<DatedRow> get(long id) {
     return rows.get(id);
@@ -141,35 +99,19 @@ final class BatchRows {
 
   /** Whether the search that asks for this row now is the first, and so must count it. */
   boolean isFirstToAsk(long id) {
-    return unasked.remove(id) || !hasOrSketches(id);
+    return unasked.remove(id) || !has(id);
   }
 
   /** Has the next round bring the rows beyond this one too, if it brings this one. */
   void expect(JudgeCalls.Chain chain) {
-    if (!hasOrSketches(chain.id()) && unasked.size() < mostAhead && chains.size() < MOST_CHAINS) {
+    if (!has(chain.id()) && unasked.size() < mostAhead && chains.size() < MOST_CHAINS) {
       chains.add(chain);
     }
   }
 
   /** In a fiber. Returns whether it had to wait. */
-  boolean fetch(LongCollection ids, boolean sketchesDo) {
-    boolean lacking = false;
-    for (var each = ids.iterator(); each.hasNext(); ) {
-      long id = each.nextLong();
-      if (!(sketchesDo ? hasOrSketches(id) : has(id))) {
-        (sketchesDo ? glanced : wanted).add(id);
-        lacking = true;
-      }
-    }
-    if (lacking) {
-      Promise<Boolean> round = nextRound;
-      if (!fetching) {
-        fetching = true;
-        replica.loop().spawn(this::fetchRounds);
-      }
-      round.await();
-    }
-    return lacking;
+  boolean fetch(LongCollection ids) {
+    return fetching.await(ids);
   }
 
   /** Some of a wide row's references at a commit. The first search to ask pays for them. */
@@ -188,52 +130,19 @@ final class BatchRows {
         });
   }
 
-  private void fetchRounds() {
-    while (!wanted.isEmpty() || !glanced.isEmpty()) {
-      IdSet onlyGlanced = glanced.without(wanted);
-      wanted.addAll(glanced);
-      glanced = new IdSet();
-      IdSet ids = new IdSet();
-      wanted.forEach(
-          id -> {
-            if (!has(id)) {
-              ids.add(id);
-            }
-          });
-      Promise<Boolean> round = nextRound;
-      Set<JudgeCalls.Chain> ahead = chains;
-      chains = new LinkedHashSet<>();
-      wanted = new IdSet();
-      nextRound = new Promise<>();
-      try {
-        List<Request<JudgeCalls.DatedRows>> requests = new ArrayList<>();
-        ids.byPartition(replica.partitions())
-            .forEach(
-                (to, share) ->
-                    requests.add(
-                        new JudgeCalls.GetRows(
-                            to,
-                            view,
-                            after,
-                            share,
-                            share.and(onlyGlanced),
-                            ahead.stream().filter(it -> share.contains(it.id())).toList())));
-        HedgedRound.ask(replica, copies, view, requests).forEach(reply -> hold(reply, ids));
-        ids.forEach(
-            id -> {
-              if (!(onlyGlanced.contains(id) && sketches.containsKey(id))) {
-                rows.putIfAbsent(id, Optional.empty());
-              }
+  private void fetchRound(IdSet ids) {
+    Set<JudgeCalls.Chain> ahead = chains;
+    chains = new LinkedHashSet<>();
+    List<Request<JudgeCalls.DatedRows>> requests = new ArrayList<>();
+    ids.byPartition(replica.partitions())
+        .forEach(
+            (to, share) -> {
+              var own = ahead.stream().filter(chain -> share.contains(chain.id())).toList();
+              requests.add(new JudgeCalls.GetRows(to, view, after, share, own));
             });
-        replica.counters().get("judge_rounds").increment();
-        rounds++;
-        round.complete(true);
-      } catch (Unavailable e) {
-        round.fail(e);
-      }
-      // The fibers that it has woken say what they need next.
-      replica.loop().giveWay();
-    }
-    fetching = false;
+    HedgedRound.ask(replica, copies, view, requests).forEach(reply -> hold(reply, ids));
+    ids.forEach(id -> rows.putIfAbsent(id, Optional.empty()));
+    replica.counters().get("judge_rounds").increment();
+    rounds++;
   }
 }

@@ -67,7 +67,7 @@ final class CommitBatch {
     this.before = before;
     loop = context.replica().loop();
     rows = new BatchRows(context, before.through());
-    agenda = rows.listEvents(false);
+    agenda = rows.listEvents();
     pins = before.standingPins();
     pins.forEach(pin -> agenda.lookAt(pin.paste(), pin.id()));
     real = new Pass(context, rows, agenda, Pass.Premise.NOTHING, pins, realLooks);

@@ -35,10 +35,10 @@ final class GraphAt {
       new Standing(Rank.TOP, Hints.ABSENT, false, Standing.EARLIER, Standing.NO_TOP, false);
 
   /** A row is looked at going up, going down, and to find its top, each time from a few others. */
-  private static final int LOOKS_A_ROW = 8;
+  static final int LOOKS_A_ROW = 8;
 
   /** A commit that is judged by itself costs several records, and ends its batch. */
-  private static final int WAITS_A_QUICK_SEARCH = 4;
+  static final int WAITS_A_QUICK_SEARCH = 4;
 
   private static final int SHALLOW_WAITS = 12;
   private static final int NARROW_IDS = 8;
@@ -100,28 +100,17 @@ final class GraphAt {
     return changed;
   }
 
-  void fetch(LongCollection ids) {
-    fetch(ids, false);
-  }
-
-  /** Like {@link #fetch}, for a caller who needs only {@link #of}. */
-  void glanceAt(LongCollection ids) {
-    fetch(ids, true);
-  }
-
-  /**
-   * Like {@link #glanceAt}, for the next level of a walk. One that is deep and narrow reads ahead.
-   */
+  /** Like {@link #fetch}, for the next level of a walk. One that is deep and narrow reads ahead. */
   void stepTo(LongCollection ids, boolean upward) {
     // Most climbs are given up at a certain depth, and would not use more rows.
     int deep = SHALLOW_WAITS + (upward ? limits.searching().confirmRounds() : 0);
     if (waits >= deep && ids.size() <= NARROW_IDS) {
       ids.forEach(id -> rows.expect(new JudgeCalls.Chain(id, upward)));
     }
-    glanceAt(ids);
+    fetch(ids);
   }
 
-  private void fetch(LongCollection ids, boolean sketchesDo) {
+  void fetch(LongCollection ids) {
     looksLeft -= ids.size();
     long unread = 0;
     for (var each = ids.iterator(); each.hasNext(); ) {
@@ -130,7 +119,7 @@ final class GraphAt {
     rowsLeft -= unread;
     requireShare();
     memory.take(ids.size() + unread * SearchMemory.NEW_ROW);
-    if (rows.fetch(ids, sketchesDo)) {
+    if (rows.fetch(ids)) {
       waitsLeft--;
       waits++;
     }
@@ -140,11 +129,6 @@ final class GraphAt {
   void fetchMissing(LongList ids) {
     ids.removeIf(rows::has);
     fetch(ids);
-  }
-
-  void glanceAtMissing(LongList ids) {
-    ids.removeIf(rows::hasOrSketches);
-    glanceAt(ids);
   }
 
   CollectorTuning limits() {
@@ -158,8 +142,7 @@ final class GraphAt {
   boolean lacksReferrersOf(long id) {
     DatedRow row = row(id);
     return !row.allReferrers()
-        || Arrays.stream(referrers(row))
-            .anyMatch(above -> !rows.hasOrSketches(above) || !isMarked(above));
+        || Arrays.stream(referrers(row)).anyMatch(above -> !rows.has(above) || !isMarked(above));
   }
 
   /** Whether this commit has orphaned the object, whose row need not have been fetched. */
@@ -168,18 +151,14 @@ final class GraphAt {
     return standing != null && standing.mark() == tid;
   }
 
-  /** Its row or sketch must have been fetched. */
+  /** Its row must have been fetched. */
   Standing of(long id) {
     Standing standing = changed.get(id);
     standing = standing == null ? before.get(id) : standing;
     if (standing != null) {
       return standing;
     }
-    return id == Ids.ROOT
-        ? ROOT
-        : rows.sketch(id)
-            .map(Standing::of)
-            .orElseGet(() -> rows.get(id).map(Standing::of).orElse(PURGED));
+    return id == Ids.ROOT ? ROOT : rows.get(id).map(Standing::of).orElse(PURGED);
   }
 
   boolean isMarked(long id) {
@@ -251,7 +230,7 @@ final class GraphAt {
     return undone(row.referrers(), row, Dates.Change::referrers);
   }
 
-  /** Pairs of one of the objects and a referent of it, whose row or sketch has been fetched. */
+  /** Pairs of one of the objects and a referent of it, whose row has been fetched. */
   LongList referencesFrom(LongList ids) {
     int limit = limits.paging().linkIds();
     for (long id : ids.toLongArray()) {
@@ -306,7 +285,6 @@ final class GraphAt {
         resting.add(pairs.getLong(i + 1));
       }
     }
-    fetchMissing(new LongArrayList(resting));
     return resting;
   }
 
@@ -318,17 +296,6 @@ final class GraphAt {
             referrers.addElements(
                 referrers.size(), row(id).allReferrers() ? referrers(row(id)) : new long[0]));
     fetchMissing(referrers);
-  }
-
-  /** Whether a path from the root is found, whatever the marks and ranks say. */
-  boolean rootReaches(long id) {
-    return new WayUp(this, id, Rank.BOTTOM, above -> !exists(above)).climb(Integer.MAX_VALUE)
-        == WayUp.Result.FOUND;
-  }
-
-  /** Whether it has not been purged. Its row must have been fetched. */
-  boolean exists(long id) {
-    return id == Ids.ROOT || rows.sketch(id).isPresent() || rows.get(id).isPresent();
   }
 
   PastLinks.Page page(long id, boolean ofReferrers, long from, int limit) {

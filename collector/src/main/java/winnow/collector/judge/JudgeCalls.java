@@ -2,12 +2,13 @@ package winnow.collector.judge;
 
 import java.util.List;
 import winnow.collector.index.Hints;
+import winnow.collector.index.Links;
+import winnow.collector.index.Row;
 import winnow.collector.index.past.Dates;
 import winnow.collector.index.past.PastLinks;
 import winnow.collector.reading.Viewpoint;
 import winnow.model.IdSet;
 import winnow.model.Rank;
-import winnow.model.codec.Since;
 import winnow.model.message.Request;
 import winnow.model.message.RequestId;
 
@@ -21,9 +22,9 @@ final class JudgeCalls {
    *
    * @param enough it stops after the commit at which it has so many
    * @param everyDrop to list all that lost a reference or was created without one, whatever the
-   *     marks
+   *     marks. Only then does it go beyond the epoch, and it sends no rows
    */
-  @RequestId(0xa22bcf92c95ce843L)
+  @RequestId(0x3d91c6f70be24a58L)
   record GetEvents(int partition, Viewpoint view, long after, int enough, boolean everyDrop)
       implements Request<Events> {}
 
@@ -50,26 +51,16 @@ final class JudgeCalls {
   /**
    * Rows of reclaimed objects that have been purged are left out.
    *
-   * @param glanced those of the ids for which a sketch will do
    * @param chains those of the ids beyond which it may send more of its rows
    */
-  @RequestId(0xf59177105642b875L)
-  record GetRows(
-      int partition,
-      Viewpoint view,
-      long after,
-      IdSet ids,
-      IdSet glanced,
-      @Since(5) List<Chain> chains)
+  @RequestId(0x86e0b3d42f7c195aL)
+  record GetRows(int partition, Viewpoint view, long after, IdSet ids, List<Chain> chains)
       implements Request<DatedRows> {}
 
   /** A search has come to this object along a chain, and is likely to go on the same way. */
   record Chain(long id, boolean upward) {}
 
-  record DatedRows(List<DatedRow> rows, List<Sketch> sketches) {}
-
-  /** What no commit changes of an unmarked object. Its row would need all its dates undone. */
-  record Sketch(long id, Rank rank, long support) {}
+  record DatedRows(List<DatedRow> rows) {}
 
   /**
    * A row from which the object's references at any commit of a batch can be told.
@@ -100,18 +91,45 @@ final class JudgeCalls {
 
   /**
    * Asks what referred to the objects, and when, from the commit {@code first} through the lens's.
-   * The reply has at least one of them, and may have others.
+   * The reply has at least one of them.
+   *
+   * @param ahead it may add so many of their referrers, which saves round trips on a chain
    */
-  @Since(5)
-  @RequestId(0x7c52e9b1a40d63f8L)
-  record GetSpans(int partition, Viewpoint view, long first, IdSet ids) implements Request<Spans> {}
+  @RequestId(0xc4172a9e65d8f03bL)
+  record GetSpans(int partition, Viewpoint view, long first, IdSet ids, int ahead)
+      implements Request<Spans> {}
 
   record Spans(List<Referred> rows, long changesRead) {}
 
-  record Referred(long id, List<Span> spans) {}
+  /** All but the spans is as it is now. A row that has been purged is empty. */
+  record Referred(
+      long id,
+      long used,
+      boolean reclaimed,
+      Rank rank,
+      long support,
+      Links referrers,
+      Links referents,
+      List<Span> spans) {
+    static Referred of(Row row, boolean reclaimed, List<Span> spans) {
+      return new Referred(
+          row.id(),
+          row.used(),
+          reclaimed,
+          row.rank(),
+          row.hints().support(),
+          row.referrers(),
+          row.referents(),
+          spans);
+    }
+  }
 
-  /** The reference was there at each TID from one until just before another. */
-  record Span(long referrer, long from, long until) {}
+  /** Of the TIDs asked about, the reference was there from one until just before another. */
+  record Span(long referrer, long from, long until) {
+    boolean covers(long tid) {
+      return from <= tid && tid < until;
+    }
+  }
 
   /** Asks what one large commit did. */
   @RequestId(0x5f3edd61a542fe21L)

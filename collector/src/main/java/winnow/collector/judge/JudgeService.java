@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import winnow.collector.index.Hints;
@@ -34,9 +35,6 @@ public final class JudgeService {
   /** How many rows are sent ahead along a chain. */
   private static final int ROWS_AHEAD = 256;
 
-  /** About three seconds. */
-  private static final long FAR_AHEAD_TIDS = 3_000_000;
-
   private final Replica replica;
   private final Index index;
   private final BooleanSupplier orphansInUse;
@@ -52,7 +50,7 @@ public final class JudgeService {
     Network network = replica.network();
     int partition = replica.partition();
     network.serve(JudgeCalls.GetEvents.class, partition, ask -> service.new EventScan(ask).run());
-    network.serve(JudgeCalls.GetRows.class, partition, service::rowsAndSketches);
+    network.serve(JudgeCalls.GetRows.class, partition, service::rowsAndChains);
     network.serve(JudgeCalls.GetLinks.class, partition, service::links);
     network.serve(
         JudgeCalls.GetSpans.class, partition, ask -> new ReferrerSpans(replica, index, ask).read());
@@ -81,6 +79,10 @@ public final class JudgeService {
 
     JudgeCalls.Events run() {
       long through = request.view().lens().asOf();
+      if (!request.everyDrop()) {
+        index.awaitPast(request.after());
+        through = Math.min(through, index.past().epochEnd());
+      }
       int most = request.enough();
       long tid = 0;
       int earlier = 0;
@@ -146,7 +148,8 @@ public final class JudgeService {
     private JudgeCalls.Events reply(long through, long large) {
       IdSet own = new IdSet();
       // A batch that ends early may be listed again as of its own end, where rows cost less.
-      boolean isWhole = Math.max(through, large) == request.view().lens().asOf();
+      boolean isWhole =
+          !request.everyDrop() && Math.max(through, large) == request.view().lens().asOf();
       for (long id : isWhole ? ids.toLongArray() : LongArrays.EMPTY_ARRAY) {
         if (id != Ids.ROOT && Ids.partition(id, replica.partitions()) == replica.partition()) {
           own.add(id);
@@ -182,22 +185,12 @@ public final class JudgeService {
     }
   }
 
-  private JudgeCalls.DatedRows rowsAndSketches(JudgeCalls.GetRows request) {
-    Reading reading = new Reading(replica, index, request.view()).expecting(request.glanced());
-    IdSet whole = request.ids().copy();
+  private JudgeCalls.DatedRows rowsAndChains(JudgeCalls.GetRows request) {
+    Reading reading = new Reading(replica, index, request.view());
+    IdSet ids = request.ids().copy();
     Long2ObjectMap<Row> read = new Long2ObjectOpenHashMap<>();
-    List<JudgeCalls.Sketch> sketches = new ArrayList<>();
-    for (long id : request.glanced().toArray()) {
-      Row row = reading.stored(id);
-      if (row != null && isDear(row, request) && !reading.isMarked(row)) {
-        sketches.add(new JudgeCalls.Sketch(id, row.rank(), row.hints().support()));
-        whole.remove(id);
-      } else if (row != null) {
-        read.put(id, row);
-      }
-    }
-    request.chains().forEach(chain -> whole.addAll(along(chain, request, reading, read)));
-    return new JudgeCalls.DatedRows(rows(whole, request.view(), request.after(), read), sketches);
+    request.chains().forEach(chain -> ids.addAll(along(chain, request, reading, read)));
+    return new JudgeCalls.DatedRows(rows(ids, request.view(), request.after(), read));
   }
 
   /** The next objects along a chain, as far as it stays in this partition. It reads their rows. */
@@ -212,8 +205,9 @@ public final class JudgeService {
       long id = ids.getLong(at);
       boolean isLocal =
           id != Ids.ROOT && Ids.partition(id, replica.partitions()) == replica.partition();
-      Row stored = isLocal && !found.contains(id) ? reading.stored(id) : null;
-      if (stored != null && !isDear(stored, request)) {
+      Row stored = isLocal && !found.contains(id) ? reading.since(id, request.after()) : null;
+      // A busy hub has many changes, and is no link of a chain.
+      if (stored != null && (stored.used() <= request.after() || stored.referrers().isWhole())) {
         found.add(id);
         read.put(id, stored);
         Row row = reading.throughLens(stored);
@@ -221,12 +215,6 @@ public final class JudgeService {
       }
     }
     return found;
-  }
-
-  /** Whether it may have many dates to undo. */
-  private static boolean isDear(Row row, JudgeCalls.GetRows request) {
-    return row.used() > request.view().lens().asOf() + FAR_AHEAD_TIDS
-        || (row.used() > request.after() && !row.referrers().isWhole());
   }
 
   private List<JudgeCalls.DatedRow> rows(
@@ -238,7 +226,7 @@ public final class JudgeService {
           boolean isKnown = read.containsKey(id) && read.get(id).used() <= view.lens().asOf();
           Row row = isKnown ? reading.throughLens(read.get(id)) : reading.living(id);
           if (row != null) {
-            rows.add(dated(row, after, reading.lastUse(row)));
+            rows.add(dated(row, after, view.lens().asOf()));
           }
         });
     requireUnjudged(index, after);
@@ -252,23 +240,13 @@ public final class JudgeService {
     }
   }
 
-  private JudgeCalls.DatedRow dated(Row row, long after, long lastUse) {
-    List<Dates.Change> changes = new ArrayList<>();
-    long most = index.limits().paging().linkIds();
-    long[] references = {0};
-    index
-        .dates()
-        .forEachFrom(
-            row.id(),
-            lastUse,
-            after,
-            change -> {
-              if (change.references() > 0 && references[0] <= most) {
-                references[0] += change.references();
-                changes.add(change);
-              }
-            });
-    boolean all = references[0] <= most;
+  private JudgeCalls.DatedRow dated(Row row, long after, long through) {
+    if (row.used() > after) {
+      index.awaitPast(row.used());
+    }
+    Optional<List<Dates.Change>> changes =
+        index.past().changes(row, after, through, index.limits().paging().linkIds());
+    boolean all = changes.isPresent();
     boolean allReferrers = all && row.referrers().isWhole();
     boolean allReferents = all && row.referents().isWhole();
     return new JudgeCalls.DatedRow(
@@ -282,7 +260,7 @@ public final class JudgeService {
         allReferrers,
         allReferents ? row.referents().inline() : LongArrays.EMPTY_ARRAY,
         allReferents,
-        all ? changes.reversed() : List.of(),
+        changes.orElse(List.of()),
         all);
   }
 

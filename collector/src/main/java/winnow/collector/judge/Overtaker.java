@@ -1,10 +1,8 @@
 package winnow.collector.judge;
 
 import com.google.common.collect.Lists;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,7 +13,6 @@ import java.util.function.Supplier;
 import winnow.collector.search.SearchContext;
 import winnow.model.IdSet;
 import winnow.model.Ids;
-import winnow.model.Rank;
 import winnow.model.log.JudgeRecord;
 import winnow.runtime.Promise;
 import winnow.runtime.Unavailable;
@@ -24,9 +21,8 @@ import winnow.runtime.Unavailable;
  * Finds the orphans of small due commits that the judge has not reached, so that they need not wait
  * for a long walk. It logs nothing, and the judge will still come to those commits.
  *
- * <p>Marks and ranks prove nothing here, since the commit that is being walked may have changed
- * them. An object counts as alive only if a path from the root is found. A commit that takes more
- * than a bounded search is left to the judge.
+ * <p>Each is a {@link DueCommit} of its own. One that takes more than a bounded search is left to
+ * the judge.
  */
 final class Overtaker {
   /**
@@ -43,7 +39,8 @@ final class Overtaker {
 
   private final SearchContext context;
   private final Predicate<JudgeRecord.Size> mayGo;
-  private final BatchRows rows;
+  private final long after;
+  private final CertainRows rows;
   private final IdSet found = new IdSet();
   private final LongSummaryStatistics tids = new LongSummaryStatistics();
 
@@ -54,12 +51,13 @@ final class Overtaker {
   Overtaker(SearchContext context, long after, Predicate<JudgeRecord.Size> mayGo) {
     this.context = context;
     this.mayGo = mayGo;
-    rows = new BatchRows(context, after);
+    this.after = after;
+    rows = new CertainRows(context, after);
   }
 
   /** In a fiber. It may stop at an earlier commit than the lens's. */
   Found find() {
-    Agenda agenda = rows.listEvents(true);
+    Agenda agenda = Agenda.list(context, after, true, _ -> {});
     List<Long> commits = List.copyOf(agenda.commitsThrough(agenda.through()).keySet());
     SearchMemory memory = new SearchMemory(context.limits().quickRows(), commits.size());
     searchAgain(search(commits, agenda, memory::share), agenda);
@@ -111,77 +109,23 @@ final class Overtaker {
     return unfinished;
   }
 
-  /** Those of the commit's orphans that nothing has used since, and whose referrers are known. */
+  /** What it seems to have orphaned, as far as the referrers of that are known. */
   private LongSet orphansOf(long tid, Agenda agenda, SearchMemory.Share memory) {
     try {
-      LongList touched = new LongArrayList(agenda.commitsThrough(tid).lastEntry().getValue());
-      GraphAt graph = graphAt(tid, memory);
-      LongSet unreachable = unreachableFrom(touched, graph);
-      long most = unreachable.size() + agenda.createdBy(tid);
+      LongSet touched = agenda.commitsThrough(tid).lastEntry().getValue();
+      DueCommit commit = new DueCommit(tid, rows, context.limits(), memory);
+      long most = commit.flood(touched) + agenda.createdBy(tid);
       // The commit that is being walked may have left nothing reachable.
       if (!mayGo.test(new JudgeRecord.Size(tid, most, 0))) {
         return LongSet.of();
       }
-      LongSet orphans = reachableBefore(touched, unreachable, graph, graphAt(tid - 1, memory));
+      LongSet orphans = commit.own(touched);
       orphans.removeIf(
-          (long id) -> {
-            JudgeCalls.DatedRow row = graph.row(id);
-            return row.used() > tid || row.reclaimed() || !row.allReferrers();
-          });
+          (long id) -> rows.get(id).reclaimed() || !rows.get(id).referrers().isWhole());
       return orphans;
     } catch (TooLarge e) {
       return LongSet.of();
     }
-  }
-
-  private LongSet unreachableFrom(LongList touched, GraphAt graph) {
-    LongSet unreachable = new LongOpenHashSet();
-    LongSet seen = new LongOpenHashSet(new long[] {Ids.ROOT});
-    graph.fetch(touched);
-    for (LongList front = touched; !front.isEmpty(); ) {
-      LongList fallen = new LongArrayList();
-      for (long id : front.toLongArray()) {
-        if (!seen.add(id) || !graph.exists(id)) {
-          continue;
-        }
-        WayUp way =
-            new WayUp(
-                graph,
-                id,
-                Rank.BOTTOM,
-                above -> unreachable.contains(above) || !graph.exists(above));
-        if (unreachable.contains(id) || way.climb(Integer.MAX_VALUE) == WayUp.Result.RAN_OUT) {
-          unreachable.addAll(way.visited());
-          fallen.add(id);
-        }
-      }
-      front = graph.referentsOf(fallen);
-      graph.fetchMissing(new LongArrayList(front));
-    }
-    return unreachable;
-  }
-
-  /** The rest was detached already, by a commit that may be past the limit. */
-  private LongSet reachableBefore(
-      LongList touched, LongSet unreachable, GraphAt graph, GraphAt before) {
-    LongSet orphans = new LongOpenHashSet();
-    LongList front = new LongArrayList(touched);
-    front.removeIf(
-        id -> !unreachable.contains(id) || !(isNew(id, graph) || before.rootReaches(id)));
-    while (!front.isEmpty()) {
-      front.removeIf(id -> !orphans.add(id));
-      front = graph.referentsOf(front);
-      // An older object that this commit linked may have been detached before.
-      front.removeIf(
-          id ->
-              !unreachable.contains(id)
-                  || (!isNew(id, graph) && graph.referrerChange(id).added().length > 0));
-    }
-    return orphans;
-  }
-
-  private static boolean isNew(long id, GraphAt graph) {
-    return graph.row(id).rank().major() == graph.tid();
   }
 
   /** The safety rule lets an object go only with all of its referrers. */
@@ -194,16 +138,10 @@ final class Overtaker {
   }
 
   private boolean hasOutsider(long id, IdSet members) {
-    return Arrays.stream(rows.get(id).orElseThrow().referrers())
+    return Arrays.stream(rows.get(id).referrers().inline())
         .anyMatch(
             above ->
                 !members.contains(above)
-                    && (above == Ids.ROOT
-                        || !rows.has(above)
-                        || rows.get(above).filter(row -> !row.reclaimed()).isPresent()));
-  }
-
-  private GraphAt graphAt(long tid, SearchMemory.Share memory) {
-    return new GraphAt(tid, rows, Long2ObjectMaps.emptyMap(), List.of(), context.limits(), memory);
+                    && (above == Ids.ROOT || !rows.has(above) || !rows.get(above).reclaimed()));
   }
 }

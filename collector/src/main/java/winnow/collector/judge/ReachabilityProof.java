@@ -24,6 +24,8 @@ import winnow.model.Ids;
  * are true wherever the climb stops.
  */
 final class ReachabilityProof {
+  private static final int ROWS_AHEAD = 256;
+
   /**
    * Those that were met first go first, so TIDs that took a short detour catch up with the rest.
    */
@@ -132,7 +134,8 @@ final class ReachabilityProof {
     Viewpoint view = context.view();
     context
         .copies()
-        .askEach(ids, view, (to, share) -> new JudgeCalls.GetSpans(to, view, first, share))
+        .askEach(
+            ids, view, (to, share) -> new JudgeCalls.GetSpans(to, view, first, share, ROWS_AHEAD))
         .forEach(this::hold);
   }
 

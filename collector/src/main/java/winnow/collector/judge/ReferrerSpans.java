@@ -2,12 +2,20 @@ package winnow.collector.judge;
 
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import winnow.collector.index.Index;
 import winnow.collector.index.Row;
 import winnow.collector.index.past.Dates;
+import winnow.collector.index.past.Entries;
+import winnow.collector.index.past.PastLinks;
+import winnow.collector.judge.JudgeCalls.Referred;
 import winnow.collector.judge.JudgeCalls.Span;
 import winnow.collector.reading.Reading;
 import winnow.model.IdSet;
@@ -16,45 +24,48 @@ import winnow.replica.Replica;
 
 /**
  * Answers one {@link JudgeCalls.GetSpans}. It may leave out any reference, but one that it lists
- * was there after every commit of its span.
+ * was there after every commit of its span in which the object existed.
+ *
+ * <p>Within the epoch it knows every span. Beyond it, it knows of a present reference that has no
+ * entry, the span of an entry, and what the object's last use dropped.
  */
 final class ReferrerSpans {
-  /** It goes on to so many referrers in its own partition, which saves round trips on a chain. */
-  private static final int ROWS_AHEAD = 256;
-
   private static final int OF_A_WIDE_ROW = 16;
 
   private final Replica replica;
   private final Index index;
   private final JudgeCalls.GetSpans request;
   private final Reading reading;
+  private final long first;
+  private final long last;
   private long changesRead;
 
   ReferrerSpans(Replica replica, Index index, JudgeCalls.GetSpans request) {
     this.replica = replica;
     this.index = index;
     this.request = request;
+    first = request.first();
+    last = request.view().lens().asOf();
     reading = new Reading(replica, index, request.view()).expecting(request.ids());
   }
 
   /** In a fiber. */
   JudgeCalls.Spans read() {
-    List<JudgeCalls.Referred> rows = new ArrayList<>();
+    List<Referred> rows = new ArrayList<>();
     IdSet listed = request.ids().copy();
     LongArrayList ids = LongArrayList.wrap(listed.toArray());
-    long mostRows = ids.size() + (long) ROWS_AHEAD;
+    long mostRows = ids.size() + (long) request.ahead();
     for (long spans = 0; rows.size() < ids.size() && hasRoomAfter(spans); ) {
-      long id = ids.getLong(rows.size());
-      List<Span> own = spansOf(id);
-      rows.add(new JudgeCalls.Referred(id, own));
-      spans += own.size();
-      for (Span span : own) {
+      Referred row = referred(ids.getLong(rows.size()));
+      rows.add(row);
+      spans += row.spans().size();
+      for (Span span : row.spans()) {
         if (ids.size() < mostRows && isLocal(span.referrer()) && listed.add(span.referrer())) {
           ids.add(span.referrer());
         }
       }
     }
-    JudgeService.requireUnjudged(index, request.first() - 1);
+    JudgeService.requireUnjudged(index, first);
     return new JudgeCalls.Spans(rows, changesRead);
   }
 
@@ -66,47 +77,102 @@ final class ReferrerSpans {
     return id != Ids.ROOT && Ids.partition(id, replica.partitions()) == replica.partition();
   }
 
-  /** Begins with the referrers after the lens's commit, and goes back through their changes. */
-  private List<Span> spansOf(long id) {
-    Row row = reading.living(id);
+  private Referred referred(long id) {
+    Row row = reading.since(id, first);
+    JudgeService.requireUnjudged(index, first);
+    boolean isReclaimed = replica.reclaimed().contains(id);
     if (row == null) {
-      return List.of();
+      return Referred.of(Row.empty(id), isReclaimed, List.of());
     }
-    long use = reading.lastUse(row);
-    Long2LongMap ends = referrersAtTheEnd(row);
+    long end = row.used() <= first ? last : Math.min(last, index.past().epochEnd());
+    boolean isUsedLater = end < Math.min(last, row.used());
+    List<Span> later = isUsedLater ? spansAfter(row, end) : List.of();
+    if (isUsedLater && end < first) {
+      return Referred.of(row, isReclaimed, later);
+    }
+    return Referred.of(row, isReclaimed, spansThrough(row, isUsedLater ? end : last, later));
+  }
+
+  /** Begins with the referrers at a TID, and goes back through their changes. */
+  private List<Span> spansThrough(Row row, long tid, List<Span> later) {
+    Optional<List<Dates.Change>> changes =
+        index.past().changes(row, first, tid, index.limits().followLinks());
+    if (changes.isEmpty()) {
+      return later;
+    }
     List<Span> spans = new ArrayList<>();
-    for (Dates.Change change;
-        use >= request.first() && (change = reading.change(id, use)) != null; ) {
-      if (++changesRead + spans.size() + ends.size() > index.limits().followLinks()) {
-        return List.of();
+    Long2LongMap ends = new Long2LongLinkedOpenHashMap(2);
+    ends.defaultReturnValue(tid + 1);
+    someReferrers(new PastLinks(index, row, tid, false)).forEach(id -> ends.put(id, tid + 1));
+    for (Span span : later) {
+      if (span.from() == 0) {
+        ends.put(span.referrer(), span.until());
+      } else {
+        spans.add(span);
       }
+    }
+    changesRead += changes.get().size();
+    for (Dates.Change change : changes.get().reversed()) {
       for (long referrer : change.referrers().added()) {
-        spans.add(new Span(referrer, use, ends.remove(referrer)));
+        spans.add(new Span(referrer, change.tid(), ends.remove(referrer)));
       }
       for (long referrer : change.referrers().dropped()) {
-        ends.put(referrer, use);
+        ends.put(referrer, change.tid());
       }
-      use = change.previous();
     }
-    // A use that has no date created the object.
-    long from = Math.max(use, request.first());
-    ends.forEach((referrer, end) -> spans.add(new Span(referrer, from, end)));
+    ends.forEach((referrer, end) -> spans.add(new Span(referrer, 0, end)));
     return spans;
   }
 
-  private Long2LongMap referrersAtTheEnd(Row row) {
-    long end = request.view().lens().asOf() + 1;
-    Long2LongMap ends = new Long2LongLinkedOpenHashMap(2);
-    ends.defaultReturnValue(end);
-    if (row.isSupported()) {
-      ends.put(row.hints().support(), end);
+  /** After the epoch's end. One that begins at 0 covers that end. */
+  private List<Span> spansAfter(Row row, long end) {
+    int most = Math.max(OF_A_WIDE_ROW, 2 * index.limits().inlineLinks());
+    List<Entries.Entry> some = index.past().entries(row, true, 0, most);
+    Long2ObjectMap<Span> spans = new Long2ObjectLinkedOpenHashMap<>();
+    some.forEach(entry -> spans.put(entry.end().other(), spanOf(entry)));
+    long listedThrough = some.size() < most ? Long.MAX_VALUE : some.getLast().end().other();
+    for (long id : someReferrers(new PastLinks(index, row, row.used(), false)).toLongArray()) {
+      Optional<Span> own = id <= listedThrough ? Optional.empty() : spanOf(row, id);
+      spans.putIfAbsent(id, own.orElse(new Span(id, 0, Entries.OPEN)));
     }
-    for (long referrer :
+    long support = row.hints().support();
+    if (support > listedThrough) {
+      spanOf(row, support).ifPresent(span -> spans.put(support, span));
+    }
+    List<Span> all = new ArrayList<>(spans.values());
+    Dates.Change change = row.used() <= last ? index.dates().find(row.used(), row.id()) : null;
+    if (change != null) {
+      Arrays.stream(change.referrers().dropped())
+          .limit(OF_A_WIDE_ROW)
+          .forEach(parent -> all.add(new Span(parent, row.used() - 1, row.used())));
+    }
+    all.removeIf(span -> span.until() <= Math.max(first, end) || span.from() > last);
+    return all;
+  }
+
+  private Optional<Span> spanOf(Row row, long referrer) {
+    return index.past().entries(row, true, referrer, 1).stream()
+        .filter(entry -> entry.end().other() == referrer)
+        .map(ReferrerSpans::spanOf)
+        .findAny();
+  }
+
+  private static Span spanOf(Entries.Entry entry) {
+    return new Span(entry.end().other(), entry.from(), entry.until());
+  }
+
+  /** The support comes first. */
+  private static LongList someReferrers(PastLinks links) {
+    Row row = links.row();
+    LongList ids = new LongArrayList();
+    if (row.isSupported()) {
+      ids.add(row.hints().support());
+    }
+    ids.addElements(
+        ids.size(),
         row.referrers().isWhole()
             ? row.referrers().inline()
-            : reading.page(row.id(), true, 0, OF_A_WIDE_ROW).ids()) {
-      ends.put(referrer, end);
-    }
-    return ends;
+            : links.page(true, 0, OF_A_WIDE_ROW).ids());
+    return ids;
   }
 }

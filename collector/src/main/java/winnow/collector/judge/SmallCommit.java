@@ -112,7 +112,7 @@ final class SmallCommit {
         unseated.add(id);
       }
     }
-    graph.glanceAtMissing(supports);
+    graph.fetchMissing(supports);
     held.removeIf(this::isSeated);
     unseated.addAll(held);
     return unseated;
@@ -172,7 +172,7 @@ final class SmallCommit {
     marked.removeIf(id -> !graph.isMarked(id) || graph.of(id).mark() == graph.tid());
     LongList linkers = new LongArrayList();
     marked.forEach(id -> linkers.addElements(linkers.size(), graph.referrerChange(id).added()));
-    graph.glanceAt(linkers);
+    graph.fetch(linkers);
     marked.removeIf(
         id -> LongList.of(graph.referrerChange(id).added()).longStream().allMatch(graph::isMarked));
     return marked;

@@ -16,11 +16,6 @@ record Standing(Rank rank, long support, boolean holds, long mark, long top, boo
 
   static final long NO_TOP = -1;
 
-  /** It does not tell whether the support holds. */
-  static Standing of(JudgeCalls.Sketch sketch) {
-    return new Standing(sketch.rank(), sketch.support(), false, 0, NO_TOP, false);
-  }
-
   static Standing of(JudgeCalls.DatedRow row) {
     return new Standing(
         row.rank(),

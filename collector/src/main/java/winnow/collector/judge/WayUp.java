@@ -88,7 +88,11 @@ final class WayUp {
       PastLinks.Page page = graph.page(id, true, pageFrom, pageSize);
       untried.addElements(untried.size(), page.ids());
       pageSize = Math.min(4 * pageSize, LARGEST_PAGE);
-      if (pageFrom < wrapAt) {
+      if (page.ids().length == 0 && pageFrom >= wrapAt && wrapAt > 0) {
+        // It has come to those that later commits added, of which a backlog may have millions.
+        pageFrom = 0;
+        wrapAt = 0;
+      } else if (pageFrom < wrapAt) {
         pageFrom = page.next() < wrapAt ? page.next() : -1;
       } else {
         pageFrom = page.next() < 0 && wrapAt > 0 ? 0 : page.next();
@@ -131,7 +135,6 @@ final class WayUp {
         cutShort = true;
       }
 
-      graph.fetchMissing(LongArrayList.toList(front.stream().mapToLong(step -> step.id)));
       front.forEach(Step::listReferrers);
       List<Step> asked = take(front, 1, unfinished);
       if (asked.isEmpty()) {

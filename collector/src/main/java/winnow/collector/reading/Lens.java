@@ -3,7 +3,8 @@ package winnow.collector.reading;
 /**
  * Which objects a reader sees, and as of when. One that it does not see looks as if it were gone.
  *
- * @param asOf references are as they were after this commit, which must be the last judged or later
+ * @param asOf references are as they were after this commit, which must be the last judged, or
+ *     later and within every partition's epoch
  * @param attempt marks are as this attempt's pieces would leave them, or 0
  */
 public record Lens(Side side, long asOf, long attempt) {

@@ -10,7 +10,6 @@ import winnow.collector.index.Index;
 import winnow.collector.index.LinkChunks;
 import winnow.collector.index.Links;
 import winnow.collector.index.Row;
-import winnow.collector.index.past.Dates;
 import winnow.collector.index.past.PastLinks;
 import winnow.model.IdSet;
 import winnow.model.log.JudgeRecord;
@@ -26,7 +25,6 @@ public final class Reading {
   private static final long SLICE_NANOS = 1_500_000;
 
   private static final int LINKS_AS_A_ROW = 8;
-  private static final int STEPS_TO_DOUBLE = 256;
   private static final IdSet NOTHING = new IdSet();
 
   private final Replica replica;
@@ -34,7 +32,6 @@ public final class Reading {
   private final CollectorTuning.Paging paging;
   private final Viewpoint view;
   private final LongAdder rowsRead;
-  private @Nullable PastLinks lastPast;
   private IdSet expected = NOTHING;
   private @Nullable RowsAhead ahead;
   private long linksRead;
@@ -128,14 +125,26 @@ public final class Reading {
     spend(1 + limit / LINKS_AS_A_ROW);
     index.ahead().rows(id);
     readAhead(ofReferrers, id, from, limit);
-    readForLens(id);
-    return past(id).page(ofReferrers, from, limit);
+    rowsRead.increment();
+    return pageNow(id, ofReferrers, from, limit);
   }
 
-  /** What one of its uses did to the object; null if it created it, or has been judged. */
-  public Dates.@Nullable Change change(long id, long use) {
-    spend(1);
-    return index.dates().find(use, id);
+  private PastLinks.Page pageNow(long id, boolean ofReferrers, long from, int limit) {
+    Row row = withKnownPast(id, view.lens().asOf());
+    if (row == null) {
+      throw new Unavailable("object " + id + " was purged while its references were read");
+    }
+    return past(row).page(ofReferrers, from, limit);
+  }
+
+  /**
+   * The row as it is now, or null if there is none. Until the caller waits, the index knows what
+   * the commits after a TID did to it.
+   */
+  public @Nullable Row since(long id, long tid) {
+    spendOn(id);
+    rowsRead.increment();
+    return withKnownPast(id, tid);
   }
 
   /** Throws {@link Unavailable} if the judge has passed the lens's commit. */
@@ -156,28 +165,18 @@ public final class Reading {
   }
 
   /**
-   * The last use through the lens's commit of a row that it has just read, or 0 if that is judged.
-   */
-  public long lastUse(Row row) {
-    return past(row.id()).lastUse(row);
-  }
-
-  /**
    * A stored row with its mark, as the lens shows it. If it was used after the lens's commit, it
-   * must be the present one.
+   * must have just been read by {@link #since}.
    */
   public Row throughLens(Row stored) {
     Row row = stored.withMark(index.marks().of(stored));
     return view.judges() && (row.used() > view.lens().asOf() || isPinned(row.id()))
-        ? past(row.id()).of(row)
+        ? past(row).row()
         : row;
   }
 
-  private PastLinks past(long id) {
-    if (lastPast == null || !lastPast.isOf(id, isPinned(id))) {
-      lastPast = new PastLinks(index, id, view.lens().asOf(), isPinned(id));
-    }
-    return lastPast;
+  private PastLinks past(Row present) {
+    return new PastLinks(index, present, view.lens().asOf(), isPinned(present.id()));
   }
 
   /** Only a search of one commit sees pins. One of a batch applies them itself. */
@@ -227,23 +226,20 @@ public final class Reading {
     return index.row(id);
   }
 
-  /**
-   * A busy object may have a long backlog of changes to undo, so that gives way. The steps grow,
-   * since a reader of another commit may be moving the same sum the other way.
-   */
   private @Nullable Row readForLens(long id) {
-    Row row = read(id);
-    for (long most = paging.dateChanges();
-        row != null
-            && view.judges()
-            && row.used() > view.lens().asOf()
-            && !past(id).undoSome(row, most);
-        most += 1 + most / STEPS_TO_DOUBLE) {
-      replica.loop().giveWay();
+    rowsRead.increment();
+    return withKnownPast(id, view.judges() ? view.lens().asOf() : Long.MAX_VALUE);
+  }
+
+  private @Nullable Row withKnownPast(long id, long tid) {
+    while (true) {
       requireDates();
-      row = index.row(id);
+      Row row = index.row(id);
+      if (row == null || row.used() <= tid || index.past().knows(row.used())) {
+        return row;
+      }
+      index.awaitPast(row.used());
     }
-    return row;
   }
 
   private void visit(boolean ofReferrers, long owner, Links links, LongConsumer visitor) {
@@ -263,11 +259,9 @@ public final class Reading {
           .forEachPage(owner, links, beforePage, visitPage);
       return;
     }
-    PastLinks past = past(owner);
     for (long from = 0; from >= 0; ) {
       beforePage.accept(from);
-      requireDates();
-      PastLinks.Page page = past.page(ofReferrers, from, paging.linkIds());
+      PastLinks.Page page = pageNow(owner, ofReferrers, from, paging.linkIds());
       visitPage.accept(page.ids());
       from = page.next();
     }

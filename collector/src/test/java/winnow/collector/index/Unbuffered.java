@@ -11,11 +11,12 @@ import winnow.world.World;
 public final class Unbuffered implements Rows {
   final KeyValues table = new World(1).host("a").disk().openKeyValues("rows");
   public long gets;
-  long scans;
+  public long scans;
+  public long writes;
   long bytesPut;
 
   /** Each stored key of the kinds from {@code first} to {@code last} counts one. */
-  int keys(char first, char last) {
+  public int keys(char first, char last) {
     int keys = 0;
     try (KeyValueReader.Scan scan =
         table.scan(new byte[] {(byte) first}, new byte[] {(byte) (last + 1)})) {
@@ -40,12 +41,14 @@ public final class Unbuffered implements Rows {
 
   @Override
   public void put(byte[] key, byte[] value) {
+    writes++;
     bytesPut += value.length;
     table.write(List.of(new KeyValues.Change(key, value)));
   }
 
   @Override
   public void delete(byte[] key) {
+    writes++;
     table.write(List.of(new KeyValues.Change(key, null)));
   }
 

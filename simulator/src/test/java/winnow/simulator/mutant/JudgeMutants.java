@@ -22,6 +22,7 @@ final class JudgeMutants {
   private static final String SERVICE = "collector/judge/JudgeService";
   private static final String WAY_DOWN = "collector/judge/WayDown";
   private static final String OVERTAKER = "collector/judge/Overtaker";
+  private static final String DUE_COMMIT = "collector/judge/DueCommit";
   private static final String READING = "collector/reading/Reading";
   private static final String MARKS = "collector/index/Marks";
   private static final String REVIEW = "collector/limit/QuestionReview";
@@ -40,8 +41,8 @@ final class JudgeMutants {
               "as_of_wide_rows",
               swap(
                   "collector/index/past/PastLinks",
-                  "ofReferrers ? since.referrers : since.referents",
-                  "new IdSet()")),
+                  "inOne(Page.through(now, other.last()).ids(), other.ids())",
+                  "Page.through(now, other.last()).ids()")),
           new Mutant("as_of_support", swap(GRAPH, "return !added;", "held = added;")),
           new Mutant(
               "harmless_until_changed", never(MARKS, "changedSinceUse.containsKey(change.id())")),
@@ -62,7 +63,7 @@ final class JudgeMutants {
               swap(
                   SMALL,
                   "graph, id, graph.of(id).rank(), graph::isMarked)",
-                  "graph, id, graph.of(id).rank(), above -> !graph.exists(above) || graph.wasOrphanedNow(above))")),
+                  "graph, id, graph.of(id).rank(), above -> graph.of(above).rank().equals(winnow.model.Rank.TOP) || graph.wasOrphanedNow(above))")),
           new Mutant("judge_lowers", never("collector/judge/WayUp", "rank.isBelow(own)")),
           new Mutant(
               "ask_again",
@@ -112,16 +113,6 @@ final class JudgeMutants {
 
   private static final List<Told> SCRIPTED =
       List.of(
-          new Told(
-              new Mutant(
-                  "dates_until_judged",
-                  swap(
-                      COMMIT_APPLIER,
-                      "old.used() > marks.judged().through()",
-                      "old.used() > replica.time().floor()")),
-              STORIES,
-              "aJudgeThatIsBehindTheWindowStillSeesEachCommitAsItWas",
-              "WRONG_VERDICT"),
           new Told(
               new Mutant(
                   "no_support",
@@ -182,7 +173,7 @@ final class JudgeMutants {
               "norDoesAWalkOnceALaterCommitIs",
               "a late request"),
           new Told(
-              new Mutant("overtake_unused", never(OVERTAKER, "row.used() > tid")),
+              new Mutant("overtake_unused", never(DUE_COMMIT, "row.used() > tid")),
               STORIES,
               "anOrphanThatIsInUseDoesNotOvertake",
               "condemned in vain"),
@@ -317,14 +308,14 @@ final class JudgeMutants {
               "norDoesOneThatIsPastAShareOfWhatTheWalkedCommitLeft",
               "PAST_THE_LIMIT"),
           new Told(
-              new Mutant("path_to_root", swap(OVERTAKER, "before.rootReaches(id)", "true")),
+              new Mutant("path_to_root", swap(DUE_COMMIT, "before.proves(id)", "true")),
               STORIES,
               "aDeleteInsideTheWalkedSetDoesNotOvertake",
               "PAST_THE_LIMIT"),
           new Told(
               new Mutant(
                   "overtake_own_orphans",
-                  never(OVERTAKER, "graph.referrerChange(id).added().length > 0")),
+                  swap(DUE_COMMIT, "(isNew(id) || referredBefore(parent, id))", "true")),
               STORIES,
               "whatOvertakesTakesNoneOfTheWalkedCommitsOrphans",
               "PAST_THE_LIMIT"),

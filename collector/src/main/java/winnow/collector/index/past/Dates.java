@@ -16,11 +16,8 @@ import winnow.runtime.KeyValueReader;
 import winnow.runtime.Keys;
 
 /**
- * What each commit that is not yet judged did to this partition's objects. With that, a row can be
- * read as it was at any such commit. They are on disk, since the judge may be hours behind.
- *
- * <p>A commit's changes are in pages, by ascending id. An object's changes form a chain: its row
- * names its last use, and each change names the use before.
+ * What each commit that is not yet judged did to this partition's objects. They are on disk, since
+ * the judge may be hours behind. A commit's changes are in pages, by ascending id.
  */
 public final class Dates {
   private static final char KIND = 'o';
@@ -28,10 +25,18 @@ public final class Dates {
   /** In place of the last id, in the key of a commit's last page. */
   private static final long LAST = Long.MAX_VALUE;
 
+  /** After every commit. */
+  static final long NO_TID = Long.MAX_VALUE;
+
   private static final int ADRIFT = 1;
   private static final int HARMLESS = 2;
   private static final int FIRST_LIST = 4;
   private static final int BYTES_A_READ = 1 << 16;
+
+  /** Hears that a commit added or dropped one of an object's referrers or referents. */
+  interface ReferenceVisitor {
+    void visit(long tid, boolean ofReferrers, long other, boolean added);
+  }
 
   /**
    * One use of an older object, or the creation of one that no older object refers to.
@@ -73,6 +78,16 @@ public final class Dates {
       Arrays.stream(referents.added()).forEach(visitor);
     }
 
+    /** Referents come before referrers, and then what it added before what it dropped. */
+    void forEachReference(ReferenceVisitor visitor) {
+      long[][] lists = listsOf(this);
+      for (int i = 0; i < lists.length; i++) {
+        for (long other : lists[i]) {
+          visitor.visit(tid, i >= 2, other, i % 2 == 0);
+        }
+      }
+    }
+
     public Change asHarmless() {
       return new Change(tid, id, previous, adrift, true, referents, referrers);
     }
@@ -91,35 +106,50 @@ public final class Dates {
    * @param bound no later page of the commit has an id at or below it
    * @param created objects that the commit created here, and that no other page counts
    */
-  public record Page(long tid, long bound, int created, List<Change> changes) {}
+  public record Page(long tid, long bound, int created, List<Change> changes) {
+    Place place() {
+      return new Place(tid, bound);
+    }
+  }
+
+  /** A page's place in their order. */
+  record Place(long tid, long bound) {
+    static Place endOf(long tid) {
+      return new Place(tid, LAST);
+    }
+
+    boolean endsCommit() {
+      return bound == LAST;
+    }
+
+    boolean isBefore(Place other) {
+      return tid != other.tid ? tid < other.tid : bound < other.bound;
+    }
+
+    Place orLater(Place other) {
+      return isBefore(other) ? other : this;
+    }
+
+    private byte[] nextKey() {
+      return endsCommit() ? Keys.of(KIND, tid + 1) : Keys.of(KIND, tid, bound + 1);
+    }
+  }
 
   private final Rows stored;
   private final int pageChanges;
-  private final LaterChangesCache sums;
+  private final Consumer<Page> whenStored;
   private final List<Change> open = new ArrayList<>();
   private long openTid;
   private long openLast;
   private int openCreated;
 
-  /** A row's chain is often followed in the order of ids, through the same pages. */
+  /** A large commit's changes are often looked up in the order of their ids. */
   private @Nullable Page lastRead;
 
-  public Dates(Rows stored, int pageChanges, long cacheBytes) {
-    sums = new LaterChangesCache(this, cacheBytes);
+  Dates(Rows stored, int pageChanges, Consumer<Page> whenStored) {
     this.stored = stored;
     this.pageChanges = pageChanges;
-  }
-
-  /** Visits the object's changes from one of its uses back to, but not including, a TID. */
-  public void forEachFrom(long id, long use, long after, Consumer<Change> visitor) {
-    for (long tid = use; tid > after; ) {
-      Change change = find(tid, id);
-      if (change == null) {
-        return;
-      }
-      visitor.accept(change);
-      tid = change.previous();
-    }
+    this.whenStored = whenStored;
   }
 
   /** The first pages of the commits after one and through another. */
@@ -129,9 +159,19 @@ public final class Dates {
 
   /** The pages that follow one. */
   public List<Page> next(Page page, long through, int most) {
-    return page.bound() == LAST
-        ? first(page.tid(), through, most)
-        : read(Keys.of(KIND, page.tid(), page.bound() + 1), through, most);
+    return read(page.place().nextKey(), through, most);
+  }
+
+  /** The next few pages. */
+  List<Page> after(Place place) {
+    return read(place.nextKey(), NO_TID - 1, pageChanges);
+  }
+
+  /** That of the next page, or {@link #NO_TID}. */
+  long tidAfter(Place place) {
+    try (KeyValueReader.Scan scan = stored.scan(place.nextKey(), Keys.after(KIND))) {
+      return scan.next() ? Keys.number(scan.key(), 0) : NO_TID;
+    }
   }
 
   /** Visits all the pages of those commits. The visitor may wait, or change the rows. */
@@ -177,12 +217,7 @@ public final class Dates {
     }
   }
 
-  LaterChangesCache sums() {
-    return sums;
-  }
-
-  public void remove(Page page) {
-    page.changes().forEach(sums::forget);
+  void remove(Page page) {
     stored.delete(Keys.of(KIND, page.tid(), page.bound()));
     lastRead = null;
   }
@@ -194,6 +229,7 @@ public final class Dates {
 
   private void store() {
     stored.put(Keys.of(KIND, openTid, openLast), encode());
+    whenStored.accept(new Page(openTid, openLast, openCreated, List.copyOf(open)));
     open.clear();
     openCreated = 0;
   }

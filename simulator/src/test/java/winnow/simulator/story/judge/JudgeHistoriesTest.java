@@ -30,6 +30,9 @@ class JudgeHistoriesTest {
   private static final int COMMITS = 300;
   private static final int LIVING = 25;
 
+  /** An epoch takes every commit, a few, or one that it mostly leaves on disk. */
+  private static final List<Integer> EPOCH_BYTES = List.of(2 << 20, 4_000, 300);
+
   @Test
   void inBatches() {
     runEach(2_048);
@@ -46,14 +49,31 @@ class JudgeHistoriesTest {
   }
 
   /**
-   * A judge that is seconds behind gets sketches. On so many partitions it also gets neighbours.
+   * A judge that is seconds behind reads through entries. On so many partitions it also gets
+   * neighbours.
    */
   @Test
   void farBehindOnManyPartitions() {
     History history = new History(FIRST, 2_048, 81);
     history.run();
-    assertThat(history.story.counted("judge_sketches")).as("sketches").isPositive();
+    assertThat(history.story.counted("past_pages_entered")).as("pages entered").isPositive();
     assertThat(history.story.counted("hedged_calls")).as("hedged calls").isPositive();
+  }
+
+  /** The oracle checks that nothing overtakes before it is due, or past the limit. */
+  @Test
+  void whileOneCommitIsWalkedForLong() {
+    long overtaking = 0;
+    for (int seed = FIRST; seed < FIRST + HISTORIES / 3; seed++) {
+      History history = new History(seed, 32, 3);
+      try {
+        history.runBehindALongWalk();
+      } catch (AssertionError | RuntimeException e) {
+        throw new AssertionError("history " + seed + ": " + e.getMessage(), e);
+      }
+      overtaking += history.story.counted("objects_overtaking");
+    }
+    assertThat(overtaking).as("objects that overtook").isGreaterThan(HISTORIES);
   }
 
   private static void runEach(int batchRows) {
@@ -81,7 +101,10 @@ class JudgeHistoriesTest {
       strained = partitions > 3;
       dice = new Dice(new SplittableRandom(31L * seed + batchRows));
       long graceMs = dice.oneOf(300L, 2_000L);
-      story = new Story(seed, new Layout(3, 0, 1, 2, 1, partitions, graceMs, tuning(batchRows)));
+      int epochBytes = strained ? 300 : EPOCH_BYTES.get(seed % EPOCH_BYTES.size());
+      story =
+          new Story(
+              seed, new Layout(3, 0, 1, 2, 1, partitions, graceMs, tuning(batchRows, epochBytes)));
       backLinks = dice.oneOf(0.0, 0.3, 1.0);
     }
 
@@ -110,8 +133,7 @@ class JudgeHistoriesTest {
               .wires()
               .delay(
                   it -> RequestNames.is("GetEvents", it.request()) && dice.chance(0.2) ? 100 : 0);
-          story.world.runUntil(
-              () -> story.oracle.verdicts().judged().through() >= story.oracle.lastCommit());
+          awaitVerdicts();
         }
         if (frozen) {
           judge.machine().resume();
@@ -121,6 +143,31 @@ class JudgeHistoriesTest {
         }
         story.world.runFor(dice.spread(600));
       }
+      finish();
+    }
+
+    void runBehindALongWalk() {
+      story.order(new Order.SetSweepLimit(dice.oneOf(2, 5, 1_000)));
+      for (int commits = 0; commits < COMMITS / 3; commits++) {
+        commit();
+      }
+      long folder = story.folder(40, 1)[0];
+      awaitVerdicts();
+      story.world.wires().delay(it -> RequestNames.is("GetTouched", it.request()) ? 20_000 : 0);
+      story.unlink(ROOT, folder);
+      for (int commits = 0; commits < COMMITS; commits++) {
+        commit();
+        story.world.runFor(dice.spread(600));
+      }
+      finish();
+    }
+
+    private void awaitVerdicts() {
+      story.world.runUntil(
+          () -> story.oracle.verdicts().judged().through() >= story.oracle.lastCommit());
+    }
+
+    private void finish() {
       story.world.wires().heal();
       story.settle();
       assertThat(story.counted("safety_alarms") + story.counted("index_rows_missing"))
@@ -209,7 +256,7 @@ class JudgeHistoriesTest {
       return graph.present().stream().map(Life::id).filter(graph::isReachable).toList();
     }
 
-    private CollectorTuning tuning(int batchRows) {
+    private CollectorTuning tuning(int batchRows, int epochBytes) {
       CollectorTuning usual = CollectorTuning.STANDARD;
       return new CollectorTuning(
           dice.oneOf(1, 2, 64),
@@ -220,7 +267,7 @@ class JudgeHistoriesTest {
           usual.followRows(),
           dice.oneOf(2, 100),
           usual.purgeIds(),
-          usual.cacheBytes(),
+          epochBytes,
           new CollectorTuning.Paging(
               dice.oneOf(8, 4_096), 4_096, dice.oneOf(1, 100), 128, 64, 64, 64, 4_096, 3),
           new CollectorTuning.Searching(dice.oneOf(1, 2, 48), 128, 100, 2_000),

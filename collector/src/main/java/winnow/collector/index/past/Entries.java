@@ -1,0 +1,260 @@
+package winnow.collector.index.past;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import winnow.model.codec.Decoder;
+import winnow.model.codec.Encoder;
+import winnow.replica.Rows;
+import winnow.runtime.KeyValueReader;
+import winnow.runtime.Keys;
+
+/**
+ * Sums up a run of commits that begins at the end of the {@link Epoch}. Each end of a reference
+ * that they changed has one entry, unless the reference exists neither before the run nor after it.
+ * So however long the run is, an object has no more entries than references then and now.
+ *
+ * <p>Entries lie in order, in chunks that may span objects. A chunk's key is an upper bound of its
+ * entries, so one seek finds it, and a large commit writes each chunk once.
+ */
+public final class Entries {
+  static final char KIND = 'a';
+
+  /** The end of a span that lasts. */
+  public static final long OPEN = Long.MAX_VALUE;
+
+  private static final int CHUNKS_A_CLEARING = 1_024;
+  private static final int WAS_THERE = 1;
+  private static final int OF_REFERRERS = 2;
+  private static final int HAS_ENDED = 4;
+  private static final int HAS_BEGUN = 8;
+
+  /** One end of a reference: {@code other} is a referrer or a referent of {@code owner}. */
+  public record End(long owner, boolean ofReferrers, long other) implements Comparable<End> {
+    private static final End LOWEST = new End(0, false, 0);
+    private static final End HIGHEST = new End(Long.MAX_VALUE, true, Long.MAX_VALUE);
+
+    @Override
+    public int compareTo(End that) {
+      if (owner != that.owner) {
+        return Long.compare(owner, that.owner);
+      }
+      return ofReferrers != that.ofReferrers
+          ? Boolean.compare(ofReferrers, that.ofReferrers)
+          : Long.compare(other, that.other);
+    }
+
+    private byte[] key() {
+      return Keys.of(KIND, owner, ofReferrers ? 1 : 0, other);
+    }
+
+    private static End of(byte[] key) {
+      return new End(Keys.number(key, 0), Keys.number(key, 1) == 1, Keys.number(key, 2));
+    }
+  }
+
+  /**
+   * The reference certainly existed at each TID from one until just before another.
+   *
+   * @param wasThere whether it existed before the run
+   * @param from 0 if the span began before the run
+   * @param until {@link #OPEN} exactly if it exists after the run
+   */
+  public record Entry(End end, boolean wasThere, long from, long until) {
+    boolean differs() {
+      return wasThere != (until == OPEN);
+    }
+  }
+
+  /** Gives a reference's new entry, or null if it needs none. */
+  private interface Rule {
+    @Nullable Entry apply(End end, @Nullable Entry old, long tid, boolean added);
+  }
+
+  /** It covers at least the ends from {@code lowest} through {@code bound}. */
+  private record Chunk(End lowest, End bound, List<Entry> entries) {
+    boolean covers(End end) {
+      return lowest.compareTo(end) <= 0 && end.compareTo(bound) <= 0;
+    }
+  }
+
+  private static final Comparator<Entry> BY_END = Comparator.comparing(Entry::end);
+
+  private final Rows stored;
+  private final int chunkEntries;
+  private @Nullable Chunk edited;
+
+  Entries(Rows stored, int chunkEntries) {
+    this.stored = stored;
+    this.chunkEntries = chunkEntries;
+  }
+
+  /** Adds the pages that follow the run to its end. */
+  void enter(List<Dates.Page> pages) {
+    apply(pages, Entries::entered);
+  }
+
+  /** Takes the run's first pages out of it. */
+  void retire(List<Dates.Page> pages) {
+    apply(pages, Entries::retired);
+  }
+
+  private static @Nullable Entry entered(End end, @Nullable Entry old, long tid, boolean added) {
+    if (added) {
+      return new Entry(end, old != null, tid, OPEN);
+    }
+    if (old == null) {
+      return new Entry(end, true, 0, tid);
+    }
+    return old.wasThere() ? new Entry(end, true, old.from(), tid) : null;
+  }
+
+  /** An added reference that has no entry is dropped later in the run, at some unknown TID. */
+  private static @Nullable Entry retired(End end, @Nullable Entry old, long tid, boolean added) {
+    if (old == null) {
+      return added ? new Entry(end, true, 0, tid + 1) : null;
+    }
+    if (old.until() != OPEN) {
+      return added ? old : null;
+    }
+    return old.from() == tid ? null : new Entry(end, added, old.from(), OPEN);
+  }
+
+  /** Up to so many entries of one object and direction, from one end on. */
+  List<Entry> list(End from, int most) {
+    End last = new End(from.owner(), from.ofReferrers(), Long.MAX_VALUE);
+    List<Entry> found = new ArrayList<>();
+    try (KeyValueReader.Scan scan = scanFrom(from)) {
+      for (boolean mayHaveMore = true; mayHaveMore && found.size() < most && scan.next(); ) {
+        for (Entry entry : decode(scan.value())) {
+          if (entry.end().compareTo(from) >= 0 && entry.end().compareTo(last) <= 0) {
+            found.add(entry);
+          }
+        }
+        mayHaveMore = End.of(scan.key()).compareTo(last) < 0;
+      }
+    }
+    return found.size() > most ? found.subList(0, most) : found;
+  }
+
+  /** Deletes some chunks, and says whether there were any. */
+  boolean clearSome() {
+    List<byte[]> keys = new ArrayList<>();
+    try (KeyValueReader.Scan scan = scanFrom(End.LOWEST)) {
+      while (keys.size() < CHUNKS_A_CLEARING && scan.next()) {
+        keys.add(scan.key());
+      }
+    }
+    keys.forEach(stored::delete);
+    return !keys.isEmpty();
+  }
+
+  /** Object by object, so that a hub's changes share their chunks. The sort keeps their order. */
+  private void apply(List<Dates.Page> pages, Rule rule) {
+    List<Dates.Change> changes = new ArrayList<>();
+    pages.forEach(page -> changes.addAll(page.changes()));
+    changes.sort(Comparator.comparingLong(Dates.Change::id));
+    for (Dates.Change change : changes) {
+      change.forEachReference(
+          (tid, ofReferrers, other, added) ->
+              edit(new End(change.id(), ofReferrers, other), tid, added, rule));
+    }
+    store();
+  }
+
+  private void edit(End end, long tid, boolean added, Rule rule) {
+    if (edited == null || !edited.covers(end) || edited.entries().size() >= 2 * chunkEntries) {
+      store();
+      edited = covering(end);
+    }
+    List<Entry> entries = edited.entries();
+    int at = Collections.binarySearch(entries, new Entry(end, false, 0, 0), BY_END);
+    Entry entry = rule.apply(end, at < 0 ? null : entries.remove(at), tid, added);
+    if (entry != null) {
+      entries.add(at < 0 ? -at - 1 : at, entry);
+    }
+  }
+
+  private Chunk covering(End end) {
+    try (KeyValueReader.Scan scan = scanFrom(end)) {
+      if (!scan.next()) {
+        return new Chunk(end, End.HIGHEST, new ArrayList<>());
+      }
+      List<Entry> entries = decode(scan.value());
+      End first = entries.getFirst().end();
+      return new Chunk(first.compareTo(end) < 0 ? first : end, End.of(scan.key()), entries);
+    }
+  }
+
+  private void store() {
+    if (edited == null) {
+      return;
+    }
+    List<Entry> entries = edited.entries();
+    if (entries.isEmpty()) {
+      stored.delete(edited.bound().key());
+    }
+    int pieces = Math.ceilDiv(entries.size(), chunkEntries);
+    for (int i = 1; i <= pieces; i++) {
+      var piece = entries.subList((i - 1) * entries.size() / pieces, i * entries.size() / pieces);
+      stored.put((i == pieces ? edited.bound() : piece.getLast().end()).key(), encode(piece));
+    }
+    edited = null;
+  }
+
+  private KeyValueReader.Scan scanFrom(End end) {
+    return stored.scan(end.key(), Keys.after(KIND));
+  }
+
+  private static byte[] encode(List<Entry> entries) {
+    Encoder out = new Encoder(Long.BYTES * entries.size());
+    End before = End.LOWEST;
+    long tid = 0;
+    for (Entry entry : entries) {
+      End end = entry.end();
+      int flags =
+          (entry.wasThere() ? WAS_THERE : 0)
+              | (end.ofReferrers() ? OF_REFERRERS : 0)
+              | (entry.until() == OPEN ? 0 : HAS_ENDED)
+              | (entry.from() == 0 ? 0 : HAS_BEGUN);
+      out.number(flags).number(end.owner() - before.owner()).signed(end.other() - before.other());
+      if (entry.from() != 0) {
+        out.signed(entry.from() - tid);
+        tid = entry.from();
+      }
+      if (entry.until() != OPEN) {
+        out.signed(entry.until() - tid);
+        tid = entry.until();
+      }
+      before = end;
+    }
+    return out.toArray();
+  }
+
+  static List<Entry> decode(byte[] bytes) {
+    Decoder in = new Decoder(bytes);
+    List<Entry> entries = new ArrayList<>();
+    End end = End.LOWEST;
+    long tid = 0;
+    while (in.remaining() > 0) {
+      long flags = in.number();
+      end =
+          new End(
+              end.owner() + in.number(), (flags & OF_REFERRERS) != 0, end.other() + in.signed());
+      long from = 0;
+      long until = OPEN;
+      if ((flags & HAS_BEGUN) != 0) {
+        tid += in.signed();
+        from = tid;
+      }
+      if ((flags & HAS_ENDED) != 0) {
+        tid += in.signed();
+        until = tid;
+      }
+      entries.add(new Entry(end, (flags & WAS_THERE) != 0, from, until));
+    }
+    return entries;
+  }
+}

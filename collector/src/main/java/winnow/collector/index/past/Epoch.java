@@ -1,0 +1,183 @@
+package winnow.collector.index.past;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import winnow.model.ReferenceDiff;
+
+/**
+ * The references that the first unjudged commits changed, by object and in memory. It takes whole
+ * commits until it is full, so all copies that have the same verdict end it at the same one. A
+ * commit that would fill it alone is its last, and most of that is looked up in its pages.
+ */
+final class Epoch {
+  private static final int BYTES_AN_OBJECT = 96;
+  private static final int BYTES_A_FLIP = 2 * Long.BYTES;
+
+  private static final int DROPPED = 1;
+  private static final int OF_REFERRERS = 2;
+  private static final int FLAG_BITS = 2;
+  private static final LongArrayList NO_FLIPS = new LongArrayList(0);
+
+  private final Dates dates;
+  private final long mostBytes;
+
+  /**
+   * Oldest first, two numbers for each added or dropped reference: TID and flags, and other end.
+   */
+  private final Long2ObjectOpenHashMap<LongArrayList> flips = new Long2ObjectOpenHashMap<>();
+
+  private long flipCount;
+  private long lastTid;
+  private long lastCommitBytes;
+
+  /** Of the last commit, it holds the changes of objects through this id. */
+  private long heldThrough;
+
+  Epoch(Dates dates, long mostBytes) {
+    this.dates = dates;
+    this.mostBytes = mostBytes;
+  }
+
+  long bytes() {
+    return BYTES_AN_OBJECT * (long) flips.size() + BYTES_A_FLIP * flipCount;
+  }
+
+  boolean hasRoom() {
+    return bytes() < mostBytes && !endsWithLargeCommit();
+  }
+
+  private boolean endsWithLargeCommit() {
+    return lastCommitBytes > mostBytes;
+  }
+
+  /** The next page. */
+  void add(Dates.Page page) {
+    if (page.tid() != lastTid) {
+      lastTid = page.tid();
+      lastCommitBytes = 0;
+      heldThrough = -1;
+    }
+    for (Dates.Change change : page.changes()) {
+      if (change.references() > 0) {
+        lastCommitBytes += BYTES_AN_OBJECT + BYTES_A_FLIP * (long) change.references();
+        if (!endsWithLargeCommit()) {
+          hold(change);
+        }
+      }
+    }
+  }
+
+  private void hold(Dates.Change change) {
+    LongArrayList own =
+        flips.computeIfAbsent(change.id(), _ -> new LongArrayList(2 * change.references()));
+    change.forEachReference(
+        (tid, ofReferrers, other, added) -> {
+          own.add(tid << FLAG_BITS | (ofReferrers ? OF_REFERRERS : 0) | (added ? 0 : DROPPED));
+          own.add(other);
+        });
+    flipCount += change.references();
+    heldThrough = change.id();
+  }
+
+  void forgetThrough(long tid) {
+    for (var each = Long2ObjectMaps.fastIterator(flips); each.hasNext(); ) {
+      LongArrayList own = each.next().getValue();
+      int judged = indexAfter(own, tid);
+      flipCount -= judged / 2;
+      if (judged == own.size()) {
+        each.remove();
+      } else if (judged > 0) {
+        own.removeElements(0, judged);
+        own.trim();
+      }
+    }
+    flips.trim();
+    if (lastTid <= tid) {
+      lastCommitBytes = 0;
+    }
+  }
+
+  /**
+   * Visits, oldest first, what the commits after a TID did to the object, apart from its {@link
+   * #unheldChange}. Returns how many references that was.
+   */
+  int forEachHeld(long id, long after, Dates.ReferenceVisitor visitor) {
+    LongArrayList own = flipsOf(id);
+    int first = indexAfter(own, after);
+    for (int at = first; at < own.size(); at += 2) {
+      long head = own.getLong(at);
+      visitor.visit(
+          head >>> FLAG_BITS,
+          (head & OF_REFERRERS) != 0,
+          own.getLong(at + 1),
+          (head & DROPPED) == 0);
+    }
+    return (own.size() - first) / 2;
+  }
+
+  /** What a large last commit did to the object, if that commit is after one TID and by another. */
+  Optional<Dates.Change> unheldChange(long id, long after, long through) {
+    return endsWithLargeCommit() && id > heldThrough && after < lastTid && lastTid <= through
+        ? Optional.ofNullable(dates.find(lastTid, id)).filter(change -> change.references() > 0)
+        : Optional.empty();
+  }
+
+  /** Oldest first. It is empty if they name more than so many references. */
+  Optional<List<Dates.Change>> changes(long id, long after, long through, long most) {
+    LongArrayList own = flipsOf(id);
+    int first = indexAfter(own, after);
+    int end = indexAfter(own, through);
+    Optional<Dates.Change> unheld = unheldChange(id, after, through);
+    if ((end - first) / 2 + unheld.map(Dates.Change::references).orElse(0) > most) {
+      return Optional.empty();
+    }
+    List<Dates.Change> changes = new ArrayList<>();
+    for (int at = first; at < end; ) {
+      long tid = own.getLong(at) >>> FLAG_BITS;
+      long[][] lists = new long[1 << FLAG_BITS][];
+      for (int flags = 0; flags < lists.length; flags++) {
+        lists[flags] = othersFrom(own, at, tid << FLAG_BITS | flags);
+        at += 2 * lists[flags].length;
+      }
+      var referents = new ReferenceDiff(lists[0], lists[DROPPED]);
+      var referrers = new ReferenceDiff(lists[OF_REFERRERS], lists[OF_REFERRERS | DROPPED]);
+      changes.add(new Dates.Change(tid, id, 0, false, referents, referrers));
+    }
+    unheld.ifPresent(changes::add);
+    return Optional.of(changes);
+  }
+
+  /** The other ends of a run of flips that have this head. */
+  private static long[] othersFrom(LongArrayList own, int first, long head) {
+    int end = first;
+    while (end < own.size() && own.getLong(end) == head) {
+      end += 2;
+    }
+    long[] others = end == first ? LongArrays.EMPTY_ARRAY : new long[(end - first) / 2];
+    Arrays.setAll(others, i -> own.getLong(first + 2 * i + 1));
+    return others;
+  }
+
+  private LongArrayList flipsOf(long id) {
+    return flips.getOrDefault(id, NO_FLIPS);
+  }
+
+  private static int indexAfter(LongArrayList own, long tid) {
+    int low = 0;
+    for (int high = own.size() / 2; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (own.getLong(2 * middle) >>> FLAG_BITS <= tid) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return 2 * low;
+  }
+}

@@ -1,0 +1,325 @@
+package winnow.collector.index.past;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Sets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import winnow.collector.index.CollectorTuning;
+import winnow.collector.index.Row;
+import winnow.collector.index.Unbuffered;
+import winnow.model.ReferenceDiff;
+import winnow.runtime.Counters;
+import winnow.runtime.Unavailable;
+
+/** Compares the past with a copy of the whole graph after each commit. */
+class PastTest {
+  private static final int HISTORIES = Integer.getInteger("histories", 150);
+  private static final int OBJECTS = 6;
+  private static final int OTHERS = 12;
+  private static final long HUB = 1;
+
+  /** One direction of one object. */
+  private record Side(long id, boolean ofReferrers) {}
+
+  @Test
+  void randomHistoriesWithRestartsAndWithVerdictsOfTheOlderRelease() {
+    long entered = 0;
+    for (int seed = 0; seed < HISTORIES; seed++) {
+      History history = new History(seed);
+      try {
+        history.run();
+      } catch (AssertionError | RuntimeException e) {
+        throw new AssertionError("history " + seed, e);
+      }
+      entered += history.counted("past_pages_entered");
+    }
+    assertThat(entered).isGreaterThan(10L * HISTORIES);
+  }
+
+  @Test
+  void aReadOfAHubAndItsVerdictCostTheSameAtAnyBacklog() {
+    List<Long> shorter = costsAtBacklog(2_000);
+    List<Long> longer = costsAtBacklog(40_000);
+
+    for (int i = 0; i < shorter.size(); i++) {
+      assertThat(longer.get(i)).isPositive().isLessThanOrEqualTo(shorter.get(i) * 11 / 10);
+    }
+  }
+
+  @Test
+  void aJudgeThatIsNearCostsNoWriteBeyondEachCommitsPage() {
+    Hub hub = new Hub();
+    for (int batch = 0; batch < 10; batch++) {
+      hub.commit(200);
+      hub.past.judge(hub.tid - 200, hub.tid, _ -> {});
+    }
+
+    assertThat(hub.stored.writes).as("a put and a delete each").isEqualTo(2 * hub.tid);
+    assertThat(hub.past.bytes()).isZero();
+  }
+
+  /** Memory, then references and table calls for a read, then table calls for a verdict. */
+  private static List<Long> costsAtBacklog(int commits) {
+    Hub hub = new Hub();
+    hub.commit(commits);
+    long bytes = hub.past.bytes();
+    long before = hub.tableCalls();
+    var page = hub.past.differing(row(HUB, hub.tid), true, 100, 0, Long.MAX_VALUE, 16);
+    long forRead = hub.tableCalls() - before;
+    hub.past.judge(0, 300, _ -> {});
+    settle(hub.past);
+
+    assertThat(page.ids()).as("dropped since").startsWith(51, 52);
+    long references = hub.counters.get("past_references_read").sum();
+    return List.of(bytes, references, forRead, hub.tableCalls() - before - forRead);
+  }
+
+  /** Each commit gives it a new referrer, and drops the one from 50 commits ago. */
+  private static final class Hub {
+    final Unbuffered stored = new Unbuffered();
+    final Counters counters = new Counters();
+    final Past past = new Past(stored, tuning(256, 16_000), counters, 0);
+    long tid;
+
+    void commit(int commits) {
+      for (int i = 0; i < commits; i++) {
+        tid++;
+        var diff =
+            new ReferenceDiff(new long[] {tid}, tid > 50 ? new long[] {tid - 50} : new long[0]);
+        past.dates().add(new Dates.Change(tid, HUB, 0, false, ReferenceDiff.NONE, diff));
+        past.dates().finish(tid);
+      }
+      settle(past);
+    }
+
+    long tableCalls() {
+      return stored.gets + stored.scans + stored.writes;
+    }
+  }
+
+  private static final class History {
+    private final Random random;
+    private final Unbuffered stored = new Unbuffered();
+    private final Counters counters = new Counters();
+
+    /** By TID. */
+    private final List<Map<Side, Set<Long>>> graphs = new ArrayList<>(List.of(Map.of()));
+
+    private final Map<Long, Long> used = new TreeMap<>();
+    private CollectorTuning limits;
+    private Past past;
+    private int judged;
+
+    History(int seed) {
+      random = new Random(seed);
+      limits = someTuning();
+      past = new Past(stored, limits, counters, 0);
+    }
+
+    long counted(String name) {
+      return counters.get(name).sum();
+    }
+
+    void run() {
+      for (int turn = 0; turn < 200; turn++) {
+        switch (random.nextInt(20)) {
+          case 0 -> restart();
+          case 1 -> judgeAsTheOlderRelease();
+          case 2, 3 -> judge(Math.min(last(), judged + random.nextInt(4)));
+          case 4, 5, 6, 7 -> past.step();
+          case 8, 9 -> check();
+          default -> commit();
+        }
+      }
+      while (judged < last()) {
+        check();
+        judge((int) Math.min(last(), past.epochEnd()));
+      }
+      settle(past);
+      assertThat(stored.keys('a', 'z')).as("rows that are left").isZero();
+    }
+
+    private CollectorTuning someTuning() {
+      return tuning(1 + random.nextInt(20), 1 + random.nextInt(2_000));
+    }
+
+    private void restart() {
+      limits = random.nextInt(4) == 0 ? someTuning() : limits;
+      past = new Past(stored, limits, counters, judged);
+    }
+
+    private void judge(int through) {
+      past.judge(judged, through, _ -> {});
+      judged = through;
+    }
+
+    /** It knows only pages. */
+    private void judgeAsTheOlderRelease() {
+      Dates dates = new Dates(stored, 2, _ -> {});
+      if (random.nextBoolean()) {
+        changes().forEach(dates::add);
+        dates.finish(last());
+      }
+      int through = Math.min(last(), judged + random.nextInt(3));
+      dates.forEachPage(judged, through, dates::remove);
+      judged = through;
+      restart();
+    }
+
+    /** A copy may be saved, and so may stop, between two changes. */
+    private void commit() {
+      for (Dates.Change change : changes()) {
+        past.dates().add(change);
+        if (random.nextInt(20) == 0) {
+          past.dates().flush();
+          restart();
+          past.step();
+        }
+      }
+      past.dates().finish(last());
+    }
+
+    private List<Dates.Change> changes() {
+      Map<Side, Set<Long>> graph = new HashMap<>(graphs.getLast());
+      graphs.add(graph);
+      double share = random.nextInt(8) == 0 ? 0.8 : 0.2;
+      List<Dates.Change> changes = new ArrayList<>();
+      for (long id = 0; id < OBJECTS; id++) {
+        if (random.nextDouble() < share) {
+          var referents = change(graph, new Side(id, false), share / 2);
+          var referrers = change(graph, new Side(id, true), share);
+          changes.add(new Dates.Change(last(), id, 0, false, referents, referrers));
+          used.put(id, (long) last());
+        }
+      }
+      return changes;
+    }
+
+    private ReferenceDiff change(Map<Side, Set<Long>> graph, Side side, double share) {
+      Set<Long> before = graph.getOrDefault(side, Set.of());
+      Set<Long> flipped = new TreeSet<>();
+      LongStream.range(0, OTHERS).filter(_ -> random.nextDouble() < share).forEach(flipped::add);
+      graph.put(side, Set.copyOf(Sets.symmetricDifference(before, flipped)));
+      return new ReferenceDiff(
+          sorted(Sets.difference(flipped, before)), sorted(Sets.intersection(flipped, before)));
+    }
+
+    private void check() {
+      settle(past);
+      assertThat(past.bytes()).isLessThanOrEqualTo(2 * limits.epochBytes());
+      assertThat(past.epochEnd()).isGreaterThan(judged);
+      int end = (int) Math.min(last(), past.epochEnd());
+      used.forEach(
+          (id, tid) -> {
+            int asOf = random.nextInt(judged, end + 1);
+            Side side = new Side(id, random.nextBoolean());
+            checkDiffering(row(id, tid), side, asOf);
+            checkChanges(row(id, tid), side, asOf);
+            checkEntries(row(id, tid), side, end);
+          });
+    }
+
+    private void checkDiffering(Row row, Side side, int tid) {
+      List<Long> found = new ArrayList<>();
+      for (long from = 0; from >= 0; ) {
+        int limit = 1 + random.nextInt(OTHERS);
+        var page = past.differing(row, side.ofReferrers(), tid, from, Long.MAX_VALUE, limit);
+        LongStream.of(page.ids()).forEach(found::add);
+        from = page.next();
+      }
+      assertThat(found)
+          .containsExactlyElementsOf(
+              new TreeSet<>(Sets.symmetricDifference(at(tid, side), at(last(), side))));
+      if (row.used() > past.epochEnd()) {
+        assertThatThrownBy(() -> past.differing(row, true, past.epochEnd() + 1, 0, 0, 1))
+            .isInstanceOf(Unavailable.class);
+      }
+    }
+
+    private void checkChanges(Row row, Side side, int through) {
+      List<Dates.Change> changes = past.changes(row, judged, through, Long.MAX_VALUE).orElseThrow();
+      assertThat(changes).map(Dates.Change::tid).isSorted().doesNotHaveDuplicates();
+      for (int tid = judged + 1; tid <= through; tid++) {
+        long commit = tid;
+        ReferenceDiff diff =
+            changes.stream()
+                .filter(change -> change.tid() == commit)
+                .map(change -> side.ofReferrers() ? change.referrers() : change.referents())
+                .findAny()
+                .orElse(ReferenceDiff.NONE);
+        Set<Long> before = at(tid - 1, side);
+        assertThat(diff.added()).isEqualTo(sorted(Sets.difference(at(tid, side), before)));
+        assertThat(diff.dropped()).isEqualTo(sorted(Sets.difference(before, at(tid, side))));
+      }
+    }
+
+    /** Beyond the epoch, each span is true, and so is the lack of an entry. */
+    private void checkEntries(Row row, Side side, int end) {
+      Set<Long> unchanged = new TreeSet<>(at(last(), side));
+      for (Entries.Entry entry : past.entries(row, side.ofReferrers(), 0, OTHERS)) {
+        long other = entry.end().other();
+        unchanged.remove(other);
+        assertThat(Sets.union(at(end, side), at(last(), side))).contains(other);
+        for (long tid = Math.max(end, entry.from()); tid < entry.until() && tid <= last(); tid++) {
+          assertThat(at((int) tid, side)).contains(other);
+        }
+      }
+      for (int tid = end; tid <= last(); tid++) {
+        assertThat(at(tid, side).containsAll(unchanged)).isTrue();
+      }
+    }
+
+    private Set<Long> at(int tid, Side side) {
+      return graphs.get(tid).getOrDefault(side, Set.of());
+    }
+
+    private int last() {
+      return graphs.size() - 1;
+    }
+  }
+
+  private static void settle(Past past) {
+    while (past.needsStep()) {
+      past.step();
+    }
+  }
+
+  private static long[] sorted(Set<Long> ids) {
+    return ids.stream().mapToLong(Long::longValue).sorted().toArray();
+  }
+
+  private static Row row(long id, long used) {
+    return Row.empty(id).usedAt(used, 0);
+  }
+
+  /** A page takes as many changes as a chunk takes references. */
+  private static CollectorTuning tuning(int chunkLinks, int epochBytes) {
+    CollectorTuning usual = CollectorTuning.STANDARD;
+    return new CollectorTuning(
+        1,
+        chunkLinks,
+        1,
+        1,
+        1,
+        1,
+        1,
+        1,
+        epochBytes,
+        new CollectorTuning.Paging(1, 1, 1, 1, 1, 1, 1, 1, chunkLinks),
+        usual.searching(),
+        usual.sweeping(),
+        usual.early(),
+        usual.spreading(),
+        usual.storage());
+  }
+}
