@@ -36,6 +36,7 @@ final class IndexPartition implements PartitionState<Share> {
   private final TrashService trash;
   private final TrashWalkService trashWalks;
 
+  private final IndexClient copies;
   private final Sweeper sweeper;
   private final Judge judge;
   private final Purger purger;
@@ -53,7 +54,7 @@ final class IndexPartition implements PartitionState<Share> {
     JudgeService.serve(replica, index, trash::hasUses);
     SearchService.serve(replica, index);
     replica.network().serve(IndexCalls.GetReferrers.class, replica.partition(), this::referrers);
-    IndexClient copies = new IndexClient(replica, limits);
+    copies = new IndexClient(replica, limits);
     witness.serve(index, copies);
     sweeper = new Sweeper(replica, index, copies, limits);
     judge = Judge.start(replica, index, copies, sweeper.forOvertaking());
@@ -122,7 +123,16 @@ final class IndexPartition implements PartitionState<Share> {
 
   @Override
   public Waits waits() {
-    return new Waits(0, 0, replica.leads() && judge.isOnALongWalk());
+    if (!replica.leads()) {
+      return Waits.NONE;
+    }
+    boolean mayExplain = replica.cluster().topology().clusterVersion() >= 6;
+    return new Waits(
+        0,
+        0,
+        judge.isOnALongWalk(),
+        judge.delay().filter(_ -> mayExplain).orElse(""),
+        copies.failures().lastingCause().filter(_ -> mayExplain).orElse(""));
   }
 
   @Override

@@ -37,6 +37,7 @@ public final class Wires {
   private final Set<Link> cut = new HashSet<>();
   private final List<Consumer<Message>> watchers = new ArrayList<>();
   private Predicate<Message> unwanted = _ -> false;
+  private Predicate<Message> refused = _ -> false;
   private ToLongFunction<Message> heldMillis = _ -> 0;
   private Weather weather = Weather.CALM;
   private long fingerprint;
@@ -71,15 +72,21 @@ public final class Wires {
     this.unwanted = unwanted;
   }
 
+  /** Fails the requests that match at once, in place of those that the last call named. */
+  public void refuse(Predicate<Message> refused) {
+    this.refused = refused;
+  }
+
   /** Holds each message back for so many more milliseconds. */
   public void delay(ToLongFunction<Message> heldMillis) {
     this.heldMillis = heldMillis;
   }
 
-  /** Ends all cuts, drops and delays. The weather stays. */
+  /** Ends all cuts, drops, refusals and delays. The weather stays. */
   public void heal() {
     cut.clear();
     drop(_ -> false);
+    refuse(_ -> false);
     delay(_ -> 0);
   }
 
@@ -174,9 +181,16 @@ public final class Wires {
 
     void send() {
       byte[] bytes = encode(codecs.request(), request);
+      Message message = new Message(from, to, request, null, bytes.length);
       carry(
-          new Message(from, to, request, null, bytes.length),
-          () -> arrive((Request<?>) codecs.request().decodeVersioned(bytes, "a request")));
+          message,
+          () -> {
+            if (refused.test(message)) {
+              refuse(unavailable("was refused"));
+            } else {
+              arrive((Request<?>) codecs.request().decodeVersioned(bytes, "a request"));
+            }
+          });
     }
 
     private void arrive(Request<?> copy) {

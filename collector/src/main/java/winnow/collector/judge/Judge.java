@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.collector.index.Index;
+import winnow.collector.reading.FailureLog;
 import winnow.collector.reading.IndexClient;
 import winnow.collector.reading.Lens;
 import winnow.collector.reading.Records;
@@ -35,6 +36,7 @@ public final class Judge {
   private static final long LONGEST_PATIENCE_MS = 30_000;
 
   private static final long LONG_WALK_MS = 1_000;
+  private static final long NOTEWORTHY_DELAY_MS = 10_000;
 
   /**
    * A large commit that is being searched, with one object that it may have cut off, and about how
@@ -59,10 +61,16 @@ public final class Judge {
   private final IndexClient copies;
   private final Reclaimer reclaimer;
   private final OrdinaryCommits ordinary;
+  private final FailureLog failures;
   private final BatchSpan batchSpan;
   private final Lookahead lookahead = new Lookahead();
   private @Nullable LargeCommit large;
   private long largeSinceMs;
+
+  /** A commit that it knew of at some time, and since when. The next is noted once it is judged. */
+  private long awaited;
+
+  private long awaitedSinceMs;
 
   /** The due commits through this TID have been offered to the reclaimer. */
   private long overtaken;
@@ -72,6 +80,7 @@ public final class Judge {
     this.index = index;
     this.copies = copies;
     this.reclaimer = reclaimer;
+    failures = new FailureLog(replica, "judging");
     batchSpan = new BatchSpan(replica.partitions());
     ordinary =
         new OrdinaryCommits(Math.min(DetachCalls.LEAST_LISTED, index.limits().early().objects()));
@@ -81,7 +90,7 @@ public final class Judge {
   public static Judge start(Replica replica, Index index, IndexClient copies, Reclaimer reclaimer) {
     Judge judge = new Judge(replica, index, copies, reclaimer);
     if (replica.partition() == partition(replica.partitions())) {
-      replica.loop().repeat(Records.gatherMs(replica) / 2, judge::catchUp);
+      replica.loop().repeat(Records.gatherMs(replica) / 2, judge.failures.watching(judge::catchUp));
       replica.loop().repeat(Records.gatherMs(replica), judge::overtake);
     }
     return judge;
@@ -107,25 +116,45 @@ public final class Judge {
     return large != null && replica.loop().millis() - largeSinceMs > LONG_WALK_MS;
   }
 
+  /** In words, what holds it up: if its calls keep failing, or it is behind the window. */
+  public Optional<String> delay() {
+    Optional<String> failing =
+        failures.lastingCause().map(cause -> "its calls keep failing. The last: " + cause);
+    boolean isBehind =
+        index.marks().judged().through() < Math.min(awaited, replica.time().floor())
+            && replica.loop().millis() - awaitedSinceMs > NOTEWORTHY_DELAY_MS;
+    if (failing.isPresent() || !isBehind) {
+      return failing;
+    }
+    return Optional.of(
+        large == null ? "it has a backlog of commits" : "it is searching commit " + large.tid());
+  }
+
   private void catchUp() {
     if (!replica.leads() || index.marks().awaitsOldGarbage()) {
       return;
     }
     LedgerCalls.Newest newest = replica.cluster().askLedger(new LedgerCalls.GetNewest());
     replica.awaitPosition(newest.lastCommit());
-    Verdicts verdicts = new Verdicts(replica, index.marks());
+    Verdicts verdicts = new Verdicts(replica, index.marks(), failures);
     long beganMs = replica.loop().millis();
+    if (verdicts.last().through() >= awaited || newest.rebuilding()) {
+      awaited = newest.lastCommit();
+      awaitedSinceMs = beganMs;
+      failures.clear();
+    }
     try {
       while (!newest.rebuilding()
           && replica.leads()
           && verdicts.last().through() < newest.lastCommit()) {
         judgeNext(verdicts, newest.lastCommit());
+        failures.clear();
       }
       if (largeSinceMs < beganMs) {
         lookahead.keptUp();
       }
     } catch (Unavailable e) {
-      LOG.debug("the judge will try again: {}", e.getMessage());
+      failures.add(e);
       batchSpan.failed();
       replica.counters().get("verdicts_retried").increment();
     } catch (Inconsistent e) {
@@ -180,7 +209,7 @@ public final class Judge {
       if (allowance.isEmpty()) {
         return;
       }
-      SearchContext context = context(new Verdicts(replica, index.marks()), floor, false, 0);
+      SearchContext context = context(new Verdicts(replica, index.marks(), failures), floor, false, 0);
       Overtaker.Found found =
           new Overtaker(context, Math.max(overtaken, commit.tid()), allowance.get()).find();
       if (!found.ids().isEmpty()
@@ -232,7 +261,6 @@ public final class Judge {
     LargeCommit commit = begin(verdicts, tid, dueMs);
     JudgeRecord.Verdict verdict = commit.judge();
     lookahead.noteNewRanks(commit.newRanks());
-    verdicts.add(verdict);
     large = null;
     replica.counters().get("commits_judged_alone").increment();
     if (commit.progress() > index.limits().quickRows()) {
@@ -249,7 +277,7 @@ public final class Judge {
     return new SearchContext(
         replica,
         index.alarm(),
-        copies.forOneSweep(),
+        copies.repeatingWith(verdicts.repeater(paced ? LONGEST_PATIENCE_MS : 0)),
         index.limits(),
         index.marks().judged().reachable(),
         new Viewpoint(position, position, paced, dueMs, new Lens(Lens.Side.PAST, tid, 0)),

@@ -14,6 +14,7 @@ import winnow.collector.reading.Viewpoint;
 import winnow.collector.search.Descent;
 import winnow.collector.search.Search;
 import winnow.collector.search.SearchContext;
+import winnow.collector.search.spread.DistributedWalk;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.Rank;
@@ -30,6 +31,9 @@ import winnow.runtime.Unavailable;
  * <p>A {@link Search} finds only true orphans, but may miss some, or keep an object by one that it
  * later finds. So what it finds is logged as pieces, which hides it from later searches, and every
  * object that it referred to is checked for an unmarked support. That repeats until all have one.
+ *
+ * <p>A failed call is repeated alone. The workers keep what they have walked until the verdict is
+ * logged, so the next attempt, by this judge or another, adopts that and reads only the rest.
  */
 final class LargeCommit {
   /** With more objects in doubt, several are searched from together, and one stands for them. */
@@ -54,6 +58,7 @@ final class LargeCommit {
   private final LineLog ranks;
   private final PieceLog pieces;
   private final IdSet lost = new IdSet();
+  private final List<DistributedWalk> walks = new ArrayList<>();
   private IdSet tops = new IdSet();
 
   private @Nullable Search searching;
@@ -101,8 +106,22 @@ final class LargeCommit {
     return lost.size() + (searching == null ? 0 : searching.progress());
   }
 
-  /** In a fiber. */
+  /** In a fiber: returns the verdict once it has counted. */
   JudgeRecord.Verdict judge() {
+    boolean judged = false;
+    try {
+      JudgeRecord.Verdict verdict = decide();
+      verdicts.add(verdict);
+      judged = true;
+      return verdict;
+    } finally {
+      for (DistributedWalk walk : walks) {
+        walk.dismiss(!judged);
+      }
+    }
+  }
+
+  private JudgeRecord.Verdict decide() {
     verdicts.addLines(attempt, List.of());
     Judged before = verdicts.last();
     JudgeCalls.Touched touched = touched();
@@ -181,7 +200,7 @@ final class LargeCommit {
   }
 
   private Group search(long top, IdSet doubtful, IdSet unlogged) {
-    Search search = new Search(living(), unlogged);
+    Search search = new Search(living(), unlogged, pieces.fingerprint());
     searching = search;
     if (!run(search, () -> search.decide(doubtful))) {
       throw new Unavailable("the search of commit " + tid + " met an object with no index row");
@@ -201,22 +220,19 @@ final class LargeCommit {
       return new IdSet();
     }
     IdSet entries = new Descent(living()).referentsOf(sources);
-    Search search = new Search(context(Lens.Side.TRASH));
+    // Once another attempt has dropped the pieces, a walk through the trash misses their orphans.
+    Search search = new Search(context(Lens.Side.TRASH), new IdSet(), pieces.isEmpty() ? 0 : attempt);
     IdSet revived = run(search, () -> search.reach(entries));
     pieces.add(revived.copy(), piece -> piece(0, new IdSet(), piece));
     pieces.flush();
     return revived;
   }
 
-  /** After a failure, the workers keep what they have walked for the next attempt. */
-  private static <T> T run(Search search, Supplier<T> work) {
-    boolean finished = false;
+  private <T> T run(Search search, Supplier<T> work) {
     try {
-      T result = work.get();
-      finished = true;
-      return result;
+      return work.get();
     } finally {
-      search.end(!finished);
+      walks.addAll(search.endButForWalks());
     }
   }
 
@@ -306,7 +322,6 @@ final class LargeCommit {
     return context(Lens.Side.LIVING);
   }
 
-  /** Until it has pieces, every attempt has the same lens, and can take over another's walk. */
   private SearchContext context(Lens.Side side) {
     Lens lens = new Lens(side, tid, pieces.isEmpty() ? 0 : attempt);
     return base.with(base.view().at(replica.position()).through(lens));

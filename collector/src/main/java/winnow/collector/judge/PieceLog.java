@@ -1,26 +1,27 @@
 package winnow.collector.judge;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import winnow.collector.reading.Records;
 import winnow.collector.search.SearchContext;
 import winnow.model.IdSet;
 import winnow.model.log.JudgeRecord;
 import winnow.replica.Replica;
 import winnow.runtime.Promise;
-import winnow.runtime.Unavailable;
 
 /** Logs the pieces of one attempt at a large commit, several at a time. */
 final class PieceLog {
   private static final int FULL_PIECES_AT_ONCE = 8;
   private static final int PIECES_AT_ONCE = 32;
-  private static final int TRIES_A_PIECE = 6;
 
   private final SearchContext context;
   private final Replica replica;
   private final List<Promise<Long>> underWay = new ArrayList<>();
   private long idsUnderWay;
   private boolean isEmpty = true;
+  private long fingerprint;
 
   PieceLog(SearchContext context) {
     this.context = context;
@@ -32,6 +33,14 @@ final class PieceLog {
     return isEmpty;
   }
 
+  /**
+   * The same for two attempts whose pieces hide the same orphans, however those were cut up. After a
+   * piece that revives, it is like no other attempt's.
+   */
+  long fingerprint() {
+    return fingerprint;
+  }
+
   /** In a fiber. It empties the set, whose pieces count only after {@link #flush}. */
   void add(IdSet ids, Function<IdSet, JudgeRecord.Piece> toPiece) {
     int full = context.limits().condemnIds();
@@ -40,7 +49,9 @@ final class PieceLog {
       isEmpty = false;
       idsUnderWay += Math.min(full, ids.size());
       JudgeRecord.Piece piece = toPiece.apply(ids.take(full));
-      underWay.add(replica.loop().fork(() -> insistOn(piece)));
+      piece.orphans().ids().forEach(id -> fingerprint += HashCommon.murmurHash3(id));
+      fingerprint += piece.revived().isEmpty() ? 0 : piece.attempt();
+      underWay.add(replica.loop().fork(() -> log(piece)));
       if (underWay.size() == PIECES_AT_ONCE || idsUnderWay >= (long) FULL_PIECES_AT_ONCE * full) {
         flush();
       }
@@ -49,22 +60,12 @@ final class PieceLog {
 
   /** In a fiber: returns once this copy has applied every piece. */
   void flush() {
-    Promise.awaitAll(underWay).forEach(replica::awaitPosition);
+    Promise.awaitAll(underWay);
     underWay.clear();
     idsUnderWay = 0;
   }
 
-  /** Giving up would waste the whole walk, and an election in a large cluster can take a while. */
-  private long insistOn(JudgeRecord.Piece piece) {
-    for (int tries = 1; ; tries++) {
-      try {
-        return replica.cluster().submit(piece);
-      } catch (Unavailable e) {
-        if (tries == TRIES_A_PIECE) {
-          throw e;
-        }
-        context.checkStillWanted();
-      }
-    }
+  private long log(JudgeRecord.Piece piece) {
+    return context.copies().insistOn(() -> Records.submitAndApply(replica, piece));
   }
 }

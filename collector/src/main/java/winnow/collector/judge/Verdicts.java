@@ -3,6 +3,9 @@ package winnow.collector.judge;
 import java.util.List;
 import java.util.stream.Stream;
 import winnow.collector.index.Marks;
+import winnow.collector.reading.CallRepeater;
+import winnow.collector.reading.FailureLog;
+import winnow.collector.reading.Records;
 import winnow.model.IdSet;
 import winnow.model.log.CollectorRecord;
 import winnow.model.log.JudgeRecord;
@@ -12,14 +15,19 @@ import winnow.runtime.Unavailable;
 
 /** One judge's unbroken run of verdicts. Once another's has come between, it can add none. */
 final class Verdicts {
+  /** Nothing can be judged without the ledger, so giving up sooner would gain nothing. */
+  private static final long LEDGER_PATIENCE_MS = 600_000;
+
   private final Replica replica;
+  private final FailureLog failures;
   private final Marks marks;
   private Judged last;
 
   /** The name of the verdict that is on its way. */
   private long sent;
 
-  Verdicts(Replica replica, Marks marks) {
+  Verdicts(Replica replica, Marks marks, FailureLog failures) {
+    this.failures = failures;
     this.replica = replica;
     this.marks = marks;
     last = marks.judged();
@@ -38,10 +46,16 @@ final class Verdicts {
     return replica.loop().random().nextLong(1, Long.MAX_VALUE);
   }
 
+  /** For the calls of work that begins now, and that is of use while this run is unbroken. */
+  CallRepeater repeater(long leastMs) {
+    return new CallRepeater(replica, failures, this::isUnbroken, leastMs);
+  }
+
   /** In a fiber: returns once this copy has applied it, and throws unless it has counted. */
   void add(JudgeRecord.Verdict verdict) {
     sent = verdict.result().name();
-    replica.awaitPosition(replica.cluster().submit(verdict));
+    // Only the first that arrives counts.
+    repeater(LEDGER_PATIENCE_MS).call(() -> Records.submitAndApply(replica, verdict));
     last = verdict.result();
     if (marks.judged().name() != sent) {
       throw new Unavailable("another judge has given a verdict");

@@ -13,6 +13,8 @@ import winnow.collector.index.CollectorTuning;
 import winnow.collector.index.Index;
 import winnow.collector.index.Row;
 import winnow.collector.index.dead.DeadRows;
+import winnow.collector.reading.CallRepeater;
+import winnow.collector.reading.FailureLog;
 import winnow.collector.reading.IndexClient;
 import winnow.collector.reading.Reading;
 import winnow.collector.reading.Records;
@@ -48,6 +50,7 @@ public final class Purger {
   private final Replica replica;
   private final Index index;
   private final SurvivorRelay lookups;
+  private final FailureLog failures;
   private final BooleanSupplier sweepsAreBehind;
   private final int batchSize;
 
@@ -60,10 +63,11 @@ public final class Purger {
     this.sweepsAreBehind = sweepsAreBehind;
     this.replica = replica;
     this.index = index;
+    failures = copies.failures();
     batchSize = limits.purgeIds();
     lookups = new SurvivorRelay(replica, copies, limits);
 
-    replica.loop().repeat(2 * Records.gatherMs(replica), this::purge);
+    replica.loop().repeat(2 * Records.gatherMs(replica), failures.watching(this::purge));
   }
 
   /** The log's clock when the first window ended of an object with unreleased references. */
@@ -128,6 +132,7 @@ public final class Purger {
     private final List<DeadRows.Batch> batches;
     private final long due;
     private final Viewpoint view;
+    private final CallRepeater repeater = new CallRepeater(replica, failures, () -> true, 0);
     private final LongArrayList referrers = new LongArrayList();
     private final LongArrayList referents = new LongArrayList();
     private long collected;
@@ -219,7 +224,7 @@ public final class Purger {
       referents.clear();
       LongArrays.radixSort(targets, sources);
       SurvivorLookup.Survivors survivors =
-          lookups.among(IdSet.of(targets), due, view.inBackground(false));
+          repeater.call(() -> lookups.among(IdSet.of(targets), due, view.inBackground(false)));
       List<CollectorRecord.Released> released = ofSurvivors(survivors.ids(), targets, sources);
       long slices = survivors.rowsToRead() / RELEASES_A_SLICE + released.size() / PARKED_A_SLICE;
       replica.counters().get("survivors_released").add(released.size());
@@ -232,7 +237,7 @@ public final class Purger {
           var record =
               new CollectorRecord.Release(List.copyOf(released.subList(from, to)), finished, due);
           payFor(slices * (to - from) / Math.max(1, released.size()));
-          tid = replica.cluster().submit(record);
+          tid = repeater.call(() -> replica.cluster().submit(record));
         }
         from = to;
       } while (from < released.size());

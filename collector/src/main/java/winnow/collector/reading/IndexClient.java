@@ -10,7 +10,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import winnow.collector.index.CollectorTuning;
 import winnow.model.IdSet;
 import winnow.model.Role;
@@ -26,7 +28,8 @@ import winnow.runtime.Unavailable;
  * A coordinator's way to the index partitions.
  *
  * <p>It asks the first copy that is up, has not just failed and is not slow. It never asks two at
- * once, because requests can be long and a copy keeps soft state between them.
+ * once, because requests can be long and a copy keeps soft state between them. For long work, a
+ * request that has failed at every copy is {@link #repeatingWith repeated}.
  */
 public final class IndexClient {
   public static final long BACKGROUND_TIMEOUT_MS = 30_000;
@@ -44,6 +47,8 @@ public final class IndexClient {
   private final Map<String, Long> shunnedUntil;
   private final SlowNodes slow;
   private final SearchOrder order;
+  private final FailureLog failures;
+  private final @Nullable CallRepeater repeater;
 
   /** For each partition, the copies that have been chosen for this coordinator's requests. */
   private final Map<Integer, Set<String>> chosen = new TreeMap<>();
@@ -57,7 +62,9 @@ public final class IndexClient {
         limits.sweeping().quickTimeoutMs(),
         new HashMap<>(),
         new SlowNodes(replica, limits.sweeping().quickTimeoutMs() / LATE_DIVISOR),
-        new SearchOrder());
+        new SearchOrder(),
+        new FailureLog(replica, "reclaiming"),
+        null);
   }
 
   private IndexClient(
@@ -66,18 +73,37 @@ public final class IndexClient {
       long quickTimeoutMs,
       Map<String, Long> shunnedUntil,
       SlowNodes slow,
-      SearchOrder order) {
+      SearchOrder order,
+      FailureLog failures,
+      @Nullable CallRepeater repeater) {
+    this.repeater = repeater;
     this.replica = replica;
     this.run = run;
     this.quickTimeoutMs = quickTimeoutMs;
     this.shunnedUntil = shunnedUntil;
     this.slow = slow;
     this.order = order;
+    this.failures = failures;
   }
 
   /** A way that has asked no copy yet, and that knows of the same failures. */
   public IndexClient forOneSweep() {
-    return new IndexClient(replica, run, quickTimeoutMs, shunnedUntil, slow, order);
+    return new IndexClient(replica, run, quickTimeoutMs, shunnedUntil, slow, order, failures, null);
+  }
+
+  /** Like {@link #forOneSweep}, for work that one failed call must not undo. */
+  public IndexClient repeatingWith(CallRepeater other) {
+    return new IndexClient(replica, run, quickTimeoutMs, shunnedUntil, slow, order, failures, other);
+  }
+
+  /** In a fiber: makes any other call of the same work, and repeats it as it would its own. */
+  public <R> R insistOn(Supplier<R> call) {
+    return repeater == null ? call.get() : repeater.call(call);
+  }
+
+  /** Those of the partition's sweeps and of its purging. */
+  public FailureLog failures() {
+    return failures;
   }
 
   /** Differs for each copy that coordinates, and each time that it starts. */
@@ -164,6 +190,12 @@ public final class IndexClient {
 
   /** If a copy fails, the next is asked, until each has had its turn. */
   public <R> Promise<R> ask(Request<R> request, Viewpoint view) {
+    return repeater == null
+        ? askInTurn(request, view)
+        : replica.loop().fork(() -> repeater.call(() -> askInTurn(request, view).await()));
+  }
+
+  private <R> Promise<R> askInTurn(Request<R> request, Viewpoint view) {
     Promise<R> answer = new Promise<>();
     askInTurn(byPreference(request.partition()), request, view, answer);
     return answer;
@@ -181,6 +213,9 @@ public final class IndexClient {
             if (addresses.size() == 1) {
               answer.fail(e);
             } else {
+              if (repeater != null) {
+                repeater.note(e);
+              }
               askInTurn(addresses.subList(1, addresses.size()), request, view, answer);
             }
           }

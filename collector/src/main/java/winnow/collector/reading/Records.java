@@ -1,5 +1,6 @@
 package winnow.collector.reading;
 
+import winnow.model.log.LogRecord;
 import winnow.replica.Replica;
 
 /** How often the collector's own records go to the log. */
@@ -15,5 +16,12 @@ public final class Records {
    */
   public static long gatherMs(Replica replica) {
     return Math.clamp(replica.partitions() * 5L / 2, LEAST_GATHER_MS, MOST_GATHER_MS);
+  }
+
+  /** In a fiber: returns the record's TID once this copy has applied it. */
+  public static long submitAndApply(Replica replica, LogRecord record) {
+    long tid = replica.cluster().submit(record);
+    replica.awaitPosition(tid);
+    return tid;
   }
 }

@@ -26,6 +26,9 @@ final class Findings {
   /** The floods whose marks workers hold. */
   final List<DistributedWalk> spread = new ArrayList<>();
 
+  /** For the judge: stands for the pieces that its lens shows. */
+  long pieces;
+
   /** Shared referents that a bounded Extend could not decide, and left to their release. */
   final IdSet leftOut = new IdSet();
 

@@ -10,11 +10,9 @@ public interface RankLog {
 
   /** A sweep's lines, which change only the trash that is older than its horizon. */
   RankLog OF_SWEEPS =
-      (context, lines) ->
-          context
-              .replica()
-              .cluster()
-              .submit(
-                  new CollectorRecord.Rerank(
-                      context.view().position(), lines, context.view().horizon()));
+      (context, lines) -> {
+        var record =
+            new CollectorRecord.Rerank(context.view().position(), lines, context.view().horizon());
+        context.copies().insistOn(() -> context.replica().cluster().submit(record));
+      };
 }

@@ -35,9 +35,15 @@ public final class Search {
     this.context = context;
   }
 
-  /** Begins with the members of earlier searches, whose referents have been seen to. */
-  public Search(SearchContext context, IdSet dead) {
+  /**
+   * For the judge.
+   *
+   * @param dead the members of earlier searches, whose referents have been seen to
+   * @param pieces stands for the pieces that its lens shows. It adopts only walks made with the same
+   */
+  public Search(SearchContext context, IdSet dead, long pieces) {
     this(context);
+    findings.pieces = pieces;
     findings.members.addAll(dead);
   }
 
@@ -223,10 +229,15 @@ public final class Search {
    */
   public void end(boolean interrupted) {
     boolean keepMarks = interrupted && context.wanted().getAsBoolean();
-    findings.spread.forEach(flood -> flood.dismiss(keepMarks));
+    endButForWalks().forEach(flood -> flood.dismiss(keepMarks));
+  }
+
+  /** Like {@link #end}, but the workers keep their marks until the caller dismisses each walk. */
+  public List<DistributedWalk> endButForWalks() {
     for (int partition : findings.claimedIn) {
       context.copies().tellAll(new SearchCalls.Forget(partition, context.sweep()));
     }
+    return findings.spread;
   }
 
   /**

@@ -5,6 +5,7 @@ import java.util.function.BooleanSupplier;
 import winnow.collector.index.Alarm;
 import winnow.collector.index.CollectorTuning;
 import winnow.collector.reading.IndexClient;
+import winnow.collector.reading.Records;
 import winnow.collector.reading.Viewpoint;
 import winnow.model.IdSet;
 import winnow.model.Rank;
@@ -83,7 +84,7 @@ public record SearchContext(
     while (!used.isEmpty()) {
       var record = new CollectorRecord.Suspect(used.take(limits.paging().recordIds()));
       // Until this copy has them in its queue, only their present turn shows in the lag.
-      replica.awaitPosition(replica.cluster().submit(record));
+      copies.insistOn(() -> Records.submitAndApply(replica, record));
     }
   }
 

@@ -62,8 +62,12 @@ final class Condemnation {
     if (Promise.awaitAll(senders).contains(false)) {
       return OptionalLong.empty();
     }
-    steps.take(
-        new SweepStep.Close(members.size(), context.view().allowance().limitSetAt(), handover));
+    var close =
+        new SweepStep.Close(members.size(), context.view().allowance().limitSetAt(), handover);
+    Optional<Outcome.Reason> refusal = context.copies().insistOn(() -> steps.attempt(close));
+    if (refusal.isPresent()) {
+      throw steps.refused(refusal.get());
+    }
     return OptionalLong.of(steps.newest());
   }
 
@@ -94,7 +98,7 @@ final class Condemnation {
     var step = new SweepStep.Condemn(context.startedAt(), context.view().horizon(), chunk);
     for (int waits = 0; context.view().background() || waits <= QUICK_WAITS; waits++) {
       context.checkStillWanted();
-      Optional<Outcome.Reason> refusal = steps.attempt(step);
+      Optional<Outcome.Reason> refusal = context.copies().insistOn(() -> steps.attempt(step));
       if (refusal.isEmpty()) {
         return true;
       }

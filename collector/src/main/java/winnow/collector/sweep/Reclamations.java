@@ -155,7 +155,7 @@ final class Reclamations {
         }
         replica.awaitPosition(steps.newest());
       } catch (Unavailable e) {
-        LOG.debug("sweep {} goes on after a pause: {}", set.sweep(), e.getMessage());
+        contexts.copies().failures().add(e);
         replica.counters().get("sweeps_retried").increment();
         attempted.complete(false);
         replica.loop().sleep(RETRY_MS);

@@ -5,6 +5,7 @@ import winnow.collector.index.Index;
 import winnow.collector.index.Row;
 import winnow.collector.index.trash.Mark;
 import winnow.collector.limit.Approvals;
+import winnow.collector.reading.CallRepeater;
 import winnow.collector.reading.IndexClient;
 import winnow.collector.reading.Viewpoint;
 import winnow.collector.search.RankLog;
@@ -102,6 +103,12 @@ record SearchContexts(Replica replica, Index index, IndexClient copies, Approval
     return row != null && row.used() <= horizon;
   }
 
+  private CallRepeater repeater(BooleanSupplier wanted) {
+    BooleanSupplier mayGoOn =
+        () -> !replica.paused() && !replica.time().held() && wanted.getAsBoolean();
+    return new CallRepeater(replica, copies.failures(), mayGoOn, 0);
+  }
+
   private long newName() {
     return replica.loop().random().nextLong(1, Long.MAX_VALUE);
   }
@@ -111,7 +118,7 @@ record SearchContexts(Replica replica, Index index, IndexClient copies, Approval
     return new SearchContext(
         replica,
         index.alarm(),
-        copies.forOneSweep(),
+        view.background() ? copies.repeatingWith(repeater(wanted)) : copies.forOneSweep(),
         index.limits(),
         index.marks().judged().reachable(),
         view,

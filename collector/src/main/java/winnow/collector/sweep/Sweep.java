@@ -4,8 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import winnow.collector.search.Search;
 import winnow.collector.search.SearchContext;
 import winnow.model.IdSet;
@@ -14,8 +12,6 @@ import winnow.runtime.Unavailable;
 
 /** One attempt at a job: confirm, extend, name the suspects, and reclaim. */
 final class Sweep {
-  private static final Logger LOG = LoggerFactory.getLogger(Sweep.class);
-
   /** So many attempts at a job that keeps having to wait take two to three minutes. */
   private static final int TRY_ALL_EVERY = 64;
 
@@ -70,7 +66,7 @@ final class Sweep {
       waiting.forEach((commit, ids) -> leftOver.add(job.awaiting(commit, ids)));
       return leftOver;
     } catch (Unavailable e) {
-      LOG.debug("sweep {} will be tried again: {}", context.sweep(), e.getMessage());
+      context.copies().failures().add(e);
       count("sweeps_retried", 1);
       interrupted = true;
       return List.of(job.later(job.candidates()).whole(job.whole()));

@@ -3,6 +3,7 @@ package winnow.collector.search.spread;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -12,6 +13,7 @@ import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.collector.index.CollectorTuning;
+import winnow.collector.reading.Lens;
 import winnow.collector.reading.SlowNodes;
 import winnow.collector.search.ScanPermit;
 import winnow.collector.search.SearchCalls.Along;
@@ -30,7 +32,7 @@ import winnow.runtime.Unavailable;
  *
  * <p>It polls all workers, again and again. The flood has run out when two polls in a row find
  * every worker idle and unchanged: a sender is not idle until its receiver has counted the change.
- * A worker that does not answer, or is far slower than the others, is replaced, and the others send
+ * A worker that is {@link WorkerLosses lost}, or is far slower than the others, is replaced, and the others send
  * the new ones its share again.
  */
 public final class DistributedWalk {
@@ -49,9 +51,13 @@ public final class DistributedWalk {
    */
   private static final long NARROW = 4;
 
+  /** How often a flood that has run out renews its marks, in the time that they last. */
+  private static final int RENEWALS = 4;
+
   private final SearchContext context;
   private final Loop loop;
   private final WorkerGroup workerGroup;
+  private final WorkerLosses losses;
   private final IdSet dead;
   private final Outbox seeds;
   private final boolean adopted;
@@ -77,6 +83,7 @@ public final class DistributedWalk {
    * workers. {@link #dismiss} must follow.
    *
    * @param dead objects whose referrers are all among them
+   * @param pieces stands for the pieces that the lens shows, whichever attempt logged them
    * @param mayJump false to begin anew, and to visit each link of a chain only after the one before
    */
   public DistributedWalk(
@@ -84,6 +91,7 @@ public final class DistributedWalk {
       Along along,
       IdSet from,
       IdSet dead,
+      long pieces,
       ScanPermit scan,
       boolean mayJump) {
     this.context = context;
@@ -93,9 +101,11 @@ public final class DistributedWalk {
     joiner = new Joiner(context.limits().mostShared());
     loop = context.replica().loop();
     workerGroup = new WorkerGroup(context);
+    losses = new WorkerLosses(context);
+    Lens lens = new Lens(context.view().lens().side(), context.view().lens().asOf(), pieces);
     var name =
         new Plan.Name(
-            context.replica().partition(), along, context.view().lens(), from.next(0), from.size());
+            context.replica().partition(), along, lens, from.next(0), from.size());
     // An early sweep would only lose by the lower horizon that older marks call for.
     Optional<Plan> left =
         (mayJump ? workerGroup.find(name) : Optional.<Plan>empty())
@@ -198,6 +208,20 @@ public final class DistributedWalk {
     context.replica().network().call(worker.address(), request, timeoutMs);
   }
 
+  /** A fetch makes a worker keep its marks for longer. This one asks for nothing. */
+  private void keepMarksUntilDismissed() {
+    loop.after(
+        context.limits().spreading().marksMs() / RENEWALS,
+        () -> {
+          if (running) {
+            for (Plan.Contact worker : plan.workers()) {
+              workerGroup.callOnce(worker.address(), SpreadCalls.Fetch.nothing(worker));
+            }
+            keepMarksUntilDismissed();
+          }
+        });
+  }
+
   /** Returns the reports that came, and replaces the workers that are lost. */
   private List<Report> poll() {
     List<Plan> news = planConfirmed ? List.of() : List.of(plan);
@@ -206,22 +230,27 @@ public final class DistributedWalk {
       var request = new SpreadCalls.Poll(worker.host(), worker.id(), news, mostWaiting, surveys);
       replies.add(workerGroup.fork(() -> workerGroup.call(worker.address(), request)));
     }
-    IdSet lost = IdSet.of(seeds.unreachable());
-    List<Report> reports = new ArrayList<>();
+    Map<Plan.Contact, Report> answers = new LinkedHashMap<>();
+    IdSet gone = new IdSet();
     Map<String, Effort> efforts = new TreeMap<>();
     for (int i = 0; i < replies.size(); i++) {
       Plan.Contact worker = plan.workers().get(i);
-      Optional<Report> report = WorkerGroup.answer(replies.get(i));
-      report.ifPresentOrElse(reports::add, () -> lost.add(worker.id()));
-      report.ifPresent(own -> efforts.merge(worker.address(), own.effort(), Effort::beside));
+      Report report = WorkerGroup.answer(replies.get(i)).orElse(null);
+      if (report == null ? !workerGroup.isUp(worker) : report.isOfNoWorker()) {
+        gone.add(worker.id());
+      } else if (report != null) {
+        answers.put(worker, report);
+        efforts.merge(worker.address(), report.effort(), Effort::beside);
+      }
     }
+    List<Report> reports = List.copyOf(answers.values());
     for (Report report : reports) {
       if (report.sweep() != context.sweep() || report.version() != plan.version()) {
         throw new Unavailable("another sweep has taken this search over");
       }
-      lost.addAll(IdSet.of(report.unreachable()));
       depth = Math.max(depth, report.depth());
     }
+    IdSet lost = losses.among(plan.workers(), gone, answers, seeds.unreachable());
     jumpAlongChains(reports);
     mostWaiting = reports.stream().mapToLong(Report::waiting).max().orElse(0);
     plan.workers().stream()
@@ -230,8 +259,8 @@ public final class DistributedWalk {
     if (!reports.stream().allMatch(Report::idle)) {
       lost.addAll(tooSlow(efforts, isNarrow(reports)));
     }
-    planConfirmed = lost.isEmpty();
-    if (!planConfirmed) {
+    planConfirmed = lost.isEmpty() && reports.size() == replies.size();
+    if (!lost.isEmpty()) {
       replace(lost);
     }
     return reports;
@@ -326,6 +355,7 @@ public final class DistributedWalk {
       throw new Unavailable("part of this set hangs from objects that are not known to be dead");
     }
     noteCopies();
+    keepMarksUntilDismissed();
     return Followed.ranOut(all.visited, all.spared, all.due, all.aside, all.shared.toLongArray());
   }
 

@@ -18,8 +18,6 @@ import winnow.runtime.Unavailable;
  * has sent, and sends that again to whoever replaces a worker.
  */
 final class Outbox {
-  private static final long RETRY_MS = 50;
-
   /** One kind of ids for one worker. */
   private static final class Stream {
     final IdSet all = new IdSet();
@@ -141,7 +139,7 @@ final class Outbox {
         route.leads.addAll(batch.leads());
         route.ids.unsent.addAll(batch.ids());
         route.aside.unsent.addAll(batch.aside());
-        replica.loop().sleep(RETRY_MS);
+        replica.loop().sleep(SpreadCalls.RETRY_MS);
       }
     }
     route.sending = false;

@@ -26,7 +26,11 @@ record Plan(
     List<Contact> workers,
     List<Contact> former) {
 
-  /** What the next search from the same objects will call the flood too. */
+  /**
+   * What the next search from the same objects will call the flood too.
+   *
+   * @param lens in place of its attempt, it has what stands for that attempt's pieces
+   */
   record Name(int owner, Along along, Lens lens, long firstSeed, long seeds) {}
 
   /** How to reach a worker. It draws its own id, so one that has lost its marks never has it. */

@@ -12,6 +12,8 @@ final class SpreadCalls {
   /** A worker counts as lost once so many calls to it have failed in a row. */
   static final int ATTEMPTS = 3;
 
+  static final long RETRY_MS = 50;
+
   private SpreadCalls() {}
 
   /** Looks for floods that an earlier sweep has left. {@code run} is the asker's. */
@@ -56,7 +58,17 @@ final class SpreadCalls {
       Effort effort,
       long[] unreachable,
       List<Followed> halted,
-      ChainSampler.News news) {}
+      ChainSampler.News news) {
+    /** The answer of a copy that no longer has the worker. No plan has version 0. */
+    static Report ofNoWorker() {
+      return new Report(
+          0, 0, 0, false, 0, 0, 0, new Effort(0, 0), new long[0], List.of(), ChainSampler.News.none());
+    }
+
+    boolean isOfNoWorker() {
+      return version == 0;
+    }
+  }
 
   /** Ids of the receiver's partitions. The sets mean what they do in {@link Followed}. */
   @RequestId(0x30c8227e636f0bbfL)
@@ -74,7 +86,11 @@ final class SpreadCalls {
 
   /** Reads one of the sets from an id on. */
   @RequestId(0xde9442539f46ea92L)
-  record Fetch(int partition, long worker, Part part, long from) implements Request<Page> {}
+  record Fetch(int partition, long worker, Part part, long from) implements Request<Page> {
+    static Fetch nothing(Plan.Contact worker) {
+      return new Fetch(worker.host(), worker.id(), Part.PRESUMED, Long.MAX_VALUE);
+    }
+  }
 
   /** Only the first page of what was visited has the {@code shared} pairs. */
   record Page(long changes, IdSet ids, boolean last, long[] shared, long due) {}

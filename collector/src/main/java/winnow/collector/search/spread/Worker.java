@@ -18,6 +18,7 @@ import winnow.collector.search.chain.ChainSampler;
 import winnow.model.IdSet;
 import winnow.replica.Replica;
 import winnow.runtime.Promise;
+import winnow.runtime.Retries;
 import winnow.runtime.Unavailable;
 
 /**
@@ -43,6 +44,10 @@ final class Worker {
 
   /** With plenty to do, it goes on for this long for each batch that it last sent. */
   private static final long MS_A_BATCH = 4;
+
+  /** A read that is given up costs all its marks, so it pauses for 13 s in all before it does that. */
+  private static final Retries OWN_COPIES =
+      new Retries(9, _ -> IndexClient.BACKGROUND_TIMEOUT_MS, tries -> SpreadCalls.RETRY_MS << (tries - 1));
 
   private final Replica replica;
   private final CollectorTuning limits;
@@ -280,7 +285,7 @@ final class Worker {
     stepBeganMs = OptionalLong.of(replica.loop().millis());
     for (Inbox inbox : asked) {
       var request = inbox.take(current.view(), current.walker(), current.name().along(), budget);
-      replies.add(replica.network().call(address, request, IndexClient.BACKGROUND_TIMEOUT_MS));
+      replies.add(replica.loop().fork(() -> OWN_COPIES.ask(replica.network(), address, request)));
     }
     visiting = before - waiting();
     passEndsAt = taken < passEndsAt ? passEndsAt : taken + before;

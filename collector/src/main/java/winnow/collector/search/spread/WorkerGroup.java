@@ -3,11 +3,14 @@ package winnow.collector.search.spread;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import winnow.collector.search.SearchContext;
@@ -33,7 +36,7 @@ final class WorkerGroup {
     List<Promise<SpreadCalls.Found>> replies = new ArrayList<>();
     for (int partition : allPartitions()) {
       var request = new SpreadCalls.Find(partition, name, context.copies().run());
-      replies.add(callOnce(context.copies().choose(partition), request));
+      replies.add(context.copies().ask(request, context.view().inBackground(false)));
     }
     return replies.stream()
         .flatMap(reply -> answer(reply).stream())
@@ -41,8 +44,30 @@ final class WorkerGroup {
         .max(Comparator.comparingLong(Plan::since).thenComparingLong(Plan::version));
   }
 
-  /** New workers for the partitions. A node gets several only where the nodes are few. */
+  /**
+   * New workers for the partitions. A node gets several only where the nodes are few. One that does
+   * not answer is shunned, so that the next try goes to other copies.
+   */
   List<Plan.Contact> enlist(List<Integer> partitions, IdSet dead) {
+    Map<Integer, IdSet> deadShares = dead.byPartition(context.replica().partitions());
+    List<Plan.Contact> workers = new ArrayList<>();
+    Set<Integer> lacking = new TreeSet<>(partitions);
+    return context
+        .copies()
+        .insistOn(
+            () -> {
+              List<Promise<Plan.Contact>> replies = askToEnlist(lacking, deadShares);
+              for (Promise<Plan.Contact> reply : replies) {
+                answer(reply).ifPresent(workers::add);
+              }
+              workers.forEach(worker -> Arrays.stream(worker.partitions()).forEach(lacking::remove));
+              Promise.awaitAll(replies);
+              return workers;
+            });
+  }
+
+  private List<Promise<Plan.Contact>> askToEnlist(
+      Set<Integer> partitions, Map<Integer, IdSet> deadShares) {
     Map<String, List<Integer>> byNode = new TreeMap<>();
     for (int partition : partitions) {
       byNode
@@ -51,7 +76,6 @@ final class WorkerGroup {
     }
     int all = context.replica().partitions();
     int each = Math.ceilDiv(all, context.limits().spreading().workers());
-    Map<Integer, IdSet> deadShares = dead.byPartition(all);
     List<Promise<Plan.Contact>> workers = new ArrayList<>();
     byNode.forEach(
         (address, own) -> {
@@ -60,7 +84,11 @@ final class WorkerGroup {
             workers.add(fork(() -> enlist(address, group, deadShares)));
           }
         });
-    return Promise.awaitAll(workers);
+    return workers;
+  }
+
+  boolean isUp(Plan.Contact worker) {
+    return context.copies().isUp(worker.host(), worker.address());
   }
 
   /** Tries a few times, because giving a worker up costs all its marks. */
@@ -75,6 +103,7 @@ final class WorkerGroup {
         if (attempt == SpreadCalls.ATTEMPTS) {
           throw e;
         }
+        context.replica().loop().sleep(SpreadCalls.RETRY_MS);
       }
     }
   }

@@ -2,6 +2,7 @@ package winnow.collector.search.spread;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import winnow.collector.index.CollectorTuning;
 import winnow.model.message.Request;
 import winnow.replica.Replica;
@@ -27,7 +28,7 @@ public final class Workers {
     int partition = replica.partition();
     network.serve(SpreadCalls.Find.class, partition, all::find);
     network.serve(SpreadCalls.Enlist.class, partition, all::enlist);
-    network.serve(SpreadCalls.Poll.class, partition, ask -> all.get(ask.worker()).poll(ask));
+    network.serve(SpreadCalls.Poll.class, partition, all::poll);
     network.serve(SpreadCalls.Deliver.class, partition, all::deliver);
     network.serve(SpreadCalls.Fetch.class, partition, ask -> all.get(ask.worker()).fetch(ask));
     network.serve(SpreadCalls.Dismiss.class, partition, all::dismiss);
@@ -45,6 +46,12 @@ public final class Workers {
     long id = replica.loop().random().nextLong(1, Long.MAX_VALUE);
     workers.put(id, new Worker(replica, limits, id, request.dead()));
     return new SpreadCalls.Enlisted(id);
+  }
+
+  private SpreadCalls.Report poll(SpreadCalls.Poll request) {
+    return held(request.worker())
+        .map(worker -> worker.poll(request))
+        .orElseGet(SpreadCalls.Report::ofNoWorker);
   }
 
   private Request.Done deliver(SpreadCalls.Deliver batch) {
@@ -65,10 +72,11 @@ public final class Workers {
   }
 
   private Worker get(long id) {
-    Worker worker = workers.get(id);
-    if (worker == null || worker.isOver()) {
-      throw new Unavailable("this copy no longer has the marks of that search");
-    }
-    return worker;
+    return held(id)
+        .orElseThrow(() -> new Unavailable("this copy no longer has the marks of that search"));
+  }
+
+  private Optional<Worker> held(long id) {
+    return Optional.ofNullable(workers.get(id)).filter(worker -> !worker.isOver());
   }
 }

@@ -321,15 +321,11 @@ public final class StatusReport {
             partition ->
                 topology.copies(Role.COLLECTOR, partition).stream()
                     .noneMatch(copy -> roster.serves(copy.member().name(), partition))));
+    LateWork late = new LateWork(state, roster, NOTEWORTHY_LAG_MS);
+    blockers.addAll(late.causes());
     note(
         "index partitions with work that is over 10 s late",
-        partitions(
-            partition ->
-                roster.serving(topology, Role.COLLECTOR, partition).stream()
-                        .mapToLong(progress -> state.clock().waitedMs(progress.settledMs()))
-                        .min()
-                        .orElse(0)
-                    > NOTEWORTHY_LAG_MS));
+        late.partitions().stream().map(partition -> "#" + partition));
     if (!state.lastAudit().findings().isEmpty()) {
       blockers.add("the last audit found " + state.lastAudit().findings());
     }
