@@ -209,7 +209,8 @@ public final class Judge {
       if (allowance.isEmpty()) {
         return;
       }
-      SearchContext context = context(new Verdicts(replica, index.marks(), failures), floor, false, 0);
+      SearchContext context =
+          context(new Verdicts(replica, index.marks(), failures), floor, false, 0);
       Overtaker.Found found =
           new Overtaker(context, Math.max(overtaken, commit.tid()), allowance.get()).find();
       if (!found.ids().isEmpty()

@@ -221,7 +221,8 @@ final class LargeCommit {
     }
     IdSet entries = new Descent(living()).referentsOf(sources);
     // Once another attempt has dropped the pieces, a walk through the trash misses their orphans.
-    Search search = new Search(context(Lens.Side.TRASH), new IdSet(), pieces.isEmpty() ? 0 : attempt);
+    Search search =
+        new Search(context(Lens.Side.TRASH), new IdSet(), pieces.isEmpty() ? 0 : attempt);
     IdSet revived = run(search, () -> search.reach(entries));
     pieces.add(revived.copy(), piece -> piece(0, new IdSet(), piece));
     pieces.flush();

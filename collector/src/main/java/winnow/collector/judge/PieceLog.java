@@ -34,8 +34,8 @@ final class PieceLog {
   }
 
   /**
-   * The same for two attempts whose pieces hide the same orphans, however those were cut up. After a
-   * piece that revives, it is like no other attempt's.
+   * The same for two attempts whose pieces hide the same orphans, however those were cut up. After
+   * a piece that revives, it is like no other attempt's.
    */
   long fingerprint() {
     return fingerprint;

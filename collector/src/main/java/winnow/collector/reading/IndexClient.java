@@ -93,7 +93,8 @@ public final class IndexClient {
 
   /** Like {@link #forOneSweep}, for work that one failed call must not undo. */
   public IndexClient repeatingWith(CallRepeater other) {
-    return new IndexClient(replica, run, quickTimeoutMs, shunnedUntil, slow, order, failures, other);
+    return new IndexClient(
+        replica, run, quickTimeoutMs, shunnedUntil, slow, order, failures, other);
   }
 
   /** In a fiber: makes any other call of the same work, and repeats it as it would its own. */

@@ -140,7 +140,7 @@ public final class EvidenceGatherer {
     private Evidence hear(String witness) {
       var request = new EvidenceCalls.Report(partition, view, close.sweep());
       while (wanted) {
-        EvidenceCalls.Testimony testimony = copies.longPoll(witness, request).await();
+        EvidenceCalls.Testimony testimony = poll(witness, request);
         each.put(witness, testimony.progress());
         progress.put(partition, testimony.progress());
         if (testimony instanceof EvidenceCalls.Reported reported) {
@@ -148,6 +148,18 @@ public final class EvidenceGatherer {
         }
       }
       throw new Unavailable("another witness has finished first");
+    }
+
+    /** Another witness would have to read the whole share again, so a large set asks twice. */
+    private EvidenceCalls.Testimony poll(String witness, EvidenceCalls.Report request) {
+      try {
+        return copies.longPoll(witness, request).await();
+      } catch (Unavailable e) {
+        if (!wanted || !view.background() || !copies.isUp(partition, witness)) {
+          throw e;
+        }
+        return copies.longPoll(witness, request).await();
+      }
     }
   }
 }

@@ -168,7 +168,8 @@ final class PartitionedWalk {
   /** The way from an anchor is found among what was visited, so that must have no gaps. */
   private boolean spread(IdSet seeds, Course course, boolean mayJump) {
     DistributedWalk flood =
-        new DistributedWalk(context, along, seeds, findings.members, findings.pieces, findings.scan, mayJump);
+        new DistributedWalk(
+            context, along, seeds, findings.members, findings.pieces, findings.scan, mayJump);
     findings.spread.add(flood);
     IntStream.range(0, context.replica().partitions()).forEach(findings.claimedIn::add);
     SearchCalls.Followed all = flood.run(objects -> findings.walked = objects);

@@ -39,7 +39,8 @@ public final class Search {
    * For the judge.
    *
    * @param dead the members of earlier searches, whose referents have been seen to
-   * @param pieces stands for the pieces that its lens shows. It adopts only walks made with the same
+   * @param pieces stands for the pieces that its lens shows. It adopts only walks made with the
+   *     same
    */
   public Search(SearchContext context, IdSet dead, long pieces) {
     this(context);

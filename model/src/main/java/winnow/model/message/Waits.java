@@ -12,6 +12,11 @@ import winnow.model.codec.Since;
  * @param judgeDelay in words, why it is behind with judging; or empty
  * @param failure the latest, if its sweeps or its purging keep failing; or empty
  */
-public record Waits(long candidatesMs, long deadRowsMs, boolean longWalk, @Since(6) String judgeDelay, @Since(6) String failure) {
+public record Waits(
+    long candidatesMs,
+    long deadRowsMs,
+    boolean longWalk,
+    @Since(6) String judgeDelay,
+    @Since(6) String failure) {
   public static final Waits NONE = new Waits(0, 0, false, "", "");
 }

@@ -32,8 +32,8 @@ import winnow.runtime.Unavailable;
  *
  * <p>It polls all workers, again and again. The flood has run out when two polls in a row find
  * every worker idle and unchanged: a sender is not idle until its receiver has counted the change.
- * A worker that is {@link WorkerLosses lost}, or is far slower than the others, is replaced, and the others send
- * the new ones its share again.
+ * A worker that is {@link WorkerLosses lost}, or is far slower than the others, is replaced, and
+ * the others send the new ones its share again.
  */
 public final class DistributedWalk {
   private static final Logger LOG = LoggerFactory.getLogger(DistributedWalk.class);
@@ -103,9 +103,7 @@ public final class DistributedWalk {
     workerGroup = new WorkerGroup(context);
     losses = new WorkerLosses(context);
     Lens lens = new Lens(context.view().lens().side(), context.view().lens().asOf(), pieces);
-    var name =
-        new Plan.Name(
-            context.replica().partition(), along, lens, from.next(0), from.size());
+    var name = new Plan.Name(context.replica().partition(), along, lens, from.next(0), from.size());
     // An early sweep would only lose by the lower horizon that older marks call for.
     Optional<Plan> left =
         (mayJump ? workerGroup.find(name) : Optional.<Plan>empty())

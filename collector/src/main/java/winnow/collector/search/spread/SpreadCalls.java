@@ -62,7 +62,17 @@ final class SpreadCalls {
     /** The answer of a copy that no longer has the worker. No plan has version 0. */
     static Report ofNoWorker() {
       return new Report(
-          0, 0, 0, false, 0, 0, 0, new Effort(0, 0), new long[0], List.of(), ChainSampler.News.none());
+          0,
+          0,
+          0,
+          false,
+          0,
+          0,
+          0,
+          new Effort(0, 0),
+          new long[0],
+          List.of(),
+          ChainSampler.News.none());
     }
 
     boolean isOfNoWorker() {

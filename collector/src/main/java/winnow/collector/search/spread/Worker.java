@@ -45,9 +45,12 @@ final class Worker {
   /** With plenty to do, it goes on for this long for each batch that it last sent. */
   private static final long MS_A_BATCH = 4;
 
-  /** A read that is given up costs all its marks, so it pauses for 13 s in all before it does that. */
+  /**
+   * A read that is given up costs all its marks, so it pauses for 13 s in all before it does that.
+   */
   private static final Retries OWN_COPIES =
-      new Retries(9, _ -> IndexClient.BACKGROUND_TIMEOUT_MS, tries -> SpreadCalls.RETRY_MS << (tries - 1));
+      new Retries(
+          9, _ -> IndexClient.BACKGROUND_TIMEOUT_MS, tries -> SpreadCalls.RETRY_MS << (tries - 1));
 
   private final Replica replica;
   private final CollectorTuning limits;

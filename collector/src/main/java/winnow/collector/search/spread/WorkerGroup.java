@@ -60,7 +60,8 @@ final class WorkerGroup {
               for (Promise<Plan.Contact> reply : replies) {
                 answer(reply).ifPresent(workers::add);
               }
-              workers.forEach(worker -> Arrays.stream(worker.partitions()).forEach(lacking::remove));
+              workers.forEach(
+                  worker -> Arrays.stream(worker.partitions()).forEach(lacking::remove));
               Promise.awaitAll(replies);
               return workers;
             });

@@ -10,9 +10,9 @@ import winnow.model.IdSet;
 /**
  * Decides which workers of a flood must be replaced, which costs all that they have walked.
  *
- * <p>One that is down or silent goes at once. If most are silent, or only deliveries fail, the fault
- * may well be the caller's or the network's, so the flood first waits for some time. It then blames
- * a sender that reaches few others, and otherwise the receiver.
+ * <p>One that is down or silent goes at once. If most are silent, or only deliveries fail, the
+ * fault may well be the caller's or the network's, so the flood first waits for some time. It then
+ * blames a sender that reaches few others, and otherwise the receiver.
  */
 final class WorkerLosses {
   /** It waits for this fraction of the time that workers keep their marks. */
@@ -32,7 +32,10 @@ final class WorkerLosses {
    * @param unreachable those that the coordinator cannot deliver to
    */
   IdSet among(
-      List<Plan.Contact> workers, IdSet gone, Map<Plan.Contact, Report> answers, long[] unreachable) {
+      List<Plan.Contact> workers,
+      IdSet gone,
+      Map<Plan.Contact, Report> answers,
+      long[] unreachable) {
     IdSet silent = new IdSet();
     IdSet suspects = IdSet.of(unreachable);
     for (Plan.Contact worker : workers) {

@@ -21,6 +21,7 @@ import winnow.model.log.JudgeRecord;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.Order;
 import winnow.simulator.cluster.Layout;
+import winnow.simulator.story.Outage;
 import winnow.simulator.story.Story;
 import winnow.world.RequestNames;
 import winnow.world.Wires.Message;
@@ -31,9 +32,6 @@ class WalkedOnceStoriesTest {
   private static final int COLLECTORS = 6;
   private static final int COPIES = 3;
   private static final int PARTITIONS = 12;
-
-  /** Longer than a call waits for the ledger, or for a worker three times over. */
-  private static final long OUTAGE_MS = 8_000;
 
   private static final Set<String> KINDS =
       Set.of(
@@ -118,20 +116,13 @@ class WalkedOnceStoriesTest {
 
     /** Matches every call of this kind for a while, from the nth on. */
     Predicate<Message> outage(String kind, int nth) {
-      long[] endsMs = {0};
-      return message -> {
-        if (!kindOf(message).equals(kind) || count(kind) < nth) {
-          return false;
-        }
-        endsMs[0] = endsMs[0] == 0 ? story.world.millis() + OUTAGE_MS : endsMs[0];
-        return story.world.millis() < endsMs[0];
-      };
+      return new Outage(story, message -> kindOf(message).equals(kind) && count(kind) >= nth);
     }
 
     void assertWalkedOnceDespiteTheOutage() {
       long beganMs = story.world.millis();
       judge();
-      assertThat(story.world.millis() - beganMs).as("held up for").isGreaterThan(OUTAGE_MS);
+      assertThat(story.world.millis() - beganMs).as("held up for").isGreaterThan(Outage.MS);
       assertThat(rowsRead()).as("rows read").isLessThan(UNDISTURBED.rowsRead() + TREE / 10);
       assertThat(story.counted("verdicts_retried")).as("attempts given up").isZero();
     }
@@ -144,8 +135,7 @@ class WalkedOnceStoriesTest {
   static Stream<Arguments> theFirstAndLastCallOfEachKind() {
     return KINDS.stream()
         .sorted()
-        .flatMap(
-            kind -> Stream.of(1, lastOf(kind)).distinct().map(nth -> Arguments.of(kind, nth)));
+        .flatMap(kind -> Stream.of(1, lastOf(kind)).distinct().map(nth -> Arguments.of(kind, nth)));
   }
 
   /** How often it polls depends on the time that the walk takes. */
@@ -178,14 +168,18 @@ class WalkedOnceStoriesTest {
     detach.story.world.runUntil(() -> detach.rowsRead() > TREE / 2);
     String judge = detach.story.judge().name();
     String[] mute = {""};
-    detach.story.world.wires().refuse(
-        message -> {
-          boolean delivers = kindOf(message).equals("Deliver");
-          if (delivers && mute[0].isEmpty() && !message.from().equals(judge)) {
-            mute[0] = message.from();
-          }
-          return delivers && message.from().equals(mute[0]);
-        });
+    detach
+        .story
+        .world
+        .wires()
+        .refuse(
+            message -> {
+              boolean delivers = kindOf(message).equals("Deliver");
+              if (delivers && mute[0].isEmpty() && !message.from().equals(judge)) {
+                mute[0] = message.from();
+              }
+              return delivers && message.from().equals(mute[0]);
+            });
 
     detach.finish();
 
@@ -219,15 +213,20 @@ class WalkedOnceStoriesTest {
     long folder = story.folder(5, 1)[0];
     story.world.runFor(2_000);
     Multiset<Integer> failures = HashMultiset.create();
-    long untilMs = story.world.millis() + OUTAGE_MS;
-    story.world.wires().refuse(
-        message -> {
-          boolean fails =
-              kind.equals("Verdict")
-                  ? story.world.millis() < untilMs
-                  : failures.count(message.request().partition()) < COPIES;
-          return fails && kindOf(message).equals(kind) && failures.add(message.request().partition());
-        });
+    long untilMs = story.world.millis() + Outage.MS;
+    story
+        .world
+        .wires()
+        .refuse(
+            message -> {
+              boolean fails =
+                  kind.equals("Verdict")
+                      ? story.world.millis() < untilMs
+                      : failures.count(message.request().partition()) < COPIES;
+              return fails
+                  && kindOf(message).equals(kind)
+                  && failures.add(message.request().partition());
+            });
 
     long tid = story.unlink(ROOT, folder);
     story.world.runUntil(() -> story.oracle.verdicts().judged().through() >= tid);

@@ -101,7 +101,7 @@ public abstract class SpreadSearchStories {
   /**
    * The witnesses read each member once. A search from the start would read three quarters more.
    */
-  private void assertAllGoesAfterReadingLittleAgain() {
+  void assertAllGoesAfterReadingLittleAgain() {
     long before = story.counted("index_rows_read");
     story.world.runFor(LONG_ENOUGH_MS);
 

@@ -2,11 +2,21 @@ package winnow.simulator.story.sweep;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import winnow.model.log.CollectorRecord;
 import winnow.model.log.SweepRecord;
+import winnow.model.message.LedgerCalls;
+import winnow.model.message.SweepStep;
 import winnow.simulator.cluster.Node;
+import winnow.simulator.story.Outage;
+import winnow.world.RequestNames;
 
 /** A sweep's own search, which must also mind the uses since its horizon. */
 class SpreadSweepStoriesTest extends SpreadSearchStories {
@@ -62,6 +72,57 @@ class SpreadSweepStoriesTest extends SpreadSearchStories {
     asked.removeIf(copy -> copy.address().equals(lost.name()));
     assertThat(asked).isNotEmpty();
     assertThat(named).as("copies named").containsAll(asked);
+  }
+
+  @ParameterizedTest
+  @ValueSource(classes = {SweepStep.Condemn.class, SweepStep.Close.class})
+  void aStepThatTheLedgerMissesIsRepeatedAlone(Class<?> kind) {
+    detachAndSearchMostOfIt();
+    Outage outage =
+        refuseForAWhile(it -> it instanceof SweepStep step && kind.isInstance(step.step()));
+
+    assertAllGoesAfterReadingLittleAgain();
+    assertThat(outage.hasBegun()).isTrue();
+    assertThat(story.counted("sweeps_retried")).isZero();
+  }
+
+  @Test
+  void aLostReportDoesNotHaveAnotherWitnessReadItsShareAgain() {
+    detachAndSearchMostOfIt();
+    SetMultimap<Integer, String> witnesses = HashMultimap.create();
+    story
+        .world
+        .wires()
+        .drop(
+            message ->
+                message.reply() != null
+                    && RequestNames.is("EvidenceCalls$Report", message.request())
+                    && witnesses.put(message.request().partition(), message.from())
+                    && witnesses.size() == 1);
+
+    assertAllGoesAfterReadingLittleAgain();
+    assertThat(witnesses.keys().entrySet()).isNotEmpty().allMatch(each -> each.getCount() == 1);
+  }
+
+  @Test
+  void aPurgeRepeatsAReleaseAndDoesNotReadItsRowsAgain() {
+    detach();
+    Outage outage =
+        refuseForAWhile(
+            it ->
+                it instanceof LedgerCalls.Submit submit
+                    && submit.record() instanceof CollectorRecord.Release);
+
+    story.world.runFor(LONG_ENOUGH_MS);
+
+    assertThat(outage.hasBegun()).isTrue();
+    assertThat(story.counted("purge_rows_read")).isEqualTo(LINKS);
+  }
+
+  private Outage refuseForAWhile(Predicate<Object> kind) {
+    Outage outage = new Outage(story, message -> kind.test(message.request()));
+    story.world.wires().refuse(outage);
+    return outage;
   }
 
   private void keepInUse(long id, long millis) {
