@@ -12,6 +12,5 @@
 | Queue the waiting candidates anew now and then | They would be owed to their last use, and no longer to their commit. A million tops would be logged each time |
 
 - **What it costs.** One field in the record. While a question stands, up to one record for each waiting ticket whenever the cursor is saved.
-- **Not a bug.** `reclaimLagMs` counts the wait for approval, as it does a pause. It is the oldest wait, so it is never below another orphan's, and leaving this one out would show no lag while due orphans stay.
-  `theLagCountsTheWaitForAnAnswerAndNoLonger` holds it to that.
+- **Taken for no bug.** `reclaimLagMs` counted the wait for approval, as it does a pause. That [blamed the collectors](shared-subtree-of-two-questions.md) for an operator's delay, and no longer holds.
 - **Tests.** In `StandingQuestionStoriesTest`: `candidatesThatAreSettledWhileAQuestionStandsAreNotSweptAgain` and `…DoNotFillAPreview`. Both failed before. The oracle checks the new record as it checks the cursor.

@@ -102,6 +102,11 @@ class Operator:
         request = api.ApproveSweepRequest(sweep=sweep, ticket=self.ticket())
         return self._order("approve-sweep", request)
 
+    def plan_approval(self, sweep: int) -> api.ApprovalPlan:
+        """Says what that approval would let go. It changes nothing."""
+        request = api.ApproveSweepRequest(sweep=sweep)
+        return self._calls.call("plan-approval", request, api.ApprovalPlan)
+
     def drain(self, node: str) -> int:
         """Starts moving the node's partitions elsewhere. The status shows how many are left."""
         return self._order("drain", api.DrainRequest(node=node, ticket=self.ticket()))

@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import winnow.v1.AddHoldRequest;
+import winnow.v1.ApprovalPlan;
 import winnow.v1.ApproveSweepRequest;
 import winnow.v1.AuditReply;
 import winnow.v1.AuditRequest;
@@ -166,6 +167,13 @@ public final class Operator {
   public long approveSweep(long sweep) {
     return order(
         OperatorGrpc.getApproveSweepMethod(),
+        ApproveSweepRequest.newBuilder().setSweep(sweep).build());
+  }
+
+  /** Says what that approval would let go. It changes nothing. */
+  public ApprovalPlan planApproval(long sweep) {
+    return call(
+        OperatorGrpc.getPlanApprovalMethod(),
         ApproveSweepRequest.newBuilder().setSweep(sweep).build());
   }
 

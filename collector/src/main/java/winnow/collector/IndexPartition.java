@@ -58,7 +58,7 @@ final class IndexPartition implements PartitionState<Share> {
     witness.serve(index, copies);
     sweeper = new Sweeper(replica, index, copies, limits);
     judge = Judge.start(replica, index, copies, sweeper.forOvertaking());
-    ExplainService.serve(replica, index, history, judge);
+    ExplainService.serve(replica, index, history, judge, sweeper.approvals());
     purger = new Purger(replica, index, copies, limits, sweeper::isBehind);
   }
 

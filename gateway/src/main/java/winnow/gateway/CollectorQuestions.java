@@ -9,6 +9,7 @@ import winnow.model.message.AuditCalls;
 import winnow.model.message.ExplainCalls;
 import winnow.model.message.IndexCalls;
 import winnow.model.message.LedgerCalls.Newest;
+import winnow.model.message.Request;
 import winnow.model.message.StoreCalls;
 import winnow.replica.Cluster;
 import winnow.runtime.Loop;
@@ -65,16 +66,13 @@ final class CollectorQuestions {
         == StoreCalls.State.ABSENT;
   }
 
-  /** Asks one copy only: a slow answer is usual here, and no reason to start another. */
   ExplainCalls.Pending preview(ExplainCalls.Selection selection) {
     long since = selection.since();
     Newest before = newestPosition.ask();
     int partition = loop.random().nextInt(cluster.topology().partitions());
-    List<String> copies = copiesUp(cluster, partition);
     var preview =
         new ExplainCalls.Preview(partition, before.position(), before.lastCommit(), selection);
-    // The first copy is busy with the partition's sweeps.
-    ExplainCalls.Pending pending = network.call(copies.getLast(), preview, WALK_TIMEOUT_MS).await();
+    ExplainCalls.Pending pending = askOneCopy(partition, preview);
     // A TID that a lost history gave may be above what was detached after it.
     boolean mayBeLost =
         since > before.position() || (since > 0 && since < cluster.topology().ambiguousBelow());
@@ -82,6 +80,24 @@ final class CollectorQuestions {
     return mayBeLost || before.rebuilding() || newestPosition.ask().rebuilding()
         ? pending.incomplete()
         : pending;
+  }
+
+  ExplainCalls.ApprovalEffect planApproval(long commit) {
+    if (cluster.topology().clusterVersion() < 6) {
+      throw new Refusal(
+          Refusal.Code.INVALID, "an approval can be planned only once the upgrade is finalized");
+    }
+    int partition = loop.random().nextInt(cluster.topology().partitions());
+    long need = newestPosition.ask().position();
+    return askOneCopy(partition, new ExplainCalls.PlanApproval(partition, need, commit));
+  }
+
+  /**
+   * A slow answer is usual here, and no reason to ask another copy. The first is busy with the
+   * partition's sweeps.
+   */
+  private <R> R askOneCopy(int partition, Request<R> request) {
+    return network.call(copiesUp(cluster, partition).getLast(), request, WALK_TIMEOUT_MS).await();
   }
 
   AuditCalls.Progress audit(long id, long waitMs) {

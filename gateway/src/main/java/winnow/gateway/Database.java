@@ -133,6 +133,9 @@ public interface Database {
   /** One page of what waits to be reclaimed. */
   ExplainCalls.Pending preview(ExplainCalls.Selection selection);
 
+  /** What the approval of a commit would let go. */
+  ExplainCalls.ApprovalEffect planApproval(long commit);
+
   /** How much is left of the window that began at each TID. Holds are not counted. */
   long[] windowsLeftMs(long... tids);
 

@@ -210,6 +210,11 @@ public final class Gateway implements Database {
   }
 
   @Override
+  public ExplainCalls.ApprovalEffect planApproval(long commit) {
+    return refusing(() -> collectors.planApproval(commit));
+  }
+
+  @Override
   public long[] windowsLeftMs(long... tids) {
     return refusing(() -> cluster.askLedger(new LedgerCalls.GetWindows(tids)).leftMs());
   }

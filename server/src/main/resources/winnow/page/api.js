@@ -15,14 +15,16 @@
  *   leader: string, nodes: ClusterNode[], sweeps: Sweep[], holds: Hold[], detaches: Detach[],
  *   pauses: Pause[], bodiesHoldIds: boolean, clusterVersion: number}} Status
  * @typedef {{fate: string, summary: string, path: string[], omittedSteps?: string, cutOff?: string,
- *   formerParent?: string, detachedBy?: string}} Explanation
+ *   formerParent?: string, detachedBy?: string, id?: string, top?: string, mark?: string}} Explanation
  * @typedef {{top: string, tops: string, objects: string, bytes: string, detachedBy: string, dueInMs: string,
- *   counted: boolean, bytesCounted: boolean, awaitsApproval: boolean}} Subtree
+ *   counted: boolean, bytesCounted: boolean, awaitsApproval: boolean, mark: string, keptBySweep: string}} Subtree
  * @typedef {{subtrees: Subtree[], totalObjects: string, totalBytes: string, complete: boolean,
  *   nextPage: string, judgedTid: string}} Preview
- * @typedef {{tid: string, written: string[], reclaimed: string[], incomplete: boolean}} Undone
+ * @typedef {{written: string[], reclaimed: string[], skipped: string[], inBoth: string[]}} UndoEffect
+ * @typedef {UndoEffect & {tid: string, incomplete: boolean}} Undone
  * @typedef {{tid: string, linksOnly?: boolean, skipConflicts?: boolean}} Undo
- * @typedef {{written: string[], reclaimed: string[], unlinked: string[], skipped: string[]}} UndoPlan
+ * @typedef {UndoEffect & {unlinked: string[]}} UndoPlan
+ * @typedef {{leastObjects: string, mostObjects: string, keptBy: string[], stranded: string[]}} ApprovalPlan
  */
 
 const PATIENCE_MS = 8000;
@@ -84,6 +86,15 @@ export const resume = (pause, ticket, status) => call("resume", { pause, ticket,
 
 /** @param {string} sweep @param {string} ticket @param {Status} status */
 export const approve = (sweep, ticket, status) => call("approve-sweep", { sweep, ticket, ...ifNext(status) });
+
+/** @param {string} sweep @returns {Promise<ApprovalPlan>} */
+export const planApproval = (sweep) => call("plan-approval", { sweep });
+
+/** @param {string} id @param {string} under @param {string} ticket @returns {Promise<{tid: string}>} */
+export const relink = (id, under, ticket) => call("relink", { id, under, ticket });
+
+/** @param {string} commit @param {string} under @param {string} ticket @returns {Promise<{tid: string}>} */
+export const relinkCommit = (commit, under, ticket) => call("relink-commit", { commit, under, ticket });
 
 /** @param {Undo} request @returns {Promise<UndoPlan>} */
 export const planUndo = (request) => call("plan-undo", request);

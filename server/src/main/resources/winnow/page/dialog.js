@@ -8,7 +8,7 @@ import { refreshTrash } from "./trash.js";
  * @typedef {(Node | string)[]} Lines
  * @typedef {object} Plan
  * @property {Lines} effects what will happen
- * @property {string} label of the button that does it
+ * @property {string} label of the button that does it; empty if there is nothing to do
  * @property {() => Promise<boolean>} [isStillTrue] every plan that lets objects go for good has this check
  * @property {(ticket: string) => Promise<Outcome | Plan>} act gives the outcome, or another plan if this one cannot work
  */
@@ -148,9 +148,9 @@ const paragraphs = (lines) => lines.map((line) => element("p", "", line));
 function show(lines, problem = "", plan) {
   byId("effects").replaceChildren(...paragraphs(lines));
   update("problem", problem);
-  update("close", plan ? "Cancel" : "Close");
+  update("close", plan?.label ? "Cancel" : "Close");
   update("confirm", plan?.label ?? "");
-  Object.assign(byId("confirm"), { hidden: !plan, disabled: false, className: plan?.isStillTrue ? "deletes" : "" });
+  Object.assign(byId("confirm"), { hidden: !plan?.label, disabled: false, className: plan?.isStillTrue ? "deletes" : "" });
 }
 
 // The second half of a double click may land on a button that was not there for the first.

@@ -23,6 +23,8 @@ function saying(summary) {
   return { fate: "", summary, path: [] };
 }
 
+export const explainedObject = () => shown.id ?? "";
+
 export function forgetExplanation() {
   newestQuestion++;
   input("object").value = "";
@@ -57,18 +59,22 @@ async function keepExplaining(id, question) {
 /** @param {api.Explanation} answer */
 function show(answer) {
   shown = answer;
-  const { fate, summary, path, omittedSteps, cutOff, formerParent } = answer;
+  const { fate, summary, path, omittedSteps, id = "", top, cutOff, formerParent, detachedBy = "0" } = answer;
   const known = cutOff !== undefined && formerParent !== undefined;
   // Apart, because the summary's ages change while the command is being copied.
   update("story", summary.replace(/(\d) (s|min|h)\b/g, "$1\u00a0$2"));
-  const advice = mayRelink ? `: winnow relink ${cutOff} --under ${formerParent}` : `, undo that commit, or link ${cutOff} again through the application.`;
-  update("undo", known ? ` To keep it${advice}` : "");
+  const advice = mayRelink
+    ? `: winnow relink ${cutOff ?? id} --under ${formerParent ?? 0}`
+    : `, ${known ? "undo that commit, or else " : ""}pause reclaiming and link ${cutOff ?? id} again through the application.`;
+  const isOrphan = fate === "DETACHED";
+  update("undo", isOrphan ? ` To keep it${advice}` : "");
+  update("rescues", known ? button("Undo…", "undo", detachedBy) : "", isOrphan ? button("Link again…", "link-object", id) : "");
 
   /** @type {(Node | string)[]} */
   const steps = path.map(objectButton);
   const middle = steps.length - 2 * END_STEPS;
   if (middle > 2 && !unfolded) steps.splice(END_STEPS, middle, button(`${count(middle)} more`, "unfold", ""));
-  if (Number(omittedSteps ?? 0) > 0) steps.unshift(...(known ? [objectButton(cutOff)] : []), "…");
+  if (Number(omittedSteps ?? 0) > 0) steps.unshift(...(top === undefined ? [] : [objectButton(top)]), "…");
   if (known) steps.unshift(objectButton(formerParent));
   byId("path").className = known ? "detached cut" : fate === "REACHABLE" ? "" : "detached";
   update("path", ...steps.map((step) => element("li", "", step)));

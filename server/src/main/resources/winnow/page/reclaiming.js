@@ -2,7 +2,7 @@
 
 import * as api from "./api.js";
 import { propose } from "./dialog.js";
-import { bytes, count, element, objects, time, timeOfDay, warning } from "./text.js";
+import { bytes, count, element, firstFew, objects, time, timeOfDay, warning } from "./text.js";
 import { byCommit, total } from "./trash.js";
 
 /**
@@ -25,7 +25,13 @@ export function resume(id) {
     const pause = shown.status.pauses.find((each) => each.id === id);
     if (!pause) throw new Error("that pause has already ended.");
     return {
-      effects: [element("span", "", "This pause ends. ", pauseText(pause)), whatFollows(shown.status), ...whatIsDue(shown.preview), FOR_GOOD],
+      effects: [
+        element("span", "", "This pause ends. ", pauseText(pause)),
+        whatFollows(shown.status),
+        ...whatIsDue(shown.preview),
+        shown.status.sweeps.some((sweep) => sweep.awaitsApproval) ? "Fewer go if orphans that await approval refer to some of those." : "",
+        FOR_GOOD,
+      ],
       label: "Resume",
       async isStillTrue() {
         const now = await look();
@@ -49,14 +55,18 @@ export function approve(id) {
     const sweep = waitingIn(shown);
     if (!sweep) throw new Error("it no longer awaits approval.");
     const leftMs = Number(sweep.dueInMs);
+    const plan = await planApproval(id);
+    const when = leftMs ? `when the window ends, in ${time(leftMs)}` : "at once";
     return {
       effects: [
-        warning(`${objects(sweep.objects)} can then be reclaimed ${leftMs ? `when the window ends, in ${time(leftMs)}` : "at once"}.`),
+        warning(`${plan ? amountIn(plan) : `About ${objects(sweep.objects)}`} can then be reclaimed ${when}.`),
+        ...(plan ? whatIsShared(plan, sweep, shown) : [warning("It is not known what this sweep shares with other detaches.")]),
         shown.pauses.length || shown.holds.length ? "Pauses and holds still apply." : "",
         `An approval cannot be withdrawn. ${FOR_GOOD}`,
       ],
       label: "Approve",
       async isStillTrue() {
+        if (plan && !isWithin(plan, await planApproval(id))) return false;
         const status = await api.patiently(api.status);
         const now = waitingIn(status);
         if (!now || Number(now.objects) > Number(sweep.objects)) return false;
@@ -69,6 +79,31 @@ export function approve(id) {
     };
   });
 }
+
+/** An approval needs no collector, but its plan does. @param {string} id */
+const planApproval = (id) => api.planApproval(id).catch(() => undefined);
+
+/** @param {api.ApprovalPlan} plan */
+const amountIn = ({ leastObjects, mostObjects }) =>
+  (leastObjects === mostObjects ? "" : `Between ${count(leastObjects)} and `) + objects(mostObjects);
+
+/** @param {api.ApprovalPlan} plan @param {api.Sweep} sweep @param {api.Status} status */
+function whatIsShared({ leastObjects, keptBy, stranded }, sweep, { bodiesHoldIds }) {
+  const more = Number(leastObjects) > Number(sweep.objects);
+  const rescue = bodiesHoldIds ? "Only the application can then link them again" : "They can then be linked elsewhere";
+  return [
+    more ? `That is more than its own ${count(sweep.objects)}, because its orphans are the last to keep those of other commits.` : "",
+    keptBy.length ? `What it shares with these sweeps stays until they are approved too: ${firstFew(keptBy)}.` : "",
+    stranded.length ? warning(`These sweeps were cut from objects that go: ${firstFew(stranded)}. ${rescue}, but not undone.`) : "",
+  ];
+}
+
+/** Whether no more is known to go than was shown. @param {api.ApprovalPlan} shown @param {api.ApprovalPlan | undefined} now */
+const isWithin = (shown, now) =>
+  now !== undefined &&
+  Number(now.leastObjects) <= Number(shown.mostObjects) &&
+  shown.keptBy.every((id) => now.keptBy.includes(id)) &&
+  now.stranded.every((id) => shown.stranded.includes(id));
 
 /** @returns {Promise<Look>} */
 async function look() {
@@ -123,7 +158,7 @@ function isDueAsShown({ at, preview: shown }, { status, preview: now }) {
   const mayLackDueCommits = Date.now() - at >= Number(status.graceMs) || BigInt(now.judgedTid) < BigInt(shown.judgedTid);
   if (mayLackDueCommits && (now.nextPage || (shown.complete && !now.complete))) return false;
 
-  const listed = new Set(shown.subtrees.map((subtree) => subtree.detachedBy));
+  const listed = new Set(shown.subtrees.map((subtree) => subtree.mark));
   const named = new Map(byCommit(due(shown, SOON_MS)).map((row) => [row.commit, row.objects]));
   /** @param {string} commit */
   const wasOnALaterPage = (commit) => Boolean(shown.nextPage) && !listed.has(commit) && BigInt(commit) <= BigInt(shown.judgedTid);

@@ -76,6 +76,11 @@ export const reason = (error) => (error instanceof Error ? error.message : Strin
 /** @param {number | string} value */
 export const objects = (value) => `${count(value)}\u00a0${Number(value) === 1 ? "object" : "objects"}`;
 
+const MOST_NAMED = 5;
+
+/** @param {string[]} ids */
+export const firstFew = (ids) => ids.slice(0, MOST_NAMED).join(", ") + (ids.length > MOST_NAMED ? ", …" : "");
+
 /** A commit's time of day, with its date unless that is today's. @param {string} tid */
 export function timeOfDay(tid) {
   const at = new Date(Number(tid) / 1000);

@@ -5,8 +5,8 @@ import { objectButton } from "./explain.js";
 import { age, button, byId, bytes, count, element, fill, input, objects, onPress, reason, time, timeOfDay, update } from "./text.js";
 
 /**
- * What is left of one commit's orphans. The commit is "0" if it is not known.
- * @typedef {{commit: string, top: string, tops: number, objects: number, bytes: number | null, dueInMs: number,
+ * What is left of one commit's orphans. If the commit is not `known`, a rebuild's TID stands for it.
+ * @typedef {{commit: string, known: boolean, keptBy: string, top: string, tops: number, objects: number, bytes: number | null, dueInMs: number,
  *   counted: boolean, bytesCounted: boolean, awaitsApproval: boolean}} Row
  */
 
@@ -98,7 +98,8 @@ function listedRows() {
   }
   return (status && view.problem ? status.detaches : []).map((detach) => ({
     ...detach,
-    commit: detach.foundByRebuild ? "0" : detach.commit,
+    known: !detach.foundByRebuild,
+    keptBy: "0",
     tops: 1,
     objects: Number(detach.objects),
     bytes: null,
@@ -109,9 +110,11 @@ function listedRows() {
 
 /** @param {api.Subtree[]} subtrees largest first @returns {Row[]} */
 export function byCommit(subtrees) {
-  return [...Map.groupBy(subtrees, (subtree) => subtree.detachedBy)]
+  return [...Map.groupBy(subtrees, (subtree) => subtree.mark)]
     .map(([commit, parts]) => ({
       commit,
+      known: parts[0].detachedBy !== "0",
+      keptBy: parts.every((part) => part.keptBySweep !== "0") ? parts[0].keptBySweep : "0",
       top: parts[0].top,
       tops: total(parts, "tops"),
       objects: total(parts, "objects"),
@@ -157,10 +160,9 @@ function note() {
 
 /** @param {Row} row */
 function cells(row) {
-  const known = row.commit !== "0";
-  const actions = known ? [button("Undo…", "undo", row.commit)] : [];
-  const sweep = known ? row.commit : status?.detaches.find((detach) => detach.foundByRebuild)?.commit;
-  if (sweep && row.awaitsApproval) actions.unshift(button("Approve…", "approve", sweep));
+  const { known } = row;
+  const actions = [known ? button("Undo…", "undo", row.commit) : button("Link again…", "link-row", row.commit)];
+  if (row.awaitsApproval) actions.unshift(button("Approve…", "approve", row.commit));
   return [
     element("strong", "", count(row.objects), row.counted ? "" : " so far"),
     row.bytes === null ? "not known" : bytes(row.bytes) + (row.bytesCounted ? "" : " so far"),
@@ -175,6 +177,7 @@ function cells(row) {
 /** @param {Row} row */
 function due(row) {
   if (row.awaitsApproval) return element("strong", "warn", "awaits approval");
+  if (row.keptBy !== "0") return element("span", "warn", `with sweep ${row.keptBy}`);
   const paused = Boolean(status?.pauses.length);
   const roundedDown = row.dueInMs - (row.dueInMs % (row.dueInMs < 120_000 ? 1000 : 60_000));
   if (row.dueInMs > 0) return `in ${time(roundedDown || row.dueInMs)}${paused ? ", if resumed" : ""}`;

@@ -4,7 +4,9 @@ import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 import winnow.client.WinnowClient;
+import winnow.client.WinnowException;
 import winnow.v1.ExplainReply;
+import winnow.v1.UndoRequest;
 
 @Command(name = "explain", description = "Says what keeps an object, or when and why it went.")
 public final class ExplainCommand extends ClusterCommand implements Reading {
@@ -32,18 +34,40 @@ public final class ExplainCommand extends ClusterCommand implements Reading {
                           : "  (" + Figures.count(reply.getOmittedSteps()) + " more) -> ",
                       "")));
     }
-    if (reply.hasCutOff()) {
+    if (reply.getFate() == ExplainReply.Fate.DETACHED) {
+      advise(reply, client, screen);
+    }
+  }
+
+  /** Linking the object itself under the root keeps it, whatever is not known about its detach. */
+  private static void advise(ExplainReply orphan, WinnowClient client, Screen screen) {
+    long top = orphan.hasCutOff() ? orphan.getCutOff() : orphan.getId();
+    long parent = orphan.getFormerParent();
+    if (client.status().getBodiesHoldIds()) {
+      screen.line("To keep it: pause reclaiming, and link " + top + " through the application.");
+    } else {
+      screen.line("To keep it: winnow relink " + top + " --under " + parent);
+      if (orphan.getMark() != 0) {
+        screen.line(
+            "To keep all that was detached with it: winnow relink --commit %d --under %d"
+                .formatted(orphan.getMark(), parent));
+      }
+    }
+    if (orphan.hasCutOff() && canUndo(orphan.getDetachedBy(), client)) {
       screen.line(
-          client.status().getBodiesHoldIds()
-              ? "To keep it: pause reclaiming, and link "
-                  + reply.getCutOff()
-                  + " through the application."
-              : "To keep it: winnow relink "
-                  + reply.getCutOff()
-                  + " --under "
-                  + reply.getFormerParent());
-      screen.line(
-          "To take back that whole commit, with its bodies: winnow undo " + reply.getDetachedBy());
+          "To take back that whole commit, with its bodies: winnow undo " + orphan.getDetachedBy());
+    }
+  }
+
+  /** The plan leaves out the check that needs long walks. Only an operator may ask for one. */
+  private static boolean canUndo(long commit, WinnowClient client) {
+    try {
+      client
+          .operator()
+          .planUndo(UndoRequest.newBuilder().setTid(commit).setMayDetach(true).build());
+      return true;
+    } catch (WinnowException _) {
+      return false;
     }
   }
 }

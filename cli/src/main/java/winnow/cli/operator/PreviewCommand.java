@@ -77,6 +77,9 @@ public final class PreviewCommand extends ClusterCommand implements Reading {
     if (rows.size() <= reply.getSubtreesCount()) {
       screen.line("These are the largest " + ROWS_A_COMMIT + " of each commit; --json lists all.");
     }
+    if (rows.size() > 1) {
+      screen.line("'winnow explain TOP' says how to get one back.");
+    }
     if (!reply.getNextPage().isEmpty()) {
       screen.line("For smaller detaches, repeat with --page " + reply.getNextPage());
     }
@@ -87,8 +90,12 @@ public final class PreviewCommand extends ClusterCommand implements Reading {
         Long.toString(subtree.getTop()),
         soFar(Figures.count(subtree.getObjects()), subtree.getCounted()),
         soFar(Figures.bytes(subtree.getBytes()), subtree.getBytesCounted()),
-        due(subtree.getAwaitsApproval(), subtree.getDueInMs()),
-        subtree.getDetachedBy() == 0 ? "not known" : Long.toString(subtree.getDetachedBy()),
+        subtree.getKeptBySweep() != 0 && !subtree.getAwaitsApproval()
+            ? "with sweep " + subtree.getKeptBySweep()
+            : due(subtree.getAwaitsApproval(), subtree.getDueInMs()),
+        subtree.getDetachedBy() == 0
+            ? subtree.getMark() + " (a rebuild's)"
+            : Long.toString(subtree.getDetachedBy()),
         parent(subtree));
   }
 
@@ -108,7 +115,7 @@ public final class PreviewCommand extends ClusterCommand implements Reading {
       return Long.toString(subtree.getFormerParent());
     }
     if (subtree.getTops() > 1) {
-      return "several: use undo";
+      return "several";
     }
     return subtree.hasDroppedBy() ? subtree.getDroppedBy() + " (may be detached)" : "not known";
   }

@@ -2,10 +2,12 @@ package winnow.cli.operator;
 
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.TypeConversionException;
 import winnow.client.WinnowClient;
 import winnow.model.SweepLimit;
+import winnow.v1.ApprovalPlan;
 
 @Command(
     name = "sweep",
@@ -51,10 +53,39 @@ public final class SweepCommand {
     @Parameters(paramLabel = "SWEEP", description = "As 'status' shows it: the commit's TID.")
     long sweep;
 
+    @Option(
+        names = "--dry-run",
+        description =
+            "Approves nothing. Says how many objects would go, and what other sweeps lose.")
+    boolean dryRun;
+
     @Override
     int run(WinnowClient client, Screen screen) {
+      if (dryRun) {
+        ApprovalPlan plan =
+            screen.whileWaiting("Counting", () -> client.operator().planApproval(sweep));
+        screen.result(plan, () -> print(plan, screen));
+        return 0;
+      }
       long tid = client.operator().approveSweep(sweep);
       return screen.done(tid, "Sweep " + sweep + " is approved.");
+    }
+
+    private static void print(ApprovalPlan plan, Screen screen) {
+      String range =
+          plan.getLeastObjects() == plan.getMostObjects()
+              ? ""
+              : "between " + Figures.count(plan.getLeastObjects()) + " and ";
+      screen.line(
+          "The approval would let " + range + Figures.objects(plan.getMostObjects()) + " go.");
+      for (long other : plan.getKeptByList()) {
+        screen.line("What it shares with sweep " + other + " stays until that is approved too.");
+      }
+      for (long other : plan.getStrandedList()) {
+        screen.line(
+            "Sweep %d was cut from an object that would go. It could then be linked elsewhere, but NOT UNDONE."
+                .formatted(other));
+      }
     }
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
@@ -78,6 +79,38 @@ class OutcomePageTest extends OperatorsPage {
     assertThat(page.textOf("dialog"))
         .contains("undo the later commit")
         .doesNotContain("already back");
+  }
+
+  @Test
+  void anUndoOfLinksNamesAllThatDiffersFromItsPlan() {
+    long parent = folder(0, 1);
+    long other = folder(0, 1);
+    List<Long> children = Stream.generate(() -> folder(parent, 1)).limit(4).toList();
+    long commit =
+        client.update(
+            it -> {
+              it.write(parent, List.of(), ByteString.EMPTY);
+              it.link(other, children.getFirst());
+            });
+    deleteAgain(parent, children.get(1));
+    ask("undo", commit);
+    page.awaitText("effects", "both the old and the new place: 1 object (" + children.getFirst());
+
+    deleteAgain(parent, children.get(2));
+    confirm("Only some references are back");
+
+    assertThat(page.textOf("effects"))
+        .contains(
+            "Unlike in the plan, left out: 1 object (" + children.get(2),
+            "deleted or moved them: 2 objects",
+            "both the old and the new place: 1 object (" + children.getFirst());
+    assertThat(client.read(parent).getRefsList())
+        .containsExactly(children.getFirst(), children.getLast());
+  }
+
+  private void deleteAgain(long parent, long child) {
+    client.operator().relink(child, parent);
+    detach(parent, child);
   }
 
   @Test

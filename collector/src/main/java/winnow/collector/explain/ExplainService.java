@@ -14,11 +14,15 @@ import winnow.collector.index.past.Dates;
 import winnow.collector.index.trash.Detach;
 import winnow.collector.index.trash.Mark;
 import winnow.collector.judge.Judge;
+import winnow.collector.limit.Approvals;
 import winnow.collector.reading.IndexClient;
+import winnow.model.ForgottenSizes;
 import winnow.model.IdSet;
 import winnow.model.Ids;
+import winnow.model.SweepLimit;
 import winnow.model.message.ExplainCalls;
 import winnow.model.message.ExplainCalls.Cause;
+import winnow.model.message.LimitCalls.Allowance;
 import winnow.model.message.StoreCalls;
 import winnow.replica.Replica;
 import winnow.runtime.Network;
@@ -27,29 +31,38 @@ import winnow.runtime.Network;
 public final class ExplainService {
   private static final int ROWS_A_TURN = 512;
   private static final int MOST_PARENTS = 8;
+  private static final Allowance NOTHING_WAITS =
+      new Allowance(SweepLimit.ofObjects(Long.MAX_VALUE), 0, new long[0], ForgottenSizes.NONE);
 
   private final Replica replica;
   private final Index index;
   private final CollectorTuning.Paging paging;
   private final ReclaimHistory history;
+  private final IndexClient copies;
+  private final Approvals approvals;
 
-  private ExplainService(Replica replica, Index index, ReclaimHistory history) {
+  private ExplainService(
+      Replica replica, Index index, ReclaimHistory history, Approvals approvals) {
+    this.approvals = approvals;
+    copies = new IndexClient(replica, index.limits());
     this.replica = replica;
     this.index = index;
     paging = index.limits().paging();
     this.history = history;
   }
 
-  public static void serve(Replica replica, Index index, ReclaimHistory history, Judge judge) {
-    ExplainService service = new ExplainService(replica, index, history);
+  public static void serve(
+      Replica replica, Index index, ReclaimHistory history, Judge judge, Approvals approvals) {
+    ExplainService service = new ExplainService(replica, index, history, approvals);
     Network network = replica.network();
     int partition = replica.partition();
     network.serve(ExplainCalls.Explain.class, partition, service::explain);
-    IndexClient copies = new IndexClient(replica, index.limits());
+    IndexClient copies = service.copies;
+    ApprovalPlanner.serve(replica, index, copies, approvals);
     network.serve(
         ExplainCalls.Preview.class,
         partition,
-        question -> Previewer.answer(replica, index, copies, question));
+        question -> Previewer.answer(replica, index, copies, service::allowance, question));
     network.serve(Questions.Describe.class, partition, service::describe);
     network.serve(Questions.More.class, partition, service::more);
     if (partition == Judge.partition(replica.partitions())) {
@@ -66,13 +79,20 @@ public final class ExplainService {
 
   private ExplainCalls.Explanation explain(ExplainCalls.Explain question) {
     ExplainCalls.Explanation found =
-        new Explainer(replica, index, history, question)
+        new Explainer(replica, index, history, copies, this::allowance, question)
             .explain()
             .ofAnIndexBuiltAt(index.marks().base());
     Row row = question.id() == Ids.ROOT ? null : index.row(question.id());
     return row != null && row.size() == 0 && row.referents().count() == 0
         ? found.ofABlankRow()
         : found;
+  }
+
+  /** In a fiber. Below cluster version 6 no answer can say that another commit keeps an orphan. */
+  private Allowance allowance() {
+    return replica.cluster().topology().clusterVersion() < 6
+        ? NOTHING_WAITS
+        : approvals.allowance();
   }
 
   private Questions.Described describe(Questions.Describe question) {

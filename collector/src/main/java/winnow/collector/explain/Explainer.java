@@ -1,17 +1,24 @@
 package winnow.collector.explain;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import winnow.collector.explain.Questions.Facts;
 import winnow.collector.index.Index;
 import winnow.collector.index.Row;
+import winnow.collector.reading.IndexClient;
+import winnow.collector.reading.TrashWalk;
+import winnow.collector.reading.Viewpoint;
 import winnow.model.IdSet;
+import winnow.model.log.JudgeRecord.Size;
 import winnow.model.message.ExplainCalls;
 import winnow.model.message.ExplainCalls.Cause;
 import winnow.model.message.ExplainCalls.Detachment;
 import winnow.model.message.ExplainCalls.Explanation;
 import winnow.model.message.ExplainCalls.Fate;
+import winnow.model.message.LimitCalls.Allowance;
 import winnow.replica.MemoryUse;
 import winnow.replica.Replica;
 import winnow.runtime.Unavailable;
@@ -38,6 +45,8 @@ final class Explainer {
   private final Replica replica;
   private final Index index;
   private final ReclaimHistory history;
+  private final IndexClient copies;
+  private final Supplier<Allowance> allowance;
   private final long id;
   private final long lastCommit;
   private final long beganMs;
@@ -45,10 +54,18 @@ final class Explainer {
   /** Whether the last walk used up its round trips. */
   private BooleanSupplier wasCutShort = () -> false;
 
-  Explainer(Replica replica, Index index, ReclaimHistory history, ExplainCalls.Explain question) {
+  Explainer(
+      Replica replica,
+      Index index,
+      ReclaimHistory history,
+      IndexClient copies,
+      Supplier<Allowance> allowance,
+      ExplainCalls.Explain question) {
     this.replica = replica;
     this.index = index;
     this.history = history;
+    this.copies = copies;
+    this.allowance = allowance;
     id = question.id();
     lastCommit = question.lastCommit();
     replica.awaitPosition(question.need());
@@ -110,7 +127,7 @@ final class Explainer {
       if (own.isPresent()
           && !own.get().mark().isNone()
           && (isCurrent || (isWhole && ascent.lastUse() <= judged))) {
-        return marked(own.get(), ascent, reader, isCurrent);
+        return marked(own.get(), ascent, reader, isCurrent, mostTrips == MOST_TRIPS);
       }
       if (isWhole) {
         Optional<Detachment> cut = unjudgedCut(ascent, reader);
@@ -145,7 +162,7 @@ final class Explainer {
   }
 
   private Explanation marked(
-      Facts own, PathToRoot ascent, ExplainReader reader, boolean isCurrent) {
+      Facts own, PathToRoot ascent, ExplainReader reader, boolean isCurrent, boolean isLastTry) {
     long commit = index.marks().knownCommit(own.mark().commit());
     LongPredicate isReachable =
         parent ->
@@ -156,10 +173,48 @@ final class Explainer {
         ascent
             .top()
             .map(top -> top.detachment(commit, isReachable))
+            .or(
+                () ->
+                    isLastTry && ascent.fate() == Fate.UNDECIDED
+                        ? farTop(own, reader)
+                            .map(
+                                top ->
+                                    top.detachment(
+                                        commit, isReachable.and(_ -> leadsDown(top, ascent))))
+                        : Optional.empty())
             .orElse(Detachment.unknown(ascent.highest(), commit));
     long lastUse = Math.max(ascent.lastUse(), own.mark().commit());
-    return new Explanation(Fate.DETACHED, ascent.pathFrom(how.top()), how, lastUse, 0)
-        .markedBy(own.mark().commit());
+    long[] path = ascent.pathFrom(ascent.top().isPresent() ? how.top() : ascent.highest());
+    return new Explanation(Fate.DETACHED, path, how, lastUse, 0)
+        .markedBy(own.mark().commit(), keeper(own, ascent));
+  }
+
+  /** The mark names the top, also one that the walk has not come to. */
+  private static Optional<Facts> farTop(Facts own, ExplainReader reader) {
+    return reader.load(IdSet.of(own.mark().top())).stream()
+        .filter(top -> top.mark().equals(own.mark()) && top.cause() != Cause.UNKNOWN)
+        .findAny();
+  }
+
+  /** Whether a walk down from the top meets the walk up. It has as many round trips. */
+  private boolean leadsDown(Facts top, PathToRoot ascent) {
+    var view = new Viewpoint(replica.position(), 0, false, replica.time().clockMs());
+    long[] trips = {0};
+    LongPredicate goesOn = rows -> ++trips[0] + rows / ExplainReader.ROWS_A_TRIP < MOST_TRIPS;
+    return TrashWalk.below(top.id(), copies, view, goesOn).intersects(ascent.found());
+  }
+
+  /** Another commit whose orphans reach the object and await approval, or 0. */
+  private long keeper(Facts own, PathToRoot ascent) {
+    List<Size> others =
+        ascent.detaches().stream().filter(it -> it.commit() != own.mark().commit()).toList();
+    return others.isEmpty()
+        ? 0
+        : others.stream()
+            .filter(allowance.get()::waits)
+            .mapToLong(Size::commit)
+            .findFirst()
+            .orElse(0);
   }
 
   private Explanation reachable(long[] path) {

@@ -5,12 +5,15 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import winnow.collector.explain.Questions.Facts;
 import winnow.model.IdSet;
 import winnow.model.Ids;
+import winnow.model.log.JudgeRecord.Size;
 import winnow.model.message.ExplainCalls.Cause;
 import winnow.model.message.ExplainCalls.Fate;
 
@@ -37,6 +40,9 @@ final class PathToRoot {
 
   /** For each unmarked object that was read, the referrer that it tries first. */
   private final Long2LongOpenHashMap leads = new Long2LongOpenHashMap();
+
+  /** The commits whose marks it has met. */
+  private final Set<Size> detaches = new LinkedHashSet<>();
 
   private IdSet unread = new IdSet();
   private Fate fate = Fate.UNDECIDED;
@@ -78,6 +84,11 @@ final class PathToRoot {
   /** The top in the start's mark or, if the walk has not met that, another top of that commit. */
   Optional<Facts> top() {
     return Optional.ofNullable(top);
+  }
+
+  /** The commits that detached the start and what is above it, nearest first. */
+  Set<Size> detaches() {
+    return detaches;
   }
 
   long lastUse() {
@@ -147,9 +158,12 @@ final class PathToRoot {
     highest = row.id();
     if (row.mark().isNone()) {
       leads.put(row.id(), row.lead());
-    } else if (row.mark().commit() == start.mark().commit()
-        && (row.id() == start.mark().top() || (top == null && row.cause() != Cause.UNKNOWN))) {
-      top = row;
+    } else {
+      detaches.add(row.mark().size());
+      if (row.mark().commit() == start.mark().commit()
+          && (row.id() == start.mark().top() || (top == null && row.cause() != Cause.UNKNOWN))) {
+        top = row;
+      }
     }
     if (row.lead() >= 0) {
       find(row.lead(), row.id());

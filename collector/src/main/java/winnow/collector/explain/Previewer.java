@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import winnow.collector.explain.Questions.Facts;
 import winnow.collector.explain.Questions.Share;
@@ -22,6 +23,7 @@ import winnow.model.message.ExplainCalls.Pending;
 import winnow.model.message.ExplainCalls.Selection;
 import winnow.model.message.ExplainCalls.Subtree;
 import winnow.model.message.ExplainCalls.Totals;
+import winnow.model.message.LimitCalls.Allowance;
 import winnow.replica.MemoryUse;
 import winnow.replica.Replica;
 import winnow.runtime.Unavailable;
@@ -55,7 +57,11 @@ final class Previewer {
 
   /** Waits for the judge, and then for a share of the node's memory. */
   static Pending answer(
-      Replica replica, Index index, IndexClient copies, ExplainCalls.Preview question) {
+      Replica replica,
+      Index index,
+      IndexClient copies,
+      Supplier<Allowance> allowance,
+      ExplainCalls.Preview question) {
     replica.awaitPosition(question.need());
     long beganMs = replica.loop().millis();
     Explainer.awaitVerdict(replica, index, question.lastCommit(), beganMs + JUDGE_PATIENCE_MS);
@@ -66,7 +72,7 @@ final class Previewer {
           if (replica.loop().millis() - beganMs > LONGEST_WAIT_MS) {
             throw new Unavailable("too many previews wait at this collector; try again later");
           }
-          return new Previewer(replica, index, copies, question).page();
+          return new Previewer(replica, index, copies, question).page(allowance.get());
         });
   }
 
@@ -89,7 +95,7 @@ final class Previewer {
     reader = new ExplainReader(replica, index.limits().paging(), replica.position(), 0);
   }
 
-  private Pending page() {
+  private Pending page(Allowance allowance) {
     int most = selection.commits();
     List<Size> listed =
         TrashReader.largest(
@@ -112,7 +118,7 @@ final class Previewer {
 
     boolean isFirst = selection.after().equals(Cursor.START);
     Questions.Sum sum = isFirst && next.equals(Cursor.END) ? sumOf(shares) : sumOfAll();
-    List<Subtree> subtrees = describe(shares);
+    List<Subtree> subtrees = describe(shares, allowance);
     Totals totals = sum.totals();
     if (walking.isPresent() && walking.get().objects() > 0) {
       Judge.Progress walk = walking.get();
@@ -151,7 +157,7 @@ final class Previewer {
         sums.stream().allMatch(Questions.Sum::isWhole));
   }
 
-  private List<Subtree> describe(List<Share> shares) {
+  private List<Subtree> describe(List<Share> shares, Allowance allowance) {
     Map<Long, Facts> tops =
         reader.byId(IdSet.of(shares.stream().mapToLong(Share::first).toArray()));
     IdSet parents = new IdSet();
@@ -159,7 +165,8 @@ final class Previewer {
       tops.values().forEach(top -> Arrays.stream(top.formerParents()).forEach(parents::add));
     }
     IdSet reachable = reader.unmarkedAmong(parents);
-    Map<Share, Long> starts = new RowWindows(replica, copies, reader).starts(shares, tops);
+    Map<Share, RowWindows.Wait> waits =
+        new RowWindows(replica, copies, reader, allowance).waits(shares, tops);
     List<Subtree> subtrees = new ArrayList<>();
     for (Share share : shares) {
       Optional<Facts> top =
@@ -174,16 +181,18 @@ final class Previewer {
       Detachment how =
           top.map(row -> row.detachment(commit, id -> isOnlyTop && reachable.contains(id)))
               .orElse(Detachment.unknown(share.first(), commit));
+      RowWindows.Wait wait = Objects.requireNonNull(waits.get(share));
       subtrees.add(
           new Subtree(
               how,
               share.objects(),
               share.bytes(),
-              Objects.requireNonNull(starts.get(share)),
+              wait.start(),
               true,
               share.commit(),
               knownTops,
-              share.weighed()));
+              share.weighed(),
+              wait.keptBy()));
     }
     return subtrees;
   }

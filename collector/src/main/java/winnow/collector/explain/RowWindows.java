@@ -13,6 +13,7 @@ import winnow.collector.reading.IndexClient;
 import winnow.collector.reading.TrashWalk;
 import winnow.collector.reading.Viewpoint;
 import winnow.model.IdSet;
+import winnow.model.message.LimitCalls.Allowance;
 import winnow.replica.Replica;
 import winnow.runtime.Loop;
 import winnow.runtime.Promise;
@@ -31,48 +32,58 @@ final class RowWindows {
   private static final int ROWS_A_WALK = 65_536;
   private static final int MARKS_A_ROUND = 4_096;
 
+  /**
+   * What keeps a row.
+   *
+   * @param keptBy another commit whose orphans await approval and reach the row's first object; or
+   *     0
+   */
+  record Wait(long start, long keptBy) {}
+
   private final Loop loop;
   private final IndexClient copies;
   private final ExplainReader reader;
   private final Viewpoint view;
   private final long deadlineMs;
 
-  RowWindows(Replica replica, IndexClient copies, ExplainReader reader) {
+  RowWindows(Replica replica, IndexClient copies, ExplainReader reader, Allowance allowance) {
     this.copies = copies;
     this.reader = reader;
     loop = replica.loop();
-    view = new Viewpoint(replica.position(), 0, false, replica.time().clockMs());
+    view = new Viewpoint(replica.position(), 0, false, replica.time().clockMs()).under(allowance);
     deadlineMs = loop.millis() + PATIENCE_MS;
   }
 
   /** {@code tops} has the first object of each row. Earlier rows get their turn first. */
-  Map<Share, Long> starts(List<Share> rows, Map<Long, Facts> tops) {
-    Map<Share, Long> starts = new HashMap<>();
+  Map<Share, Wait> waits(List<Share> rows, Map<Long, Facts> tops) {
+    Map<Share, Wait> waits = new HashMap<>();
     ArrayDeque<Share> left = new ArrayDeque<>(rows);
     Supplier<Boolean> walker =
         () -> {
           while (!left.isEmpty()) {
             Share row = left.remove();
-            starts.put(row, start(row, Objects.requireNonNull(tops.get(row.first()))));
+            waits.put(row, waitOf(row, Objects.requireNonNull(tops.get(row.first()))));
           }
           return true;
         };
     int walkers = Math.min(WALKS_AT_ONCE, rows.size());
     Promise.awaitAll(Stream.generate(() -> loop.fork(walker)).limit(walkers).toList());
-    return starts;
+    return waits;
   }
 
-  private long start(Share row, Facts top) {
+  private Wait waitOf(Share row, Facts top) {
     if (!isIn(row, top)) {
-      return row.commit();
+      return new Wait(row.commit(), 0);
     }
     long used = top.used();
+    long keptBy = 0;
     if (top.referrers().length > 0) {
-      used = Math.max(used, TrashWalk.above(top.id(), copies, view, this::goesOn).due());
+      TrashWalk above = TrashWalk.above(top.id(), copies, view, this::goesOn);
+      used = Math.max(used, above.due());
+      keptBy = Math.max(0, above.questions().without(IdSet.of(row.commit())).next(0));
     }
-    return used > row.commit() && (row.objects() == 1 || topReachesAllOf(row))
-        ? used
-        : row.commit();
+    boolean isPutOff = used > row.commit() && (row.objects() == 1 || topReachesAllOf(row));
+    return new Wait(isPutOff ? used : row.commit(), keptBy);
   }
 
   private boolean topReachesAllOf(Share row) {

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongPredicate;
+import java.util.function.UnaryOperator;
 import winnow.collector.reading.TrashWalkService.Visit;
 import winnow.collector.reading.TrashWalkService.Visited;
 import winnow.model.IdSet;
@@ -22,6 +23,11 @@ public final class TrashWalk {
   private final IndexClient copies;
   private final Viewpoint view;
   private final Set<Integer> partitions = new TreeSet<>();
+  private final IdSet orphans = new IdSet();
+  private final IdSet waiting = new IdSet();
+  private final IdSet questions = new IdSet();
+  private boolean endsAtWaiting;
+  private boolean hasEnded;
   private long rows;
   private long due;
   private long newest;
@@ -35,13 +41,50 @@ public final class TrashWalk {
   /** Walks up from an object, for as long as {@code goesOn} accepts the number of rows read. */
   public static TrashWalk above(long id, IndexClient copies, Viewpoint view, LongPredicate goesOn) {
     TrashWalk walk = new TrashWalk(copies.forOneSweep(), view);
-    walk.run(id, true, goesOn);
+    walk.run(IdSet.of(id), true, ids -> ids, goesOn);
     return walk;
   }
 
   /** An object, and some of what it reaches: all that is marked, unless the walk is cut short. */
   public static IdSet below(long id, IndexClient copies, Viewpoint view, LongPredicate goesOn) {
-    return new TrashWalk(copies.forOneSweep(), view).run(id, false, goesOn);
+    return new TrashWalk(copies.forOneSweep(), view).run(IdSet.of(id), false, ids -> ids, goesOn);
+  }
+
+  /** Walks up or down from some orphans, as far as the first that await approval. */
+  public static TrashWalk toTheWaiting(
+      IdSet from, boolean upward, IndexClient copies, Viewpoint view, LongPredicate goesOn) {
+    TrashWalk walk = new TrashWalk(copies.forOneSweep(), view);
+    walk.endsAtWaiting = true;
+    walk.run(from, upward, ids -> ids, goesOn);
+    return walk;
+  }
+
+  /** Walks down from some orphans, and enters only those of {@code within}. */
+  public static TrashWalk belowWithin(
+      IdSet from, IdSet within, IndexClient copies, Viewpoint view, LongPredicate goesOn) {
+    TrashWalk walk = new TrashWalk(copies.forOneSweep(), view);
+    walk.run(from, false, within::and, goesOn);
+    return walk;
+  }
+
+  /** Whether it was not cut short. */
+  public boolean hasEnded() {
+    return hasEnded;
+  }
+
+  /** The marked objects that it has read. */
+  public IdSet orphans() {
+    return orphans;
+  }
+
+  /** Those of them that await approval, by the view's allowance. */
+  public IdSet waiting() {
+    return waiting;
+  }
+
+  /** The commits of those. */
+  public IdSet questions() {
+    return questions;
   }
 
   /**
@@ -58,7 +101,7 @@ public final class TrashWalk {
 
   /** Objects of which {@link #due} is true as well, because the same use keeps them. */
   public IdSet keptWithIt(LongPredicate goesOn) {
-    return new TrashWalk(copies, view).run(newest, false, goesOn);
+    return new TrashWalk(copies, view).run(IdSet.of(newest), false, ids -> ids, goesOn);
   }
 
   /** Whether another walk would find the same. It asks each partition that this one came to. */
@@ -68,26 +111,28 @@ public final class TrashWalk {
     }
     List<Promise<Visited>> replies =
         partitions.stream()
-            .map(to -> copies.ask(new Visit(to, now, true, new IdSet()), now))
+            .map(to -> copies.ask(new Visit(to, now, true, new IdSet(), false), now))
             .toList();
     return Promise.awaitAll(replies).stream()
         .allMatch(reply -> reply.trashUsedBy() <= view.position());
   }
 
-  private IdSet run(long from, boolean upward, LongPredicate goesOn) {
-    IdSet found = IdSet.of(from);
-    IdSet unread = IdSet.of(from);
+  private IdSet run(
+      IdSet from, boolean upward, UnaryOperator<IdSet> entered, LongPredicate goesOn) {
+    IdSet found = from.copy();
+    IdSet unread = from.copy();
     while (!unread.isEmpty() && goesOn.test(rows)) {
       for (Visited reply : visit(unread.take(IDS_A_ROUND), upward)) {
         note(reply);
         unread.removeAll(reply.read());
-        unread.addAll(reply.next().without(found));
+        unread.addAll(entered.apply(reply.next().without(found)));
         unread.addAll(reply.left());
         found.addAll(reply.read());
         found.addAll(reply.next());
       }
     }
-    isWhole &= unread.isEmpty();
+    hasEnded = unread.isEmpty();
+    isWhole &= hasEnded;
     return found;
   }
 
@@ -97,13 +142,16 @@ public final class TrashWalk {
         view,
         (to, share) -> {
           partitions.add(to);
-          return new Visit(to, view, upward, share);
+          return new Visit(to, view, upward, share, endsAtWaiting);
         });
   }
 
   private void note(Visited reply) {
     rows += reply.read().size();
     isWhole &= reply.allMarked();
+    orphans.addAll(reply.read().without(reply.others()));
+    waiting.addAll(reply.waiting());
+    questions.addAll(reply.questions());
     if (reply.due() > due) {
       due = reply.due();
       newest = reply.newest();

@@ -3,6 +3,7 @@ package winnow.collector.reading;
 import winnow.collector.index.Index;
 import winnow.collector.index.Row;
 import winnow.model.IdSet;
+import winnow.model.codec.Since;
 import winnow.model.message.Request;
 import winnow.model.message.RequestId;
 import winnow.replica.Replica;
@@ -15,9 +16,14 @@ public final class TrashWalkService {
   /** A walk that somebody waits for does not go above an object with more referrers. */
   private static final int MOST_QUICK_LINKS = 65_536;
 
-  /** Reads these rows, and follows a chain for as long as it stays in the partition. */
+  /**
+   * Reads these rows, and follows a chain for as long as it stays in the partition.
+   *
+   * @param endsAtWaiting whether it goes no further from an orphan that awaits approval
+   */
   @RequestId(0x9cce503ed03662a1L)
-  record Visit(int partition, Viewpoint view, boolean upward, IdSet ids)
+  record Visit(
+      int partition, Viewpoint view, boolean upward, IdSet ids, @Since(6) boolean endsAtWaiting)
       implements Request<Visited> {}
 
   /**
@@ -28,6 +34,9 @@ public final class TrashWalkService {
    * @param due their latest due TID, or 0
    * @param newest the object that has it
    * @param trashUsedBy no later commit has used a marked object of the partition
+   * @param others those of {@code read} that are not marked
+   * @param waiting those that await approval, by the view's allowance
+   * @param questions their commits
    */
   record Visited(
       IdSet read,
@@ -36,7 +45,10 @@ public final class TrashWalkService {
       boolean allMarked,
       long due,
       long newest,
-      long trashUsedBy) {}
+      long trashUsedBy,
+      @Since(6) IdSet others,
+      @Since(6) IdSet waiting,
+      @Since(6) IdSet questions) {}
 
   private final Replica replica;
   private final Index index;
@@ -62,7 +74,9 @@ public final class TrashWalkService {
     IdSet read = new IdSet();
     IdSet next = new IdSet();
     IdSet left = request.ids().copy();
-    boolean allMarked = true;
+    IdSet others = new IdSet();
+    IdSet waiting = new IdSet();
+    IdSet questions = new IdSet();
     long due = 0;
     long newest = 0;
     while (!left.isEmpty() && !reading.hasReadManyLinks()) {
@@ -71,14 +85,17 @@ public final class TrashWalkService {
       read.add(id);
       Row row = reading.findIfAnalysed(id);
       if (row == null || row.mark().isNone()) {
-        allMarked = false;
+        others.add(id);
       } else {
         newest = row.due() > due ? id : newest;
         due = Math.max(due, row.due());
-        if (!request.upward()) {
-          reading.referents(row, next::add);
-        } else if (request.view().background() || row.referrers().count() <= MOST_QUICK_LINKS) {
-          reading.referrers(row, next::add);
+        boolean waits = request.view().allowance().waits(row.mark().size());
+        if (waits) {
+          waiting.add(id);
+          questions.add(row.mark().commit());
+        }
+        if (!waits || !request.endsAtWaiting()) {
+          follow(row, request, reading, next);
         }
       }
       if (left.isEmpty()) {
@@ -86,7 +103,23 @@ public final class TrashWalkService {
         left = read.size() < MOST_CHAIN_ROWS ? localLinks(next) : left;
       }
     }
-    return new Visited(read, next, left, allMarked, due, newest, trashUsedBy);
+    boolean allMarked = others.isEmpty();
+    if (replica.cluster().topology().clusterVersion() < 6) {
+      others = waiting = questions = new IdSet();
+    }
+    return new Visited(
+        read, next, left, allMarked, due, newest, trashUsedBy, others, waiting, questions);
+  }
+
+  /** A walk that ends at waiting orphans must find all of them, so it skips no hub. */
+  private static void follow(Row row, Visit request, Reading reading, IdSet next) {
+    if (!request.upward()) {
+      reading.referents(row, next::add);
+    } else if (request.view().background()
+        || request.endsAtWaiting()
+        || row.referrers().count() <= MOST_QUICK_LINKS) {
+      reading.referrers(row, next::add);
+    }
   }
 
   /** A chain goes on in one direction or, if it is linked both ways, in two. */

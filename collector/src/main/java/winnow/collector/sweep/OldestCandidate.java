@@ -1,14 +1,18 @@
 package winnow.collector.sweep;
 
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.PriorityQueue;
-import java.util.function.LongPredicate;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import winnow.collector.index.CandidateQueue;
 import winnow.collector.index.Index;
 import winnow.collector.index.Row;
+import winnow.collector.limit.Approvals;
 import winnow.collector.reading.TrashWalk;
 import winnow.model.IdSet;
 import winnow.replica.Replica;
@@ -24,6 +28,9 @@ import winnow.replica.Replica;
  *
  * <p>A candidate's row does not show a later use of garbage above it. A sweep would find that use,
  * so only where none may search does this look for it.
+ *
+ * <p>Candidates that await approval are not late. They are set aside, and count from the last time
+ * that their question was seen to stand.
  */
 final class OldestCandidate {
   private static final long LATE_MS = 1_000;
@@ -37,27 +44,36 @@ final class OldestCandidate {
   private final Index index;
   private final CandidateQueue queue;
   private final LaterUses laterUses;
+  private final Approvals approvals;
   private final LongSupplier settledThrough;
 
-  /** Whether a pause, a hold or a question keeps the sweeps from a commit's orphans. */
-  private final LongPredicate isHeldUp;
+  /** Whether a pause or a hold keeps the sweeps from searching. */
+  private final BooleanSupplier isHeldUp;
 
   /** One for each list through {@link #readThrough} that has a candidate left. */
   private final PriorityQueue<Earliest> waiting =
       new PriorityQueue<>(Comparator.comparingLong(Earliest::due));
 
+  /** For each commit that awaits approval, the positions of the lists that have its candidates. */
+  private final SetMultimap<Long, Long> setAside = LinkedHashMultimap.create();
+
   private long readThrough;
   private long work;
+
+  /** The log's clock when all the questions of {@link #setAside} still stood. */
+  private long setAsideAtMs = NEVER;
 
   OldestCandidate(
       Replica replica,
       Index index,
       LaterUses laterUses,
+      Approvals approvals,
       LongSupplier settledThrough,
-      LongPredicate isHeldUp) {
+      BooleanSupplier isHeldUp) {
     this.replica = replica;
     this.index = index;
     this.laterUses = laterUses;
+    this.approvals = approvals;
     this.settledThrough = settledThrough;
     this.isHeldUp = isHeldUp;
     queue = index.queue();
@@ -67,7 +83,26 @@ final class OldestCandidate {
   /** On the log's clock; the present if nothing is due. */
   long dueMs() {
     long listedMs = queue.oldestDueMs(settledThrough.getAsLong());
-    return Math.max(listedMs, Math.min(oldestReadMs(), queue.oldestDueMs(unreadAfter())));
+    long readMs = Math.min(oldestReadMs(), setAsideAtMs);
+    return Math.max(listedMs, Math.min(readMs, queue.oldestDueMs(unreadAfter())));
+  }
+
+  private void takeBackTheAnswered() {
+    long polledAtMs = approvals.polledAtMs();
+    List<Long> answered = setAside.keySet().stream().filter(it -> !approvals.stood(it)).toList();
+    for (long commit : answered) {
+      for (long position : setAside.removeAll(commit)) {
+        listAt(position).flatMap(list -> earliestOf(list, 0, 0)).ifPresent(waiting::add);
+      }
+    }
+    setAsideAtMs = setAside.isEmpty() ? NEVER : polledAtMs;
+  }
+
+  /** Empty once the list is settled. */
+  private Optional<CandidateQueue.Due> listAt(long position) {
+    return queue.dueAfter(position - 1, 1).stream()
+        .filter(list -> list.position() == position && position > settledThrough.getAsLong())
+        .findAny();
   }
 
   /** A new index has no marks until its audit has ended. */
@@ -75,6 +110,7 @@ final class OldestCandidate {
     if (readThrough <= settledThrough.getAsLong()) {
       waiting.clear();
     }
+    takeBackTheAnswered();
     boolean more = true;
     while (more && replica.leads() && !index.marks().awaitsOldGarbage()) {
       long lateMs = replica.time().clockMs() - LATE_MS;
@@ -100,18 +136,14 @@ final class OldestCandidate {
       return false;
     }
     Optional<Earliest> found =
-        queue.dueAfter(old.position() - 1, 1).stream()
-            .filter(list -> list.position() == old.position())
-            .filter(list -> list.position() > settledThrough.getAsLong())
-            .findAny()
-            .flatMap(list -> earliestOf(list, old.id(), old.due()));
+        listAt(old.position()).flatMap(list -> earliestOf(list, old.id(), old.due()));
     waiting.remove();
     found.ifPresent(waiting::add);
     return found.isEmpty() || found.get().due() > old.due();
   }
 
   private boolean isStillAsOld(Earliest old) {
-    return dueOf(old.id()) <= old.due()
+    return dueOf(old.id(), old.position()) <= old.due()
         && walkAbove(old.id()).map(TrashWalk::due).orElse(0L) <= old.due();
   }
 
@@ -127,7 +159,7 @@ final class OldestCandidate {
     spend(list);
     for (long left = ids.size(); left > 0 && earliest.due() > leastDue; left--, id++) {
       id = ids.next(id) < 0 ? ids.next(0) : ids.next(id);
-      long due = noEarlier.contains(id) ? NEVER : Math.max(leastDue, dueOf(id));
+      long due = noEarlier.contains(id) ? NEVER : Math.max(leastDue, dueOf(id, list.position()));
       if (leastDue > 0 && due < earliest.due()) {
         due = putOff(id, due, left - 1, noEarlier);
       }
@@ -158,7 +190,23 @@ final class OldestCandidate {
     Row row = replica.leads() && dueOf(id) != NEVER ? index.row(id) : null;
     return row != null
         && row.referrers().count() > 0
-        && isHeldUp.test(index.marks().of(row).commit());
+        && isHeldUp.getAsBoolean()
+        && !approvals.stood(index.marks().of(row).commit());
+  }
+
+  /** The same for a candidate of this list, which it sets aside if that awaits approval. */
+  private long dueOf(long id, long list) {
+    long due = dueOf(id);
+    if (due == NEVER || !approvals.hasWaited()) {
+      return due;
+    }
+    long commit = index.marks().of(Objects.requireNonNull(index.row(id))).commit();
+    if (approvals.stood(commit)) {
+      setAside.put(commit, list);
+      setAsideAtMs = Math.min(setAsideAtMs, approvals.polledAtMs());
+      return NEVER;
+    }
+    return Math.max(due, approvals.waitedThrough(commit));
   }
 
   /** A sweep would settle a candidate at once that has a support, or no mark. */

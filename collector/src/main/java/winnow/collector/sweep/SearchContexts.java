@@ -1,5 +1,6 @@
 package winnow.collector.sweep;
 
+import java.util.Arrays;
 import java.util.function.BooleanSupplier;
 import winnow.collector.index.Index;
 import winnow.collector.index.Row;
@@ -92,6 +93,16 @@ record SearchContexts(Replica replica, Index index, IndexClient copies, Approval
   Mark markOf(long id) {
     Row row = index.row(id);
     return row == null ? Mark.NONE : index.marks().of(row);
+  }
+
+  /** Every one of the candidates awaited approval while the floor reached this TID; or 0. */
+  long waitedThrough(IdSet candidates) {
+    return approvals.hasWaited()
+        ? Arrays.stream(candidates.toArray())
+            .map(id -> approvals.waitedThrough(markOf(id).commit()))
+            .min()
+            .orElse(0)
+        : 0;
   }
 
   private long leftMs(long tid) {

@@ -169,7 +169,7 @@ final class Sweep {
               0,
               candidates.and(members),
               context.copies().asked(),
-              search.due(),
+              Math.max(search.due(), contexts.waitedThrough(candidates)),
               job.whole() != 0);
       if (!reclamations.run(search.scoutForMembers(), members, handover, elapsedMs())) {
         count("sweeps_blocked", 1);

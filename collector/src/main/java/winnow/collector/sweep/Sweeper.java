@@ -96,14 +96,19 @@ public final class Sweeper {
             replica,
             index,
             new LaterUses(replica, copies),
+            approvals,
             backlog::settledThrough,
-            commit -> !maySweep() || approvals.isAwaited(commit));
+            () -> !maySweep());
 
     gatherMs = Records.gatherMs(replica);
     replica.loop().repeat(gatherMs, this::adoptAndGather);
     replica.loop().repeat(gatherMs, this::prepareEarly);
 
     replica.loop().repeat(GATHERINGS_A_CURSOR * gatherMs, this::saveCursor);
+  }
+
+  public Approvals approvals() {
+    return approvals;
   }
 
   /** Takes the sets of commits that overtake the judge. */

@@ -40,7 +40,8 @@ public sealed interface SweepRecord extends LogRecord {
    * @param owner the partition whose leading copy coordinates
    * @param approval 0. Earlier releases named the commit of a set that was past the sweep limit
    * @param tops the candidates from which it was found
-   * @param due no member's window ended before this TID's did; 0 if that is not known
+   * @param due no member's window, with any wait for approval, ended before this TID's did; 0 if
+   *     that is not known
    * @param unsearched whether it was taken from the marks alone, so that older orphans may refer to
    *     it
    */

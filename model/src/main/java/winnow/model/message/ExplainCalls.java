@@ -1,6 +1,8 @@
 package winnow.model.message;
 
 import java.util.List;
+import winnow.model.IdSet;
+import winnow.model.codec.Since;
 import winnow.model.log.JudgeRecord;
 
 /** An operator's questions to the index. They only read. */
@@ -61,7 +63,8 @@ public final class ExplainCalls {
   /**
    * Why an object is kept, or when it went. A TID is 0 where it is unknown or does not apply.
    *
-   * @param path down to the object: from the root, or else from the top of what was detached
+   * @param path down to the object: from the root, or else from the top of what was detached. If
+   *     that is too far, it begins lower
    * @param detachment of a reclaimed object, only the commit is known
    * @param lastUse the newest use of it or of anything above it, which starts its window
    * @param blank whether its row has no bytes and no references. The index cannot tell such an
@@ -69,6 +72,7 @@ public final class ExplainCalls {
    * @param sinceBuild whether {@code lastUse} is no commit, but the marker of the index's build
    * @param mark the commit under which the sweep limit counts a detached object. It is 0 until that
    *     is judged
+   * @param keptBy another commit that is past the sweep limit, and whose orphans reach it; or 0
    */
   public record Explanation(
       Fate fate,
@@ -78,10 +82,11 @@ public final class ExplainCalls {
       long reclaimedAt,
       boolean blank,
       boolean sinceBuild,
-      long mark) {
+      long mark,
+      @Since(6) long keptBy) {
     public Explanation(
         Fate fate, long[] path, Detachment detachment, long lastUse, long reclaimedAt) {
-      this(fate, path, detachment, lastUse, reclaimedAt, false, false, 0);
+      this(fate, path, detachment, lastUse, reclaimedAt, false, false, 0, 0);
     }
 
     public static Explanation absent(long id) {
@@ -89,23 +94,42 @@ public final class ExplainCalls {
     }
 
     public Explanation ofABlankRow() {
-      return new Explanation(fate, path, detachment, lastUse, reclaimedAt, true, sinceBuild, mark);
+      return new Explanation(
+          fate, path, detachment, lastUse, reclaimedAt, true, sinceBuild, mark, keptBy);
     }
 
     public Explanation ofAnIndexBuiltAt(long marker) {
       boolean isMarker = marker != 0 && lastUse == marker;
-      return new Explanation(fate, path, detachment, lastUse, reclaimedAt, blank, isMarker, mark);
+      return new Explanation(
+          fate, path, detachment, lastUse, reclaimedAt, blank, isMarker, mark, keptBy);
     }
 
-    public Explanation markedBy(long commit) {
+    public Explanation markedBy(long commit, long keeper) {
       return new Explanation(
-          fate, path, detachment, lastUse, reclaimedAt, blank, sinceBuild, commit);
+          fate, path, detachment, lastUse, reclaimedAt, blank, sinceBuild, commit, keeper);
     }
 
     public long detachedBy() {
       return detachment.commit();
     }
   }
+
+  /** Asks what the approval of a commit would let go. */
+  @Since(6)
+  @RequestId(0x4be1d7306a92c5f8L)
+  public record PlanApproval(int partition, long need, long commit)
+      implements Request<ApprovalEffect> {}
+
+  /**
+   * An approval lets go all the orphans that the commit's own reach, less all that other questions'
+   * orphans reach.
+   *
+   * @param leastObjects equals {@code mostObjects}, unless there was too much to look at
+   * @param keptBy other questions whose orphans keep some of what this one's reach
+   * @param stranded other questions that lose a former parent, so that no undo can bring them back
+   */
+  @Since(6)
+  public record ApprovalEffect(long leastObjects, long mostObjects, IdSet keptBy, IdSet stranded) {}
 
   /** Asks for one page of what waits to be reclaimed. */
   @RequestId(0xe989cb7b33a09ebaL)
@@ -178,6 +202,8 @@ public final class ExplainCalls {
    * @param mark the commit or, for garbage that an index was built with, the TID that stands for it
    * @param tops how many of the commit's tops are among the objects
    * @param weighed false while the bytes are being added up
+   * @param keptBy another commit that is past the sweep limit, and whose orphans reach the top; or
+   *     0
    */
   public record Subtree(
       Detachment detachment,
@@ -187,10 +213,11 @@ public final class ExplainCalls {
       boolean counted,
       long mark,
       long tops,
-      boolean weighed) {
+      boolean weighed,
+      @Since(6) long keptBy) {
     public static Subtree uncounted(long commit, long top, long objects) {
       return new Subtree(
-          Detachment.unknown(top, commit), objects, 0, commit, false, commit, 0, false);
+          Detachment.unknown(top, commit), objects, 0, commit, false, commit, 0, false, 0);
     }
 
     public long top() {

@@ -21,7 +21,7 @@ final class ActionLog {
 
   /** An operator's call is logged unless it is named here. */
   private static final Set<String> ONLY_LOOK =
-      Set.of("preview", "list-holds", "plan-undo", "ticket");
+      Set.of("preview", "list-holds", "plan-undo", "plan-approval", "ticket");
 
   private ActionLog() {}
 

@@ -24,6 +24,7 @@ final class WebPage {
             "page.js",
             "api.js",
             "actions.js",
+            "relink.js",
             "charts.js",
             "dialog.js",
             "explain.js",

@@ -362,6 +362,11 @@ public final class ScriptedDatabase implements Database, Loop, AutoCloseable {
   }
 
   @Override
+  public ExplainCalls.ApprovalEffect planApproval(long commit) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public ExplainCalls.Pending preview(ExplainCalls.Selection selection) {
     var totals =
         subtrees.stream()

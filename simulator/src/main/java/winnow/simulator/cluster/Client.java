@@ -298,6 +298,10 @@ public final class Client {
     return found;
   }
 
+  public ExplainCalls.ApprovalEffect planApproval(long commit) {
+    return call(AUDIT_TIMEOUT_MS, database -> database.planApproval(commit));
+  }
+
   public ExplainCalls.Pending preview(long since, int candidates) {
     return preview(ExplainCalls.Selection.firstPage(since, candidates));
   }

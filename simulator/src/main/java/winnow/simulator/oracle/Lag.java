@@ -4,7 +4,8 @@ import java.util.stream.Stream;
 
 /**
  * The true lag, below which the reported one may never be. An orphan's wait begins when its window
- * ends, and leaves out only the time under holds.
+ * ends or, if orphans that await approval reach it, when they no longer do. It leaves out only the
+ * time under holds.
  */
 final class Lag {
   /** The status takes a report for current until it is 1.5 s old, and a tick adds up to 0.5 s. */
@@ -12,16 +13,19 @@ final class Lag {
 
   private final Graph graph;
   private final Window window;
+  private final Awaited awaited;
 
-  Lag(Graph graph, Window window) {
+  Lag(Graph graph, Window window, Awaited awaited) {
+    this.awaited = awaited;
     this.graph = graph;
     this.window = window;
   }
 
   /** Checks an answer to a question that was put at this {@link Window#elapsedMs}. */
   void check(long askedMs, long reportedMs) {
+    awaited.note();
     for (Life orphan : graph.orphans()) {
-      long waitedMs = waitedMs(orphan.dueAt(), askedMs);
+      long waitedMs = waitedMs(orphan.dueAt(), awaited.untilMs(orphan.id()), askedMs);
       if (reportedMs < waitedMs - SLACK_MS) {
         throw new Violation(
             Violation.Kind.HIDDEN_LAG,
@@ -34,15 +38,15 @@ final class Lag {
   /** The longest wait of an orphan, a reference that awaits its release, or an unjudged commit. */
   long longestWaitMs(long judged) {
     Stream<Life> unreleased = graph.all().stream().filter(life -> !life.unreleased.isEmpty());
-    long oldest =
-        Stream.concat(graph.orphans().stream(), unreleased)
-            .mapToLong(Life::dueAt)
-            .reduce(window.commitAfter(judged), Math::min);
-    return waitedMs(oldest, window.elapsedMs());
+    awaited.note();
+    long nowMs = window.elapsedMs();
+    return Stream.concat(graph.orphans().stream(), unreleased)
+        .mapToLong(life -> waitedMs(life.dueAt(), awaited.untilMs(life.id()), nowMs))
+        .reduce(waitedMs(window.commitAfter(judged), 0, nowMs), Math::max);
   }
 
-  private long waitedMs(long due, long nowMs) {
-    long dueMs = window.expiredAtMs(due).orElse(nowMs);
+  private long waitedMs(long due, long awaitedUntilMs, long nowMs) {
+    long dueMs = Math.max(window.expiredAtMs(due).orElse(nowMs), awaitedUntilMs);
     return nowMs - dueMs - window.heldMsSince(dueMs);
   }
 }

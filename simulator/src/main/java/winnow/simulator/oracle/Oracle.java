@@ -52,6 +52,7 @@ public final class Oracle {
   private final Changes changes = new Changes();
   private final Undos undos = new Undos(graph);
   private final Window window;
+  private final Awaited awaited;
   private final Lag lag;
   private final Listings listings;
   private final Map<Long, Set<Long>> openSweeps = new TreeMap<>();
@@ -76,7 +77,8 @@ public final class Oracle {
     window = new Window(world);
     requests = new Requests(graph, twoSteps, world::millis);
     listings = new Listings(graph, window);
-    lag = new Lag(graph, window);
+    awaited = new Awaited(graph, verdicts, window);
+    lag = new Lag(graph, window, awaited);
   }
 
   /** Shows the watcher each entry, just before it is judged. */
@@ -199,6 +201,7 @@ public final class Oracle {
   }
 
   private void judge(LogRecord record) {
+    awaited.apply(record);
     if (record instanceof LedgerRecord order) {
       detaches.apply(order);
       protections.apply(order);

@@ -35,11 +35,17 @@ final class Explanations {
             .setFate(ExplainReply.Fate.valueOf(found.fate().name()))
             .setDetachedBy(found.detachedBy())
             .setAwaitsApproval(awaitsApproval(found.mark()))
+            .setMark(found.mark())
+            .setKeptBySweep(ifAwaited(found.keptBy()))
             .setLastUse(found.lastUse())
             .setReclaimedAt(found.reclaimedAt());
     long[] path = found.path();
     int omitted = Math.max(0, path.length - MAX_PATH);
-    boolean isCutShort = found.fate() == Fate.REACHABLE && path[0] != Ids.ROOT;
+    boolean knowsTop = found.detachment().cause() != Cause.UNKNOWN;
+    if (knowsTop) {
+      reply.setTop(found.detachment().top());
+    }
+    boolean isCutShort = (knowsTop || found.fate() == Fate.REACHABLE) && !beginsAtTheTop(found);
     reply.setOmittedSteps(omitted + (isCutShort ? 1 : 0));
     Arrays.stream(path, omitted, path.length).forEach(reply::addPath);
     if (found.detachment().cause() == Cause.CUT_OFF) {
@@ -49,6 +55,11 @@ final class Explanations {
       reply.setDueInMs(dueInMs(found.lastUse(), windowMs));
     }
     return reply.setSummary("Object " + id + " " + story(found, windowMs)).build();
+  }
+
+  private static boolean beginsAtTheTop(Explanation found) {
+    return found.path()[0]
+        == (found.fate() == Fate.REACHABLE ? Ids.ROOT : found.detachment().top());
   }
 
   private String story(Explanation found, long windowMs) {
@@ -80,8 +91,12 @@ final class Explanations {
                   + " was the last to detach it or something above it.";
       case NEVER_LINKED -> "No commit is known to have cut it off: " + drop(how);
       case DROPPED ->
-          "It was detached when %s The root is not known to reach %d either."
-              .formatted(drop(how), how.parent());
+          "It was detached when %s %s"
+              .formatted(
+                  drop(how),
+                  beginsAtTheTop(found)
+                      ? "The root is not known to reach " + how.parent() + " either."
+                      : "Linking it there again is not known to be enough.");
       case CUT_OFF ->
           "%s cut object %d off from its parent, %s."
               .formatted(
@@ -105,6 +120,10 @@ final class Explanations {
     if (awaitsApproval(found.mark())) {
       return "It is past the sweep limit, so sweep %d awaits approval.%s"
           .formatted(found.mark(), pause);
+    }
+    if (awaitsApproval(found.keptBy())) {
+      return "Orphans of sweep %d reach it, and that awaits approval.%s"
+          .formatted(found.keptBy(), pause);
     }
     if (hold.isPresent() && hold.get().remainingMs() > windowMs) {
       return "The hold '%s' keeps it for another %s.%s"
@@ -136,6 +155,11 @@ final class Explanations {
 
   boolean awaitsApproval(long commit) {
     return status.awaitsApproval(commit);
+  }
+
+  /** The commit if it awaits approval, or else 0. */
+  long ifAwaited(long commit) {
+    return awaitsApproval(commit) ? commit : 0;
   }
 
   /** When the window that has so long left, and any hold, ends. */

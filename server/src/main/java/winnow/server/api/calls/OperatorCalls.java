@@ -29,6 +29,8 @@ import winnow.server.api.Call;
 import winnow.server.api.Lanes;
 import winnow.server.api.Rejection;
 import winnow.transfer.CopyMark;
+import winnow.v1.ApprovalPlan;
+import winnow.v1.ApproveSweepRequest;
 import winnow.v1.CommitReply;
 import winnow.v1.Done;
 import winnow.v1.ListHoldsReply;
@@ -68,6 +70,7 @@ public final class OperatorCalls {
         Call.of(OperatorGrpc.getRelinkCommitMethod(), this::relinkCommit),
         Call.of(OperatorGrpc.getUndoMethod(), this::undo),
         Call.of(OperatorGrpc.getPlanUndoMethod(), this::planUndo),
+        Call.of(OperatorGrpc.getPlanApprovalMethod(), this::planApproval).withoutTimeout(),
         Call.of(OperatorGrpc.getListHoldsMethod(), _ -> lanes.run(OperatorCalls::holds)),
         Call.of(OperatorGrpc.getTicketMethod(), _ -> lanes.run(OperatorCalls::ticket)),
         order(OperatorGrpc.getPauseMethod(), pause -> new Order.Pause(pause.getReason())),
@@ -145,6 +148,11 @@ public final class OperatorCalls {
     return ListHoldsReply.newBuilder()
         .addAllHolds(StatusReplies.of(database.status()).getHoldsList())
         .build();
+  }
+
+  private CompletableFuture<ApprovalPlan> planApproval(ApproveSweepRequest request) {
+    long sweep = inRange(request.getSweep(), "sweep");
+    return lanes.run(database -> Previews.planApproval(database, sweep));
   }
 
   private CompletableFuture<PreviewReply> preview(PreviewRequest request) {

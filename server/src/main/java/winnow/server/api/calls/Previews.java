@@ -1,5 +1,6 @@
 package winnow.server.api.calls;
 
+import com.google.common.primitives.Longs;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -9,6 +10,7 @@ import winnow.model.message.ExplainCalls.Cause;
 import winnow.model.message.ExplainCalls.Cursor;
 import winnow.model.message.ExplainCalls.Subtree;
 import winnow.server.api.Rejection;
+import winnow.v1.ApprovalPlan;
 import winnow.v1.PreviewReply;
 
 /** What waits to be reclaimed, as the API gives it. */
@@ -27,6 +29,20 @@ final class Previews {
       throw Rejection.invalid("page must be the nextPage of a preview");
     }
     return new Cursor(Long.parseLong(parts.group(1)), Long.parseLong(parts.group(2)));
+  }
+
+  /** In a fiber. */
+  static ApprovalPlan planApproval(Database database, long sweep) {
+    if (!database.status().awaitsApproval(sweep)) {
+      throw Rejection.invalid("no sweep " + sweep + " awaits approval");
+    }
+    ExplainCalls.ApprovalEffect effect = database.planApproval(sweep);
+    return ApprovalPlan.newBuilder()
+        .setLeastObjects(effect.leastObjects())
+        .setMostObjects(effect.mostObjects())
+        .addAllKeptBy(Longs.asList(effect.keptBy().toArray()))
+        .addAllStranded(Longs.asList(effect.stranded().toArray()))
+        .build();
   }
 
   /** In a fiber. */
@@ -58,6 +74,8 @@ final class Previews {
               .setCounted(subtree.counted())
               .setBytesCounted(subtree.weighed())
               .setTops(subtree.tops())
+              .setMark(subtree.mark())
+              .setKeptBySweep(explanations.ifAwaited(subtree.keptBy()))
               .setAwaitsApproval(explanations.awaitsApproval(subtree.mark()));
       Cause cause = subtree.detachment().cause();
       if (cause == Cause.CUT_OFF || cause == Cause.DROPPED) {

@@ -32,9 +32,10 @@ class PreviewsTest {
                 true,
                 500,
                 1,
-                false),
+                false,
+                0),
             new Subtree(
-                new Detachment(Cause.DROPPED, 71, 61, 501), 10, 1, 501, false, 501, 1, false));
+                new Detachment(Cause.DROPPED, 71, 61, 501), 10, 1, 501, false, 501, 1, false, 0));
 
     PreviewReply reply = Previews.preview(database, Selection.firstPage(0, 100));
 
@@ -89,6 +90,7 @@ class PreviewsTest {
         .setTops(1)
         .setObjects(objects)
         .setBytes(bytes)
-        .setDetachedBy(commit);
+        .setDetachedBy(commit)
+        .setMark(commit);
   }
 }

@@ -132,7 +132,8 @@ class PreviewStoriesTest {
                 true,
                 commit,
                 1,
-                true));
+                true,
+                0));
   }
 
   @Test

@@ -77,14 +77,20 @@ class StandingQuestionStoriesTest extends SweepLimitStories {
   }
 
   @Test
-  void theLagCountsTheWaitForAnAnswerAndNoLonger() {
+  void theLagLeavesOutTheWaitForAnAnswerButNotOtherOrphans() {
     story.order(new Order.SetSweepLimit(10));
     long dropped = story.unlink(ROOT, story.folder(20, 1)[0]);
     story.runUntilFloorPasses(dropped);
     assertWaiting(dropped, 21);
+    assertThat(story.status().reclaimLagMs()).isLessThan(3_000);
+
+    story.order(new Order.Pause("so that due work waits"));
+    story.runUntilFloorPasses(story.unlink(ROOT, story.child(ROOT)));
+    story.world.runFor(LONG_ENOUGH_MS);
     assertThat(story.status().reclaimLagMs())
         .isBetween(LONG_ENOUGH_MS - 2_000, LONG_ENOUGH_MS + 2_000);
 
+    story.order(new Order.Resume());
     story.order(new Order.Approve(dropped));
     story.world.runFor(LONG_ENOUGH_MS);
 
