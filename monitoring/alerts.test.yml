@@ -34,6 +34,23 @@ tests:
         exp_samples:
           - { labels: '{alertname="WinnowErasureBroken"}', value: 1 }
 
+  - name: versions that are kept for an undo warn, and page only if they stay after that
+    interval: 1m
+    input_series:
+      - { series: 'winnow_erasure_lag_seconds{instance="a"}', values: 0+60x40 }
+      - { series: 'winnow_node_figure{node="s",name="store_copies_keeping_versions"}', values: 0 4x19 0x20 }
+      - { series: 'winnow_ledger_reachable{instance="a"}', values: 1x40 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - { labels: '{alertname="WinnowErasureLagging"}', value: 1 }
+          - { labels: '{alertname="WinnowVersionsKept"}', value: 1 }
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="page"})
+        eval_time: 32m
+        exp_samples:
+          - { labels: '{alertname="WinnowErasureBroken"}', value: 1 }
+
   - name: lost copies and audit findings alert once, however many gateways report them
     interval: 1m
     input_series:

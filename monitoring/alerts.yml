@@ -46,10 +46,20 @@ groups:
           summary: Deleted bodies have been on disk for over 5 minutes. 'winnow status' says why.
 
       - alert: WinnowErasureBroken
-        expr: max by (job, cluster) (winnow_erasure_lag_seconds) >= 600
+        # What keeps versions for an undo suspends the 10 minutes.
+        expr: |
+          max by (job, cluster) (winnow_erasure_lag_seconds) >= 600
+          unless max by (job, cluster) (max_over_time(winnow_node_figure{name="store_copies_keeping_versions"}[10m])) > 0
         labels: { severity: page }
         annotations:
           summary: Deleted bodies are not erased within 10 minutes. 'winnow status' says why.
+
+      - alert: WinnowVersionsKept
+        expr: max by (job, cluster) (winnow_node_figure{name="store_copies_keeping_versions"}) > 0
+        for: 9m
+        labels: { severity: ticket }
+        annotations:
+          summary: Replaced versions have been kept for an undo for 10 minutes, and the stores grow. 'winnow status' says until when.
 
       - alert: WinnowAuditFindings
         expr: max by (job, cluster) (winnow_audit_findings) > 0

@@ -12,7 +12,7 @@ import winnow.ledger.feed.ChangePage;
 import winnow.ledger.feed.DropHistory;
 import winnow.ledger.feed.FeedCalls;
 import winnow.ledger.leader.Leader;
-import winnow.ledger.leader.window.VersionKeeper;
+import winnow.ledger.leader.window.PruningFloor;
 import winnow.ledger.state.LedgerState;
 import winnow.ledger.state.LedgerTable;
 import winnow.model.IdSet;
@@ -104,14 +104,14 @@ final class UndoAnswers {
     if (tid > table.state().clock().time().oldestSnapshot()) {
       return new UndoCalls.Written(ids.isPresent(), false, ids.orElse(new long[0]), false);
     }
-    List<DropHistory.Drop> kept = keptAmong(table, new long[] {tid});
+    List<DropHistory.Drop> kept = keptAt(table, tid);
     return kept.isEmpty()
         ? new UndoCalls.Written(ids.isPresent(), true, ids.orElse(new long[0]), false)
         : new UndoCalls.Written(
             true,
             false,
             kept.getFirst().rewritten(),
-            kept.getFirst().unexamined() && VersionKeeper.wasNeverLetGo(table.state(), tid));
+            kept.getFirst().unexamined() && PruningFloor.wasNeverLetGo(table.state(), tid));
   }
 
   /** The history of drops is whole only for the commits whose versions may be kept. */
@@ -125,7 +125,6 @@ final class UndoAnswers {
     List<DropHistory.Drop> noted = table.drops().among(tid, loop);
     if (noted.isEmpty()
         || noted.getFirst().counts().length == 0
-        || !table.verdicts().harmlessAmong(tid, loop).isEmpty()
         || request.tid() <= table.state().dropsKeptAfter()) {
       return new UndoCalls.Dropped(false, List.of());
     }
@@ -158,12 +157,11 @@ final class UndoAnswers {
         : loop.offload(() -> noted.getFirst().movesOf(IdSet.of(request.ids()))).await();
   }
 
+  /** The answer reads nothing, and has the store keep plain commits' versions too. */
   private UndoCalls.Kept kept(LedgerTable table, UndoCalls.GetKept request) {
-    long judged = table.state().judged().through();
-    return new UndoCalls.Kept(
-        IdSet.of(
-            keptAmong(table, request.tids()).stream().mapToLong(DropHistory.Drop::tid).toArray()),
-        judged);
+    Keeping keeping = table.state().clock().time().keeping();
+    long[] kept = Arrays.stream(request.tids()).filter(keeping::mayKeep).toArray();
+    return new UndoCalls.Kept(IdSet.of(kept), table.state().position());
   }
 
   private CommitCalls.Verdict relink(Leader leader, LedgerTable table, CommitCalls.Relink request) {
@@ -171,14 +169,12 @@ final class UndoAnswers {
         request, () -> table.drops().droppedAfter(request.since(), request.references(), loop));
   }
 
-  private List<DropHistory.Drop> keptAmong(LedgerTable table, long[] tids) {
+  private List<DropHistory.Drop> keptAt(LedgerTable table, long tid) {
     if (table.lacksOlderDrops()) {
       throw new Unavailable("this member has yet to read the commits of the earlier release");
     }
-    LongPredicate asked = VersionKeeper.asked(table.state());
-    Keeping keeping = table.state().clock().time().keeping();
-    IdSet harmless = table.verdicts().harmlessAmong(tids, loop);
-    LongPredicate kept = asked.or(tid -> keeping.keepsDetachesAt(tid) && !harmless.contains(tid));
-    return table.drops().among(Arrays.stream(tids).filter(kept).toArray(), loop);
+    return table.state().clock().time().keeping().mayKeep(tid)
+        ? table.drops().among(new long[] {tid}, loop)
+        : List.of();
   }
 }

@@ -1,5 +1,6 @@
 package winnow.replica;
 
+import winnow.model.codec.Codec;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -22,6 +23,11 @@ public interface ReplicaKind<S> {
   /** Receives at most one share of a record for each partition. */
   interface Shares<S> {
     void add(int partition, S share);
+
+    /** The schema in which the shares are written. */
+    default int schema() {
+      return Codec.SCHEMA;
+    }
   }
 
   Role role();

@@ -204,7 +204,8 @@ public final class BulkCalls {
       OldList refs,
       int checksum,
       byte[] body,
-      @Since(5) long originalVersion) {}
+      @Since(5) long originalVersion,
+      @Since(6) boolean isPlain) {}
 
   /** {@code next} is empty at the end. */
   public record OldVersions(List<OldVersion> versions, byte[] next, Position position) {}

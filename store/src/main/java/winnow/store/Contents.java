@@ -118,6 +118,7 @@ public record Contents(
 
   void close() {
     edits.close();
+    oldVersions.close();
     segments.close();
 
     damage.close();

@@ -52,18 +52,26 @@ public final class Kinds {
   public static final char TO_PURGE_IN_BULK = 'q';
   public static final char TO_PURGE_AT_LEISURE = 'l';
   public static final char TO_PURGE_MISSED = 'x';
-  public static final char TO_PRUNE = 'r';
   public static final char TO_CLEAN = 's';
   public static final char TO_REPACK = 'o';
+
+  /** Old versions that wait for the pruning floor: those from the log, and those from a peer. */
+  public static final char TO_PRUNE = 'r';
+
   public static final char TO_PRUNE_COPIED = 'u';
 
-  /** By the TID that replaced it and id: a version that may have to outlast the window. */
+  /** From cluster version 6 on: the same for those that wait only for their window. */
+  public static final char PLAIN_TO_PRUNE = '{';
+
+  public static final char PLAIN_TO_PRUNE_COPIED = '|';
+
+  /** Like {@link #TO_PRUNE_COPIED}: the versions that release 0.4.0 kept past their window. */
   public static final char KEPT = 'k';
 
   /** One row each, while that work is due: a {@link SavedDueTime}. */
   public static final char PRUNING_DUE = 't';
 
-  public static final char REVIEW_DUE = 'j';
+  public static final char KEPT_SINCE = 'j';
   public static final char COMPACTION_DUE = 'b';
 
   private Kinds() {}

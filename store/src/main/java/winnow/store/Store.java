@@ -156,6 +156,9 @@ final class Store implements PartitionState<StoreKind.Writes> {
 
   @Override
   public void apply(long tid, StoreKind.Writes share) {
+    if (share.isPlain() && replica.cluster().topology().clusterVersion() >= 6) {
+      contents.oldVersions().notePlain(tid);
+    }
     for (Write write : share.writes()) {
       unknownLists.before(tid, write);
       contents.write(tid, write);
@@ -223,7 +226,6 @@ final class Store implements PartitionState<StoreKind.Writes> {
   public void reclaim(long tid, long clockMs, IdSet ids) {
     if (!importReceiver.isUnderWay()) {
       purge.add(ids);
-      contents.oldVersions().kept().noteReclaims();
     }
   }
 
@@ -242,7 +244,7 @@ final class Store implements PartitionState<StoreKind.Writes> {
   public Upkeep upkeep() {
     Damage damage = contents.damage();
     return new Upkeep(
-        contents.totals().unerasedRegions > 0 ? Upkeep.UNKNOWN : erasedMs(),
+        contents.totals().unerasedRegions > 0 ? Upkeep.UNKNOWN : contents.oldVersions().keptSinceMs(erasedMs()),
         damage.isUnchecked() || !files.hasCheckedOnce(),
         damage.lostBodies(),
         damage.someLostIds(),

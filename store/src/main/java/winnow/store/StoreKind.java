@@ -1,5 +1,6 @@
 package winnow.store;
 
+import winnow.model.codec.Since;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -25,8 +26,13 @@ import winnow.store.objects.EditableLists;
 
 /** The replicas that hold objects: their references, bodies and recent versions. */
 public final class StoreKind implements ReplicaKind<StoreKind.Writes> {
-  /** A partition's share of a commit. */
-  public record Writes(List<Write> writes) {}
+  /**
+   * A partition's share of a commit.
+   *
+   * @param isPlain whether the whole commit is known to drop no reference, so that no undo needs
+   *     what it replaced once its window has ended
+   */
+  public record Writes(List<Write> writes, @Since(6) boolean isPlain) {}
 
   private final EditableLists lists;
 
@@ -61,7 +67,8 @@ public final class StoreKind implements ReplicaKind<StoreKind.Writes> {
         int partition = Ids.partition(write.id(), partitions);
         byPartition.computeIfAbsent(partition, _ -> new ArrayList<>()).add(write);
       }
-      byPartition.forEach((partition, writes) -> shares.add(partition, new Writes(writes)));
+      boolean isPlain = shares.schema() >= 6 && !commit.dropsAReference();
+      byPartition.forEach((partition, writes) -> shares.add(partition, new Writes(writes, isPlain)));
     }
   }
 

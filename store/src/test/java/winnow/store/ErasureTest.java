@@ -36,20 +36,48 @@ class ErasureTest {
   }
 
   @Test
-  void noLagStaysAfterTheLastVersionArrivedDuringTheReviewThatFreedIt() {
+  void theLagCountsFromTheWindowsEndUntilAKeptBodyIsErased() {
+    stores.fill(10, 300);
+    byte[] kept = stores.body(300);
+    long linked = stores.log.write(5, kept, 6).commit();
+    stores.log.keepDetachesAfter(linked);
+    stores.log.write(5, stores.body(300)).commit();
+    long endedMs = stores.replica().time().clockMs() + ScriptedLog.GRACE_MS;
+    stores.world.runFor(600_000);
+    stores.world.machine("a").crash();
+    stores.start("a");
+    stores.world.runFor(1_000);
+    assertThat(stores.holdsPartOf(List.of(kept))).isTrue();
+    assertThat(stores.counter("store_copies_keeping_versions")).isOne();
+
+    stores.log.keepDetachesAfter(0);
+    while (stores.holdsPartOf(List.of(kept))) {
+      assertThat(stores.replica().store.upkeep().erasedMs()).isBetween(endedMs - 1_000, endedMs + 200);
+      stores.world.runFor(100);
+    }
+    stores.settle();
+
+    assertThat(stores.replica().store.upkeep().erasedMs()).isEqualTo(stores.replica().time().clockMs());
+    assertThat(stores.counter("store_copies_keeping_versions")).isZero();
+  }
+
+  @Test
+  void noLagStaysAfterVersionsArrivedWhileTheKeptOnesWerePruned() {
     for (int writes = 1; writes <= 12; writes++) {
       Stores slow = new Stores(writes, "a");
       slow.fill(10, 300);
-      slow.log.doubtEveryCommit();
+      slow.log.keepDetachesAfter(1);
       slow.replica().turnMs = 400;
-      for (int i = 0; i < writes; i++) {
-        slow.log.write(5, slow.body(300)).commit();
+      for (int i = 0; i < 2 * writes; i++) {
+        slow.log.keepDetachesAfter(i < writes ? 1 : 0);
+        slow.log.write(5, slow.body(300), i % 3).commit();
         slow.world.runFor(350);
       }
       slow.settle();
 
       assertThat(slow.holdsPartOf(slow.log.deadBodies(300))).isFalse();
       assertThat(slow.replica().store.settledMs()).isEqualTo(slow.replica().time().clockMs());
+      assertThat(slow.replica().store.upkeep().erasedMs()).isEqualTo(slow.replica().time().clockMs());
     }
   }
 

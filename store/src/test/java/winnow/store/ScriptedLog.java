@@ -1,5 +1,7 @@
 package winnow.store;
 
+import winnow.model.log.Commit;
+import winnow.model.log.RequestKey;
 import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,7 +71,8 @@ final class ScriptedLog {
 
   long commit() {
     lastCommit = position() + 1;
-    steps.add(new Step(lastCommit, new StoreKind.Writes(List.copyOf(writes)), null, null, null));
+    boolean isPlain = !new Commit(new RequestKey(0, 0, 0), writes).dropsAReference();
+    steps.add(new Step(lastCommit, new StoreKind.Writes(List.copyOf(writes), isPlain), null, null, null));
     writes.clear();
     return lastCommit;
   }
@@ -78,9 +81,9 @@ final class ScriptedLog {
     held = true;
   }
 
-  /** The store must then ask about each expired version, as it does under a pause. */
-  void doubtEveryCommit() {
-    keeping = new Keeping(1, 0, 0);
+  /** With 0, the pruning floor follows the window again. */
+  void keepDetachesAfter(long tid) {
+    keeping = new Keeping(tid, 0, 0);
   }
 
   void tick(long clockMs) {

@@ -79,7 +79,7 @@ final class ScriptedReplica implements Replica, Rows, Reclaimed, Cluster {
     this.log = log;
     this.topology = topology;
     table = host.disk().openKeyValues(TABLE);
-    try (Scan saved = table.scan(POSITION, Keys.after('z'))) {
+    try (Scan saved = table.scan(POSITION, Keys.after(Rows.LAST_KIND))) {
       while (saved.next()) {
         rows.put(saved.key(), saved.value());
       }
@@ -315,11 +315,7 @@ final class ScriptedReplica implements Replica, Rows, Reclaimed, Cluster {
   }
 
   @Override
-  @SuppressWarnings("unchecked")
   public <R> R askLedger(Request<R> request, long timeoutMillis) {
-    if (request instanceof UndoCalls.GetKept) {
-      return (R) new UndoCalls.Kept(new IdSet(), 0);
-    }
     throw new Unavailable("there is no ledger");
   }
 

@@ -6,7 +6,7 @@ import winnow.runtime.KeyValues;
 import winnow.runtime.Keys;
 
 /** Removes the oldest rows of one kind, whose keys are TIDs. */
-final class ExpiringRows {
+public final class ExpiringRows {
   /** Keeps a save short after a long hold. */
   private static final int MOST_DROPPED = 4_096;
 
@@ -14,13 +14,13 @@ final class ExpiringRows {
   private final char kind;
   private long droppedThrough;
 
-  ExpiringRows(KeyValueReader table, char kind) {
+  public ExpiringRows(KeyValueReader table, char kind) {
     this.table = table;
     this.kind = kind;
   }
 
   /** Blocks. Hands over the removal of rows at or before the TID. */
-  void dropThrough(long tid, Consumer<KeyValues.Change> rows) {
+  public void dropThrough(long tid, Consumer<KeyValues.Change> rows) {
     if (tid <= droppedThrough) {
       return;
     }

@@ -40,12 +40,8 @@ final class IndexProgress {
     }
   }
 
-  /** The verdict must follow the last one. For {@code verdicts}, see {@link LedgerState#apply}. */
-  void apply(JudgeRecord.Verdict verdict, BiConsumer<Long, JudgeRecord.Verdict> verdicts) {
-    // The first verdict of a built index says nothing of the commits before the build.
-    if (judged.through() != 0) {
-      verdicts.accept(Math.max(judged.through(), rebuild.judgedThrough()), verdict);
-    }
+  /** The verdict must follow the last one. */
+  void apply(JudgeRecord.Verdict verdict) {
     judged = verdict.result();
   }
 

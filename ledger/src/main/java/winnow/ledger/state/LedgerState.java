@@ -163,11 +163,7 @@ public final class LedgerState {
         refusedRescue);
   }
 
-  /**
-   * {@code verdicts} gets each verdict that counts, and the TID through which earlier ones have
-   * judged.
-   */
-  void apply(Batch batch, BiConsumer<Long, JudgeRecord.Verdict> verdicts) {
+  void apply(Batch batch) {
     if (batch.previous() != position) {
       throw new IllegalStateException(
           "the log has a gap: this member is at "
@@ -200,7 +196,7 @@ public final class LedgerState {
         case Notice notice -> apply(notice);
         case LedgerRecord record -> apply(record);
         case JudgeRecord.Verdict verdict when judged().isFollowedBy(verdict) -> {
-          index.apply(verdict, verdicts);
+          index.apply(verdict);
           questions.judged(position, verdict, clockMs());
         }
         case CollectorRecord _ -> {}
@@ -496,9 +492,14 @@ public final class LedgerState {
   }
 
   public Safeguards safeguards() {
-    return new Safeguards(clock.graceMs(), sweepTerms().limit().toString());
+    return new Safeguards(clock.graceMs(), questions.limit().toString());
   }
 
+  public Questions questions() {
+    return questions;
+  }
+
+  /** It may copy every question. */
   public LimitCalls.Terms sweepTerms() {
     return questions.terms(marks.recordedFrom());
   }

@@ -9,7 +9,7 @@ import winnow.ledger.feed.ChangeHistory;
 import winnow.ledger.feed.DropHistory;
 import winnow.ledger.feed.FeedTuning;
 import winnow.ledger.feed.MarkHistory;
-import winnow.ledger.feed.VerdictHistory;
+import winnow.ledger.feed.ExpiringRows;
 import winnow.model.codec.Codec;
 import winnow.model.codec.Since;
 import winnow.model.log.Batch;
@@ -76,7 +76,9 @@ public final class LedgerTable {
   private final RetainedLog log;
   private final ChangeHistory changes;
   private final DropHistory drops;
-  private final VerdictHistory verdicts;
+
+  /** Release 0.4.0 noted which commits orphaned nothing. Its rows are only removed. */
+  private final ExpiringRows oldVerdicts;
 
   private final HeldBodies held;
   private Place place;
@@ -102,7 +104,7 @@ public final class LedgerTable {
     drops = new DropHistory(table);
     boolean isOfOldRelease = head.state().approvals().limit().isEmpty();
     dropsMissingThrough = isOfOldRelease ? head.state().lastCommit() : 0;
-    verdicts = new VerdictHistory(table);
+    oldVerdicts = new ExpiringRows(table, 'v');
     log = new RetainedLog(consensus, table, head.log());
     long heldAfter = head.heldAfter() != 0 ? head.heldAfter() : head.log().marks().getFirst().tid();
     held = new HeldBodies(state, heldAfter, head.floors());
@@ -117,11 +119,7 @@ public final class LedgerTable {
   }
 
   public void apply(Place at, Batch batch, int bytes) {
-    long floor = state.clock().time().floor();
-    state.apply(batch, verdicts::add);
-    if (batch.entries().stream().anyMatch(entry -> entry.record() instanceof Notice.Rebuild)) {
-      verdicts.forgetAfter(floor);
-    }
+    state.apply(batch);
     changes.apply(batch);
     held.apply(batch);
     drops.apply(batch, state.topology().clusterVersion());
@@ -145,10 +143,6 @@ public final class LedgerTable {
   /** True only until the first save after an upgrade from a release without that history. */
   public boolean lacksOlderDrops() {
     return dropsMissingThrough != 0;
-  }
-
-  public VerdictHistory verdicts() {
-    return verdicts;
   }
 
   public ReadDamage damage() {
@@ -186,7 +180,6 @@ public final class LedgerTable {
     changes.save(rows::add);
     drops.save(rows::add);
     Runnable saveMarks = state.marks().save(rows::add);
-    Runnable saveVerdicts = verdicts.save(rows::add);
     long kept = state.history().at(state.clockMs() - changes.leastKeptMs()).position();
     long expired = Math.min(kept, state.clock().time().floor());
     long dropsExpired =
@@ -202,8 +195,7 @@ public final class LedgerTable {
           changes.dropThrough(expired, rows::add);
           drops.dropThrough(dropsExpired, asked, rows::add);
           saveMarks.run();
-          saveVerdicts.run();
-          verdicts.dropThrough(dropsExpired, rows::add);
+          oldVerdicts.dropThrough(head.state().position(), rows::add);
           rows.add(head.toRow());
           table.write(rows);
         });

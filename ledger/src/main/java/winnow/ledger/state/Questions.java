@@ -1,5 +1,10 @@
 package winnow.ledger.state;
 
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +49,16 @@ public final class Questions {
         new Saved(1, new long[0], List.of(), List.of(SweepLimit.DEFAULT), 0, List.of());
   }
 
-  private final Map<Long, Question> questions = new TreeMap<>();
+  private final NavigableMap<Long, Question> questions = new TreeMap<>();
+
+  /** The commits whose questions stand. */
+  private final NavigableSet<Long> standing = new TreeSet<>();
+
+  private IdSet isApproved;
+
+  /** A copy of the questions for those who want them all. It is null once one has changed. */
+  private @Nullable List<Question> listed;
+
   private SweepLimit limit;
   private long limitSetAt;
   private long mostObjects;
@@ -58,28 +72,68 @@ public final class Questions {
     mostObjects = saved.mostObjects() == 0 ? nextId : saved.mostObjects();
     approved = saved.approved();
     saved.questions().forEach(question -> questions.put(question.commit(), question));
+    isApproved = IdSet.of(approved);
+    questions.keySet().forEach(this::review);
     version = position;
     forgotten = saved.forgotten().stream().findAny().orElse(ForgottenSizes.NONE);
   }
 
   LimitCalls.Terms terms(long recordedFrom) {
-    boolean mayBind = limit.isPassedBy(mostObjects, 0) || !questions.isEmpty();
     return new LimitCalls.Terms(
         limit,
         limitSetAt,
-        mayBind,
+        mayBind(),
         approved,
         version,
-        List.copyOf(questions.values()),
+        listed(),
         forgotten,
         recordedFrom);
+  }
+
+  public SweepLimit limit() {
+    return limit;
+  }
+
+  public long limitSetAt() {
+    return limitSetAt;
+  }
+
+  public ForgottenSizes forgotten() {
+    return forgotten;
+  }
+
+  /** False if the whole database is too small for the limit, and nothing is asked. */
+  public boolean mayBind() {
+    return limit.isPassedBy(mostObjects, 0) || !questions.isEmpty();
+  }
+
+  /** The oldest commit that awaits approval, or {@link Long#MAX_VALUE}. */
+  public long firstStanding() {
+    return standing.isEmpty() ? Long.MAX_VALUE : standing.first();
+  }
+
+  /** The newest commit through a TID that awaits approval, or 0. */
+  public long lastStandingThrough(long tid) {
+    return Objects.requireNonNullElse(standing.floor(tid), 0L);
+  }
+
+  /** The same, whether its question stands or has been answered. */
+  public long lastThrough(long tid) {
+    return Objects.requireNonNullElse(questions.floorKey(tid), 0L);
+  }
+
+  private List<Question> listed() {
+    if (listed == null) {
+      listed = List.copyOf(questions.values());
+    }
+    return listed;
   }
 
   Saved save() {
     return new Saved(
         mostObjects,
         approved,
-        List.copyOf(questions.values()),
+        listed(),
         List.of(limit),
         limitSetAt,
         List.of(forgotten));
@@ -115,6 +169,7 @@ public final class Questions {
       case LedgerRecord.SetSweepLimit set -> {
         limit = set.limit();
         limitSetAt = entry.tid();
+        questions.keySet().forEach(this::review);
         forgotten = forgotten.limitSet();
       }
       case LedgerRecord.LimitReviewed review when review.limitSetAt() == limitSetAt ->
@@ -137,6 +192,8 @@ public final class Questions {
             .filter(age -> age < APPROVALS_KEPT || questions.containsKey(all[age]))
             .mapToLong(age -> all[age])
             .toArray();
+    isApproved = IdSet.of(approved);
+    review(commit);
   }
 
   /** A record that comes after the limit was raised asks nothing. */
@@ -163,6 +220,17 @@ public final class Questions {
       questions.put(commit, change.apply(old));
       questions.computeIfPresent(commit, (_, now) -> now.objects() == 0 ? null : now);
       version = tid;
+      listed = null;
+      review(commit);
+    }
+  }
+
+  private void review(long commit) {
+    Question question = questions.get(commit);
+    if (question != null && question.isPast(limit) && !isApproved.contains(commit)) {
+      standing.add(commit);
+    } else {
+      standing.remove(commit);
     }
   }
 }

@@ -21,6 +21,11 @@ public record Commit(RequestKey request, List<Write> writes, @Since(4) byte[] me
     return new Commit(request, writes.stream().map(Write::withoutBody).toList());
   }
 
+  /** Whether some object lacks a reference that it had before. */
+  public boolean dropsAReference() {
+    return writes.stream().anyMatch(write -> !DroppedLinks.of(write).runs().isEmpty());
+  }
+
   /** About as many bytes as its record takes. */
   public long bytes() {
     long bytes = metadata.length;

@@ -1,13 +1,13 @@
 package winnow.model.log;
 
 /**
- * Which commits' replaced versions may have to outlast the window, because their orphans wait for a
- * pause or an approval. It is only an outline: a store asks the ledger about each commit in it.
+ * The pruning floor. The versions that a commit after it replaced outlast the window, if that
+ * commit dropped a reference, so that it can still be undone.
  *
- * @param after every commit after this TID that detached something is kept. 0 if there is no such
- *     TID below the window
- * @param lastAsked the newest commit below the window that waits for an approval, or 0
- * @param askedHash changes with the set of those commits
+ * @param after the floor, which never goes back. It is 0 if it has reached the oldest snapshot
+ * @param lastAsked the newest commit at or below it that waits for an approval, or 0. While there
+ *     is one, stores keep what they still have of all such commits
+ * @param askedHash tells a store of release 0.4.0 that it should ask again
  */
 public record Keeping(long after, long lastAsked, long askedHash) {
   public static final Keeping NOTHING = new Keeping(0, 0, 0);

@@ -76,6 +76,11 @@ public sealed interface Notice extends LogRecord {
       return keeping.after() == 0 ? oldestSnapshot : keeping.after();
     }
 
+    /** Stores may prune what a commit through this TID replaced, even if it dropped a reference. */
+    public long pruningFloor() {
+      return keeping.lastAsked() == 0 ? detachesKeptAfter() : 0;
+    }
+
     /** Whether a snapshot or an undo may still want the versions that this commit replaced. */
     public boolean mayWantReplacedAt(long commit) {
       return commit > oldestSnapshot || keeping.mayKeep(commit);

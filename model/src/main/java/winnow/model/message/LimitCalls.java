@@ -43,6 +43,10 @@ public final class LimitCalls {
       long askedMs,
       IdSet tops,
       @Since(4) long reachable) {
+    public boolean isPast(SweepLimit limit) {
+      return limit.isPassedBy(mostObjects, reachable);
+    }
+
     public Question withTops(IdSet others) {
       return new Question(commit, objects, mostObjects, askedMs, others, reachable);
     }
@@ -132,8 +136,7 @@ public final class LimitCalls {
     }
 
     private boolean stands(Question question) {
-      return limit.isPassedBy(question.mostObjects(), question.reachable())
-          && !approves(question.commit());
+      return question.isPast(limit) && !approves(question.commit());
     }
   }
 }

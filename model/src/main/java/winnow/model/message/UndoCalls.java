@@ -31,7 +31,8 @@ public final class UndoCalls {
       boolean found, boolean expired, long[] ids, @Since(5) boolean lacksNoVersion) {}
 
   /**
-   * Asks the leader which of these ascending commits' replaced versions must outlast the window.
+   * A store of release 0.4.0 asks the leader which of these commits' replaced versions must outlast
+   * the window.
    */
   @RequestId(0xec3425819cb7286fL)
   public record GetKept(long need, long[] tids) implements Request<Kept> {}

@@ -26,6 +26,9 @@ public record Upkeep(
   /** A node's figure: the partitions that have moved away, and whose files it still has. */
   public static final String PARTITIONS_TO_DELETE = "partitions_to_delete";
 
+  /** A store's figure: its copies in which the pruning floor has kept a body for a minute. */
+  public static final String COPIES_KEEPING_VERSIONS = "store_copies_keeping_versions";
+
   /** A node's figure: the space of bodies that are erased, and share their pages with live ones. */
   public static final String WAITING_BYTES = "store_waiting_bytes";
 

@@ -55,7 +55,7 @@ public final class BatchSplitter<S> {
   /** The batch's pieces, by ascending partition. A pure function. */
   List<Piece> split(Batch batch, int partitions) {
     Cutter cutter = new Cutter(partitions);
-    batch.entries().forEach(cutter::add);
+    batch.entries().forEach(cutter::cut);
     List<Piece> pieces = new ArrayList<>(cutter.encoders.size());
     cutter.encoders.forEach((partition, out) -> pieces.add(new Piece(partition, out.toArray())));
     return pieces;
@@ -100,22 +100,32 @@ public final class BatchSplitter<S> {
     }
   }
 
-  private final class Cutter {
+  private final class Cutter implements ReplicaKind.Shares<S> {
+    final int schema = StoredSchema.get();
     final int partitions;
     final NavigableMap<Integer, Encoder> encoders = new TreeMap<>();
+    long entryTid;
 
     Cutter(int partitions) {
       this.partitions = partitions;
     }
 
-    void add(Entry entry) {
+    @Override
+    public int schema() {
+      return schema;
+    }
+
+    @Override
+    public void add(int partition, S share) {
+      shares.write(begin(partition, entryTid, SHARE), share);
+    }
+
+    void cut(Entry entry) {
       long tid = entry.tid();
+      entryTid = tid;
       switch (entry.record()) {
         case Commit _, CollectorRecord _ ->
-            kind.split(
-                entry.record(),
-                partitions,
-                (partition, share) -> shares.write(begin(partition, tid, SHARE), share));
+kind.split(entry.record(), partitions, this);
         case Notice notice -> NOTICES.write(begin(Piece.NOTICES, tid, NOTICE), notice);
         case SweepRecord record -> addSweep(tid, record);
         case LedgerRecord _ -> {}
@@ -166,7 +176,7 @@ public final class BatchSplitter<S> {
 
     private Encoder begin(int partition, long tid, int type) {
       return encoders
-          .computeIfAbsent(partition, _ -> new Encoder().writeSchema(StoredSchema.get()))
+          .computeIfAbsent(partition, _ -> new Encoder().writeSchema(schema))
           .number(tid)
           .number(type);
     }

@@ -9,48 +9,26 @@ import winnow.simulator.mutant.ToldMutants.Told;
 
 /** The rules by which replaced versions are kept for an undo, and a late relink is refused. */
 final class UndoMutants {
-  private static final String KEEPER = "ledger/leader/window/VersionKeeper";
-  private static final String DROPS = "ledger/feed/DropHistory";
+  private static final String KEEPER = "ledger/leader/window/PruningFloor";
   private static final String CUT_OFF = "gateway/rescue/CutOffCheck";
-  private static final String KEPT = "store/objects/KeptVersions";
 
   static final List<Told> TOLD =
       List.of(
           told(
               "pause_keeps_versions",
-              swap(KEEPER, "if (!state.keepsAllOrphans()) {", "if (true) {"),
+              swap(KEEPER, "if (!stands) {", "if (true) {"),
               "aPauseKeepsWhatADetachReplacedAndNothingElse",
               "to match given predicate"),
           told(
               "saves_are_not_kept",
-              never(KEPT, "!kept.contains(version.tid())"),
+              never("store/StoreKind", "!commit.dropsAReference()"),
               "aPauseKeepsWhatADetachReplacedAndNothingElse",
               "what a plain save replaced"),
           told(
               "kept_until_decided",
-              never(KEEPER, "state.sweepTerms().mayBind()"),
+              swap(KEEPER, "!state.questions().mayBind()", "true"),
               "aQuestionThatIsAskedAfterTheWindowStillKeepsItsCommit",
               "the undo fails"),
-          told(
-              "asked_ids_stay",
-              never(DROPS, "!asked.isEmpty()"),
-              "aQuestionKeepsItsOwnCommitAndNoOther",
-              "the undo fails"),
-          told(
-              "approval_releases",
-              never(KEPT, "time.keeping().askedHash() != reviewedUnder.askedHash()"),
-              "anApprovalLetsItGo",
-              "what the approved commit replaced"),
-          told(
-              "resume_releases",
-              never(KEPT, "time.keeping().after() != reviewedUnder.after()"),
-              "whatWasKeptIsErasedAfterTheResume",
-              "what the pause kept"),
-          told(
-              "kept_goes_with_object",
-              never(KEPT, "replica.reclaimed().contains(version.id())"),
-              "aKeptVersionGoesWithItsObject",
-              "a reclaimed object's version"),
           told(
               "kept_is_copied",
               swap(

@@ -1,5 +1,6 @@
 package winnow.store.freeing;
 
+import winnow.replica.Rows;
 import winnow.replica.Replica;
 import winnow.runtime.Gauge;
 import winnow.runtime.Keys;
@@ -83,7 +84,7 @@ public final class Compaction {
       due.set(settledMs(replica.time().clockMs()));
       replica.awaitSaved();
       replica.paceIdly();
-      replica.rows().compact(Keys.of('a'), Keys.after('z'));
+      replica.rows().compact(Keys.of(Rows.FIRST_KIND), Keys.after(Rows.LAST_KIND));
       totals.removedRowBytes -= removed;
       toShrink.show(0);
     }

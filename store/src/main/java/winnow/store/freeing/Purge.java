@@ -20,7 +20,7 @@ import winnow.store.segments.Ranges;
 /**
  * Removes reclaimed objects' headers and notes their bodies as dead. Their old versions need
  * nothing here: an object is reclaimed a window after its last write, when those are due for
- * pruning anyway, and those that are kept for an undo are reviewed. A {@link Plan} may have freed a
+ * pruning anyway, or wait for the pruning floor. A {@link Plan} may have freed a
  * body already, and freeing it again does nothing.
  *
  * <p>Where a plan has erased the bodies, the headers count as purged at once, and stay as {@link

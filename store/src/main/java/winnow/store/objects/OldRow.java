@@ -16,7 +16,8 @@ import winnow.store.Kinds;
  * are asked for.
  *
  * <p>The row is a {@link Whole}. From cluster version 5 on, an imported version's row begins with
- * its original version before that, negated, so that it cannot pass for a version.
+ * its original version before that, negated, so that it cannot pass for a version. From version 6
+ * on, a 0 comes first of all if the commit that replaced it dropped no reference.
  */
 public final class OldRow {
   /**
@@ -41,6 +42,7 @@ public final class OldRow {
   private final long id;
   private final long replacedAt;
   private final byte[] bytes;
+  private final boolean isPlain;
   private final long originalVersion;
   private final int wholeAt;
   private final Start start;
@@ -53,8 +55,11 @@ public final class OldRow {
     replacedAt = Keys.number(key, 1);
     bytes = scan.value();
     Decoder first = new Decoder(bytes);
+    isPlain = bytes[0] == 0;
+    int markBytes = isPlain ? 1 : 0;
+    first.skip(markBytes);
     originalVersion = Math.max(0, -first.number());
-    wholeAt = originalVersion == 0 ? 0 : bytes.length - first.remaining();
+    wholeAt = originalVersion == 0 ? markBytes : bytes.length - first.remaining();
     Decoder in = at(wholeAt);
     start = START.read(in);
     middleAt = bytes.length - in.remaining();
@@ -69,8 +74,11 @@ public final class OldRow {
     return rows.scan(key(id, replacedFrom), key(id, Long.MAX_VALUE));
   }
 
-  static byte[] encode(Header header, OldList refs) {
+  static byte[] encode(Header header, OldList refs, boolean isPlain) {
     Encoder out = new Encoder();
+    if (isPlain) {
+      out.number(0);
+    }
     if (header.originalVersion() != 0) {
       out.number(-header.originalVersion());
     }
@@ -97,6 +105,11 @@ public final class OldRow {
 
   public long replacedAt() {
     return replacedAt;
+  }
+
+  /** Whether the commit that replaced it is known to have dropped no reference. */
+  public boolean isPlain() {
+    return isPlain;
   }
 
   /** It cannot give references. */

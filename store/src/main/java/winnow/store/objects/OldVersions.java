@@ -33,20 +33,24 @@ import winnow.store.segments.Ranges;
  * Replaced versions, for as long as a snapshot may read them.
  *
  * <p>A wide object's old references share what they can with the next version's, so a hot folder
- * costs its edits, not its width. Versions go oldest first, which never breaks such a chain. The
- * exceptions are {@link KeptVersions}.
+ * costs its edits, not its width. 
+ *
+ * <p>A version goes when its window ends, if the commit that replaced it was plain: it dropped no
+ * reference. Any other waits for the pruning floor, since an undo may want it. Later versions of
+ * its object may go first, so past the window its row gives all its references only if the object
+ * has not been written again.
  */
 public final class OldVersions {
   private static final long POLL_MS = 200;
 
+  /** The pruning floor trails the window by less than this, unless something stops it. */
+  private static final long STANDING_MS = 10_000;
+
   /** A version to prune when the window has passed the TID that replaced it. */
   record Replaced(long id, long tid, long address, int size) {}
 
-  /** In TID order. */
-  record Group(List<Replaced> versions) {}
-
   /** A version, the TID that replaced it, and its references as its row has them. */
-  public record Listed(Header header, long replacedAt, OldList refs) {}
+  public record Listed(Header header, long replacedAt, OldList refs, boolean isPlain) {}
 
   /** Consecutive rows. Unless they reach the end, {@code next} is the key at which to go on. */
   public record Page(List<OldRow> rows, Optional<byte[]> next) {}
@@ -57,15 +61,9 @@ public final class OldVersions {
   private final DeadRanges deaths;
   private final StoreTuning.Purging tuning;
   private final ListTuning lists;
-  private final Backlog<Group> toPrune;
-  private final List<Replaced> recent = new ArrayList<>();
-
-  /**
-   * Those from a peer arrive by id, so they cannot join {@link #toPrune}, which is in TID order.
-   */
-  private final VersionQueue copied;
-
-  private final KeptVersions kept;
+  private final PruningQueue plain;
+  private final PruningQueue undoable;
+  private final UndoLag undoLag;
   private final Wakeup wakeup = new Wakeup();
   private final LongAdder pruned;
   private final SavedDueTime saved;
@@ -73,8 +71,7 @@ public final class OldVersions {
   /** All that was due at this time, on the log's clock, is pruned. */
   private long prunedThroughMs;
 
-  /** The last TID in the oldest group, or 0 if it has not been read. */
-  private long oldestDueAt;
+  private long lastPlainCommit;
 
   public OldVersions(
       Replica replica, Totals totals, DeadRanges deaths, StoreTuning.Purging tuning) {
@@ -84,22 +81,17 @@ public final class OldVersions {
     this.rows = replica.rows();
     this.totals = totals;
     this.deaths = deaths;
-    toPrune = new Backlog<>(rows, Kinds.TO_PRUNE, Group.class);
-    copied = new VersionQueue(rows, Kinds.TO_PRUNE_COPIED);
+    int group = tuning.versionsAnItem();
+    plain = new PruningQueue(replica, group, Kinds.PLAIN_TO_PRUNE, Kinds.PLAIN_TO_PRUNE_COPIED);
+    undoable = new PruningQueue(replica, group, Kinds.TO_PRUNE, Kinds.TO_PRUNE_COPIED, Kinds.KEPT);
+    undoLag = new UndoLag(replica, undoable, deaths);
     pruned = replica.counters().get("store_pruned_versions");
     saved = new SavedDueTime(rows, Kinds.PRUNING_DUE);
     prunedThroughMs = saved.settledMs(replica.time().clockMs());
-    kept = new KeptVersions(replica, tuning.versionsAnItem(), this::free);
     deaths.comeFrom(this::settledMs);
-    deaths.comeFrom(kept::settledMs);
-  }
-
-  public KeptVersions kept() {
-    return kept;
   }
 
   public void start() {
-    kept.start();
     replica
         .loop()
         .repeat(
@@ -110,6 +102,11 @@ public final class OldVersions {
               }
               wakeup.await();
             });
+  }
+
+  /** Before the writes of a commit that drops no reference. */
+  public void notePlain(long commit) {
+    lastPlainCommit = commit;
   }
 
   /** Keeps {@code previous}, which {@code write} replaced at {@code tid}. */
@@ -134,16 +131,13 @@ public final class OldVersions {
             && HashCommon.murmurHash3(tid)
                     % Math.max(tuning.chain(), lists.changesKeptApart(width) / pieces)
                 == 0;
-    recent.add(put(new Listed(previous, tid, endsChain ? refs.alone(next.get()) : refs)));
-    if (recent.size() == tuning.versionsAnItem()) {
-      queueRecent();
-    }
+    var version = new Listed(previous, tid, endsChain ? refs.alone(next.get()) : refs, tid == lastPlainCommit);
+    queueFor(version).add(put(version));
   }
 
   /** Keeps a version that came from a peer. It is older than any of its object's from the log. */
   public void keepCopied(Listed version) {
-    wake();
-    copied.add(put(version));
+    queueFor(version).addCopied(put(version));
   }
 
   public boolean has(long id, long replacedAt) {
@@ -237,7 +231,7 @@ public final class OldVersions {
     replacedAt(id, replacedAt)
         .ifPresent(
             old -> {
-              byte[] row = OldRow.encode(old.header(), refs);
+              byte[] row = OldRow.encode(old.header(), refs, old.isPlain());
               totals.oldVersionRowBytes += row.length - old.rowBytes();
               rows.put(old.key(), row);
             });
@@ -258,23 +252,28 @@ public final class OldVersions {
     }
   }
 
-  public void flush() {
-    queueRecent();
-    saved.set(settledMs(SavedDueTime.NOT_DUE));
-    kept.flush();
+  /**
+   * The log's clock when the oldest window ended whose body is still here because of the pruning
+   * floor; {@code otherwise} if that is earlier, or there is none.
+   */
+  public long keptSinceMs(long otherwise) {
+    return undoLag.endedMs(otherwise);
   }
 
-  private void queueRecent() {
-    if (!recent.isEmpty()) {
-      wake();
-      toPrune.add(replica.time().clockMs(), new Group(recent));
-      recent.clear();
-    }
+  public void flush() {
+    plain.flush();
+    undoable.flush();
+    saved.set(settledMs(SavedDueTime.NOT_DUE));
+    undoLag.flush();
+  }
+
+  public void close() {
+    undoLag.close();
   }
 
   private Replaced put(Listed version) {
     Header header = version.header();
-    byte[] row = OldRow.encode(header, version.refs());
+    byte[] row = OldRow.encode(header, version.refs(), version.isPlain());
     rows.put(key(header.id(), version.replacedAt()), row);
     totals.oldVersions++;
     totals.oldVersionRowBytes += row.length;
@@ -283,15 +282,20 @@ public final class OldVersions {
   }
 
   private boolean isEmpty() {
-    return toPrune.size() == 0 && copied.oldest() == VersionQueue.NONE;
+    return plain.isEmpty() && undoable.isEmpty();
   }
 
-  /** Before something is added. */
-  private void wake() {
+  /** Before the version is added. */
+  private PruningQueue queueFor(Listed version) {
     if (isEmpty()) {
       prunedThroughMs = replica.time().clockMs();
       wakeup.signal();
     }
+    if (version.isPlain()) {
+      return plain;
+    }
+    undoLag.adding();
+    return undoable;
   }
 
   private long settledMs(long nowMs) {
@@ -300,47 +304,38 @@ public final class OldVersions {
 
   private void prune() {
     Notice.Tick start = replica.time();
+    undoLag.observe();
+    if (start.clockMs() - undoLag.oldestEndedMs(start.clockMs()) > STANDING_MS
+        && RowRoom.forFreeing(replica) > 0) {
+      undoable.splitAt(start.pruningFloor());
+    }
     while (isDue(start)) {
       replica.paceBriefly(replica.time().clockMs() - prunedThroughMs);
       if (RowRoom.forFreeing(replica) <= 0) {
         replica.loop().sleep(POLL_MS);
         continue;
       }
-      List<Replaced> unwanted = new ArrayList<>();
-      for (Replaced version : takeOldest(start)) {
-        if (replica.time().keeping().mayKeep(version.tid())) {
-          kept.add(version);
-        } else {
-          unwanted.add(version);
-        }
-      }
-      if (!unwanted.isEmpty()) {
-        free(unwanted, prunedThroughMs);
+      undoLag.observe();
+      if (plain.oldest() <= start.oldestSnapshot()) {
+        free(plain.take(start.oldestSnapshot()));
+      } else {
+        undoLag.pruning();
+        free(undoable.take(start.pruningFloor()));
       }
     }
     prunedThroughMs = Math.max(prunedThroughMs, start.clockMs());
     replica.loop().sleep(POLL_MS);
   }
 
-  private void free(List<Replaced> versions, long dueMs) {
+  private void free(List<Replaced> versions) {
     Ranges.Builder bodies = new Ranges.Builder();
     for (Replaced version : versions) {
       rows.delete(key(version.id(), version.tid()));
       bodies.add(version.address(), version.address() + version.size());
     }
-    deaths.add(bodies.build(), dueMs);
+    deaths.add(bodies.build(), prunedThroughMs);
     countRemoved(versions.size());
     pruned.add(versions.size());
-  }
-
-  private List<Replaced> takeOldest(Notice.Tick time) {
-    if (copied.oldest() <= time.oldestSnapshot()) {
-      return copied.take(time.oldestSnapshot(), tuning.versionsAnItem());
-    }
-    Group group = toPrune.get(0).work();
-    toPrune.removeOldest(1);
-    oldestDueAt = 0;
-    return group.versions();
   }
 
   /**
@@ -356,10 +351,6 @@ public final class OldVersions {
   }
 
   private boolean isDue(Notice.Tick time) {
-    if (oldestDueAt == 0 && toPrune.size() > 0) {
-      oldestDueAt = toPrune.get(0).work().versions().getLast().tid();
-    }
-    return (oldestDueAt != 0 && oldestDueAt <= time.oldestSnapshot())
-        || copied.oldest() <= time.oldestSnapshot();
+    return plain.oldest() <= time.oldestSnapshot() || undoable.oldest() <= time.pruningFloor();
   }
 }

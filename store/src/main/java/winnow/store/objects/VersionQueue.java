@@ -37,20 +37,15 @@ final class VersionQueue {
 
   /** Removes and returns the oldest of those that were replaced by this TID. */
   List<Replaced> take(long throughTid, int limit) {
-    List<Replaced> taken = list(oldest, 0, throughTid, limit);
-    remove(taken);
+    List<Replaced> taken = list(throughTid, limit);
+    taken.forEach(version -> rows.delete(key(version.tid(), version.id())));
+    findOldest();
     return taken;
   }
 
-  void remove(List<Replaced> versions) {
-    versions.forEach(version -> rows.delete(key(version.tid(), version.id())));
-    findOldest();
-  }
-
-  /** Ascending from one TID and id. */
-  List<Replaced> list(long fromTid, long fromId, long throughTid, int limit) {
+  private List<Replaced> list(long throughTid, int limit) {
     List<Replaced> found = new ArrayList<>();
-    try (KeyValueReader.Scan scan = rows.scan(key(fromTid, fromId), key(throughTid + 1, 0))) {
+    try (KeyValueReader.Scan scan = rows.scan(key(oldest, 0), key(throughTid + 1, 0))) {
       while (found.size() < limit && scan.next()) {
         found.add(CODEC.decode(scan.value()));
       }
@@ -59,7 +54,7 @@ final class VersionQueue {
   }
 
   private void findOldest() {
-    oldest = list(oldest, 0, NONE - 1, 1).stream().mapToLong(Replaced::tid).findAny().orElse(NONE);
+    oldest = list(NONE - 1, 1).stream().mapToLong(Replaced::tid).findAny().orElse(NONE);
   }
 
   private byte[] key(long replacedAt, long id) {

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 import winnow.ledger.leader.ConfiguredSettings;
 import winnow.ledger.leader.reclaim.DetachWatch;
 import winnow.ledger.leader.reclaim.WrongIndexWatch;
-import winnow.ledger.leader.window.VersionKeeper;
+import winnow.ledger.leader.window.PruningFloor;
 import winnow.ledger.overload.Throttle;
 import winnow.ledger.placement.NodeReports;
 import winnow.ledger.placement.Shortfalls;
@@ -265,7 +265,7 @@ public final class StatusReport {
 
   private void findWhatHoldsBackReclaiming() {
     state.pauses().forEach(pause -> blockers.add("reclaiming is paused: " + pause.reason()));
-    blockers.addAll(VersionKeeper.describe(state));
+    PruningFloor.describe(state).ifPresent(blockers::add);
 
     if (state.windowsRestarted() && !state.rebuild().wanted()) {
       blockers.add(

@@ -53,7 +53,7 @@ final class StoreErasure {
       }
       for (Heartbeat.Progress progress : node.replicas()) {
         Copy copy = new Copy(node.member().name(), progress.partition());
-        heard.put(copy, new Erased(erasedMs(copy, progress, unheardMs), obstacle(progress)));
+        heard.put(copy, new Erased(erasedMs(copy, progress, unheardMs), obstacle(node, progress)));
       }
       if (node.counters().stream()
           .anyMatch(it -> it.name().equals(Upkeep.PARTITIONS_TO_DELETE) && it.value() > 0)) {
@@ -132,8 +132,10 @@ final class StoreErasure {
     return last == null ? unheardMs : last.throughMs();
   }
 
-  private static String obstacle(Heartbeat.Progress progress) {
-
+  private static String obstacle(Heartbeat node, Heartbeat.Progress progress) {
+    if (node.counter(Upkeep.COPIES_KEEPING_VERSIONS) > 0) {
+      return "keeps versions for an undo";
+    }
     return progress.upkeep().erasedMs() == Upkeep.UNKNOWN
         ? "is copying a partition or clearing older files"
         : "has work left";

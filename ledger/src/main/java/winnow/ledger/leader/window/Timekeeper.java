@@ -18,7 +18,7 @@ public final class Timekeeper {
   private final Sequencer sequencer;
   private final LedgerState state;
   private final RelinkWatch relinks;
-  private final VersionKeeper keeper;
+  private final PruningFloor pruningFloor;
   private Promise<Boolean> newestRecord = Promise.of(true);
   private long lastTickMs;
 
@@ -34,7 +34,7 @@ public final class Timekeeper {
   public Timekeeper(
       Loop loop, Sequencer sequencer, LedgerState state, RelinkWatch relinks, long unledMs) {
     this.relinks = relinks;
-    keeper = new VersionKeeper(state);
+    pruningFloor = new PruningFloor(state);
     this.unledMs = unledMs;
     this.loop = loop;
     this.sequencer = sequencer;
@@ -72,7 +72,7 @@ public final class Timekeeper {
     tickedToMs = state.clockMs() + step;
     ranAtLastTick = runs;
     Notice.Tick tick = state.clock().next(passed, state.holds(), sequencer.takeSlowestMicros());
-    endTurn(sequencer.append(tick.with(keeper.next(tick.oldestSnapshot()))));
+    endTurn(sequencer.append(tick.with(pruningFloor.next(tick))));
   }
 
   /** In a fiber: has the state show the time that the log's clock has missed until now. */

@@ -1,5 +1,5 @@
 /**
- * The leader's part in the grace window: when its clock ticks, and which versions outlast it.
+ * The leader's part in the grace window: when its clock ticks, and where the pruning floor stands.
  *
  * <p>A window ends only once a gateway has reached the leader and a store of every partition, in a
  * try that began after that end. When the leader notices an outage, it takes back all the time

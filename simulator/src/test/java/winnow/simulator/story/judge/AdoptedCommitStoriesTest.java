@@ -1,5 +1,6 @@
 package winnow.simulator.story.judge;
 
+import winnow.model.message.SweepStep;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.model.Ids.ROOT;
@@ -37,7 +38,6 @@ class AdoptedCommitStoriesTest extends SweepLimitStories {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/undo-refused-after-an-upgrade.md")
   void andAlsoAfterARebuild() {
     story.order(new Order.SetSweepLimit(10));
     long commit = replaceTheFolderUnderTheOldRelease();
@@ -50,16 +50,14 @@ class AdoptedCommitStoriesTest extends SweepLimitStories {
 
   @Test
   void butAVersionThatWasLetGoIsNotTakenForACreation() {
-    long other = story.folder(40, 1)[0];
-    story.link(other, top);
-    story.order(new Order.SetSweepLimit(30));
-    story.unlink(ROOT, other);
+    story.world.wires().drop(it -> it.request() instanceof SweepStep);
     long commit = replaceTheFolderUnderTheOldRelease();
+    story.world.runFor(300_000);
 
     story.order(new Order.SetSweepLimit(10));
     story.world.runFor(LONG_ENOUGH_MS);
 
-    assertThat(waiting()).hasSize(2);
+    assertThat(waiting()).hasSize(1);
     assertThatThrownBy(() -> undo(commit)).hasMessageContaining("has left the grace window");
   }
 

@@ -108,6 +108,7 @@ class UndoStoriesTest extends RescueStories {
     refusal(() -> undo(creation, true), Refusal.Code.INVALID);
 
     story.runUntilFloorPasses(tid);
+    story.world.runFor(5_000);
 
     refusal(() -> undo(tid, false), Refusal.Code.SNAPSHOT_TOO_OLD);
   }
@@ -126,52 +127,21 @@ class UndoStoriesTest extends RescueStories {
     refusal(() -> undo(save, false), Refusal.Code.SNAPSHOT_TOO_OLD);
     assertThat(story.status().blockers())
         .anyMatch(it -> it.contains("undo works for every detach"));
-    assertThat(story.status().erasureLagMs()).isLessThan(5_000);
+    assertThat(story.status().erasureLagMs()).isBetween(710_000L, 730_000L);
+    assertThat(story.status().purgeLagMs()).isLessThan(5_000);
     undo(tid, false);
     assertIsAgain(parent, original);
   }
 
   @Test
-  void aPauseDoesNotKeepWhatAMoveReplaced() {
+  void aPauseKeepsWhatAMoveReplacedToo() {
     story.order(new Order.Pause("accident"));
     long move = story.commit(draft -> draft.unlink(parent, folder[5]).link(ROOT, folder[5]));
-    long detach = story.unlink(ROOT, folder[5]);
     story.world.runFor(LONG_MS);
 
-    assertThat(isOnDisk(original)).as("what a move replaced").isFalse();
-    refusal(() -> undo(move, false), Refusal.Code.SNAPSHOT_TOO_OLD);
-    assertThat(undo(detach, false).written()).containsExactly(ROOT);
-  }
+    undo(move, false);
 
-  @Test
-  void aPauseGivesUpWhatMovesReplacedAsALateJudgeReachesThem() {
-    long other = story.child(ROOT);
-    long moved = story.child(other);
-    story.commit(SIZE, draft -> draft.write(other));
-    Life.Version second = newest(other);
-    story.world.wires().drop(message -> isVerdict(message.request()));
-    story.order(new Order.Pause("accident"));
-    long move = story.commit(draft -> draft.unlink(parent, folder[5]).link(ROOT, folder[5]));
-    story.world.runFor(60_000);
-    story.commit(draft -> draft.unlink(other, moved).link(ROOT, moved));
-    long detach = story.unlink(ROOT, folder[5]);
-    story.world.runFor(LONG_MS);
-    assertThat(isOnDisk(original)).isTrue();
-
-    story
-        .world
-        .wires()
-        .drop(
-            message ->
-                isVerdict(message.request()) && story.oracle.verdicts().judged().through() >= move);
-    story.world.runFor(LONG_MS);
-    assertThat(isOnDisk(original)).as("what the judged move replaced").isFalse();
-    assertThat(isOnDisk(second)).as("what the unjudged move replaced").isTrue();
-
-    story.world.wires().drop(_ -> false);
-    story.world.runFor(LONG_MS);
-    assertThat(isOnDisk(second)).isFalse();
-    assertThat(undo(detach, false).written()).containsExactly(ROOT);
+    assertIsAgain(parent, original);
   }
 
   @Test
@@ -247,13 +217,13 @@ class UndoStoriesTest extends RescueStories {
     story.world.runFor(LONG_MS);
     assertThat(isOnDisk(original)).isTrue();
 
-    stopCollectors();
     story.order(new Order.Resume());
     story.world.runFor(20_000);
 
     assertThat(isOnDisk(original)).as("what the pause kept").isFalse();
     refusal(() -> undo(tid, false), Refusal.Code.SNAPSHOT_TOO_OLD);
     assertThat(story.status().blockers()).noneMatch(it -> it.contains("undo"));
+    assertThat(story.status().erasureLagMs()).isLessThan(15_000);
   }
 
   @Test
@@ -275,20 +245,21 @@ class UndoStoriesTest extends RescueStories {
   }
 
   @Test
-  void aQuestionKeepsItsOwnCommitAndNoOther() {
+  void aQuestionKeepsItsOwnCommitAndNoEarlierOneNorAPlainSave() {
     long[] small = story.folder(1, SIZE);
-    Life.Version other = newest(small[0]);
+    List<Life.Version> others = List.of(newest(small[0]), newest(folder[9]));
     story.order(new Order.SetSweepLimit(10));
-    long tid = emptyTheFolder();
     long smallDetach = story.unlink(small[0], small[1]);
+    long tid = emptyTheFolder();
+    story.commit(draft -> draft.write(folder[9]));
     story.world.runFor(900_000);
     story.restart(story.fleet.nodes(Role.LEDGER));
     story.world.runFor(20_000);
 
-    assertThat(isOnDisk(other)).as("what a small detach replaced").isFalse();
+    assertThat(others).as("what other commits replaced").noneMatch(this::isOnDisk);
     refusal(() -> undo(smallDetach, false), Refusal.Code.SNAPSHOT_TOO_OLD);
     assertThat(story.status().blockers())
-        .anyMatch(it -> it.endsWith("undo works for commit " + tid));
+        .anyMatch(it -> it.endsWith("until sweep " + tid + " is approved or undone"));
     assertUndone(tid);
     assertIsAgain(parent, original);
     story.settle();
@@ -351,7 +322,6 @@ class UndoStoriesTest extends RescueStories {
     story.world.runFor(2 * LONG_MS);
     assertThat(isOnDisk(original)).isTrue();
 
-    stopCollectors();
     story.order(new Order.Approve(tid));
     story.world.runFor(20_000);
 
@@ -359,44 +329,7 @@ class UndoStoriesTest extends RescueStories {
   }
 
   @Test
-  void theLedgerIsNotAskedAgainAboutWhatALateJudgeStillKeeps() {
-    story.order(new Order.SetSweepLimit(10));
-    story.world.wires().drop(message -> isVerdict(message.request()));
-    long first = story.unlink(parent, folder[1]);
-    story.world.runFor(60_000);
-    long last = story.unlink(parent, folder[2]);
-    story.world.runFor(LONG_MS);
-    List<Long> asked = new ArrayList<>();
-    story
-        .world
-        .wires()
-        .watch(
-            message -> {
-              if (message.request() instanceof UndoCalls.GetKept request) {
-                Arrays.stream(request.tids()).forEach(asked::add);
-              }
-            });
-
-    story
-        .world
-        .wires()
-        .drop(
-            message ->
-                isVerdict(message.request())
-                    && story.oracle.verdicts().judged().through() >= first);
-    story.world.runFor(60_000);
-
-    assertThat(story.present(folder[1], folder[2])).containsExactly(folder[2]);
-    assertThat(asked).doesNotContain(last);
-  }
-
-  private static boolean isVerdict(Object request) {
-    return request instanceof LedgerCalls.Submit submit
-        && submit.record() instanceof JudgeRecord.Verdict;
-  }
-
-  @Test
-  void aKeptVersionGoesWithItsObject() {
+  void aKeptVersionOfAReclaimedObjectGoesWithTheFloor() {
     long[] small = story.folder(1, SIZE);
     Life.Version other = newest(small[1]);
     story.order(new Order.SetSweepLimit(10));
@@ -406,15 +339,15 @@ class UndoStoriesTest extends RescueStories {
               draft.write(parent).clear();
               draft.write(small[1]);
             });
-    story.world.runFor(2 * LONG_MS);
-    assertThat(isOnDisk(other)).isTrue();
-
     story.unlink(small[0], small[1]);
+    story.world.runFor(LONG_MS);
+    assertThat(story.status().erasureLagMs()).isGreaterThan(LONG_MS - 10_000);
+
+    assertThat(undo(tid, false).reclaimed()).containsExactly(small[1]);
     story.world.runFor(60_000);
 
-    assertThat(isOnDisk(other)).as("a reclaimed object's version").isFalse();
-    assertThat(undo(tid, false).reclaimed()).containsExactly(small[1]);
     assertIsAgain(parent, original);
+    assertThat(isOnDisk(other)).as("a reclaimed object's version").isFalse();
   }
 
   @ParameterizedTest

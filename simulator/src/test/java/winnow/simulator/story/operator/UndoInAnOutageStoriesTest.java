@@ -19,21 +19,9 @@ class UndoInAnOutageStoriesTest extends RescueStories {
   private final long[] folder = story.folder(3, 200);
   private final long parent = folder[0];
 
-  @Test
-  void theLinksComeBackIfTheCollectorsDiedInTheLastSecond() {
-    long tid = detachAndStopCollectors(1_000);
-    story.world.runFor(30_000);
-
-    assertThat(refusal(() -> undo(tid, false), Refusal.Code.SNAPSHOT_TOO_OLD))
-        .hasMessageContaining("--links-only");
-    undo(tid, true);
-
-    assertThat(newest(parent).refs()).containsExactly(folder[2], folder[3], folder[1]);
-  }
-
   @ParameterizedTest
   @ValueSource(longs = {1_000, 9_000})
-  void andAlsoOnceTheBodiesAreErased(long leftMs) {
+  void theLinksComeBackOnceTheBodiesAreErased(long leftMs) {
     Life.Version replaced = newest(parent);
     long tid = detachAndStopCollectors(leftMs);
     assertThat(isOnDisk(replaced)).isTrue();
@@ -42,15 +30,14 @@ class UndoInAnOutageStoriesTest extends RescueStories {
     assertThat(isOnDisk(replaced)).as("what the detach replaced").isFalse();
     story.restart(story.fleet.nodes(Role.LEDGER));
     story.world.runFor(200_000);
+    assertThat(refusal(() -> undo(tid, false), Refusal.Code.SNAPSHOT_TOO_OLD))
+        .hasMessageContaining("--links-only");
     undo(tid, true);
 
-    assertThat(newest(parent).refs()).contains(folder[1]);
+    assertThat(newest(parent).refs()).containsExactly(folder[2], folder[3], folder[1]);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/undo-ended-while-orphans-stayed.md",
-      withExceptions = Refusal.class)
   void whereBodiesHoldIdsTheWholeUndoOutlastsTheWindow() {
     story.ask(() -> story.client.declare(true));
     long tid = detachAndStopCollectors(1_000);
