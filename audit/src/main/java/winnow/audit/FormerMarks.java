@@ -1,5 +1,6 @@
 package winnow.audit;
 
+import java.util.Optional;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -75,6 +76,11 @@ final class FormerMarks {
   private final IdSet kept = new IdSet();
   private final Map<Long, Detach> detaches = new TreeMap<>();
   private final List<AskApproval> inMoves = new ArrayList<>();
+
+  /** By the commit of a question that does not keep its marks. */
+  private final Map<Long, IdSet> unkept = new TreeMap<>();
+
+  private boolean hasReadAny;
   private int largeDetaches;
   private int smallGroups;
   private long smallObjects;
@@ -102,6 +108,14 @@ final class FormerMarks {
 
   boolean has(long commit) {
     return detaches.containsKey(commit);
+  }
+
+  /** For a question that does not keep its marks. Empty unless the ledger knows them exactly. */
+  Optional<IdSet> unkeptOrphansOf(Question question) {
+    long commit = question.commit();
+    return hasReadAny && terms.recordedFrom() != 0 && commit >= terms.recordedFrom()
+        ? Optional.of(unkept.getOrDefault(commit, new IdSet()))
+        : Optional.empty();
   }
 
   /** The objects that keep their marks. */
@@ -167,6 +181,7 @@ final class FormerMarks {
   }
 
   private boolean take(Part part) {
+    hasReadAny = true;
     Size size = part.size();
     if (hasQuestion(size.commit())) {
       open(part);
@@ -179,6 +194,8 @@ final class FormerMarks {
         kept.addAll(ids);
         smallGroups += isLarge(size) ? 0 : groups;
         smallObjects += isLarge(size) ? 0 : ids.size();
+      } else if (terms.question(size.commit()).isPresent()) {
+        unkept.computeIfAbsent(size.commit(), _ -> new IdSet()).addAll(ids);
       }
     }
     return !unlisted.isEmpty();

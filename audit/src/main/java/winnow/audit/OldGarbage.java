@@ -86,10 +86,8 @@ final class OldGarbage {
     madeUp.add(unknown);
     takeTheRest(unknown);
 
-    for (Question question : questions) {
-      if (build.unjudged() && !terms.approves(question.commit())) {
-        protect(unknown, question);
-      }
+    if (build.unjudged()) {
+      protect(unknown, questions);
     }
     clearance = standing.isEmpty() ? clearance(unknown) : Optional.empty();
     note(clearance.orElse(mayHaveBeen(unknown, standing)));
@@ -163,15 +161,24 @@ final class OldGarbage {
   }
 
   /**
-   * Its orphans are among the made-up commit's, so without these tops it could end while they wait.
+   * Their orphans are among the made-up commit's, whose approval must not release them if they
+   * stand, or do so again under a lower limit. So each gets tops that cover its orphans: those
+   * themselves, or all of that commit's tops if they are fewer or its orphans are not known.
    */
-  private void protect(long unknown, Question question) {
+  private void protect(long unknown, List<Question> questions) {
     IdSet entries = new IdSet();
     groups.get(unknown).forEach(group -> entries.addAll(group.ids().and(tops)));
-    while (!entries.isEmpty()) {
-      IdSet some = Mark.takePiece(entries, Integer.MAX_VALUE);
-      moreTops.add(
-          new AskApproval(question.commit(), question.mostObjects(), some, question.reachable()));
+    long count = entries.size();
+    for (Question question : questions) {
+      if (!terms.approves(question.commit())) {
+        IdSet rest =
+            former.unkeptOrphansOf(question).filter(it -> it.size() < count).orElse(entries).copy();
+        while (!rest.isEmpty()) {
+          IdSet some = Mark.takePiece(rest, Integer.MAX_VALUE);
+          moreTops.add(
+              new AskApproval(question.commit(), question.mostObjects(), some, question.reachable()));
+        }
+      }
     }
   }
 

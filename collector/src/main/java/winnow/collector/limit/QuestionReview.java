@@ -1,5 +1,6 @@
 package winnow.collector.limit;
 
+import winnow.runtime.Unavailable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -37,6 +38,7 @@ public final class QuestionReview {
 
   private static final int TOPS_A_READ = 1_024;
   private static final int TOPS_A_REQUEST = 65_536;
+  private static final int QUESTIONS_A_REQUEST = 256;
 
   @RequestId(0x57b3e8e0695ab8e6L)
   record GetRemains(int partition, long position, long[] commits) implements Request<AllRemains> {}
@@ -67,6 +69,12 @@ public final class QuestionReview {
 
   /** The last setting of the limit for which older commits have been looked at. */
   private long searchedFor;
+
+  /** The last commit of the round that is under way, or 0. A failed call is made again from here. */
+  private long reviewedThrough;
+
+  /** Whether this copy is working on a {@link GetRemains}. */
+  private boolean counting;
 
   public QuestionReview(
       Replica replica, Index index, IndexClient copies, Approvals approvals, int pieceIds) {
@@ -102,10 +110,31 @@ public final class QuestionReview {
       replica.cluster().submit(new LedgerRecord.LimitReviewed(terms.limitSetAt()));
     }
     List<LimitCalls.Question> judged =
-        terms.questions().stream().filter(it -> it.commit() <= marks.judged().through()).toList();
-    if (!judged.isEmpty()) {
-      review(judged);
+        terms.questions().stream().filter(it -> it.commit() > reviewedThrough && it.commit() <= marks.judged().through()).toList();
+    while (!judged.isEmpty()) {
+      List<LimitCalls.Question> some = firstThatFit(judged);
+      review(some);
+      reviewedThrough = some.getLast().commit();
+      judged = judged.subList(some.size(), judged.size());
+      if (!judged.isEmpty()) {
+        replica.pace(0);
+      }
     }
+    reviewedThrough = 0;
+  }
+
+  /** At least one, and no more than a partition can count within the time of one call. */
+  private static List<LimitCalls.Question> firstThatFit(List<LimitCalls.Question> questions) {
+    int count = 1;
+    for (long tops = questions.getFirst().tops().size();
+        count < Math.min(questions.size(), QUESTIONS_A_REQUEST);
+        count++) {
+      tops += questions.get(count).tops().size();
+      if (tops > TOPS_A_REQUEST) {
+        break;
+      }
+    }
+    return questions.subList(0, count);
   }
 
   /** Until then this index lacks commits that an earlier one judged, under an earlier limit. */
@@ -176,9 +205,22 @@ public final class QuestionReview {
     return copies.ask(request, new Viewpoint(0, 0, false, 0));
   }
 
+  /** A caller that has given up asks again, and nothing stops its earlier call. */
   private AllRemains remains(GetRemains request) {
     replica.awaitPosition(request.position());
     marks.requireBuiltBy(request.position());
+    if (counting) {
+      throw new Unavailable("this copy is still counting for an earlier review of the questions");
+    }
+    counting = true;
+    try {
+      return count(request);
+    } finally {
+      counting = false;
+    }
+  }
+
+  private AllRemains count(GetRemains request) {
     List<Remains> each = new ArrayList<>();
     Optional<LimitCalls.Terms> terms =
         request.commits()[0] <= marks.builtAt() ? Optional.of(approvals.fetch()) : Optional.empty();
