@@ -176,7 +176,8 @@ final class OldGarbage {
         while (!rest.isEmpty()) {
           IdSet some = Mark.takePiece(rest, Integer.MAX_VALUE);
           moreTops.add(
-              new AskApproval(question.commit(), question.mostObjects(), some, question.reachable()));
+              new AskApproval(
+                  question.commit(), question.mostObjects(), some, question.reachable()));
         }
       }
     }

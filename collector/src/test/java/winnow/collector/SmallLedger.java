@@ -246,7 +246,21 @@ final class SmallLedger implements GateLog {
   }
 
   @Override
-  public LimitCalls.Terms terms() {
+  public long limitSetAt() {
+    return 0;
+  }
+
+  @Override
+  public boolean needsApproval(JudgeRecord.Size size) {
+    return terms().allowance().waits(size);
+  }
+
+  @Override
+  public boolean awaitsApproval(IdSet ids) {
+    return false;
+  }
+
+  private LimitCalls.Terms terms() {
     return new LimitCalls.Terms(
         SweepLimit.DEFAULT, 0, false, new long[0], 0, List.of(), ForgottenSizes.NONE, 0);
   }

@@ -1,8 +1,8 @@
 package winnow.gate;
 
 import winnow.model.IdSet;
+import winnow.model.log.JudgeRecord;
 import winnow.model.log.LogRecord;
-import winnow.model.message.LimitCalls;
 
 /** What a {@link SweepGate} needs from the leader that embeds it. Only one method may wait. */
 public interface GateLog {
@@ -31,8 +31,14 @@ public interface GateLog {
   /** False under a pause or a hold, or while the index cannot be trusted. */
   boolean mayReclaim();
 
-  /** The sweep limit, with the questions and approvals that have committed. */
-  LimitCalls.Terms terms();
+  /** The TID of the committed order that set the sweep limit, or 0. */
+  long limitSetAt();
+
+  /** Whether the commit's orphans wait for an operator, under the terms that have committed. */
+  boolean needsApproval(JudgeRecord.Size size);
+
+  /** Whether one of these is a top of a question that has committed, and stands. */
+  boolean awaitsApproval(IdSet ids);
 
   /** How much memory the sets that are not yet due may take together. */
   long earlyBytes();

@@ -113,8 +113,7 @@ public final class SweepGate {
 
   /** In a fiber: ends the sets that hold any of its tops, and commits the question. */
   public void ask(LedgerRecord.AskApproval question) {
-    boolean stands =
-        !log.terms().approves(question.commit()) && log.terms().allowance().waits(question.size());
+    boolean stands = log.needsApproval(question.size());
     if (stands) {
       holdersOf(question.tops()).forEach(this::end);
     }
@@ -247,7 +246,7 @@ public final class SweepGate {
 
   private boolean awaitsApproval(IdSet ids) {
     return asking.stream().anyMatch(question -> question.tops().intersects(ids))
-        || !log.terms().awaitedAmong(ids).isEmpty();
+        || log.awaitsApproval(ids);
   }
 
   /** Ends those whose coordinator seems to have died before the Close, and returns the others. */
@@ -284,7 +283,7 @@ public final class SweepGate {
     if (set.close().isPresent()) {
       return new Outcome.Accepted(set.closedAt());
     }
-    if (close.limitSetAt() < log.terms().limitSetAt()) {
+    if (close.limitSetAt() < log.limitSetAt()) {
       return refuse(Reason.AWAITS_APPROVAL);
     }
     sweep.partitions.set(close.handover().owner());

@@ -2,6 +2,8 @@ package winnow.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -273,6 +275,36 @@ class LedgerTest {
 
     assertRefused(1, new SweepStep.Close(1, setAt - 1, handover(0)), Reason.AWAITS_APPROVAL);
     accepted(1, new SweepStep.Close(1, setAt, handover(0)));
+  }
+
+  @Test
+  void aStatusCostsNoMoreForEachQuestionAsTheyGrow() {
+    order(new Order.SetSweepLimit(1));
+
+    long few = bytesForAStatusWith(0, 500);
+    long many = bytesForAStatusWith(500, 4_000);
+
+    assertThat(many).as("bytes allocated").isLessThan(8 * few);
+    Status status = ledger.ask(new Status.Get());
+    assertThat(status.sweeps()).hasSize(4_000);
+    assertThat(status.blockers())
+        .hasSizeLessThan(30)
+        .contains("3992 more sweeps wait for approval");
+  }
+
+  /** The simulated world has one thread. The least of some tries leaves out the member's saves. */
+  private long bytesForAStatusWith(int earlier, int questions) {
+    for (int i = earlier; i < questions; i++) {
+      ask(10 + i, 2, x + i);
+    }
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long least = Long.MAX_VALUE;
+    for (int i = 0; i < 5; i++) {
+      long before = threads.getCurrentThreadAllocatedBytes();
+      ledger.ask(new Status.Get());
+      least = Math.min(least, threads.getCurrentThreadAllocatedBytes() - before);
+    }
+    return least;
   }
 
   @Test

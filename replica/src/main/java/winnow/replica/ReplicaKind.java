@@ -1,10 +1,10 @@
 package winnow.replica;
 
-import winnow.model.codec.Codec;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import winnow.model.Role;
+import winnow.model.codec.Codec;
 import winnow.model.log.LogRecord;
 import winnow.model.log.Notice;
 import winnow.model.message.Request;

@@ -6,8 +6,8 @@ import winnow.runtime.KeyValueReader;
 
 /**
  * A replica's table, on its loop. Changes show at once, and become durable together with the
- * position at the next save. Kinds of key run from the first to the last below; the replica keeps the others. A
- * scan must be closed before the next change or wait.
+ * position at the next save. Kinds of key run from the first to the last below; the replica keeps
+ * the others. A scan must be closed before the next change or wait.
  */
 public interface Rows extends KeyValueReader {
   char FIRST_KIND = 'a';

@@ -244,7 +244,9 @@ final class Store implements PartitionState<StoreKind.Writes> {
   public Upkeep upkeep() {
     Damage damage = contents.damage();
     return new Upkeep(
-        contents.totals().unerasedRegions > 0 ? Upkeep.UNKNOWN : contents.oldVersions().keptSinceMs(erasedMs()),
+        contents.totals().unerasedRegions > 0
+            ? Upkeep.UNKNOWN
+            : contents.oldVersions().keptSinceMs(erasedMs()),
         damage.isUnchecked() || !files.hasCheckedOnce(),
         damage.lostBodies(),
         damage.someLostIds(),

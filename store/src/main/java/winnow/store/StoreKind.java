@@ -1,6 +1,5 @@
 package winnow.store;
 
-import winnow.model.codec.Since;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +8,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import winnow.model.Ids;
 import winnow.model.Role;
+import winnow.model.codec.Since;
 import winnow.model.log.Commit;
 import winnow.model.log.LogRecord;
 import winnow.model.log.Write;
@@ -68,7 +68,8 @@ public final class StoreKind implements ReplicaKind<StoreKind.Writes> {
         byPartition.computeIfAbsent(partition, _ -> new ArrayList<>()).add(write);
       }
       boolean isPlain = shares.schema() >= 6 && !commit.dropsAReference();
-      byPartition.forEach((partition, writes) -> shares.add(partition, new Writes(writes, isPlain)));
+      byPartition.forEach(
+          (partition, writes) -> shares.add(partition, new Writes(writes, isPlain)));
     }
   }
 

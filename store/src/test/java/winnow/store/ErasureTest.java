@@ -52,12 +52,14 @@ class ErasureTest {
 
     stores.log.keepDetachesAfter(0);
     while (stores.holdsPartOf(List.of(kept))) {
-      assertThat(stores.replica().store.upkeep().erasedMs()).isBetween(endedMs - 1_000, endedMs + 200);
+      assertThat(stores.replica().store.upkeep().erasedMs())
+          .isBetween(endedMs - 1_000, endedMs + 200);
       stores.world.runFor(100);
     }
     stores.settle();
 
-    assertThat(stores.replica().store.upkeep().erasedMs()).isEqualTo(stores.replica().time().clockMs());
+    assertThat(stores.replica().store.upkeep().erasedMs())
+        .isEqualTo(stores.replica().time().clockMs());
     assertThat(stores.counter("store_copies_keeping_versions")).isZero();
   }
 
@@ -77,7 +79,8 @@ class ErasureTest {
 
       assertThat(slow.holdsPartOf(slow.log.deadBodies(300))).isFalse();
       assertThat(slow.replica().store.settledMs()).isEqualTo(slow.replica().time().clockMs());
-      assertThat(slow.replica().store.upkeep().erasedMs()).isEqualTo(slow.replica().time().clockMs());
+      assertThat(slow.replica().store.upkeep().erasedMs())
+          .isEqualTo(slow.replica().time().clockMs());
     }
   }
 

@@ -1,7 +1,5 @@
 package winnow.store;
 
-import winnow.model.log.Commit;
-import winnow.model.log.RequestKey;
 import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,8 +8,10 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import winnow.model.IdSet;
+import winnow.model.log.Commit;
 import winnow.model.log.Keeping;
 import winnow.model.log.Notice;
+import winnow.model.log.RequestKey;
 import winnow.model.log.SweepRecord;
 import winnow.model.log.Write;
 import winnow.model.message.StoreCalls;
@@ -72,7 +72,8 @@ final class ScriptedLog {
   long commit() {
     lastCommit = position() + 1;
     boolean isPlain = !new Commit(new RequestKey(0, 0, 0), writes).dropsAReference();
-    steps.add(new Step(lastCommit, new StoreKind.Writes(List.copyOf(writes), isPlain), null, null, null));
+    steps.add(
+        new Step(lastCommit, new StoreKind.Writes(List.copyOf(writes), isPlain), null, null, null));
     writes.clear();
     return lastCommit;
   }

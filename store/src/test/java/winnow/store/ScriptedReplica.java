@@ -23,7 +23,6 @@ import winnow.model.Topology;
 import winnow.model.log.Notice;
 import winnow.model.log.SweepRecord;
 import winnow.model.message.Request;
-import winnow.model.message.UndoCalls;
 import winnow.replica.Cluster;
 import winnow.replica.MemoryUse;
 import winnow.replica.PartitionState;

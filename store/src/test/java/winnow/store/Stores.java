@@ -54,7 +54,8 @@ final class Stores {
             .map(name -> new Topology.Node(new Member(name, Role.STORE, name, ""), true, false))
             .toList();
     int[] copies = IntStream.range(0, nodes.size()).toArray();
-    topology = new Topology(1, 1, 1, nodes, List.of(copies), List.of()).withClusterVersion(Codec.SCHEMA);
+    topology =
+        new Topology(1, 1, 1, nodes, List.of(copies), List.of()).withClusterVersion(Codec.SCHEMA);
     client = world.host("client").newLoop("client");
     network = world.host("client").network(client);
     Stream.of(addresses).forEach(this::start);

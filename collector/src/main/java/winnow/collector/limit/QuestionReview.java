@@ -1,6 +1,5 @@
 package winnow.collector.limit;
 
-import winnow.runtime.Unavailable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -22,6 +21,7 @@ import winnow.model.message.Request;
 import winnow.model.message.RequestId;
 import winnow.replica.Replica;
 import winnow.runtime.Promise;
+import winnow.runtime.Unavailable;
 
 /**
  * Keeps the ledger's questions in step with the marks. The ledger asks about a commit by itself
@@ -70,7 +70,9 @@ public final class QuestionReview {
   /** The last setting of the limit for which older commits have been looked at. */
   private long searchedFor;
 
-  /** The last commit of the round that is under way, or 0. A failed call is made again from here. */
+  /**
+   * The last commit of the round that is under way, or 0. A failed call is made again from here.
+   */
   private long reviewedThrough;
 
   /** Whether this copy is working on a {@link GetRemains}. */
@@ -110,7 +112,9 @@ public final class QuestionReview {
       replica.cluster().submit(new LedgerRecord.LimitReviewed(terms.limitSetAt()));
     }
     List<LimitCalls.Question> judged =
-        terms.questions().stream().filter(it -> it.commit() > reviewedThrough && it.commit() <= marks.judged().through()).toList();
+        terms.questions().stream()
+            .filter(it -> it.commit() > reviewedThrough && it.commit() <= marks.judged().through())
+            .toList();
     while (!judged.isEmpty()) {
       List<LimitCalls.Question> some = firstThatFit(judged);
       review(some);

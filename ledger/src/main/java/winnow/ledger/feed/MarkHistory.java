@@ -96,7 +96,7 @@ public final class MarkHistory {
   /** For each record, from cluster version 5 on, with the state before it. */
   public void apply(long tid, LogRecord record, LedgerState state) {
     if (extent.equals(Extent.NOT_BEGUN)) {
-      long gap = Math.max(state.sweepTerms().forgotten().through(), state.newest().lastCommit());
+      long gap = Math.max(state.questions().forgotten().through(), state.newest().lastCommit());
       extent = new Extent(gap, gap, state.rebuild().marker(), false);
     }
     Judged judged = state.judged();
@@ -120,7 +120,7 @@ public final class MarkHistory {
         if (extent.sawBuildBegin()
             && extent.gapThrough() != 0
             && verdict.result().through() >= extent.gapThrough()) {
-          long base = state.sweepTerms().forgotten().through();
+          long base = state.questions().forgotten().through();
           extent = new Extent(0, Math.max(extent.guessedThrough(), base), builtAt, true);
         }
       }

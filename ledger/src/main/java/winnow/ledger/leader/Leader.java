@@ -3,7 +3,6 @@ package winnow.ledger.leader;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import winnow.ledger.BackupCalls;
 import winnow.ledger.CommitCalls;
 import winnow.ledger.Founding;
@@ -132,7 +131,11 @@ public final class Leader {
     router.serve(Order.Give.class, (it, order) -> it.orders.carryOut(order));
     router.serve(
         Status.Get.class,
-        (it, _) -> it.statusTurns.take(it.state.topology().nodes().size(), it::status));
+        (it, _) ->
+            it.statusTurns.take(
+                it.state.topology().nodes().size(),
+                it.state.questions().standingCount(),
+                it::status));
     router.serve(UndoCalls.Declare.class, Leader::declare);
     router.serve(ImportCalls.Begin.class, (it, step) -> it.imports.begin(step));
     router.serve(ImportCalls.Reclaim.class, (it, step) -> it.imports.reclaim(step));
@@ -355,20 +358,21 @@ public final class Leader {
 
   /** In a fiber. Operators empty the next disk once it is healthy, so that is checked afresh. */
   private Status status() {
-    Status heard = status(List.of());
+    List<Status.Sweep> asked = approvals.describe(loop);
+    Status heard = status(asked, List.of());
     return heard.healthy()
         ? status(
+            asked,
             incarnationCheck.unconfirmed(
                 () -> StatusReport.holders(state.topology(), roster, peers)))
         : heard;
   }
 
-  private Status status(List<String> unconfirmed) {
+  private Status status(List<Status.Sweep> asked, List<String> unconfirmed) {
     timekeeper.logLostTime();
     controller.recordAnalysis();
-    List<Status.Sweep> listed =
-        Stream.concat(approvals.describe().stream(), sweeps.describe().stream()).toList();
-    return new StatusReport(state, roster, peers, listed, holders.describe(state.clockMs()))
+    return new StatusReport(
+            state, roster, peers, asked, sweeps.describe(), holders.describe(state.clockMs()))
         .build(unconfirmed, lags, relinks.obstacle(), backups.describe());
   }
 }

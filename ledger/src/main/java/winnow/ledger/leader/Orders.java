@@ -194,7 +194,7 @@ final class Orders {
         yield Change.ofSetting(
                 "set the sweep limit",
                 () -> sweeps.endSweepsBefore(new LedgerRecord.SetSweepLimit(limit)))
-            .unprotectingIf(!limit.lowers(state.sweepTerms().limit()));
+            .unprotectingIf(!limit.lowers(state.questions().limit()));
       }
       case Order.Approve(long commit) -> approve(commit);
       case Order.ApproveIfNext(long commit) -> approve(commit);

@@ -106,7 +106,7 @@ final class Submissions {
     // If an upgrade's build has failed after its first verdict, nobody has counted what fell due
     // since.
     boolean uncounted =
-        !state.index().isJudged() && state.sweepTerms().forgotten().largest().objects() > 0;
+        !state.index().isJudged() && state.questions().forgotten().largest().objects() > 0;
     return uncounted
         ? new BuildCalls.Build(build.marker(), build.base(), build.lastCommit(), true)
         : build;

@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import winnow.model.codec.Since;
 import winnow.model.log.Keeping;
 import winnow.model.log.LedgerRecord.Hold;
@@ -110,11 +111,17 @@ public final class GraceClock {
 
   /** For each TID, how long until the floor passes it, if no hold is in the way. */
   public long[] leftMs(long[] tids) {
+    return Arrays.stream(tids).map(leftMs()).toArray();
+  }
+
+  /** The same as of now, for any thread. */
+  public LongUnaryOperator leftMs() {
     List<Mark> inOrder = List.copyOf(marks);
-    return Arrays.stream(tids)
-        .map(
-            tid -> tid <= time.floor() ? floorLeftMs() : Math.max(0, graceMs - ageMs(tid, inOrder)))
-        .toArray();
+    Tick now = time;
+    long windowMs = graceMs;
+    long floorLeftMs = floorLeftMs();
+    return tid ->
+        tid <= now.floor() ? floorLeftMs : Math.max(0, windowMs - ageMs(tid, inOrder, now));
   }
 
   /**
@@ -151,7 +158,7 @@ public final class GraceClock {
   }
 
   /** Counted from the first mark that covers the TID. */
-  private long ageMs(long tid, List<Mark> inOrder) {
+  private static long ageMs(long tid, List<Mark> inOrder, Tick time) {
     int found = Collections.binarySearch(Lists.transform(inOrder, Mark::tid), tid);
     int covering = found < 0 ? -found - 1 : found;
     return covering == inOrder.size() ? 0 : time.windowClockMs() - inOrder.get(covering).clockMs();

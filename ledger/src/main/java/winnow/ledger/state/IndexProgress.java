@@ -1,6 +1,5 @@
 package winnow.ledger.state;
 
-import java.util.function.BiConsumer;
 import winnow.model.log.JudgeRecord;
 import winnow.model.log.JudgeRecord.Judged;
 import winnow.model.log.LedgerRecord;

@@ -5,7 +5,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.BiConsumer;
 import winnow.gate.OpenSet;
 import winnow.gate.OpenSets;
 import winnow.ledger.feed.MarkHistory;
@@ -499,9 +498,13 @@ public final class LedgerState {
     return questions;
   }
 
-  /** It may copy every question. */
+  /** It copies the list of questions. */
   public LimitCalls.Terms sweepTerms() {
-    return questions.terms(marks.recordedFrom());
+    return sweepTerms(-1);
+  }
+
+  public LimitCalls.Terms sweepTerms(long knownVersion) {
+    return questions.terms(marks.recordedFrom(), knownVersion);
   }
 
   public DetachCalls.Summary detached() {

@@ -7,14 +7,13 @@ import java.util.stream.Collectors;
 import winnow.gate.OpenSets;
 import winnow.ledger.feed.ChangeHistory;
 import winnow.ledger.feed.DropHistory;
+import winnow.ledger.feed.ExpiringRows;
 import winnow.ledger.feed.FeedTuning;
 import winnow.ledger.feed.MarkHistory;
-import winnow.ledger.feed.ExpiringRows;
 import winnow.model.codec.Codec;
 import winnow.model.codec.Since;
 import winnow.model.log.Batch;
 import winnow.model.log.FloorHistory;
-import winnow.model.log.Notice;
 import winnow.model.message.LimitCalls;
 import winnow.runtime.Consensus;
 import winnow.runtime.Consensus.Place;
@@ -186,12 +185,11 @@ public final class LedgerTable {
         Math.min(
             state.history().at(state.clockMs() - DropHistory.LEAST_KEPT_MS).position(),
             state.dropsKeptAfter());
-    Set<Long> asked =
-        state.sweepTerms().questions().stream()
-            .map(LimitCalls.Question::commit)
-            .collect(Collectors.toSet());
+    List<LimitCalls.Question> questions = head.state().approvals().questions();
     loop.awaitOffloaded(
         () -> {
+          Set<Long> asked =
+              questions.stream().map(LimitCalls.Question::commit).collect(Collectors.toSet());
           changes.dropThrough(expired, rows::add);
           drops.dropThrough(dropsExpired, asked, rows::add);
           saveMarks.run();

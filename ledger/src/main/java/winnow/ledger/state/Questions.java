@@ -1,17 +1,17 @@
 package winnow.ledger.state;
 
-import java.util.NavigableMap;
-import java.util.NavigableSet;
-import java.util.TreeSet;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import winnow.model.ForgottenSizes;
 import winnow.model.IdSet;
 import winnow.model.SweepLimit;
@@ -49,15 +49,16 @@ public final class Questions {
         new Saved(1, new long[0], List.of(), List.of(SweepLimit.DEFAULT), 0, List.of());
   }
 
-  private final NavigableMap<Long, Question> questions = new TreeMap<>();
+  /** Ascending by commit. It is a list so that a copy for another thread takes microseconds. */
+  private final List<Question> questions;
 
   /** The commits whose questions stand. */
   private final NavigableSet<Long> standing = new TreeSet<>();
 
   private IdSet isApproved;
 
-  /** A copy of the questions for those who want them all. It is null once one has changed. */
-  private @Nullable List<Question> listed;
+  /** Every top of a standing question, and some former ones. */
+  private IdSet tops = new IdSet();
 
   private SweepLimit limit;
   private long limitSetAt;
@@ -71,21 +72,22 @@ public final class Questions {
     limitSetAt = saved.limitSetAt();
     mostObjects = saved.mostObjects() == 0 ? nextId : saved.mostObjects();
     approved = saved.approved();
-    saved.questions().forEach(question -> questions.put(question.commit(), question));
+    questions = new ArrayList<>(saved.questions());
     isApproved = IdSet.of(approved);
-    questions.keySet().forEach(this::review);
+    questions.forEach(it -> review(it.commit()));
     version = position;
     forgotten = saved.forgotten().stream().findAny().orElse(ForgottenSizes.NONE);
   }
 
-  LimitCalls.Terms terms(long recordedFrom) {
+  /** It leaves out the questions if they are still of {@code knownVersion}. */
+  LimitCalls.Terms terms(long recordedFrom, long knownVersion) {
     return new LimitCalls.Terms(
         limit,
         limitSetAt,
         mayBind(),
         approved,
         version,
-        listed(),
+        version == knownVersion ? List.of() : listed(),
         forgotten,
         recordedFrom);
   }
@@ -119,24 +121,59 @@ public final class Questions {
 
   /** The same, whether its question stands or has been answered. */
   public long lastThrough(long tid) {
-    return Objects.requireNonNullElse(questions.floorKey(tid), 0L);
+    int found = Question.search(questions, tid);
+    int at = found < 0 ? -found - 2 : found;
+    return at < 0 ? 0 : questions.get(at).commit();
+  }
+
+  public int standingCount() {
+    return standing.size();
+  }
+
+  /** Oldest first. */
+  public Stream<Question> standing() {
+    return standing.stream().map(commit -> find(commit).orElseThrow());
+  }
+
+  /** Approving twice is allowed, so that scripts can be run again. */
+  public boolean mayApprove(long commit) {
+    return standing.contains(commit) || isApproved.contains(commit);
+  }
+
+  /** Whether a question about this commit stands, or would. */
+  public boolean needsApproval(JudgeRecord.Size size) {
+    long commit = size.commit();
+    boolean isCleared =
+        isApproved.contains(commit) || (find(commit).isPresent() && !standing.contains(commit));
+    return !isCleared
+        && new LimitCalls.Allowance(limit, limitSetAt, new long[0], forgotten).waits(size);
+  }
+
+  /** Whether one of these is a top of a standing question. It seldom has to read the questions. */
+  public boolean awaitAnyOf(IdSet ids) {
+    if (!tops.intersects(ids)) {
+      return false;
+    }
+    boolean found = standing().anyMatch(question -> question.tops().intersects(ids));
+    if (!found) {
+      tops = new IdSet();
+      standing().forEach(question -> tops.addAll(question.tops()));
+    }
+    return found;
+  }
+
+  private Optional<Question> find(long commit) {
+    int at = Question.search(questions, commit);
+    return at < 0 ? Optional.empty() : Optional.of(questions.get(at));
   }
 
   private List<Question> listed() {
-    if (listed == null) {
-      listed = List.copyOf(questions.values());
-    }
-    return listed;
+    return Collections.unmodifiableList(new ArrayList<>(questions));
   }
 
   Saved save() {
     return new Saved(
-        mostObjects,
-        approved,
-        listed(),
-        List.of(limit),
-        limitSetAt,
-        List.of(forgotten));
+        mostObjects, approved, listed(), List.of(limit), limitSetAt, List.of(forgotten));
   }
 
   /** For a verdict that counts. */
@@ -146,7 +183,7 @@ public final class Questions {
     }
     for (JudgeRecord.Size size : verdict.sizes()) {
       forgotten = forgotten.judged(size);
-      if (!questions.containsKey(size.commit())) {
+      if (find(size.commit()).isEmpty()) {
         ask(tid, size, new IdSet(), clockMs);
       }
     }
@@ -169,15 +206,15 @@ public final class Questions {
       case LedgerRecord.SetSweepLimit set -> {
         limit = set.limit();
         limitSetAt = entry.tid();
-        questions.keySet().forEach(this::review);
+        questions.forEach(it -> review(it.commit()));
         forgotten = forgotten.limitSet();
       }
       case LedgerRecord.LimitReviewed review when review.limitSetAt() == limitSetAt ->
           forgotten = forgotten.limitReviewed();
       case LedgerRecord.ApproveOrphans approval -> approve(approval.commit());
       case LedgerRecord.AskApproval ask -> ask(entry.tid(), ask.size(), ask.tops(), clockMs);
-      case LedgerRecord.WithdrawQuestion(long commit, IdSet tops) ->
-          change(entry.tid(), commit, old -> old.withTops(old.tops().without(tops)));
+      case LedgerRecord.WithdrawQuestion(long commit, IdSet gone) ->
+          change(entry.tid(), commit, old -> old.withTops(old.tops().without(gone)));
       case LedgerRecord.Recount(long commit, long left, boolean topsAreBack) ->
           change(entry.tid(), commit, old -> old.recounted(left, topsAreBack));
       default -> {}
@@ -189,7 +226,7 @@ public final class Questions {
         LongStream.concat(LongStream.of(commit), Arrays.stream(approved)).distinct().toArray();
     approved =
         IntStream.range(0, all.length)
-            .filter(age -> age < APPROVALS_KEPT || questions.containsKey(all[age]))
+            .filter(age -> age < APPROVALS_KEPT || find(all[age]).isPresent())
             .mapToLong(age -> all[age])
             .toArray();
     isApproved = IdSet.of(approved);
@@ -197,11 +234,12 @@ public final class Questions {
   }
 
   /** A record that comes after the limit was raised asks nothing. */
-  private void ask(long tid, JudgeRecord.Size size, IdSet tops, long clockMs) {
-    if (limit.isPassedBy(size.objects(), size.reachable())) {
+  private void ask(long tid, JudgeRecord.Size size, IdSet added, long clockMs) {
+    int at = Question.search(questions, size.commit());
+    if (at < 0 && limit.isPassedBy(size.objects(), size.reachable())) {
       long objects = size.objects();
-      questions.putIfAbsent(
-          size.commit(),
+      questions.add(
+          -at - 1,
           new Question(size.commit(), objects, objects, clockMs, new IdSet(), size.reachable()));
     }
     change(
@@ -209,28 +247,31 @@ public final class Questions {
         size.commit(),
         old -> {
           IdSet all = old.tops().copy();
-          all.addAll(tops);
+          all.addAll(added);
           return old.withTops(all);
         });
   }
 
   private void change(long tid, long commit, UnaryOperator<Question> change) {
-    Question old = questions.get(commit);
-    if (old != null) {
-      questions.put(commit, change.apply(old));
-      questions.computeIfPresent(commit, (_, now) -> now.objects() == 0 ? null : now);
+    int at = Question.search(questions, commit);
+    if (at >= 0) {
+      questions.set(at, change.apply(questions.get(at)));
+      if (questions.get(at).objects() == 0) {
+        questions.remove(at);
+      }
       version = tid;
-      listed = null;
       review(commit);
     }
   }
 
   private void review(long commit) {
-    Question question = questions.get(commit);
-    if (question != null && question.isPast(limit) && !isApproved.contains(commit)) {
-      standing.add(commit);
-    } else {
-      standing.remove(commit);
-    }
+    standing.remove(commit);
+    find(commit)
+        .filter(question -> question.isPast(limit) && !isApproved.contains(commit))
+        .ifPresent(
+            question -> {
+              standing.add(commit);
+              tops.addAll(question.tops());
+            });
   }
 }

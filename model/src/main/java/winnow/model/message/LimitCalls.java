@@ -1,8 +1,13 @@
 package winnow.model.message;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import winnow.model.ForgottenSizes;
 import winnow.model.IdSet;
 import winnow.model.SweepLimit;
@@ -19,7 +24,12 @@ public final class LimitCalls {
 
   /** The answer leaves out the questions if the terms are still of {@code knownVersion}. */
   @RequestId(0xcaf83826337aba72L)
-  public record GetTerms(long knownVersion) implements Request<Terms> {}
+  public record GetTerms(long knownVersion) implements Request<Terms> {
+    @Override
+    public boolean hasLongReply() {
+      return true;
+    }
+  }
 
   /** Answered once the record has committed. */
   @RequestId(0x4acfe81022926a73L)
@@ -43,6 +53,14 @@ public final class LimitCalls {
       long askedMs,
       IdSet tops,
       @Since(4) long reachable) {
+    /** As {@link Collections#binarySearch}, in a list that is ascending by commit. */
+    public static int search(List<Question> questions, long commit) {
+      return Collections.binarySearch(
+          questions,
+          new Question(commit, 0, 0, 0, new IdSet(), 0),
+          Comparator.comparingLong(Question::commit));
+    }
+
     public boolean isPast(SweepLimit limit) {
       return limit.isPassedBy(mostObjects, reachable);
     }
@@ -83,7 +101,7 @@ public final class LimitCalls {
    * @param mayBind false if the whole database is too small for it, and nothing is asked
    * @param approved commits whose orphans may go however many they are
    * @param version a TID at which the questions were as they are now
-   * @param questions by commit
+   * @param questions ascending by commit
    * @param recordedFrom the ledger knows exactly what each commit from this TID on has orphaned. It
    *     is 0 below cluster version 5, where it knows that of none
    */
@@ -101,33 +119,24 @@ public final class LimitCalls {
     }
 
     public Optional<Question> question(long commit) {
-      return questions.stream().filter(question -> question.commit() == commit).findAny();
+      int at = Question.search(questions, commit);
+      return at < 0 ? Optional.empty() : Optional.of(questions.get(at));
     }
 
     public List<Question> standing() {
-      return questions.stream().filter(this::stands).toList();
+      return questions.stream().filter(stands()).toList();
     }
 
     public Optional<Question> standing(long commit) {
-      return question(commit).filter(this::stands);
+      return question(commit).filter(it -> it.isPast(limit) && !approves(commit));
     }
 
     public Allowance allowance() {
       return new Allowance(
           limit,
           limitSetAt,
-          questions.stream()
-              .filter(question -> !stands(question))
-              .mapToLong(Question::commit)
-              .toArray(),
+          questions.stream().filter(stands().negate()).mapToLong(Question::commit).toArray(),
           forgotten);
-    }
-
-    /** Those of the ids that are tops of a standing question. */
-    public IdSet awaitedAmong(IdSet ids) {
-      IdSet tops = new IdSet();
-      standing().forEach(question -> tops.addAll(question.tops().and(ids)));
-      return tops;
     }
 
     public Terms withQuestions(List<Question> others) {
@@ -135,8 +144,9 @@ public final class LimitCalls {
           limit, limitSetAt, mayBind, approved, version, others, forgotten, recordedFrom);
     }
 
-    private boolean stands(Question question) {
-      return question.isPast(limit) && !approves(question.commit());
+    private Predicate<Question> stands() {
+      LongSet all = new LongOpenHashSet(approved);
+      return question -> question.isPast(limit) && !all.contains(question.commit());
     }
   }
 }

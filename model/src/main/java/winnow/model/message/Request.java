@@ -28,6 +28,11 @@ public interface Request<R> {
     return false;
   }
 
+  /** Whether its reply may take long to encode, which is then not done on the loop. */
+  default boolean hasLongReply() {
+    return false;
+  }
+
   /** The reply that says nothing but "received". */
   record Done() {}
 }

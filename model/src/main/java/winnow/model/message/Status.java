@@ -88,7 +88,12 @@ public record Status(
 
   /** Asks the ledger's leader. */
   @RequestId(0x57b5c48984f7b81eL)
-  public record Get() implements Request<Status> {}
+  public record Get() implements Request<Status> {
+    @Override
+    public boolean hasLongReply() {
+      return true;
+    }
+  }
 
   /**
    * One node. The placement gives it {@code copies}, of which {@code serving} are caught up.

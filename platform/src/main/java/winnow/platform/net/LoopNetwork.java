@@ -202,7 +202,10 @@ final class LoopNetwork implements Network {
         Object reply =
             addressing.answer(
                 decoded.envelope(), decoded.request(), () -> handler.apply(decoded.request()));
-        return request.reply(encode(type.reply(), reply));
+        return request.reply(
+            decoded.request().hasLongReply()
+                ? loop.offload(() -> encode(type.reply(), reply)).await()
+                : encode(type.reply(), reply));
       } catch (Unavailable e) {
         return Message.refusal(request.call(), e.getMessage());
       }

@@ -124,8 +124,7 @@ public final class BatchSplitter<S> {
       long tid = entry.tid();
       entryTid = tid;
       switch (entry.record()) {
-        case Commit _, CollectorRecord _ ->
-kind.split(entry.record(), partitions, this);
+        case Commit _, CollectorRecord _ -> kind.split(entry.record(), partitions, this);
         case Notice notice -> NOTICES.write(begin(Piece.NOTICES, tid, NOTICE), notice);
         case SweepRecord record -> addSweep(tid, record);
         case LedgerRecord _ -> {}

@@ -240,8 +240,7 @@ final class JudgeMutants {
               "aDeletionInsideADetachedFolderDoesNotSplitTheCount",
               "PAST_THE_LIMIT"),
           new Told(
-              new Mutant(
-                  "gate_limit", never(GATE, "close.limitSetAt() < log.terms().limitSetAt()")),
+              new Mutant("gate_limit", never(GATE, "close.limitSetAt() < log.limitSetAt()")),
               STORIES,
               "theGateRefusesASetThatWasFoundUnderAHigherLimit",
               "PAST_THE_LIMIT"),

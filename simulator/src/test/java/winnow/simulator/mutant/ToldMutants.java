@@ -473,7 +473,10 @@ final class ToldMutants {
           new Told(
               new Mutant(
                   "copied_versions_pruned",
-                  swap("store/objects/OldVersions", "copied.add(put(version));", "put(version);")),
+                  swap(
+                      "store/objects/OldVersions",
+                      "queueFor(version).addCopied(put(version));",
+                      "put(version);")),
               COPIES,
               "itHasEveryVersionInsideTheWindowAndLosesThemOnTime",
               "live bytes"),

@@ -254,7 +254,8 @@ public final class ObjectStreamSource {
               old.list(),
               header.body().checksum(),
               header.version() > since ? bytes.next() : new byte[0],
-              header.originalVersion(), old.isPlain()));
+              header.originalVersion(),
+              old.isPlain()));
     }
     return versions;
   }

@@ -294,7 +294,9 @@ public final class ReplicaBackfill {
           && !kept.has(old.id(), old.replacedAt())) {
         bodyOf(old)
             .map(body -> new Header(old.id(), old.version(), old.originalVersion(), body, null))
-            .map(header -> new OldVersions.Listed(header, old.replacedAt(), old.refs(), old.isPlain()))
+            .map(
+                header ->
+                    new OldVersions.Listed(header, old.replacedAt(), old.refs(), old.isPlain()))
             .ifPresent(kept::keepCopied);
       }
     }

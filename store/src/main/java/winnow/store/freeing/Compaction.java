@@ -1,7 +1,7 @@
 package winnow.store.freeing;
 
-import winnow.replica.Rows;
 import winnow.replica.Replica;
+import winnow.replica.Rows;
 import winnow.runtime.Gauge;
 import winnow.runtime.Keys;
 import winnow.store.Contents;

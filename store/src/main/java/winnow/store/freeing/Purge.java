@@ -20,8 +20,8 @@ import winnow.store.segments.Ranges;
 /**
  * Removes reclaimed objects' headers and notes their bodies as dead. Their old versions need
  * nothing here: an object is reclaimed a window after its last write, when those are due for
- * pruning anyway, or wait for the pruning floor. A {@link Plan} may have freed a
- * body already, and freeing it again does nothing.
+ * pruning anyway, or wait for the pruning floor. A {@link Plan} may have freed a body already, and
+ * freeing it again does nothing.
  *
  * <p>Where a plan has erased the bodies, the headers count as purged at once, and stay as {@link
  * DeadHeaders}. On a disk with no {@link RowRoom}, all headers do, and only their bodies go.

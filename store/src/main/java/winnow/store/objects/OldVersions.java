@@ -19,7 +19,6 @@ import winnow.replica.Rows;
 import winnow.replica.pacing.RowRoom;
 import winnow.runtime.KeyValueReader;
 import winnow.runtime.Keys;
-import winnow.store.Backlog;
 import winnow.store.Kinds;
 import winnow.store.ListTuning;
 import winnow.store.SavedDueTime;
@@ -33,7 +32,7 @@ import winnow.store.segments.Ranges;
  * Replaced versions, for as long as a snapshot may read them.
  *
  * <p>A wide object's old references share what they can with the next version's, so a hot folder
- * costs its edits, not its width. 
+ * costs its edits, not its width.
  *
  * <p>A version goes when its window ends, if the commit that replaced it was plain: it dropped no
  * reference. Any other waits for the pruning floor, since an undo may want it. Later versions of
@@ -131,7 +130,9 @@ public final class OldVersions {
             && HashCommon.murmurHash3(tid)
                     % Math.max(tuning.chain(), lists.changesKeptApart(width) / pieces)
                 == 0;
-    var version = new Listed(previous, tid, endsChain ? refs.alone(next.get()) : refs, tid == lastPlainCommit);
+    var version =
+        new Listed(
+            previous, tid, endsChain ? refs.alone(next.get()) : refs, tid == lastPlainCommit);
     queueFor(version).add(put(version));
   }
 

@@ -1,10 +1,10 @@
 package winnow.store.objects;
 
-import winnow.model.message.Upkeep;
 import java.util.ArrayDeque;
 import java.util.List;
 import winnow.model.log.FloorHistory;
 import winnow.model.log.Notice;
+import winnow.model.message.Upkeep;
 import winnow.replica.Replica;
 import winnow.runtime.Gauge;
 import winnow.store.Kinds;

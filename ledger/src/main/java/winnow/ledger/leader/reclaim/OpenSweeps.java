@@ -11,11 +11,11 @@ import winnow.ledger.leader.Sequencer;
 import winnow.ledger.leader.commit.LockHolders;
 import winnow.ledger.state.LedgerState;
 import winnow.model.IdSet;
+import winnow.model.log.JudgeRecord;
 import winnow.model.log.LedgerRecord;
 import winnow.model.log.LogRecord;
 import winnow.model.log.Notice;
 import winnow.model.log.Write;
-import winnow.model.message.LimitCalls;
 import winnow.model.message.Status;
 import winnow.runtime.Loop;
 
@@ -203,8 +203,18 @@ public final class OpenSweeps implements GateLog {
   }
 
   @Override
-  public LimitCalls.Terms terms() {
-    return state.sweepTerms();
+  public long limitSetAt() {
+    return state.questions().limitSetAt();
+  }
+
+  @Override
+  public boolean needsApproval(JudgeRecord.Size size) {
+    return state.questions().needsApproval(size);
+  }
+
+  @Override
+  public boolean awaitsApproval(IdSet ids) {
+    return state.questions().awaitAnyOf(ids);
   }
 
   @Override

@@ -45,6 +45,7 @@ public final class StatusReport {
   private final Topology topology;
   private final NodeReports roster;
   private final Peers peers;
+  private final List<Status.Sweep> asked;
   private final List<Status.Sweep> sweeps;
   private final Status.Transactions prepared;
   private final List<String> blockers = new ArrayList<>();
@@ -53,12 +54,14 @@ public final class StatusReport {
       LedgerState state,
       NodeReports roster,
       Peers peers,
+      List<Status.Sweep> asked,
       List<Status.Sweep> sweeps,
       Status.Transactions prepared) {
     this.prepared = prepared;
     this.state = state;
     this.roster = roster;
     this.peers = peers;
+    this.asked = asked;
     this.sweeps = sweeps;
     topology = state.topology();
   }
@@ -153,12 +156,12 @@ public final class StatusReport {
         blockers,
         totals.commits(),
         topology.partitions(),
-        state.sweepTerms().limit(),
+        state.questions().limit(),
         state.judged().reachable(),
         peers.self().name(),
         describeNodes(),
         holds,
-        sweeps,
+        allSweeps(),
         state.lastAudit().findings(),
         WrongIndexWatch.describe(state),
         state.bodiesHoldIdsAt() != 0,
@@ -291,20 +294,9 @@ public final class StatusReport {
     note(
         "stores whose disk has no room for a copy that they should hold",
         nodesWith(Heartbeat.COPIES_WITHOUT_ROOM, 1));
+    findQuestions();
     for (Status.Sweep sweep : sweeps) {
-      if (sweep.awaitsApproval()) {
-        blockers.add(
-            "sweep "
-                + sweep.id()
-                + " of "
-                + sweep.objects()
-                + (isPastTheLimit(sweep)
-                    ? " objects is"
-                    : " objects may be part of a detach that is")
-                + " past the limit of "
-                + limitFor(sweep.id())
-                + " and waits for approval");
-      } else if (sweep.ageMs() > NOTEWORTHY_LAG_MS) {
+      if (sweep.ageMs() > NOTEWORTHY_LAG_MS) {
         blockers.add(
             "sweep "
                 + sweep.id()
@@ -432,17 +424,34 @@ public final class StatusReport {
             .anyMatch(node::equals);
   }
 
-  private boolean isPastTheLimit(Status.Sweep sweep) {
-    LimitCalls.Terms terms = state.sweepTerms();
-    long reachable = terms.question(sweep.id()).orElseThrow().reachable();
-    return terms.limit().isPassedBy(sweep.objects(), reachable);
+  private List<Status.Sweep> allSweeps() {
+    List<Status.Sweep> all = new ArrayList<>(asked);
+    all.addAll(sweeps);
+    return all;
   }
 
-  private String limitFor(long commit) {
-    LimitCalls.Terms terms = state.sweepTerms();
-    long reachable = terms.question(commit).orElseThrow().reachable();
-    return reachable == 0 && terms.limit().kind() == SweepLimit.Kind.SHARE
-        ? terms.limit() + ", or may be, since its share is not known,"
-        : String.valueOf(terms.limit().mostAmong(reachable));
+  private void findQuestions() {
+    state.questions().standing().limit(MAX_NAMED).map(this::describe).forEach(blockers::add);
+    int more = state.questions().standingCount() - MAX_NAMED;
+    if (more > 0) {
+      blockers.add(more + " more sweeps wait for approval");
+    }
+  }
+
+  private String describe(LimitCalls.Question question) {
+    SweepLimit limit = state.questions().limit();
+    long reachable = question.reachable();
+    return "sweep "
+        + question.commit()
+        + " of "
+        + question.objects()
+        + (limit.isPassedBy(question.objects(), reachable)
+            ? " objects is"
+            : " objects may be part of a detach that is")
+        + " past the limit of "
+        + (reachable == 0 && limit.kind() == SweepLimit.Kind.SHARE
+            ? limit + ", or may be, since its share is not known,"
+            : limit.mostAmong(reachable))
+        + " and waits for approval";
   }
 }

@@ -13,6 +13,9 @@ public final class StatusTurns<T> {
   private static final int FEW_NODES = 200;
   private static final int NODES_A_MILLISECOND = 2;
 
+  /** Listing so many takes as long as describing a node, though on another thread. */
+  private static final int QUESTIONS_LIKE_A_NODE = 50;
+
   private final Loop loop;
   private @Nullable Promise<T> next;
   private long lastBeganMs;
@@ -23,15 +26,16 @@ public final class StatusTurns<T> {
   }
 
   /** In a fiber. */
-  public T take(int nodes, Supplier<T> build) {
-    if (nodes <= FEW_NODES) {
+  public T take(int nodes, int questions, Supplier<T> build) {
+    int size = nodes + questions / QUESTIONS_LIKE_A_NODE;
+    if (size <= FEW_NODES) {
       return build.get();
     }
     if (next == null) {
       next =
           loop.fork(
               () -> {
-                loop.sleep(Math.max(1, lastBeganMs + nodes / NODES_A_MILLISECOND - loop.millis()));
+                loop.sleep(Math.max(1, lastBeganMs + size / NODES_A_MILLISECOND - loop.millis()));
                 next = null;
                 lastBeganMs = loop.millis();
                 return build.get();

@@ -32,7 +32,7 @@ class StatusTurnsTest {
   private boolean poll(long pauseMs) {
     for (long endMs = loop.millis() + 10_000; loop.millis() < endMs; loop.sleep(pauseMs)) {
       long askedMs = loop.millis();
-      long builtMs = turns.take(1_000, loop::millis);
+      long builtMs = turns.take(500, 25_000, loop::millis);
       assertThat(builtMs).isGreaterThanOrEqualTo(askedMs);
       builds.add(builtMs);
     }

@@ -1,17 +1,16 @@
 package winnow.simulator.story.judge;
 
-import winnow.model.message.SweepStep;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.model.Ids.ROOT;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.ledger.feed.ChangeHistory;
 import winnow.ledger.feed.DropHistory;
 import winnow.ledger.feed.FeedTuning;
 import winnow.model.Role;
 import winnow.model.message.Order;
+import winnow.model.message.SweepStep;
 import winnow.runtime.KeyValues;
 import winnow.simulator.cluster.Node;
 

@@ -35,7 +35,9 @@ class ManyQuestionsStoriesTest extends SweepLimitStories {
 
     story.order(new Order.SetSweepLimit(2));
     story.world.runFor(LONG_ENOUGH_MS);
-    waiting().stream().filter(it -> it.objects() >= 100).forEach(it -> story.order(new Order.Approve(it.id())));
+    waiting().stream()
+        .filter(it -> it.objects() >= 100)
+        .forEach(it -> story.order(new Order.Approve(it.id())));
     story.order(new Order.Resume(0));
     story.world.runFor(LONG_ENOUGH_MS);
 

@@ -6,7 +6,6 @@ import static winnow.simulator.story.Story.ROOT;
 
 import com.google.common.primitives.Bytes;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -17,9 +16,7 @@ import winnow.ledger.CommitCalls;
 import winnow.model.Role;
 import winnow.model.log.JudgeRecord;
 import winnow.model.message.Api;
-import winnow.model.message.LedgerCalls;
 import winnow.model.message.Order;
-import winnow.model.message.UndoCalls;
 import winnow.simulator.cluster.Node;
 import winnow.simulator.oracle.Life;
 import winnow.simulator.story.operator.RescueStories;

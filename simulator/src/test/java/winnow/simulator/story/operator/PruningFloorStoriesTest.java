@@ -21,11 +21,15 @@ class PruningFloorStoriesTest extends RescueStories {
   @Test
   void storesThatRestartAskTheLeaderNothingAboutWhatTheyKeep() {
     List<Object> asked = new ArrayList<>();
-    story.world.wires().watch(it -> {
-      if (it.request() instanceof UndoCalls.GetKept) {
-        asked.add(it.request());
-      }
-    });
+    story
+        .world
+        .wires()
+        .watch(
+            it -> {
+              if (it.request() instanceof UndoCalls.GetKept) {
+                asked.add(it.request());
+              }
+            });
     story.order(new Order.Pause("accident"));
     long tid = story.unlink(parent, folder[1]);
     story.world.runFor(20_000);
