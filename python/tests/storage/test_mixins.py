@@ -105,7 +105,7 @@ class TestMixins(
         self.open()
 
     def open(self, read_only: bool = False) -> None:
-        self._storage = self._databases.storage(read_only=read_only)
+        self._storage = self._databases.storage(read_only=read_only, allow_outside_references=True)
 
     def _new_storage_client(self) -> WinnowStorage:
         return self._databases.storage()

@@ -131,6 +131,8 @@ def test_the_manuals_script_links_a_folder_that_no_undo_brings_back(
     kept_by: str, databases: Databases, tmp_path: Path
 ) -> None:
     client, db = databases.client, databases.db()
+    # The script goes through all of the window, where earlier tests have left other roots.
+    databases.end_window_until(lambda: not db.undoLog())
     with zope(tmp_path, databases.cluster.folder) as site:
         site.submit("/manage_addFolder", {"id": "Plone"})
         site.submit("/Plone/manage_addFolder", {"id": "press"})
