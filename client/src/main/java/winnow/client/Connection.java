@@ -1,16 +1,11 @@
 package winnow.client;
 
-import io.grpc.CallOptions;
 import io.grpc.ChannelCredentials;
-import io.grpc.ClientInterceptors;
 import io.grpc.ConnectivityState;
 import io.grpc.Grpc;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
-import io.grpc.stub.BlockingClientCall;
-import io.grpc.stub.ClientCalls;
-import io.grpc.stub.MetadataUtils;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -18,11 +13,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
-import winnow.v1.ChangesReply;
 import winnow.v1.ChangesRequest;
 import winnow.v1.PipedCall;
 import winnow.v1.PipedReply;
-import winnow.v1.WinnowGrpc;
 
 /**
  * One connection to a gateway, which opens on first use and again after it is lost or has failed a
@@ -69,8 +62,8 @@ final class Connection {
   /** Sends a call on a stream of its own. */
   <Q, R> void send(
       MethodDescriptor<Q, R> method, Q request, long timeoutMs, Gateway.Listener<R> listener) {
-    var call = new UnaryAttempt<>(channel, method, timeoutMs, listener);
-    call.start(request, headers());
+    var call = new UnaryAttempt<>(channel, this::headers, method, request, timeoutMs, listener);
+    call.start();
     if (timeoutMs > attemptMs && !isOpen()) {
       cancelUnlessOpenInTime(call);
     }
@@ -91,12 +84,10 @@ final class Connection {
     return channel.getState(false) == ConnectivityState.READY;
   }
 
-  BlockingClientCall<?, ChangesReply> follow(ChangesRequest request) {
-    return ClientCalls.blockingV2ServerStreamingCall(
-        ClientInterceptors.intercept(channel, MetadataUtils.newAttachHeadersInterceptor(headers())),
-        WinnowGrpc.getFollowChangesMethod(),
-        CallOptions.DEFAULT,
-        request);
+  ChangeStream follow(ChangesRequest request) {
+    var stream = new ChangeStream(channel);
+    stream.start(request, headers());
+    return stream;
   }
 
   boolean canPipe(long timeoutMs) {

@@ -5,7 +5,6 @@ import io.grpc.Context;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.MethodDescriptor;
 import io.grpc.TlsChannelCredentials;
-import io.grpc.stub.BlockingClientCall;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -22,7 +21,6 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import winnow.v1.ChangesReply;
 import winnow.v1.ChangesRequest;
 import winnow.v1.CommitReply;
 import winnow.v1.CommitRequest;
@@ -64,10 +62,7 @@ final class Gateway {
    *
    * @param onUnavailable see {@link Connection#onUnavailable}
    */
-  record Feed(
-      BlockingClientCall<?, ChangesReply> stream,
-      LongCallConnections.Line line,
-      Runnable onUnavailable) {}
+  record Feed(ChangeStream stream, LongCallConnections.Line line, Runnable onUnavailable) {}
 
   private static final Executor AFTER_PROBE_PAUSE =
       CompletableFuture.delayedExecutor(250, TimeUnit.MILLISECONDS, Runnable::run);

@@ -4,7 +4,6 @@ import io.grpc.Context;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.StatusException;
-import io.grpc.stub.BlockingClientCall;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -55,15 +54,12 @@ public final class Subscription implements AutoCloseable {
       Failure failure;
       try {
         long askedNanos = System.nanoTime();
-        ChangesReply reply = open().read(patienceMs, TimeUnit.MILLISECONDS);
-        if (reply != null) {
-          long tookMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - askedNanos);
-          patienceMs = Math.max(SILENCE_MS, Math.min(2 * tookMs, patienceMs));
-          tid = reply.getTid();
-          history = reply.getHistory();
-          return reply;
-        }
-        failure = WinnowException.failureOf(Status.UNAVAILABLE, new Metadata());
+        ChangesReply reply = open().read(patienceMs);
+        long tookMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - askedNanos);
+        patienceMs = Math.max(SILENCE_MS, Math.min(2 * tookMs, patienceMs));
+        tid = reply.getTid();
+        history = reply.getHistory();
+        return reply;
       } catch (StatusException e) {
         Metadata trailers = Objects.requireNonNullElseGet(e.getTrailers(), Metadata::new);
         failure = WinnowException.failureOf(e.getStatus(), trailers);
@@ -90,7 +86,7 @@ public final class Subscription implements AutoCloseable {
     hangUp();
   }
 
-  private synchronized BlockingClientCall<?, ChangesReply> open() {
+  private synchronized ChangeStream open() {
     if (closed || gateways.isClosed()) {
       throw new WinnowException(Failure.Error.UNAVAILABLE, "the subscription was closed");
     }
@@ -118,7 +114,7 @@ public final class Subscription implements AutoCloseable {
   private synchronized Optional<Gateway.Feed> hangUp() {
     Gateway.Feed current = feed;
     if (current != null) {
-      current.stream().cancel("the subscriber has left", null);
+      current.stream().cancel("the subscriber has left");
       current.line().leave();
       feed = null;
     }
