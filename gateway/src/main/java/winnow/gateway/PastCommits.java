@@ -1,5 +1,9 @@
 package winnow.gateway;
 
+import winnow.model.message.LaterWorkCalls;
+import winnow.model.message.Request;
+import java.util.Arrays;
+import java.util.Map;
 import java.util.List;
 import winnow.model.Role;
 import winnow.model.message.Api;
@@ -27,9 +31,9 @@ final class PastCommits {
   }
 
   /** In a fiber. See {@link RescueEvidence#replacedBy}. */
-  List<Earlier> replacedBy(long tid, boolean whole, long maxBytes) {
+  List<Earlier> replacedBy(long tid, boolean whole, Map<Long, Long> alike, long maxBytes) {
     try {
-      return inTheStores(tid, whole, maxBytes);
+      return inTheStores(tid, whole, alike, maxBytes);
     } catch (Refusal refusal) {
       if (refusal.code() != Refusal.Code.SNAPSHOT_TOO_OLD) {
         throw refusal;
@@ -53,7 +57,7 @@ final class PastCommits {
     }
   }
 
-  private List<Earlier> inTheStores(long tid, boolean whole, long maxBytes) {
+  private List<Earlier> inTheStores(long tid, boolean whole, Map<Long, Long> alike, long maxBytes) {
     long need = newestPosition.ask().position();
     long[] ids = written(tid, need).ids();
     int partitions = cluster.topology().partitions();
@@ -66,7 +70,7 @@ final class PastCommits {
                     cluster
                         .askCopy(
                             Role.STORE,
-                            new UndoCalls.GetReplaced(partition, need, tid, own, whole, most))
+                            behind(alike, new UndoCalls.GetReplaced(partition, need, tid, own, whole, most)))
                         .versions(),
                 answer ->
                     answer.isEmpty()
@@ -85,16 +89,32 @@ final class PastCommits {
         throw expired(tid);
       }
     }
-    long[] written = idsWith(Finding.WRITTEN_SINCE, versions);
-    if (written.length > 0) {
-      throw Refusal.naming(
-          Refusal.Code.CONFLICT,
-          written,
-          "nothing was undone, since commit "
-              + tid
-              + " rewrote objects that have been written again");
-    }
-    return versions.stream().filter(version -> version.finding() == Finding.FOUND).toList();
+    return versions.stream()
+        .filter(it -> it.finding() == Finding.FOUND || it.finding() == Finding.WRITTEN_SINCE)
+        .toList();
+  }
+
+  private static Request<UndoCalls.Replaced> behind(
+      Map<Long, Long> alike, UndoCalls.GetReplaced request) {
+    return alike.isEmpty()
+        ? request
+        : new LaterWorkCalls.GetReplacedBehind(
+            request,
+            Arrays.stream(request.ids()).map(id -> alike.getOrDefault(id, request.tid())).toArray());
+  }
+
+  /** In a fiber. See {@link RescueEvidence#compare}. */
+  List<LaterWorkCalls.Likeness> compare(long tid, long[] ids, boolean bodiesHoldIds) {
+    long need = newestPosition.ask().position();
+    Scatter.Question<LaterWorkCalls.Likeness> question =
+        (partition, own, _) ->
+            cluster
+                .askCopy(
+                    Role.STORE,
+                    new LaterWorkCalls.Compare(partition, need, tid, own, bodiesHoldIds))
+                .objects();
+    return Scatter.ask(
+        loop, cluster.topology().partitions(), ids, Scatter.inPieces(question, IDS_A_CALL));
   }
 
   private UndoCalls.Written written(long tid, long need) {

@@ -1,5 +1,9 @@
 package winnow.gateway;
 
+import winnow.model.message.LaterWorkCalls;
+import java.util.Collections;
+import java.util.Optional;
+import java.util.Map;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import java.util.ArrayList;
@@ -51,11 +55,20 @@ public final class RescueEvidence {
   /**
    * One for each object that the commit at this TID rewrote, unless it has been reclaimed.
    *
-   * @param whole whether to fetch bodies and whole lists, which is a conflict if an object has been
+   * @param whole whether to fetch bodies and whole lists, which an object lacks if it has been
    *     written since. Otherwise it gives what was dropped
+   * @param alike for objects that were written since, versions that hold what the commit left
    */
-  public List<UndoCalls.Earlier> replacedBy(long tid, boolean whole, long maxBytes) {
-    return past.replacedBy(tid, whole, maxBytes);
+  public List<UndoCalls.Earlier> replacedBy(
+      long tid, boolean whole, Map<Long, Long> alike, long maxBytes) {
+    return past.replacedBy(tid, whole, alike, maxBytes);
+  }
+
+  /** For each object, whether it holds the same as just after the commit at this TID. */
+  public List<LaterWorkCalls.Likeness> compare(long tid, long[] ids, boolean bodiesHoldIds) {
+    return isUpgraded()
+        ? past.compare(tid, ids, bodiesHoldIds)
+        : Collections.nCopies(ids.length, LaterWorkCalls.Likeness.NONE);
   }
 
   /** The objects that the commit at this TID wrote, or none if the feed has passed it. */
@@ -143,6 +156,27 @@ public final class RescueEvidence {
   /** Whether a commit after the TID may have dropped some reference to one of these objects. */
   public boolean mayHaveLostAReference(IdSet ids, long after, long need) {
     return !droppedAfter(after, ReferenceSet.allTo(ids.toArray()), need).possible().isEmpty();
+  }
+
+  /**
+   * The references to these objects that commits after the TID have dropped. Nothing if they are
+   * more than {@code most}, or the ledger cannot name them all.
+   */
+  public Optional<ReferenceSet> lostAfter(long tid, IdSet ids, long need, long most) {
+    if (!isUpgraded()) {
+      return mayHaveLostAReference(ids, tid, need) ? Optional.empty() : Optional.of(ReferenceSet.NONE);
+    }
+    ReferenceSet all = ReferenceSet.NONE;
+    long after = tid;
+    do {
+      LaterWorkCalls.Lost lost = cluster.askLedger(new LaterWorkCalls.GetLost(need, after, ids));
+      all = all.plus(lost.references());
+      if (!lost.isWhole() || all.ids().length > most) {
+        return Optional.empty();
+      }
+      after = lost.next();
+    } while (after != 0);
+    return Optional.of(all);
   }
 
   /** The references that a commit added to those of these objects that it also dropped. */

@@ -1,5 +1,6 @@
 package winnow.gateway;
 
+import winnow.gateway.rescue.LinkWatch;
 import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
@@ -34,14 +35,10 @@ import winnow.model.message.StoreCalls.Stored;
  * <p>Such a call may arrive twice, or long after its sender gave up. Attempts with one ticket share
  * a request id, so at most one commits, and that id is barred before any of them is refused. An
  * undo of whole objects names their versions, so it cannot overwrite anything newer. One that only
- * adds references is refused if any commit has dropped a reference to those objects since the
- * ticket was made.
+ * adds references takes back no delete that came after its ticket: see {@link LinkWatch}.
  */
 public final class Rescues {
-  private static final int CHECKED_RELINK_TRIES = 20;
-
-  /** An edit meets no other version, but one of its objects may be reclaimed. */
-  private static final int TRIES_OF_AN_EDIT = 3;
+  private static final int RELINK_TRIES = 20;
 
   /** Within the ten minutes for which the ledger knows a request id and a dropped reference. */
   private static final long TICKET_MS = 480_000;
@@ -111,9 +108,8 @@ public final class Rescues {
       Optional<Order.Ticket> brought, long[] ids, long parent, List<Consumer<Stored>> checks) {
     Order.Ticket ticket = brought.orElseGet(this::ownTicket);
     Call call = new Call(requestId(ticket, ids, parent), ticket, brought.isPresent());
-    int tries = checks.isEmpty() ? 1 : CHECKED_RELINK_TRIES;
     return call.once(
-        () -> untilTaken(tries, _ -> tryRelink(call, ids, parent, checks), last -> last),
+        () -> untilTaken(RELINK_TRIES, overtaken -> tryRelink(call, ids, parent, checks, overtaken), last -> last),
         made -> made);
   }
 
@@ -133,7 +129,7 @@ public final class Rescues {
             call.once(
                 () ->
                     untilTaken(
-                        TRIES_OF_AN_EDIT, _ -> tryTops(call, commit, parent, before), last -> last),
+                        RELINK_TRIES, overtaken -> tryTops(call, commit, parent, before, overtaken), last -> last),
                 tid -> new Round(tid, false));
       } catch (Refusal refusal) {
         throw before == 0 ? refusal : partlyLinked(before, refusal);
@@ -181,7 +177,7 @@ public final class Rescues {
   private record Round(long version, boolean isLast) {}
 
   /** {@code before} is the parent's version after the last round, or 0. */
-  private Round tryTops(Call call, long commit, long parent, long before) {
+  private Round tryTops(Call call, long commit, long parent, long before, int overtaken) {
     reads.refuseIfBodiesHoldIds();
     if (!database.evidence().isUpgraded()) {
       throw new Refusal(
@@ -205,7 +201,7 @@ public final class Rescues {
               .formatted(parent),
           parent);
     }
-    long version = tryRelink(call, tops.ids(), parent, List.of());
+    long version = tryRelink(call, tops.ids(), parent, List.of(), overtaken);
     if (version == before) {
       throw new Refusal(Refusal.Code.INVALID, "the root does not reach " + parent, parent);
     }
@@ -222,7 +218,7 @@ public final class Rescues {
             refusal.ids());
   }
 
-  private long tryRelink(Call call, long[] ids, long parentId, List<Consumer<Stored>> checks) {
+  private long tryRelink(Call call, long[] ids, long parentId, List<Consumer<Stored>> checks, int overtaken) {
     reads.refuseIfBodiesHoldIds();
     Stored parent = reads.parents(new long[] {parentId}, 0).getFirst();
     if (parent.state() == StoreCalls.State.RECLAIMED) {
@@ -253,8 +249,9 @@ public final class Rescues {
     List<Api.Edit> edits =
         checks.isEmpty() ? List.of(new Api.Edit(parentId, lacking, new long[0])) : List.of();
     // An edit names no version, so only the watch notices if one of the other ids is dropped.
-    ReferenceSet watched = ReferenceSet.allTo(ids);
-    return call.commit(new RescueCommit(puts, edits, List.of(), watched, call.since));
+    ReferenceSet.Builder links = new ReferenceSet.Builder();
+    links.add(parentId, ids);
+    return call.commit(new LinkWatch(reads, call.since).guard(puts, edits, links.build(), overtaken));
   }
 
   private Api.Undone tryUndo(Call call, Api.Undo undo, UndoPlanner.Plan plan) {

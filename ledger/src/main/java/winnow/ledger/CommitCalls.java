@@ -100,12 +100,19 @@ public final class CommitCalls {
    * A commit that is taken only if none after {@code since} has dropped a reference to the ids.
    *
    * @param parents if there are any, then for each id, ascending, the only referrer that counts
+   * @param repeatedIds if some id has several parents, the id for each parent
    */
   @RequestId(0x0c081159e31104b2L)
-  public record Relink(Propose proposal, long since, IdSet ids, @Since(5) long[] parents)
+  public record Relink(Propose proposal, long since, IdSet ids, @Since(5) long[] parents, @Since(6) long[] repeatedIds)
       implements Request<Verdict> {
+    public static Relink of(Propose proposal, long since, ReferenceSet watched) {
+      IdSet ids = IdSet.of(watched.ids());
+      long[] repeated = watched.parents().length > ids.size() ? watched.ids() : new long[0];
+      return new Relink(proposal, since, ids, watched.parents(), repeated);
+    }
+
     public ReferenceSet references() {
-      return new ReferenceSet(ids.toArray(), parents);
+      return new ReferenceSet(repeatedIds.length > 0 ? repeatedIds : ids.toArray(), parents);
     }
   }
 

@@ -1,5 +1,6 @@
 package winnow.ledger;
 
+import winnow.model.message.LaterWorkCalls;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -57,6 +58,10 @@ final class UndoAnswers {
     router.serve(
         UndoCalls.GetDrops.class,
         UndoCalls.GetDrops::need,
+        (table, request) -> table.drops().answer(request, loop));
+    router.serve(
+        LaterWorkCalls.GetLost.class,
+        LaterWorkCalls.GetLost::need,
         (table, request) -> table.drops().answer(request, loop));
     router.serve(
         MarkCalls.GetMarks.class,

@@ -15,6 +15,14 @@ import java.util.stream.IntStream;
 public record ReferenceSet(long[] ids, long[] parents) {
   public static final ReferenceSet NONE = new Builder().build();
 
+  /** In the place of a parent, it stands for them all. Known from cluster version 6 on. */
+  public static final long ANY_PARENT = -1;
+
+  /** A test of one reference. */
+  public interface Test {
+    boolean passes(long parent, long id);
+  }
+
   /** Collects references in any order. */
   public static final class Builder {
     private final LongArrayList ids = new LongArrayList();
@@ -25,6 +33,12 @@ public record ReferenceSet(long[] ids, long[] parents) {
         ids.add(id);
         parents.add(parent);
       }
+    }
+
+    private Builder addAll(ReferenceSet set) {
+      ids.addElements(ids.size(), set.ids);
+      parents.addElements(parents.size(), set.parents);
+      return this;
     }
 
     public ReferenceSet build() {
@@ -46,13 +60,43 @@ public record ReferenceSet(long[] ids, long[] parents) {
 
   /** Only for a set that names parents. */
   public ReferenceSet onlyTo(LongPredicate isWanted) {
+    return where((_, id) -> isWanted.test(id));
+  }
+
+  /** Only for a set that names parents. It keeps one of each reference that passes. */
+  public ReferenceSet where(Test test) {
     Builder some = new Builder();
     for (int at = 0; at < ids.length; at++) {
-      if (isWanted.test(ids[at])) {
+      boolean isRepeat = at > 0 && ids[at] == ids[at - 1] && parents[at] == parents[at - 1];
+      if (!isRepeat && test.passes(parents[at], ids[at])) {
         some.add(parents[at], ids[at]);
       }
     }
     return some.build();
+  }
+
+  /** Only for sets that name parents. */
+  public ReferenceSet plus(ReferenceSet other) {
+    return new Builder().addAll(this).addAll(other).build().where((_, _) -> true);
+  }
+
+  /** Only for a set that names parents. */
+  public boolean has(long parent, long id) {
+    int low = 0;
+    int high = ids.length;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (ids[middle] < id || (ids[middle] == id && parents[middle] < parent)) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low < ids.length && ids[low] == id && parents[low] == parent;
+  }
+
+  public boolean isEmpty() {
+    return ids.length == 0;
   }
 
   /** The places in this set of the references to an object. */
@@ -72,7 +116,7 @@ public record ReferenceSet(long[] ids, long[] parents) {
   }
 
   public boolean mayBeFrom(int place, LongPredicate isParent) {
-    return parents.length == 0 || isParent.test(parents[place]);
+    return parents.length == 0 || parents[place] == ANY_PARENT || isParent.test(parents[place]);
   }
 
   /** Only for a set that names parents. They are ascending. */

@@ -1,5 +1,8 @@
 package winnow.store;
 
+import java.util.function.IntToLongFunction;
+import winnow.model.message.LaterWorkCalls;
+import winnow.runtime.Network;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -32,26 +35,44 @@ final class ReplacedReads {
     this.bodies = bodies;
   }
 
-  UndoCalls.Replaced read(UndoCalls.GetReplaced request) {
-    replica.awaitPosition(request.need());
-    new ObjectsAhead(replica, contents).objects(request.ids(), request.tid() - 1);
-    return contents.metering().run(MemoryUse.ANSWERS, () -> lookUp(request));
+  void serve() {
+    Network network = replica.network();
+    int partition = replica.partition();
+    network.serve(UndoCalls.GetReplaced.class, partition, it -> read(it, _ -> it.tid()));
+    network.serve(
+        LaterWorkCalls.GetReplacedBehind.class,
+        partition,
+        it -> read(it.request(), at -> it.alike()[at]));
+    network.serve(
+        LaterWorkCalls.Compare.class,
+        partition,
+        new VersionComparisons(replica, contents, bodies)::compare);
   }
 
-  private Job<UndoCalls.Replaced> lookUp(UndoCalls.GetReplaced request) {
+  /** {@code alike} gives, for each id's place, the version that holds what the commit left. */
+  private UndoCalls.Replaced read(UndoCalls.GetReplaced request, IntToLongFunction alike) {
+    replica.awaitPosition(request.need());
+    new ObjectsAhead(replica, contents).objects(request.ids(), request.tid() - 1);
+    return contents.metering().run(MemoryUse.ANSWERS, () -> lookUp(request, alike));
+  }
+
+  private Job<UndoCalls.Replaced> lookUp(UndoCalls.GetReplaced request, IntToLongFunction alike) {
     List<Supplier<Earlier>> versions = new ArrayList<>();
     List<Header> withBodies = new ArrayList<>();
     long bytes = 0;
-    for (long id : request.ids()) {
+    long newestRefs = 0;
+    for (int at = 0; at < request.ids().length; at++) {
+      long id = request.ids()[at];
       Optional<OldRow> row = contents.oldVersions().replacedAt(id, request.tid());
-      Finding finding = find(request, id, row);
+      Finding finding = find(request, id, row, alike.applyAsLong(at));
       if (finding != Finding.FOUND) {
         versions.add(() -> Earlier.without(id, finding));
       } else if (request.whole()) {
         Header header = requireNonNull(contents.at(id, request.tid() - 1));
         withBodies.add(header);
         bytes += header.bytes(replica.rows());
-        versions.add(() -> found(id, header.refs(replica.rows()), DroppedLinks.UNKNOWN));
+        newestRefs = Math.max(newestRefs, requireNonNull(contents.headers().get(id)).refCount(replica.rows()));
+        versions.add(() -> found(id, refsIn(id, row.orElseThrow()), DroppedLinks.UNKNOWN));
       } else {
         OldRow old = row.orElseThrow();
         bytes += (long) Long.BYTES * old.middleLength();
@@ -62,20 +83,28 @@ final class ReplacedReads {
       }
     }
     return new Job<>(
-        bytes, () -> addBodies(versions.stream().map(Supplier::get).toList(), withBodies));
+        bytes + Long.BYTES * newestRefs, () -> addBodies(versions.stream().map(Supplier::get).toList(), withBodies));
   }
 
   /** Past the window, the gateway asks only about objects that the commit did not create. */
-  private Finding find(UndoCalls.GetReplaced request, long id, Optional<OldRow> row) {
+  private Finding find(UndoCalls.GetReplaced request, long id, Optional<OldRow> row, long alike) {
     if (replica.reclaimed().contains(id)) {
       return Finding.RECLAIMED;
     }
     if (row.isEmpty()) {
       return request.tid() > replica.time().oldestSnapshot() ? Finding.CREATED : Finding.EXPIRED;
     }
-    return request.whole() && requireNonNull(contents.headers().get(id)).version() != request.tid()
+    return request.whole() && requireNonNull(contents.headers().get(id)).version() != alike
         ? Finding.WRITTEN_SINCE
         : Finding.FOUND;
+  }
+
+  /** The newest version holds what replaced this row, so the versions between are not needed. */
+  private long[] refsIn(long id, OldRow row) {
+    OldList list = row.list();
+    return list.shared().isEmpty()
+        ? list.own()
+        : list.alone(requireNonNull(contents.headers().get(id)).refs(replica.rows())).own();
   }
 
   private static Earlier droppedFrom(long id, OldList list) {

@@ -94,10 +94,7 @@ final class Store implements PartitionState<StoreKind.Writes> {
         replica.partition(),
         new EditTrials(replica, contents, bodies)::answer);
     new ListSource(replica, contents).serve();
-    network.serve(
-        UndoCalls.GetReplaced.class,
-        replica.partition(),
-        new ReplacedReads(replica, contents, bodies)::read);
+    new ReplacedReads(replica, contents, bodies).serve();
     network.serve(
         StoreCalls.ListVersions.class,
         replica.partition(),

@@ -52,12 +52,11 @@ public sealed interface Purpose {
     }
   }
 
-  /** An operator's undo or relink. A set that names parents must have one for each object. */
+  /** An operator's undo or relink. */
   record Relink(ReferenceSet watched, long since) implements Purpose {
     @Override
     public Request<Verdict> ifValid(Propose proposal) {
-      return new CommitCalls.Relink(
-          proposal.asRescue(), since, IdSet.of(watched.ids()), watched.parents());
+      return CommitCalls.Relink.of(proposal.asRescue(), since, watched);
     }
   }
 

@@ -1,5 +1,7 @@
 package winnow.gateway.rescue;
 
+import winnow.model.message.LaterWorkCalls.Likeness;
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.List;
 import winnow.gateway.Refusal;
@@ -14,8 +16,8 @@ import winnow.runtime.Unavailable;
  * Refuses a whole undo that would leave the work of another commit detached.
  *
  * <p>The undo removes the references that its commit added. The check walks down from those, and
- * stops at each object that the root would still reach. Any other may go to the trash only if no
- * later commit has written it, and it is the commit's own or was in the trash before the commit.
+ * stops at each object that the root would still reach. Any other may go to the trash only if it
+ * holds what it held after the commit, and it is the commit's own or was in the trash before the commit.
  * The commit's own objects may go in any case, so the index is not asked about them.
  *
  * <p>The check reads no single snapshot. The undo's commit makes up for that: it names the version
@@ -31,6 +33,7 @@ final class CutOffCheck {
   private final ReferenceSet removed;
   private final long since;
   private final PathsAfterUndo paths;
+  private final PathsBeforeCommit formerPaths;
   private final List<Api.Check> mayGo = new ArrayList<>();
 
   /** Those of {@link #mayGo} that are older than the commit. */
@@ -50,6 +53,7 @@ final class CutOffCheck {
     evidence = reads.database().evidence();
     since = evidence.position();
     paths = new PathsAfterUndo(reads, added, removed, since, deadlineMs);
+    formerPaths = new PathsBeforeCommit(reads, tid, rewritten, added, removed, deadlineMs);
   }
 
   /** In a fiber. */
@@ -105,36 +109,44 @@ final class CutOffCheck {
             .cutOffAmong(objects.stream().filter(it -> !isOwn(it)).mapToLong(Stored::id).toArray())
             .orElseThrow(this::tooMany);
     List<Stored> going = objects.stream().filter(it -> isOwn(it) || cut.contains(it.id())).toList();
-    long[] writtenSince =
-        going.stream().filter(it -> it.version() > tid).mapToLong(Stored::id).toArray();
-    if (writtenSince.length > 0) {
-      throw inTheWay(writtenSince, "that later commits have written");
+    List<Stored> writtenSince = going.stream().filter(it -> it.version() > tid).toList();
+    Map<Long, Likeness> unchanged =
+        reads.unchangedAmong(writtenSince.stream().mapToLong(Stored::id).toArray(), tid);
+    long[] changed =
+        writtenSince.stream()
+            .filter(it -> unchanged.getOrDefault(it.id(), Likeness.NONE).now() != it.version())
+            .mapToLong(Stored::id)
+            .toArray();
+    if (changed.length > 0) {
+      throw inTheWay(changed, "that later commits have written");
     }
+    unchanged.forEach(
+        (id, likeness) -> {
+          if (isOwn(id, likeness.then())) {
+            cut.remove(id);
+          }
+        });
     older.addAll(cut);
     return going.stream().map(it -> new Api.Check(it.id(), it.version())).toList();
   }
 
   private boolean isOwn(Stored object) {
-    return object.version() == tid && !rewritten.contains(object.id());
+    return isOwn(object.id(), object.version());
   }
 
-  /**
-   * If the root reached an object before the commit, and will not after the undo, a later commit
-   * has cut that path. The lowest reference that it dropped led to the object or to one above it,
-   * unless that one has been reclaimed.
-   */
+  private boolean isOwn(long id, long version) {
+    return version == tid && !rewritten.contains(id);
+  }
+
   private void requireOlderWereDetached() {
-    if (lostAReferenceAfter(tid) || !evidence.isRecent(tid)) {
-      throw inTheWay(older.toArray(), "that may have lost their other paths from the root since");
+    IdSet reached = formerPaths.mayHaveReached(older, paths);
+    if (!reached.isEmpty()) {
+      throw inTheWay(reached.toArray(), "that may have lost their other paths from the root since");
     }
   }
 
-  private boolean lostAReferenceAfter(long after) {
-    return evidence.mayHaveLostAReference(paths.cutOff(), after, paths.newestAnswer());
-  }
-
   private Refusal inTheWay(long[] ids, String which) {
-    if (lostAReferenceAfter(since)) {
+    if (evidence.mayHaveLostAReference(paths.cutOff(), since, paths.newestAnswer())) {
       throw new Unavailable("objects were moved during the search, which can hide a path");
     }
     return Refusal.naming(

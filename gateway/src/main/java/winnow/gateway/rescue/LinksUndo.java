@@ -38,7 +38,7 @@ final class LinksUndo implements UndoPlanner {
   private final RescueEvidence evidence;
   private final Api.Undo undo;
 
-  /** The ledger refuses the commit for any drop after this position. */
+  /** The position of the ticket. {@link LinkWatch} sees to the drops after it. */
   private final long since;
 
   /** One search is enough, because it reaches past {@link #since}. */
@@ -72,7 +72,7 @@ final class LinksUndo implements UndoPlanner {
 
     List<Api.Put> puts = new ArrayList<>();
     List<Api.Edit> edits = new ArrayList<>();
-    IdSet linked = new IdSet();
+    ReferenceSet.Builder linking = new ReferenceSet.Builder();
     IdSet skipped = new IdSet();
     for (int i = 0; i < dropped.size(); i++) {
       Stored parent = parents.get(i);
@@ -88,7 +88,7 @@ final class LinksUndo implements UndoPlanner {
       Arrays.stream(all).filter(isInTheWay).forEach(skipped::add);
       long[] refs = Arrays.stream(all).filter(isInTheWay.or(gone::contains).negate()).toArray();
       long[] back = Arrays.stream(refs).filter(isLacking).toArray();
-      Arrays.stream(back).filter(id -> id != parent.id()).forEach(linked::add);
+      Arrays.stream(back).filter(id -> id != parent.id()).forEach(id -> linking.add(parent.id(), id));
       long first = firstSeen.computeIfAbsent(parent.id(), _ -> parent.version());
       if (back.length > 0 && overtaken >= TRIES_IN_ORDER && parent.version() != first) {
         edits.add(new Api.Edit(parent.id(), back, new long[0]));
@@ -105,11 +105,13 @@ final class LinksUndo implements UndoPlanner {
               + undo.tid()
               + ", these were linked again or stood where it had moved them, and other commits deleted or moved them");
     }
+    ReferenceSet links = linking.build();
+    ReferenceSet moves = evidence.movesOf(undo.tid(), IdSet.of(links.ids()).toArray());
     return new Plan(
-        new RescueCommit(puts, edits, List.of(), ReferenceSet.allTo(linked.toArray()), since),
+        new LinkWatch(reads, since).guard(puts, edits, links.plus(moves), overtaken),
         gone,
         skipped,
-        new MovedObjects(reads, undo.tid()).stillInANewPlace(linked, 0));
+        new MovedObjects(reads, undo.tid()).stillInANewPlace(moves, 0));
   }
 
   @Override

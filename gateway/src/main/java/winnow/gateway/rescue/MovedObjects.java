@@ -31,13 +31,12 @@ record MovedObjects(RescueReads reads, long tid) {
             .toArray());
   }
 
-  /** In a fiber: those that some place where it put them has at a TID, or now if that is 0. */
-  IdSet stillInANewPlace(IdSet dropped, long at) {
-    ReferenceSet moves = reads.database().evidence().movesOf(tid, dropped.toArray());
+  /** In a fiber: the objects of these moves that a new place has at a TID, or now if that is 0. */
+  IdSet stillInANewPlace(ReferenceSet moves, long at) {
     IdSet found = new IdSet();
     for (Stored parent : reads.parents(IdSet.of(moves.parents()).toArray(), at)) {
       Arrays.stream(parent.refs())
-          .filter(id -> Longs.contains(moves.parentsOf(id), parent.id()))
+          .filter(id -> moves.has(parent.id(), id))
           .forEach(found::add);
     }
     return found;

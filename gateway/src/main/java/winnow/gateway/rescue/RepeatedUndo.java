@@ -49,13 +49,13 @@ public record RepeatedUndo(RescueReads reads, Api.Undo undo) {
       for (UndoCalls.Earlier parent : dropped) {
         Arrays.stream(parent.refs())
             .filter(id -> undo.linksOnly() && written.contains(parent.id()))
-            .filter(id -> !Longs.contains(lacking.parentsOf(id), parent.id()))
+            .filter(id -> !lacking.has(parent.id(), id))
             .forEach(back::add);
       }
       return Optional.of(
           new Links(
               IdSet.of(lacking.ids()),
-              new MovedObjects(reads, undo.tid()).stillInANewPlace(back, made)));
+              new MovedObjects(reads, undo.tid()).stillInANewPlace(reads.database().evidence().movesOf(undo.tid(), back.toArray()), made)));
     } catch (Refusal refusal) {
       if (refusal.code() == Refusal.Code.UNAVAILABLE || reads.mayPassWithMore(refusal)) {
         throw refusal;

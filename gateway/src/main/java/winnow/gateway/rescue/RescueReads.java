@@ -1,5 +1,8 @@
 package winnow.gateway.rescue;
 
+import winnow.model.message.LaterWorkCalls;
+import java.util.HashMap;
+import java.util.Map;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import java.util.ArrayList;
@@ -72,9 +75,23 @@ public record RescueReads(Database database, long maxBytes) {
         .flatMap(some -> database.versions(Longs.toArray(some), at).objects().stream());
   }
 
+  /** Those of the objects that hold the same as just after the commit at this TID. */
+  Map<Long, LaterWorkCalls.Likeness> unchangedAmong(long[] ids, long tid) {
+    Map<Long, LaterWorkCalls.Likeness> unchanged = new HashMap<>();
+    if (ids.length > 0) {
+      List<LaterWorkCalls.Likeness> found = database.evidence().compare(tid, ids, bodiesHoldIds());
+      for (int i = 0; i < ids.length; i++) {
+        if (!found.get(i).equals(LaterWorkCalls.Likeness.NONE)) {
+          unchanged.put(ids[i], found.get(i));
+        }
+      }
+    }
+    return unchanged;
+  }
+
   /** What a commit dropped, for each parent that lost something and still exists. */
   List<UndoCalls.Earlier> droppedBy(long tid) {
-    List<UndoCalls.Earlier> versions = database.evidence().replacedBy(tid, false, maxBytes);
+    List<UndoCalls.Earlier> versions = database.evidence().replacedBy(tid, false, Map.of(), maxBytes);
     if (!versions.stream().allMatch(it -> it.dropped().known())) {
       throw new Refusal(
           Refusal.Code.INVALID,

@@ -17,7 +17,7 @@ public sealed interface UndoPlanner permits WholeUndo, LinksUndo {
 
   /** {@code since} is the position of the call's ticket. */
   static UndoPlanner of(RescueReads reads, Api.Undo undo, long since) {
-    return undo.linksOnly() ? new LinksUndo(reads, undo, since) : new WholeUndo(reads, undo);
+    return undo.linksOnly() ? new LinksUndo(reads, undo, since) : new WholeUndo(reads, undo, since);
   }
 
   /** In a fiber. Other commits have overtaken so many earlier plans. */

@@ -14,7 +14,7 @@ import winnow.model.message.Api;
 import winnow.model.message.UndoCalls;
 
 /** Gives each object that a commit rewrote its earlier version, but for what has been reclaimed. */
-record WholeUndo(RescueReads reads, Api.Undo undo, long deadlineMs) implements UndoPlanner {
+record WholeUndo(RescueReads reads, Api.Undo undo, long since, long deadlineMs) implements UndoPlanner {
   private static final int TRIES = 6;
 
   /** A long check ends while its caller still waits, so that the caller learns the outcome. */
@@ -24,15 +24,16 @@ record WholeUndo(RescueReads reads, Api.Undo undo, long deadlineMs) implements U
   private static final byte[] MIGRATION_MARKER =
       "zodb-migration/1 ".getBytes(StandardCharsets.US_ASCII);
 
-  WholeUndo(RescueReads reads, Api.Undo undo) {
-    this(reads, undo, reads.database().loop().millis() + CHECK_MS);
+  WholeUndo(RescueReads reads, Api.Undo undo, long since) {
+    this(reads, undo, since, reads.database().loop().millis() + CHECK_MS);
   }
 
   @Override
   public Plan plan(int overtaken) {
     RescueEvidence evidence = reads.database().evidence();
     long tid = undo.tid();
-    List<UndoCalls.Earlier> versions = evidence.replacedBy(tid, true, reads.maxBytes());
+    RewrittenObjects rewritten = RewrittenObjects.read(reads, tid, since);
+    List<UndoCalls.Earlier> versions = rewritten.earlier();
     if (versions.isEmpty()) {
       throw new Refusal(
           Refusal.Code.INVALID,
@@ -43,7 +44,7 @@ record WholeUndo(RescueReads reads, Api.Undo undo, long deadlineMs) implements U
     versions.forEach(this::refuseMigrationsEnd);
     List<long[]> present =
         evidence.referencesOf(
-            versions.stream().map(it -> new Api.Check(it.id(), tid)).toList(),
+            versions.stream().map(it -> new Api.Check(it.id(), rewritten.versionOf(it.id()))).toList(),
             reads.maxBytes() / Long.BYTES,
             () ->
                 new Refusal(
@@ -67,7 +68,7 @@ record WholeUndo(RescueReads reads, Api.Undo undo, long deadlineMs) implements U
     }
     List<Api.Put> puts =
         versions.stream()
-            .map(it -> new Api.Put(it.id(), tid, without(gone, it.refs()), it.body()))
+            .map(it -> new Api.Put(it.id(), rewritten.versionOf(it.id()), without(gone, it.refs()), it.body()))
             .toList();
 
     // The index lists a reclaimed object as a referrer until it has released its references.
@@ -85,8 +86,8 @@ record WholeUndo(RescueReads reads, Api.Undo undo, long deadlineMs) implements U
         check.run();
       } catch (Refusal refusal) {
         // What the check has found is untrue if these were written meanwhile. This then refuses.
-        if (reads.versions(RescueReads.idsOf(versions)).anyMatch(it -> it.version() > tid)) {
-          evidence.replacedBy(tid, true, reads.maxBytes());
+        if (reads.versions(RescueReads.idsOf(versions)).anyMatch(it -> it.version() > rewritten.versionOf(it.id()))) {
+          RewrittenObjects.read(reads, tid, since);
         }
         throw refusal;
       }

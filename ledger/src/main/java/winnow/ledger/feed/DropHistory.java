@@ -1,5 +1,7 @@
 package winnow.ledger.feed;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import winnow.model.message.LaterWorkCalls;
 import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
@@ -167,6 +169,17 @@ public final class DropHistory {
       }
     }
 
+    /** Adds the references to these objects that it dropped. False if it cannot name them all. */
+    private boolean addLost(IdSet ids, ReferenceSet.Builder lost) {
+      for (int i = 0, from = 0; i < counts.length; from += counts[i++]) {
+        long parent = rewritten[i];
+        Arrays.stream(dropped, from, from + counts[i])
+            .filter(id -> id != parent && ids.contains(id))
+            .forEach(id -> lost.add(parent, id));
+      }
+      return counts.length > 0 || (!unexamined && Arrays.stream(dropped).noneMatch(ids::contains));
+    }
+
     private IntStream placesIn(ReferenceSet references, int from, int to) {
       return IntStream.range(from, to).flatMap(i -> references.placesOf(dropped[i]));
     }
@@ -274,25 +287,51 @@ public final class DropHistory {
     return search(request.after(), request.references(), IDS_AN_ANSWER, loop);
   }
 
+  /** In a fiber. */
+  public LaterWorkCalls.Lost answer(LaterWorkCalls.GetLost request, Loop loop) {
+    ReferenceSet.Builder lost = new ReferenceSet.Builder();
+    AtomicBoolean isWhole = new AtomicBoolean(true);
+    long next =
+        readAfter(
+            request.after(),
+            IDS_AN_ANSWER,
+            drop -> {
+              if (!drop.addLost(request.ids(), lost)) {
+                isWhole.set(false);
+              }
+            },
+            loop);
+    return new LaterWorkCalls.Lost(lost.build(), isWhole.get(), next);
+  }
+
   private UndoCalls.Drops search(long after, ReferenceSet references, long enoughIds, Loop loop) {
     BitSet found = new BitSet();
     BitSet possible = new BitSet();
-    Consumer<Drop> note =
+    long next =
+        readAfter(
+            after,
+            enoughIds,
+            drop -> drop.note(references, drop.knowsParents() ? found::set : possible::set),
+            loop);
+    possible.or(found);
+    return new UndoCalls.Drops(possible.stream().toArray(), found.stream().toArray(), next);
+  }
+
+  /** In a fiber, with the reader on another thread. It returns what {@link #readSaved} does. */
+  private long readAfter(long after, long enoughIds, Consumer<Drop> reader, Loop loop) {
+    Consumer<Drop> ifLater =
         drop -> {
           if (drop.tid() > after) {
-            drop.note(references, drop.knowsParents() ? found::set : possible::set);
+            reader.accept(drop);
           }
         };
     List<Drop> inMemory = List.copyOf(recent);
-    long next =
-        loop.offload(
-                () -> {
-                  inMemory.forEach(note);
-                  return readSaved(after, enoughIds, note);
-                })
-            .await();
-    possible.or(found);
-    return new UndoCalls.Drops(possible.stream().toArray(), found.stream().toArray(), next);
+    return loop.offload(
+            () -> {
+              inMemory.forEach(ifLater);
+              return readSaved(after, enoughIds, ifLater);
+            })
+        .await();
   }
 
   /** Blocks. Returns the TID at which it had read enough, or 0 if it has read all. */

@@ -17,7 +17,7 @@ record LaterWork(Graph graph) {
     Set<Long> before = graph.reachableAt(tid - 1);
     return graph.present().stream()
         .filter(life -> graph.isReachable(life.id()) && !afterwards.contains(life.id()))
-        .filter(life -> life.newest().tid() > tid || before.contains(life.id()))
+        .filter(life -> !life.isAlikeAt(tid, Long.MAX_VALUE) || before.contains(life.id()))
         .map(Life::id)
         .toList();
   }
@@ -60,7 +60,7 @@ record LaterWork(Graph graph) {
             .noneMatch(it -> RescueEffects.hadAll(it, List.of(id), Math.max(tid, since)));
   }
 
-  private List<Life> newPlaces(long id, long tid) {
+  List<Life> newPlaces(long id, long tid) {
     return graph.all().stream()
         .filter(it -> it.id() != id && refers(it, id, tid) && !refers(it, id, tid - 1))
         .toList();

@@ -1,5 +1,6 @@
 package winnow.simulator.oracle;
 
+import java.util.Arrays;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -76,6 +77,16 @@ public final class Life {
 
   boolean wasReclaimedBy(long tid) {
     return reclaimedAt != 0 && reclaimedAt <= tid;
+  }
+
+  /** Whether it had the same body and list after both TIDs. */
+  boolean isAlikeAt(long one, long other) {
+    Optional<Version> first = at(one);
+    Optional<Version> second = at(other);
+    return first.isPresent()
+        && second.isPresent()
+        && first.get().refs().equals(second.get().refs())
+        && Arrays.equals(first.get().body(), second.get().body());
   }
 
   boolean wasRewrittenAt(long tid) {

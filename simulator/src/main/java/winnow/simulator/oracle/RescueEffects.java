@@ -12,11 +12,11 @@ import winnow.model.message.Api;
 /** What the commit of an undo or a relink must write. Ask before the graph shows that commit. */
 record RescueEffects(Graph graph) {
   /** Each rewritten object gets its earlier version, but for references to reclaimed objects. */
-  boolean restoreVersions(List<Write> writes, long tid) {
+  boolean restoreVersions(List<Write> writes, long tid, long since) {
     List<Life> rewritten = rewrittenAt(tid);
     return writes.size() == rewritten.size()
         && writes.stream()
-            .allMatch(write -> rewritten.contains(graph.get(write.id())) && restores(write, tid));
+            .allMatch(write -> rewritten.contains(graph.get(write.id())) && restores(write, tid, since));
   }
 
   /** {@code since} is the position of the call's ticket. */
@@ -55,10 +55,11 @@ record RescueEffects(Graph graph) {
         && refs.stream().filter(id -> !missing.contains(id)).toList().equals(present.refs());
   }
 
-  private boolean restores(Write write, long tid) {
+  private boolean restores(Write write, long tid, long since) {
     Life life = graph.get(write.id());
     Life.Version before = life.at(tid - 1).orElseThrow();
-    return life.newest().tid() == tid
+    return life.newest().tid() <= Math.max(tid, since)
+        && life.isAlikeAt(tid, Long.MAX_VALUE)
         && Graph.list(write.refs()).equals(existing(before.refs()))
         && Arrays.equals(write.body(), before.body());
   }

@@ -147,11 +147,16 @@ public final class RescueOutcomes {
         writes.size() == 1 && write.id() == parent && effects.adds(write, Graph.list(ids)),
         "a relink under " + parent + " writes something else");
     requireNoDropTakenBack(writes, since);
+    requireNoDeleteTakenBack(writes, since);
   }
 
   public void logged(Entry entry) {
     if (entry.record() instanceof Notice.Tick tick) {
       clockMs = tick.clockMs();
+      refusals.windowEndsAt(tick.oldestSnapshot());
+    } else if (entry.record() instanceof LedgerRecord.Placement placement
+        && placement.topology().clusterVersion() >= 6) {
+      refusals.isUpgradedBy(entry.tid());
     } else if (entry.record() instanceof LedgerRecord.Epoch) {
       recoveredAt = entry.tid();
     } else if (entry.record() instanceof LedgerRecord.Aborted aborted) {
@@ -183,11 +188,12 @@ public final class RescueOutcomes {
     String name = "the undo of " + tid;
     if (undo.linksOnly()) {
       requireNoDropTakenBack(writes, Math.min(tid, since));
+      requireNoDeleteTakenBack(writes, since);
       requireNoDeleteOfAMoveTakenBack(writes, tid, since);
       require(effects.restoreLinks(writes, undo, since), name + " puts back other links");
       return;
     }
-    require(effects.restoreVersions(writes, tid), name + " restores other versions");
+    require(effects.restoreVersions(writes, tid, since), name + " restores other versions");
     List<Long> orphaned = new LaterWork(graph).orphanedByUndoOf(tid);
     require(undo.despiteLaterWork() || orphaned.isEmpty(), name + " cuts off " + orphaned);
   }
@@ -199,6 +205,17 @@ public final class RescueOutcomes {
               Graph.list(write.diff().added()),
               LaterWork.droppedAfter(graph.get(write.id()), after)),
           "a rescue takes back a later drop from " + write.id());
+    }
+  }
+
+  /** An orphan that has lost any reference since the ticket may have been deleted on purpose. */
+  private void requireNoDeleteTakenBack(List<Write> writes, long since) {
+    for (Write write : writes) {
+      for (long id : write.diff().added()) {
+        require(
+            graph.isReachable(id) || !RescueRefusals.wasDropped(id, graph.all(), since),
+            "a rescue takes back a later drop of " + id);
+      }
     }
   }
 

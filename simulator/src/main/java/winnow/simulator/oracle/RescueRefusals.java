@@ -9,10 +9,27 @@ import winnow.model.message.Api;
 
 /**
  * The rule that an orphan can be got back for as long as it exists. So an undo or a relink may be
- * refused only for a reason that the history shows.
+ * refused only for a reason that the history shows. {@code since} is the position of its ticket.
  */
-record RescueRefusals(Graph graph) {
-  /** {@code since} is the position of the call's ticket. */
+final class RescueRefusals {
+  private final Graph graph;
+  private final LaterWork later;
+  private long oldestSnapshot;
+  private long upgradedAt = Long.MAX_VALUE;
+
+  RescueRefusals(Graph graph) {
+    this.graph = graph;
+    later = new LaterWork(graph);
+  }
+
+  void windowEndsAt(long tid) {
+    oldestSnapshot = tid;
+  }
+
+  void isUpgradedBy(long tid) {
+    upgradedAt = Math.min(upgradedAt, tid);
+  }
+
   boolean justify(Api.Undo undo, long since, Refusal refusal) {
     long tid = undo.tid();
     List<Life> rewritten = graph.all().stream().filter(life -> life.wasRewrittenAt(tid)).toList();
@@ -27,12 +44,11 @@ record RescueRefusals(Graph graph) {
               ? names(
                   refusal,
                   id ->
-                      wasDropped(id, rewritten, tid)
-                          || wasDropped(id, graph.all(), since)
-                          || new LaterWork(graph).leftItsNewPlaces(id, tid, since))
-              : names(
-                      refusal,
-                      id -> rewritten.contains(graph.get(id)) && graph.get(id).newest().tid() > tid)
+                      wasDropped(id, rewritten, Math.min(tid, since))
+                          || wasDropped(id, later.newPlaces(id, tid), since)
+                          || mayHaveBeenDeleted(id, since, refusal)
+                          || later.leftItsNewPlaces(id, tid, since))
+              : names(refusal, id -> rewritten.contains(graph.get(id)) && hasChanged(id, tid, since))
                   || wouldHaveCutOff(refusal, tid, since);
       default -> false;
     };
@@ -40,7 +56,12 @@ record RescueRefusals(Graph graph) {
 
   boolean justifyForRelink(long parent, long since, Refusal refusal) {
     return switch (refusal.code()) {
-      case CONFLICT -> names(refusal, id -> wasDropped(id, graph.all(), since));
+      case CONFLICT ->
+          names(
+              refusal,
+              id ->
+                  wasDropped(id, List.of(graph.get(parent)), since)
+                      || mayHaveBeenDeleted(id, since, refusal));
       case RECLAIMED -> graph.get(parent).isReclaimed();
       case DANGLING_REFERENCE -> namesOnlyReclaimed(refusal);
       default -> false;
@@ -60,7 +81,32 @@ record RescueRefusals(Graph graph) {
     return names(refusal, id -> graph.get(id).isReclaimed());
   }
 
-  /** Whether, at some moment of the call, the undo would have left the named objects detached. */
+  /** A drop is no reason if the root has reached the object all along, and the index can tell. */
+  private boolean mayHaveBeenDeleted(long id, long since, Refusal refusal) {
+    return wasDropped(id, graph.all(), since)
+        && (!graph.isReachable(id)
+            || graph.get(id).rescuedAt > since
+            || since < upgradedAt
+            || refusal.getMessage().contains("the index cannot tell"));
+  }
+
+  /**
+   * A later write is no reason if the object held what the commit left, by the time of the ticket.
+   * That can be seen for as long as the commit's own version can be read.
+   */
+  private boolean hasChanged(long id, long tid, long since) {
+    Life life = graph.get(id);
+    return life.newest().tid() > tid
+        && (life.newest().tid() > since
+            || !life.isAlikeAt(tid, Long.MAX_VALUE)
+            || since < upgradedAt
+            || life.versions().stream().anyMatch(it -> it.tid() > tid && it.tid() <= oldestSnapshot));
+  }
+
+  /**
+   * Whether, at some moment of the call, the undo would have left the named objects detached, and
+   * they are not the commit's to lose.
+   */
   private boolean wouldHaveCutOff(Refusal refusal, long tid, long since) {
     List<Set<Long>> outcomes =
         graph.all().stream()
@@ -68,12 +114,18 @@ record RescueRefusals(Graph graph) {
             .filter(version -> version.tid() > tid)
             .map(version -> Math.max(version.tid(), since))
             .distinct()
-            .map(at -> new LaterWork(graph).reachableIfUndone(tid, at))
+            .map(at -> later.reachableIfUndone(tid, at))
             .toList();
-    return names(refusal, id -> outcomes.stream().anyMatch(reached -> !reached.contains(id)));
+    Set<Long> before = graph.reachableAt(tid - 1);
+    boolean pastIsKnown = tid - 1 > oldestSnapshot && since >= upgradedAt;
+    return names(
+        refusal,
+        id ->
+            outcomes.stream().anyMatch(reached -> !reached.contains(id))
+                && (!pastIsKnown || before.contains(id) || hasChanged(id, tid, since)));
   }
 
-  private static boolean wasDropped(long id, List<Life> parents, long after) {
+  static boolean wasDropped(long id, List<Life> parents, long after) {
     return parents.stream().anyMatch(life -> LaterWork.droppedAfter(life, after).contains(id));
   }
 

@@ -47,7 +47,7 @@ final class UndoMutants {
               "repaired bodies"),
           told(
               "late_relink",
-              swap("gateway/Rescues", "allTo(ids)", "allTo(new long[0])"),
+              swap("gateway/Rescues", "links.add(parentId, ids);", ""),
               "aRelinkThatFoundNothingToDoDoesNotLinkLater",
               "takes back a later drop"),
           told(
@@ -68,7 +68,7 @@ final class UndoMutants {
       List.of(
           new Mutant(
               "late_undo",
-              swap("gateway/rescue/LinksUndo", "allTo(linked.toArray())", "allTo(new long[0])")));
+              swap("gateway/rescue/LinksUndo", "links.plus(moves)", "ReferenceSet.NONE")));
 
   private UndoMutants() {}
 

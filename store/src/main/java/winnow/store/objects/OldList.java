@@ -111,7 +111,7 @@ public record OldList(long[] own, List<Shared> shared, DroppedLinks dropped, Lis
   }
 
   /** The same version, no longer depending on the next. */
-  OldList alone(long[] next) {
+  public OldList alone(long[] next) {
     LongArrayList all = new LongArrayList();
     int taken = 0;
     for (Shared run : shared) {
@@ -122,6 +122,24 @@ public record OldList(long[] own, List<Shared> shared, DroppedLinks dropped, Lis
     }
     all.addElements(all.size(), own, taken, own.length - taken);
     return new OldList(all.toLongArray(), List.of(), dropped, edit);
+  }
+
+  /** Whether a list has this version's length, and its own references in their places. */
+  public boolean agreesWith(long[] refs) {
+    int taken = 0;
+    int at = 0;
+    if (refs.length != own.length + shared.stream().mapToInt(Shared::length).sum()) {
+      return false;
+    }
+    for (Shared run : shared) {
+      int between = run.place() - at;
+      if (!Arrays.equals(own, taken, taken + between, refs, at, run.place())) {
+        return false;
+      }
+      taken += between;
+      at = run.end();
+    }
+    return Arrays.equals(own, taken, own.length, refs, at, refs.length);
   }
 
   /** The ids that the next version lacks, in their order here. It needs no other version. */

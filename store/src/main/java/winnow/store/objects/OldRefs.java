@@ -12,7 +12,7 @@ import winnow.store.objects.OldList.Shared;
  * the newest. It goes through the chain oldest first, and copies from each what is still missing.
  * So it holds the result and one of them, however long the chain is.
  */
-final class OldRefs {
+public final class OldRefs {
   private final long[] refs;
 
   /** The places in the result that are still to be filled, and where the next version has them. */
@@ -42,6 +42,24 @@ final class OldRefs {
         result.take(newest, List.of());
       }
       return result.refs;
+    }
+  }
+
+  /** Whether the versions are all there that this one shares references with. */
+  public static boolean canRead(KeyValueReader rows, Header.Replaced version) {
+    try (KeyValueReader.Scan scan = chain(rows, version)) {
+      OldRow row = first(scan, version);
+      while (row.refCount() > row.middleLength()) {
+        if (!scan.next()) {
+          return row.replacedAt() == version.newest().version();
+        }
+        OldRow next = new OldRow(scan);
+        if (next.header().version() != row.replacedAt()) {
+          return false;
+        }
+        row = next;
+      }
+      return true;
     }
   }
 

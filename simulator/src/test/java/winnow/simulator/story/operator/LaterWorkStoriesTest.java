@@ -105,6 +105,25 @@ class LaterWorkStoriesTest extends RescueStories {
   }
 
   @Test
+  void orWhileItIsShownElsewhereForAWhile() {
+    story.unlink(other, moved);
+    long tid = replaceLostBy(moved);
+    story.link(other, moved);
+    story.unlink(other, moved);
+
+    assertThat(undo(tid, false).written()).containsExactly(parent);
+  }
+
+  @Test
+  void orWhenAnotherOrphanHasDroppedIt() {
+    story.unlink(ROOT, other);
+    long tid = replaceLostBy(moved);
+    story.unlink(other, moved);
+
+    assertThat(undo(tid, false).written()).containsExactly(parent);
+  }
+
+  @Test
   void aPathIsFoundThroughAnOldTreeWithParentPointersBelowANewFolder() {
     long[] tree = story.treeWithParentPointers(600, 300);
     long folder = story.child(other);

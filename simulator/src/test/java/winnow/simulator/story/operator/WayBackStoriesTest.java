@@ -121,9 +121,6 @@ class WayBackStoriesTest extends RescueStories {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/busy-hub-refused-an-undo.md",
-      withExceptions = Refusal.class)
   void aHubThatOthersDropDuringTheCallIsNotInTheWay() {
     story.order(new Order.Pause("accident"));
     long hub = folder[2];
@@ -135,6 +132,54 @@ class WayBackStoriesTest extends RescueStories {
 
     story.ask(call);
     assertThat(newest(parent).refs()).startsWith(folder[1], hub);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void norIsOneThatIsDroppedAllTheTime(boolean relinks) {
+    story.order(new Order.SetGrace(60_000));
+    long page = story.child(ROOT);
+    story.link(ROOT, folder[1]);
+    Supplier<?> call = wayBack(story.unlink(parent, folder[1]), relinks);
+    story.world.wires().delay(it -> it.request() instanceof CommitCalls.Relink ? 50 : 0);
+    story.client.loop().repeat(1, () -> toggle(page, folder[1]));
+    story.world.runFor(200);
+
+    story.ask(call);
+    assertThat(newest(parent).refs()).contains(folder[1]);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void butADeleteBesideAHubStandsAndSoDoesThatOfTheHubItself(boolean deletesTheHub) {
+    story.order(new Order.Pause("accident"));
+    long hub = folder[2];
+    long page = story.child(ROOT);
+    long shelf = story.child(ROOT);
+    story.commit(draft -> draft.link(shelf, hub).link(page, hub));
+    long tid = story.commit(draft -> draft.unlink(parent, folder[1]).unlink(parent, hub));
+    Supplier<?> call = wayBack(tid, false);
+    story.commit(draft -> draft.unlink(page, hub).link(page, folder[1]));
+    boolean[] isChecked = {false};
+    story
+        .world
+        .wires()
+        .delay(
+            message -> {
+              boolean held =
+                  message.reply() == null
+                      && message.request() instanceof CommitCalls.Relink relink
+                      && relink.parents().length > 0;
+              isChecked[0] |= held;
+              return held ? 300 : 0;
+            });
+    meanwhile(call);
+    story.world.runFor(150);
+    assertThat(isChecked[0]).as("the second try is on its way to the ledger").isTrue();
+
+    story.unlink(deletesTheHub ? ROOT : page, deletesTheHub ? shelf : folder[1]);
+    story.world.runFor(5_000);
+    assertThat(newest(parent).tid()).isEqualTo(tid);
   }
 
   @Test
@@ -266,16 +311,16 @@ class WayBackStoriesTest extends RescueStories {
             1,
             () -> {
               if (tries[0] <= forTries) {
-                editTheFolder();
+                toggle(parent, folder[2]);
               }
             });
   }
 
-  private void editTheFolder() {
-    long[] one = {folder[2]};
+  private void toggle(long list, long id) {
+    long[] one = {id};
     long[] none = {};
-    boolean has = newest(parent).refs().contains(folder[2]);
-    var edit = new Api.Edit(parent, has ? none : one, has ? one : none);
+    boolean has = newest(list).refs().contains(id);
+    var edit = new Api.Edit(list, has ? none : one, has ? one : none);
     long after = story.client.known();
     story.client.commit(
         new Api.Transaction(
