@@ -4,9 +4,9 @@
 
 An undo never undoes or orphans the work of another commit unasked. By default it changes nothing, and names what is in the way. `plan-undo` runs the same code without committing, and the page shows its answer.
 
-A whole undo removes the references that its commit T added. An object that the root then does not reach may go only if no later commit wrote it, and T created it or it was an orphan before T. The second case keeps "an undo can be undone".
+A whole undo removes the references that its commit T added. An object that the root then does not reach may go only if it [holds what it held after T](bugs/newest-first-was-refused.md), and T created it or it was an orphan before T. The second case keeps "an undo can be undone".
 
-"It was an orphan before T" needs no past graph. Suppose that the root reached it before T. The undo restores what T dropped, so a later commit must have cut that path, and the lowest cut leads to the object or to one of its remaining ancestors. So the gateway asks the ledger whether any of those lost a reference after T.
+"It was an orphan before T" needs no past graph. Suppose that the root reached it before T. The undo restores what T dropped, so a later commit must have cut that path, and the lowest cut leads to the object or to one of its remaining ancestors. So the gateway asks the ledger which references those lost after T, and [whether one was on a path](bugs/any-later-drop-refused-an-undo.md).
 An ancestor that has been reclaimed is no longer in the index. That can happen only once a sweep has run after T left the window, so from then on every older object is in the way.
 
 The check does not ask whether the object is reachable now. With that question, an operator who undoes T and then a later detach of T's parent would lose the same objects in two steps.

@@ -38,7 +38,7 @@ public final class NewestPosition {
   }
 
   /** In a fiber. */
-  Newest ask() {
+  public Newest ask() {
     return rounds.await().newest();
   }
 

@@ -1,12 +1,12 @@
 package winnow.gateway;
 
-import winnow.model.message.LaterWorkCalls;
-import winnow.model.message.Request;
 import java.util.Arrays;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import winnow.model.Role;
 import winnow.model.message.Api;
+import winnow.model.message.LaterWorkCalls;
+import winnow.model.message.Request;
 import winnow.model.message.UndoCalls;
 import winnow.model.message.UndoCalls.Earlier;
 import winnow.model.message.UndoCalls.Finding;
@@ -70,7 +70,9 @@ final class PastCommits {
                     cluster
                         .askCopy(
                             Role.STORE,
-                            behind(alike, new UndoCalls.GetReplaced(partition, need, tid, own, whole, most)))
+                            behind(
+                                alike,
+                                new UndoCalls.GetReplaced(partition, need, tid, own, whole, most)))
                         .versions(),
                 answer ->
                     answer.isEmpty()
@@ -100,7 +102,9 @@ final class PastCommits {
         ? request
         : new LaterWorkCalls.GetReplacedBehind(
             request,
-            Arrays.stream(request.ids()).map(id -> alike.getOrDefault(id, request.tid())).toArray());
+            Arrays.stream(request.ids())
+                .map(id -> alike.getOrDefault(id, request.tid()))
+                .toArray());
   }
 
   /** In a fiber. See {@link RescueEvidence#compare}. */

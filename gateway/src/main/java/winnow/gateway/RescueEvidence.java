@@ -1,21 +1,21 @@
 package winnow.gateway;
 
-import winnow.model.message.LaterWorkCalls;
-import java.util.Collections;
-import java.util.Optional;
-import java.util.Map;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 import winnow.model.IdSet;
 import winnow.model.ReferenceSet;
 import winnow.model.Role;
 import winnow.model.message.Api;
 import winnow.model.message.IndexCalls;
+import winnow.model.message.LaterWorkCalls;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.StoreCalls;
 import winnow.model.message.UndoCalls;
@@ -164,7 +164,9 @@ public final class RescueEvidence {
    */
   public Optional<ReferenceSet> lostAfter(long tid, IdSet ids, long need, long most) {
     if (!isUpgraded()) {
-      return mayHaveLostAReference(ids, tid, need) ? Optional.empty() : Optional.of(ReferenceSet.NONE);
+      return mayHaveLostAReference(ids, tid, need)
+          ? Optional.empty()
+          : Optional.of(ReferenceSet.NONE);
     }
     ReferenceSet all = ReferenceSet.NONE;
     long after = tid;

@@ -1,6 +1,5 @@
 package winnow.gateway;
 
-import winnow.gateway.rescue.LinkWatch;
 import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
@@ -15,6 +14,7 @@ import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import winnow.gateway.rescue.CommitTops;
+import winnow.gateway.rescue.LinkWatch;
 import winnow.gateway.rescue.RepeatedUndo;
 import winnow.gateway.rescue.RescueCommit;
 import winnow.gateway.rescue.RescueReads;
@@ -109,7 +109,11 @@ public final class Rescues {
     Order.Ticket ticket = brought.orElseGet(this::ownTicket);
     Call call = new Call(requestId(ticket, ids, parent), ticket, brought.isPresent());
     return call.once(
-        () -> untilTaken(RELINK_TRIES, overtaken -> tryRelink(call, ids, parent, checks, overtaken), last -> last),
+        () ->
+            untilTaken(
+                RELINK_TRIES,
+                overtaken -> tryRelink(call, ids, parent, checks, overtaken),
+                last -> last),
         made -> made);
   }
 
@@ -129,7 +133,9 @@ public final class Rescues {
             call.once(
                 () ->
                     untilTaken(
-                        RELINK_TRIES, overtaken -> tryTops(call, commit, parent, before, overtaken), last -> last),
+                        RELINK_TRIES,
+                        overtaken -> tryTops(call, commit, parent, before, overtaken),
+                        last -> last),
                 tid -> new Round(tid, false));
       } catch (Refusal refusal) {
         throw before == 0 ? refusal : partlyLinked(before, refusal);
@@ -218,7 +224,8 @@ public final class Rescues {
             refusal.ids());
   }
 
-  private long tryRelink(Call call, long[] ids, long parentId, List<Consumer<Stored>> checks, int overtaken) {
+  private long tryRelink(
+      Call call, long[] ids, long parentId, List<Consumer<Stored>> checks, int overtaken) {
     reads.refuseIfBodiesHoldIds();
     Stored parent = reads.parents(new long[] {parentId}, 0).getFirst();
     if (parent.state() == StoreCalls.State.RECLAIMED) {
@@ -251,7 +258,8 @@ public final class Rescues {
     // An edit names no version, so only the watch notices if one of the other ids is dropped.
     ReferenceSet.Builder links = new ReferenceSet.Builder();
     links.add(parentId, ids);
-    return call.commit(new LinkWatch(reads, call.since).guard(puts, edits, links.build(), overtaken));
+    return call.commit(
+        new LinkWatch(reads, call.since).guard(puts, edits, links.build(), overtaken));
   }
 
   private Api.Undone tryUndo(Call call, Api.Undo undo, UndoPlanner.Plan plan) {

@@ -103,7 +103,12 @@ public final class CommitCalls {
    * @param repeatedIds if some id has several parents, the id for each parent
    */
   @RequestId(0x0c081159e31104b2L)
-  public record Relink(Propose proposal, long since, IdSet ids, @Since(5) long[] parents, @Since(6) long[] repeatedIds)
+  public record Relink(
+      Propose proposal,
+      long since,
+      IdSet ids,
+      @Since(5) long[] parents,
+      @Since(6) long[] repeatedIds)
       implements Request<Verdict> {
     public static Relink of(Propose proposal, long since, ReferenceSet watched) {
       IdSet ids = IdSet.of(watched.ids());
@@ -230,6 +235,20 @@ public final class CommitCalls {
   @Since(5)
   @Tag(15)
   public record Unconfirmed(long recovery) implements Verdict {}
+
+  /** Like {@link Overloaded}, for a full disk. Its gateway should send a {@link KeepLinked}. */
+  @Since(6)
+  @Tag(18)
+  public record NoRoomToLink(String reason) implements Verdict {}
+
+  /**
+   * Has the leader keep the orphans that a commit would have linked, had the disks had room.
+   *
+   * @param unsure other objects that it would have linked, and that may be orphans too
+   */
+  @Since(6)
+  @RequestId(0x5835edfa0d989b3dL)
+  public record KeepLinked(IdSet orphans, IdSet unsure) implements Request<Request.Done> {}
 
   /** Asks where the log ends, as {@link LedgerCalls.GetNewest} does, and about these objects. */
   @RequestId(0x9bf9175567dcf6d0L)

@@ -1,6 +1,5 @@
 package winnow.ledger;
 
-import winnow.model.message.LaterWorkCalls;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -19,6 +18,7 @@ import winnow.model.IdSet;
 import winnow.model.ReferenceSet;
 import winnow.model.log.DroppedLinks;
 import winnow.model.log.Keeping;
+import winnow.model.message.LaterWorkCalls;
 import winnow.model.message.MarkCalls;
 import winnow.model.message.Request;
 import winnow.model.message.UndoCalls;

@@ -5,6 +5,7 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
@@ -13,6 +14,7 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -24,6 +26,9 @@ public final class Libc {
   private static final int FADV_DONTNEED = 4;
   private static final int KEEP_SIZE = 0x01;
   private static final int KEEP_SIZE_AND_PUNCH_HOLE = KEEP_SIZE | 0x02;
+  public static final int ENOENT = 2;
+  public static final int ENOSPC = 28;
+
   private static final int EINTR = 4;
   private static final int EAGAIN = 11;
   private static final int ENODATA = 61;
@@ -53,6 +58,41 @@ public final class Libc {
       new Call("preadv2", JAVA_INT, ADDRESS, JAVA_INT, JAVA_LONG, JAVA_INT);
 
   private Libc() {}
+
+  /**
+   * Whether a failure reports this errno. Java and RocksDB pass on only the C library's words for
+   * it, which are in the language of the process, so the library is asked for those.
+   */
+  public static boolean reports(Throwable failure, int errno) {
+    String words = describe(errno);
+    return Throwables.getCausalChain(failure).stream()
+        .anyMatch(cause -> String.valueOf(cause.getMessage()).contains(words));
+  }
+
+  private static IOException failure(String call, int errno) {
+    return new IOException(call + " failed with errno " + errno + ": " + describe(errno));
+  }
+
+  private static String describe(int errno) {
+    Linker linker = Linker.nativeLinker();
+    MethodHandle strerror =
+        linker.downcallHandle(
+            linker.defaultLookup().findOrThrow("strerror"),
+            FunctionDescriptor.of(ADDRESS, JAVA_INT));
+    MemorySegment text;
+    try {
+      text = ((MemorySegment) strerror.invokeExact(errno)).reinterpret(Integer.MAX_VALUE);
+    } catch (Throwable e) {
+      throw new LinkageError("cannot call strerror", e);
+    }
+    int length = 0;
+    while (text.get(JAVA_BYTE, length) != 0) {
+      length++;
+    }
+    return new String(
+        text.asSlice(0, length).toArray(JAVA_BYTE),
+        Charset.forName(System.getProperty("native.encoding")));
+  }
 
   /** How much the calling thread has had devices read, in all its life. */
   public static long blocksReadByThread() {
@@ -148,7 +188,7 @@ public final class Libc {
         // Unlike the others, this call returns its error, and leaves errno alone.
         int error = FADVISE.make(arena, descriptor, 0L, 0L, FADV_DONTNEED);
         if (error != 0) {
-          throw new IOException("posix_fadvise failed with errno " + error);
+          throw failure("posix_fadvise", error);
         }
       } finally {
         CLOSE.makeOnce(arena, descriptor);
@@ -213,7 +253,7 @@ public final class Libc {
       MemorySegment errno = arena.allocate(Linker.Option.captureStateLayout());
       int result = invoke(errno, arguments);
       if (result < 0 && !allowed.contains(errno.get(JAVA_INT, 0))) {
-        throw new IOException(name + " failed with errno " + errno.get(JAVA_INT, 0));
+        throw failure(name, errno.get(JAVA_INT, 0));
       }
       return result;
     }

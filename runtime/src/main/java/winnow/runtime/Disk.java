@@ -85,9 +85,7 @@ public interface Disk {
   }
 
   /** Whether an operation failed only for want of space, so that its owner may wait for some. */
-  default boolean ranOutOfSpace(UncheckedIOException failure) {
-    return String.valueOf(failure.getCause()).contains("No space left on device");
-  }
+  boolean ranOutOfSpace(UncheckedIOException failure);
 
   /** Throws a failure of the disk again, and so stops the node, unless it only lacked space. */
   default void rethrowIfFatal(RuntimeException failure) {

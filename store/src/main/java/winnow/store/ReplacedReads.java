@@ -1,8 +1,5 @@
 package winnow.store;
 
-import java.util.function.IntToLongFunction;
-import winnow.model.message.LaterWorkCalls;
-import winnow.runtime.Network;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -10,13 +7,16 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import winnow.model.log.DroppedLinks;
+import winnow.model.message.LaterWorkCalls;
 import winnow.model.message.UndoCalls;
 import winnow.model.message.UndoCalls.Earlier;
 import winnow.model.message.UndoCalls.Finding;
 import winnow.replica.MemoryUse;
 import winnow.replica.Replica;
+import winnow.runtime.Network;
 import winnow.store.Metering.Job;
 import winnow.store.objects.Header;
 import winnow.store.objects.OldList;
@@ -71,7 +71,9 @@ final class ReplacedReads {
         Header header = requireNonNull(contents.at(id, request.tid() - 1));
         withBodies.add(header);
         bytes += header.bytes(replica.rows());
-        newestRefs = Math.max(newestRefs, requireNonNull(contents.headers().get(id)).refCount(replica.rows()));
+        newestRefs =
+            Math.max(
+                newestRefs, requireNonNull(contents.headers().get(id)).refCount(replica.rows()));
         versions.add(() -> found(id, refsIn(id, row.orElseThrow()), DroppedLinks.UNKNOWN));
       } else {
         OldRow old = row.orElseThrow();
@@ -83,7 +85,8 @@ final class ReplacedReads {
       }
     }
     return new Job<>(
-        bytes + Long.BYTES * newestRefs, () -> addBodies(versions.stream().map(Supplier::get).toList(), withBodies));
+        bytes + Long.BYTES * newestRefs,
+        () -> addBodies(versions.stream().map(Supplier::get).toList(), withBodies));
   }
 
   /** Past the window, the gateway asks only about objects that the commit did not create. */

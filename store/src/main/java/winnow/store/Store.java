@@ -10,7 +10,6 @@ import winnow.model.IdSet;
 import winnow.model.log.Notice;
 import winnow.model.log.Write;
 import winnow.model.message.StoreCalls;
-import winnow.model.message.UndoCalls;
 import winnow.model.message.Upkeep;
 import winnow.replica.Expansion;
 import winnow.replica.PartitionState;

@@ -55,7 +55,12 @@ record VersionComparisons(Replica replica, Contents contents, Bodies bodies) {
       return Arrays.equals(then.refs(replica.rows()), refs);
     }
     return bodiesHoldIds
-        && contents.oldVersions().replacedAt(then.id(), replaced.at()).orElseThrow().list().agreesWith(refs);
+        && contents
+            .oldVersions()
+            .replacedAt(then.id(), replaced.at())
+            .orElseThrow()
+            .list()
+            .agreesWith(refs);
   }
 
   private boolean haveOneBody(Header then, Header now) {

@@ -17,6 +17,7 @@ import winnow.model.log.JudgeRecord;
 import winnow.model.message.DetachCalls;
 import winnow.model.message.ExplainCalls.Cursor;
 import winnow.model.message.ExplainCalls.Totals;
+import winnow.model.message.LaterWorkCalls;
 import winnow.model.message.UndoCalls;
 import winnow.replica.Replica;
 import winnow.runtime.Network;
@@ -25,6 +26,7 @@ import winnow.runtime.Unavailable;
 /** Lists and counts one partition's marked objects that are not reclaimed. It changes nothing. */
 public final class TrashService {
   private static final int DETACHES_A_TURN = 128;
+  private static final int ROWS_A_TURN = 512;
   private static final int MOST_UNFOLDED = 32_768;
   private static final long JUDGE_PATIENCE_MS = 1_000;
 
@@ -48,6 +50,7 @@ public final class TrashService {
     network.serve(Questions.GetSum.class, replica.partition(), this::sum);
     network.serve(Questions.GetNews.class, replica.partition(), this::news);
     network.serve(UndoCalls.GetOrphans.class, replica.partition(), this::orphans);
+    network.serve(LaterWorkCalls.GetMarked.class, replica.partition(), this::marked);
   }
 
   /** Is shown the old row of each object that a commit uses. */
@@ -140,11 +143,31 @@ public final class TrashService {
     return shares;
   }
 
+  /** Returns whether the verdict on that commit came in time. */
+  private boolean awaitJudge(long need, long commit) {
+    await(new Questions.AsOf(need, commit, 0));
+    Explainer.awaitVerdict(replica, index, commit, replica.loop().millis() + JUDGE_PATIENCE_MS);
+    return index.marks().judged().through() >= commit;
+  }
+
+  private LaterWorkCalls.Marked marked(LaterWorkCalls.GetMarked question) {
+    boolean isCurrent = awaitJudge(question.need(), question.judged());
+    IdSet marked = new IdSet();
+    for (IdSet left = question.ids().copy(); !left.isEmpty(); replica.loop().giveWay()) {
+      IdSet some = left.take(ROWS_A_TURN);
+      index.ahead().first(some, ROWS_A_TURN);
+      for (long id : some.toArray()) {
+        Row row = index.row(id);
+        if (row != null && !index.marks().of(row).isNone()) {
+          marked.add(id);
+        }
+      }
+    }
+    return new LaterWorkCalls.Marked(marked, isCurrent);
+  }
+
   private UndoCalls.Orphans orphans(UndoCalls.GetOrphans question) {
-    await(new Questions.AsOf(question.need(), question.judged(), 0));
-    long deadlineMs = replica.loop().millis() + JUDGE_PATIENCE_MS;
-    Explainer.awaitVerdict(replica, index, question.judged(), deadlineMs);
-    if (index.marks().judged().through() < question.judged()) {
+    if (!awaitJudge(question.need(), question.judged())) {
       throw new Unavailable("the collectors have yet to judge commit " + question.judged());
     }
     IdSet ids = new IdSet();

@@ -261,6 +261,7 @@ public final class Commits {
                   + " with other content; give each commit its own");
       case CommitCalls.RefusedBefore before -> Refusal.repeated(before.ground(), before.atFault());
       case CommitCalls.Overloaded overloaded -> new Unavailable(overloaded.reason());
+      case CommitCalls.NoRoomToLink full -> new Unavailable(full.reason());
       case CommitCalls.TooLarge large -> new Refusal(Refusal.Code.TOO_LARGE, large.reason());
 
       case CommitCalls.Committed _, CommitCalls.Leased _, CommitCalls.NotCommitted _ ->
@@ -288,6 +289,7 @@ public final class Commits {
     ReplacedRefs.Pass<Answer> pass =
         (maxRefs, keepOnly) -> {
           Refusal refusal = null;
+          long[] linked = {};
           Request<CommitCalls.Verdict> request;
           try {
             EditedObjects edited =
@@ -309,6 +311,7 @@ public final class Commits {
             }
             long held = CommitMemory.Size.of(proposal.commit()).replaced() + edited.bytes();
             keepOnly.accept(Math.min(maxRefs, held / Long.BYTES));
+            linked = proposal.linked();
             request = purpose.ifValid(proposal);
           } catch (Refusal e) {
             if (e.code() == Refusal.Code.TOO_LARGE && maxRefs < Api.MAX_REPLACED_REFS) {
@@ -327,11 +330,12 @@ public final class Commits {
           if (loop.millis() - sentMs >= LONGEST_HOLD_MS) {
             throw new Unavailable("this gateway has been frozen; send the request again");
           }
-          return Optional.of(
-              new Answer(
-                  verdict(request, key, transaction.after()),
-                  refusal,
-                  request instanceof PrepareCalls.Prepare));
+          CommitCalls.Verdict verdict = verdict(request, key, transaction.after());
+          if (verdict instanceof CommitCalls.NoRoomToLink) {
+            keepOnly.accept(0);
+            new RefusedLinkReport(loop, cluster, newestPosition).send(linked);
+          }
+          return Optional.of(new Answer(verdict, refusal, request instanceof PrepareCalls.Prepare));
         };
     return replacedRefs.run(loop, transaction, cluster.topology().partitions(), pass);
   }

@@ -6,7 +6,6 @@ import winnow.ledger.CommitCalls;
 import winnow.ledger.CommitCalls.Propose;
 import winnow.ledger.CommitCalls.Verdict;
 import winnow.ledger.PrepareCalls;
-import winnow.model.IdSet;
 import winnow.model.ReferenceSet;
 import winnow.model.SortedIds;
 import winnow.model.log.RequestKey;

@@ -1,14 +1,14 @@
 package winnow.gateway.rescue;
 
-import winnow.model.message.LaterWorkCalls.Likeness;
-import java.util.Map;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import winnow.gateway.Refusal;
 import winnow.gateway.RescueEvidence;
 import winnow.model.IdSet;
 import winnow.model.ReferenceSet;
 import winnow.model.message.Api;
+import winnow.model.message.LaterWorkCalls.Likeness;
 import winnow.model.message.StoreCalls.Stored;
 import winnow.runtime.Unavailable;
 
@@ -17,8 +17,8 @@ import winnow.runtime.Unavailable;
  *
  * <p>The undo removes the references that its commit added. The check walks down from those, and
  * stops at each object that the root would still reach. Any other may go to the trash only if it
- * holds what it held after the commit, and it is the commit's own or was in the trash before the commit.
- * The commit's own objects may go in any case, so the index is not asked about them.
+ * holds what it held after the commit, and it is the commit's own or was in the trash before the
+ * commit. The commit's own objects may go in any case, so the index is not asked about them.
  *
  * <p>The check reads no single snapshot. The undo's commit makes up for that: it names the version
  * of each object that may go, and each reference on the paths from the root that were found.

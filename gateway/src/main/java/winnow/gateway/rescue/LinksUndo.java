@@ -88,7 +88,9 @@ final class LinksUndo implements UndoPlanner {
       Arrays.stream(all).filter(isInTheWay).forEach(skipped::add);
       long[] refs = Arrays.stream(all).filter(isInTheWay.or(gone::contains).negate()).toArray();
       long[] back = Arrays.stream(refs).filter(isLacking).toArray();
-      Arrays.stream(back).filter(id -> id != parent.id()).forEach(id -> linking.add(parent.id(), id));
+      Arrays.stream(back)
+          .filter(id -> id != parent.id())
+          .forEach(id -> linking.add(parent.id(), id));
       long first = firstSeen.computeIfAbsent(parent.id(), _ -> parent.version());
       if (back.length > 0 && overtaken >= TRIES_IN_ORDER && parent.version() != first) {
         edits.add(new Api.Edit(parent.id(), back, new long[0]));

@@ -1,6 +1,5 @@
 package winnow.gateway.rescue;
 
-import com.google.common.primitives.Longs;
 import java.util.Arrays;
 import java.util.BitSet;
 import winnow.gateway.RescueEvidence;
@@ -35,9 +34,7 @@ record MovedObjects(RescueReads reads, long tid) {
   IdSet stillInANewPlace(ReferenceSet moves, long at) {
     IdSet found = new IdSet();
     for (Stored parent : reads.parents(IdSet.of(moves.parents()).toArray(), at)) {
-      Arrays.stream(parent.refs())
-          .filter(id -> moves.has(parent.id(), id))
-          .forEach(found::add);
+      Arrays.stream(parent.refs()).filter(id -> moves.has(parent.id(), id)).forEach(found::add);
     }
     return found;
   }

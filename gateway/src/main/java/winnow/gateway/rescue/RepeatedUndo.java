@@ -1,6 +1,5 @@
 package winnow.gateway.rescue;
 
-import com.google.common.primitives.Longs;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -55,7 +54,9 @@ public record RepeatedUndo(RescueReads reads, Api.Undo undo) {
       return Optional.of(
           new Links(
               IdSet.of(lacking.ids()),
-              new MovedObjects(reads, undo.tid()).stillInANewPlace(reads.database().evidence().movesOf(undo.tid(), back.toArray()), made)));
+              new MovedObjects(reads, undo.tid())
+                  .stillInANewPlace(
+                      reads.database().evidence().movesOf(undo.tid(), back.toArray()), made)));
     } catch (Refusal refusal) {
       if (refusal.code() == Refusal.Code.UNAVAILABLE || reads.mayPassWithMore(refusal)) {
         throw refusal;

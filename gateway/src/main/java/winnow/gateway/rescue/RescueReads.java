@@ -1,12 +1,11 @@
 package winnow.gateway.rescue;
 
-import winnow.model.message.LaterWorkCalls;
-import java.util.HashMap;
-import java.util.Map;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import winnow.gateway.Database;
 import winnow.gateway.Refusal;
@@ -15,6 +14,7 @@ import winnow.model.ReferenceSet;
 import winnow.model.SortedIds;
 import winnow.model.log.Write;
 import winnow.model.message.Api;
+import winnow.model.message.LaterWorkCalls;
 import winnow.model.message.StoreCalls;
 import winnow.model.message.StoreCalls.Stored;
 import winnow.model.message.UndoCalls;
@@ -91,7 +91,8 @@ public record RescueReads(Database database, long maxBytes) {
 
   /** What a commit dropped, for each parent that lost something and still exists. */
   List<UndoCalls.Earlier> droppedBy(long tid) {
-    List<UndoCalls.Earlier> versions = database.evidence().replacedBy(tid, false, Map.of(), maxBytes);
+    List<UndoCalls.Earlier> versions =
+        database.evidence().replacedBy(tid, false, Map.of(), maxBytes);
     if (!versions.stream().allMatch(it -> it.dropped().known())) {
       throw new Refusal(
           Refusal.Code.INVALID,

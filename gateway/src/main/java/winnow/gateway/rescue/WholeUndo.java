@@ -14,7 +14,8 @@ import winnow.model.message.Api;
 import winnow.model.message.UndoCalls;
 
 /** Gives each object that a commit rewrote its earlier version, but for what has been reclaimed. */
-record WholeUndo(RescueReads reads, Api.Undo undo, long since, long deadlineMs) implements UndoPlanner {
+record WholeUndo(RescueReads reads, Api.Undo undo, long since, long deadlineMs)
+    implements UndoPlanner {
   private static final int TRIES = 6;
 
   /** A long check ends while its caller still waits, so that the caller learns the outcome. */
@@ -44,7 +45,9 @@ record WholeUndo(RescueReads reads, Api.Undo undo, long since, long deadlineMs) 
     versions.forEach(this::refuseMigrationsEnd);
     List<long[]> present =
         evidence.referencesOf(
-            versions.stream().map(it -> new Api.Check(it.id(), rewritten.versionOf(it.id()))).toList(),
+            versions.stream()
+                .map(it -> new Api.Check(it.id(), rewritten.versionOf(it.id())))
+                .toList(),
             reads.maxBytes() / Long.BYTES,
             () ->
                 new Refusal(
@@ -68,7 +71,10 @@ record WholeUndo(RescueReads reads, Api.Undo undo, long since, long deadlineMs) 
     }
     List<Api.Put> puts =
         versions.stream()
-            .map(it -> new Api.Put(it.id(), rewritten.versionOf(it.id()), without(gone, it.refs()), it.body()))
+            .map(
+                it ->
+                    new Api.Put(
+                        it.id(), rewritten.versionOf(it.id()), without(gone, it.refs()), it.body()))
             .toList();
 
     // The index lists a reclaimed object as a referrer until it has released its references.
@@ -86,7 +92,9 @@ record WholeUndo(RescueReads reads, Api.Undo undo, long since, long deadlineMs) 
         check.run();
       } catch (Refusal refusal) {
         // What the check has found is untrue if these were written meanwhile. This then refuses.
-        if (reads.versions(RescueReads.idsOf(versions)).anyMatch(it -> it.version() > rewritten.versionOf(it.id()))) {
+        if (reads
+            .versions(RescueReads.idsOf(versions))
+            .anyMatch(it -> it.version() > rewritten.versionOf(it.id()))) {
           RewrittenObjects.read(reads, tid, since);
         }
         throw refusal;

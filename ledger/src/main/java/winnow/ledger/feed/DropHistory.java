@@ -1,7 +1,5 @@
 package winnow.ledger.feed;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import winnow.model.message.LaterWorkCalls;
 import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
@@ -15,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
@@ -28,6 +27,7 @@ import winnow.model.log.Batch;
 import winnow.model.log.Commit;
 import winnow.model.log.Entry;
 import winnow.model.log.Write;
+import winnow.model.message.LaterWorkCalls;
 import winnow.model.message.UndoCalls;
 import winnow.runtime.KeyValueReader;
 import winnow.runtime.KeyValues;

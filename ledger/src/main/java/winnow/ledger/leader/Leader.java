@@ -99,6 +99,7 @@ public final class Leader {
         (it, recall) -> it.admission.recall(recall.request(), recall.after()));
     router.serve(CommitCalls.Refuse.class, (it, request) -> it.admission.refuse(request));
     router.serve(CommitCalls.Watch.class, (it, request) -> it.admission.watch(request));
+    router.serve(CommitCalls.KeepLinked.class, (it, call) -> it.admission.keepLinked(call));
     router.serve(CommitCalls.Allocate.class, (it, request) -> it.admission.allocate(request));
     router.serve(PrepareCalls.Prepare.class, (it, request) -> it.admission.prepare(request));
     router.serve(PrepareCalls.Renew.class, (it, request) -> it.prepared.renew(request));

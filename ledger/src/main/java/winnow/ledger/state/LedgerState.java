@@ -9,6 +9,7 @@ import winnow.gate.OpenSet;
 import winnow.gate.OpenSets;
 import winnow.ledger.feed.MarkHistory;
 import winnow.model.IdLine;
+import winnow.model.IdSet;
 import winnow.model.Topology;
 import winnow.model.codec.Since;
 import winnow.model.log.Batch;
@@ -77,6 +78,7 @@ public final class LedgerState {
 
   private UnsweptCommits unswept;
   private LedgerRecord.RescueRefused refusedRescue;
+  private RefusedLinks refusedLinks;
   private Import lastImport;
   private Cut cut;
   private Analysed analysed;
@@ -117,6 +119,7 @@ public final class LedgerState {
     floorAtLastSweep = saved.floorAtLastSweep();
     unswept = saved.unswept();
     refusedRescue = saved.refusedRescue();
+    refusedLinks = saved.refusedLinks();
     lastImport = saved.lastImport();
     nodes = new PlacedNodes(saved.topology(), clockMs());
     cut = saved.cut();
@@ -159,7 +162,8 @@ public final class LedgerState {
         slowdown,
         floorAtLastSweep,
         unswept,
-        refusedRescue);
+        refusedRescue,
+        refusedLinks.at(clockMs(), clock.graceMs()));
   }
 
   void apply(Batch batch) {
@@ -298,6 +302,8 @@ public final class LedgerState {
       case LedgerRecord.BackedUp report -> backups.apply(report);
       case LedgerRecord.ForgetBackups _ -> backups.forget();
       case LedgerRecord.RescueRefused next -> refusedRescue = next;
+      case LedgerRecord.LinksRefused(IdSet ids) ->
+          refusedLinks = refusedLinks.plus(ids, clockMs(), clock.graceMs());
       case LedgerRecord.Slowdown next -> slowdown = next;
       case Cut next -> cut = next;
       case LedgerRecord.EndPause end -> stops.apply(end);
@@ -472,6 +478,10 @@ public final class LedgerState {
   /** Every member knows what each commit after this TID dropped. */
   public long dropsKeptAfter() {
     return unswept.after() == 0 ? clock.time().detachesKeptAfter() : unswept.after();
+  }
+
+  public RefusedLinks refusedLinks() {
+    return refusedLinks;
   }
 
   public LedgerRecord.RescueRefused refusedRescue() {

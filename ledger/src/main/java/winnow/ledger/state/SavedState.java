@@ -53,7 +53,8 @@ record SavedState(
     @Since(4) LedgerRecord.Slowdown slowdown,
     @Since(5) long floorAtLastSweep,
     @Since(5) UnsweptCommits unswept,
-    @Since(5) LedgerRecord.RescueRefused refusedRescue) {
+    @Since(5) LedgerRecord.RescueRefused refusedRescue,
+    @Since(6) RefusedLinks refusedLinks) {
   static final SavedState START =
       new SavedState(
           Rebuild.NONE,
@@ -87,5 +88,6 @@ record SavedState(
           LedgerRecord.Slowdown.NONE,
           0,
           UnsweptCommits.NONE,
-          LedgerRecord.RescueRefused.NONE);
+          LedgerRecord.RescueRefused.NONE,
+          RefusedLinks.NONE);
 }

@@ -209,6 +209,14 @@ public sealed interface LedgerRecord extends LogRecord {
   }
 
   /**
+   * A commit found no room on the disks, and would have linked these orphans. See {@code
+   * RefusedLinks}.
+   */
+  @Since(6)
+  @Tag(120)
+  record LinksRefused(IdSet ids) implements LedgerRecord {}
+
+  /**
    * Of the commits after one TID and through another, only these still have orphans.
    *
    * @param builtAt the marker of the build whose index says so, or 0

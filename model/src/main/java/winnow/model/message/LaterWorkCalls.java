@@ -5,7 +5,7 @@ import winnow.model.IdSet;
 import winnow.model.ReferenceSet;
 import winnow.model.codec.Since;
 
-/** What an undo asks to find out whether later commits are really in its way. */
+/** What a rescue asks about all that has happened to its objects since their detach. */
 public final class LaterWorkCalls {
   private LaterWorkCalls() {}
 
@@ -50,6 +50,16 @@ public final class LaterWorkCalls {
       return true;
     }
   }
+
+  /** Asks a copy of the index which of these objects are detached, by the commit {@code judged}. */
+  @Since(6)
+  @RequestId(0x96ecbe5c1bd12b82L)
+  public record GetMarked(int partition, long need, long judged, IdSet ids)
+      implements Request<Marked> {}
+
+  /** {@code isCurrent} is false if the judge has yet to reach that commit. */
+  @Since(6)
+  public record Marked(IdSet ids, boolean isCurrent) {}
 
   /** Asks the leader which references to these objects the commits after a TID have dropped. */
   @Since(6)

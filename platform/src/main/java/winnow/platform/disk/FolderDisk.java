@@ -196,6 +196,15 @@ public final class FolderDisk implements Disk, AutoCloseable {
   }
 
   @Override
+  public boolean ranOutOfSpace(UncheckedIOException failure) {
+    return lackedSpace(failure);
+  }
+
+  static boolean lackedSpace(UncheckedIOException failure) {
+    return RocksHandle.lackedSpace(failure) || Libc.reports(failure, Libc.ENOSPC);
+  }
+
+  @Override
   public long freeBytes() {
     return attempt("measure", root, device::getUsableSpace);
   }

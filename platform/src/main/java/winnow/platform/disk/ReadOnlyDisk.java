@@ -46,6 +46,11 @@ public final class ReadOnlyDisk implements Disk, AutoCloseable {
   }
 
   @Override
+  public boolean ranOutOfSpace(UncheckedIOException failure) {
+    return FolderDisk.lackedSpace(failure);
+  }
+
+  @Override
   public List<String> list(String path) {
     return Folders.list(root.resolve(path));
   }

@@ -1,5 +1,6 @@
 package winnow.platform.disk;
 
+import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -10,6 +11,7 @@ import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
+import winnow.platform.Libc;
 import winnow.runtime.Damaged;
 import winnow.runtime.Unavailable;
 
@@ -67,6 +69,12 @@ final class RocksHandle {
     return failure.getStatus() != null && failure.getStatus().getCode() == Status.Code.Incomplete;
   }
 
+  static boolean lackedSpace(Throwable failure) {
+    return Throwables.getRootCause(failure) instanceof RocksDBException cause
+        && cause.getStatus() != null
+        && cause.getStatus().getSubCode() == Status.SubCode.NoSpace;
+  }
+
   private RuntimeException translate(RocksDBException failure) {
     String message = "the table in " + folder + ": " + failure.getMessage();
     if (closing) {
@@ -75,7 +83,8 @@ final class RocksHandle {
     Status status = failure.getStatus();
     boolean damaged =
         (status != null && status.getCode() == Status.Code.Corruption)
-            || message.contains("No such file");
+            || message.contains("No such file") // RocksDB's own words, which no locale changes
+            || Libc.reports(failure, Libc.ENOENT);
     return damaged
         ? new Damaged("damage in " + message, failure)
         : new UncheckedIOException("cannot use " + message, new IOException(failure));

@@ -16,7 +16,8 @@ record RescueEffects(Graph graph) {
     List<Life> rewritten = rewrittenAt(tid);
     return writes.size() == rewritten.size()
         && writes.stream()
-            .allMatch(write -> rewritten.contains(graph.get(write.id())) && restores(write, tid, since));
+            .allMatch(
+                write -> rewritten.contains(graph.get(write.id())) && restores(write, tid, since));
   }
 
   /** {@code since} is the position of the call's ticket. */

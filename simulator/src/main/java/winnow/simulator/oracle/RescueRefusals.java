@@ -48,7 +48,9 @@ final class RescueRefusals {
                           || wasDropped(id, later.newPlaces(id, tid), since)
                           || mayHaveBeenDeleted(id, since, refusal)
                           || later.leftItsNewPlaces(id, tid, since))
-              : names(refusal, id -> rewritten.contains(graph.get(id)) && hasChanged(id, tid, since))
+              : names(
+                      refusal,
+                      id -> rewritten.contains(graph.get(id)) && hasChanged(id, tid, since))
                   || wouldHaveCutOff(refusal, tid, since);
       default -> false;
     };
@@ -100,7 +102,8 @@ final class RescueRefusals {
         && (life.newest().tid() > since
             || !life.isAlikeAt(tid, Long.MAX_VALUE)
             || since < upgradedAt
-            || life.versions().stream().anyMatch(it -> it.tid() > tid && it.tid() <= oldestSnapshot));
+            || life.versions().stream()
+                .anyMatch(it -> it.tid() > tid && it.tid() <= oldestSnapshot));
   }
 
   /**

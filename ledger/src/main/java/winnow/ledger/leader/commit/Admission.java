@@ -135,6 +135,11 @@ public final class Admission {
     return new Request.Done();
   }
 
+  public Request.Done keepLinked(CommitCalls.KeepLinked request) {
+    backpressure.refusedLinks().keep(request);
+    return new Request.Done();
+  }
+
   public Verdict propose(Propose proposal) {
     return backpressure.withinMemory(proposal, () -> decideInTurn(proposal, null));
   }
@@ -252,6 +257,9 @@ public final class Admission {
       if (backpressure.lacksDiskRoomFor(proposal)) {
         // Locks that it has kept would hold up the commits that make room.
         holders.end(key);
+        if (proposal.linked().length > 0 && state.topology().clusterVersion() >= 6) {
+          return new CommitCalls.NoRoomToLink(objection);
+        }
       }
       return new CommitCalls.Overloaded(objection);
     }

@@ -12,6 +12,7 @@ import winnow.ledger.CommitMemory;
 import winnow.ledger.leader.Sequencer;
 import winnow.ledger.placement.NodeReports;
 import winnow.ledger.state.LedgerState;
+import winnow.ledger.state.RefusedLinks;
 import winnow.model.Role;
 import winnow.model.log.Amount;
 import winnow.model.log.Commit;
@@ -31,9 +32,6 @@ public final class Backpressure {
   private static final long HEAP_PER_METADATA_BYTE = 32;
   private static final long HEAP_PER_STAGED_BYTE = 16;
 
-  /** After a rescue has found no room, its operator has so long to make some, or to pause. */
-  private static final long RESCUE_WAITS_MS = 600_000;
-
   private static final long FIRST_REPORTS_MS = 4 * Heartbeat.INTERVAL_MS;
   private static final long LOOK_AGAIN_MS = 20;
 
@@ -41,6 +39,7 @@ public final class Backpressure {
   private final Sequencer sequencer;
   private final LedgerState state;
   private final NodeReports roster;
+  private final RefusedLinkKeeper refusedLinks;
   private final CommitMemory memory = new CommitMemory();
   private final DiskRoom disks = new DiskRoom();
   private final AwaitedStores awaited = new AwaitedStores();
@@ -60,6 +59,11 @@ public final class Backpressure {
     this.sequencer = sequencer;
     this.state = state;
     this.roster = roster;
+    refusedLinks = new RefusedLinkKeeper(sequencer, state);
+  }
+
+  RefusedLinkKeeper refusedLinks() {
+    return refusedLinks;
   }
 
   /** This leader's last refusal, or else the one that an earlier leader logged. */
@@ -71,6 +75,7 @@ public final class Backpressure {
   public void observe() {
     measureStores();
     observeDisks();
+    refusedLinks.observe(disks.hasFullNode());
     heap = heap.update(roster, role -> role != Role.GATEWAY);
     anyHeap = anyHeap.update(roster, _ -> true);
     memberHeap = memberHeap.update(roster, role -> role == Role.LEDGER);
@@ -205,7 +210,7 @@ public final class Backpressure {
   /** The next leader must stop the windows too. Quick repeats are logged only once. */
   private void noteRefusedRescue(long bytes) {
     long before = lastRefusal().bytesAt(state.clockMs());
-    long untilMs = state.clockMs() + RESCUE_WAITS_MS;
+    long untilMs = state.clockMs() + RefusedLinks.WAITS_MS;
     if (bytes > before || untilMs > lastRefusal().untilMs()) {
       refusedRescue = new RescueRefused(Math.max(before, bytes), untilMs + Heartbeat.INTERVAL_MS);
       sequencer.append(refusedRescue);

@@ -117,6 +117,10 @@ final class DiskRoom {
     lists.durableBefore(everywhere);
   }
 
+  boolean hasFullNode() {
+    return !fullNode.isEmpty();
+  }
+
   boolean hasObserved() {
     return !marks.isEmpty();
   }

@@ -175,9 +175,12 @@ public final class LockHolders {
         .toList();
   }
 
-  /** The members that prepared transactions name. It notes those for {@link #keepersOf}. */
+  /**
+   * The members that prepared transactions or refused links name. It notes those for {@link
+   * #keepersOf}.
+   */
   public IdSet preparedAmong(OpenSet set) {
-    IdSet found = new IdSet();
+    IdSet found = backpressure.refusedLinks().keptAmong(set);
     holders.forEach(
         (request, holder) -> {
           IdSet own =
@@ -194,7 +197,8 @@ public final class LockHolders {
 
   public LedgerCalls.Keepers keepersOf(long sweep) {
     return new LedgerCalls.Keepers(
-        (int) keptFrom.values().stream().filter(sweeps -> sweeps.contains(sweep)).count());
+        (int) keptFrom.values().stream().filter(sweeps -> sweeps.contains(sweep)).count()
+            + (backpressure.refusedLinks().keptFrom(sweep) ? 1 : 0));
   }
 
   /** Either side may be millions, so it goes through the smaller. */

@@ -53,14 +53,6 @@ class RescueHistoriesTest {
     history.undoAll(history::change, 0);
   }
 
-  @ParameterizedTest
-  @MethodSource("seeds")
-  void soAreDeletesWhoseWindowsEndedInAPause(int seed) {
-    History history = new History(seed, Story.GRACE_MS);
-    history.story.order(new Order.Pause("accident"));
-    history.undoAll(history::delete, 5_000);
-  }
-
   private static final class History extends RescueStories {
     private final Dice dice;
     private final Graph graph;
@@ -105,7 +97,10 @@ class RescueHistoriesTest {
           long id = story.newId();
           commit(draft -> draft.create(id).link(someLiveObject(), id));
         }
-        case 3 -> commit(draft -> takeFrom(draft, dice.among(folders)).forEach(id -> draft.link(folder, id)));
+        case 3 ->
+            commit(
+                draft ->
+                    takeFrom(draft, dice.among(folders)).forEach(id -> draft.link(folder, id)));
         default -> commit(draft -> draft.write(someLiveObject()));
       }
     }

@@ -2,6 +2,7 @@ package winnow.simulator.story.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.simulator.story.Story.ROOT;
 
 import com.google.common.primitives.Longs;
@@ -240,6 +241,45 @@ class WayBackStoriesTest extends RescueStories {
       story.tryOnce(story.transaction(200, draft -> draft.link(parent, folder[1])));
     }
     assertThat(newest(parent).refs()).contains(folder[1]);
+  }
+
+  @Test
+  void aLinkThatAFullDiskRefusesKeepsItsTargetWhileOtherOrphansGo() {
+    long below = story.child(folder[1]);
+    Api.Transaction link = linkThatFindsNoRoom();
+    story.world.runFor(2_000);
+    story.restart(story.fleet.nodes(Role.LEDGER));
+    story.world.runFor(120_000);
+    assertThat(story.present(folder[1], below, folder[2])).containsExactly(folder[1], below);
+
+    story.fleet.nodes(Role.STORE).forEach(store -> store.machine().disk().relent());
+    story.world.runFor(5_000);
+    story.ask(() -> story.client.commit(link));
+    assertThat(story.oracle.graph().isReachable(below)).isTrue();
+  }
+
+  @Test
+  void butNotForEverNorOneThatTheRootReachedAtTheTime() {
+    linkThatFindsNoRoom();
+    story.unlink(parent, folder[3]);
+    story.world.runFor(60_000);
+    assertThat(story.present(folder[1], folder[3])).containsExactly(folder[1]);
+
+    story.world.runFor(600_000);
+    assertThat(story.present(folder[1])).isEmpty();
+  }
+
+  /** As a paste does that also writes a catalog. It links the orphan 1 and the live 3. */
+  private Api.Transaction linkThatFindsNoRoom() {
+    story.order(new Order.SetGrace(20_000));
+    long entry = story.newId();
+    story.commit(draft -> draft.unlink(parent, folder[1]).unlink(parent, folder[2]));
+    leaveFree(600_000);
+    Api.Transaction link =
+        story.transaction(
+            5_000, it -> it.link(ROOT, entry).link(entry, folder[1]).link(entry, folder[3]));
+    assertThatThrownBy(() -> story.tryOnce(link)).hasMessageContaining("is full");
+    return link;
   }
 
   @Test

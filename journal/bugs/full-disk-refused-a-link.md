@@ -1,0 +1,23 @@
+# A full disk refused an application's link, and the orphan went
+
+- **Found by** an independent tester (a model), who read it in the code. A story confirmed it.
+- **How it showed.** A commit that linked an orphan also added 5 KB, as a paste does that writes a catalog. It was refused, the window ran on, and the orphan was reclaimed.
+- **Cause.** A full disk takes only links that add little, and stops the clock only for an operator's rescue.
+- **Fix.** The gateway asks the index which of the refused commit's targets are orphans, and the ledger logs those. The gate spares them before each seal, as it does for a prepared transaction. Their window begins again when no disk is full, or ten minutes after the last attempt.
+
+| option | why not |
+| --- | --- |
+| Stop the clock | Any commit that links a live object would stop the reclaiming that frees the disk |
+| Commit an empty object that links the targets | It takes the stores' last reserve, and shows in the feed and the trash |
+| Keep every target, with no question to the index | A busy site names millions in ten minutes, and deleting a popular folder would free nothing |
+| Keep them until there is room | One attempt to link the only large orphan would keep the disk full for ever |
+
+- **Bounds.** If the index cannot answer within a second, all targets are kept, up to 512 KiB of ids. If known orphans take over 1 MiB, no orphan goes for that time.
+- **Left.** A transaction in parts is refused at its first part, before anyone knows what it links.
+- **Tests.** `WayBackStoriesTest.aLinkThatAFullDiskRefusesKeepsItsTargetWhileOtherOrphansGo`, and the one after it.
+
+## A full disk in German
+
+A node looked for "No space left on device" in a failure. With `LANGUAGE=de` it did not find that, so it would have stopped where it should wait. A failed `fallocate` said only "errno 28", and was missed in every language.
+Java has no errno to ask for. So the node now asks the C library how it words that error in this process, and asks RocksDB for its own code.
+Measuring the free space after a failure was rejected: it would take a failed fsync on a full disk for harmless. `FullDiskTest` failed in German and Japanese.
