@@ -39,8 +39,14 @@ final class IndexProgress {
     }
   }
 
-  /** The verdict must follow the last one. */
-  void apply(JudgeRecord.Verdict verdict) {
+  /** The verdict must follow the last one. A built index's first one has the old garbage. */
+  void apply(JudgeRecord.Verdict verdict, int clusterVersion) {
+    if (clusterVersion >= 6
+        && rebuild.attempt() != 0
+        && judged.through() == 0
+        && verdict.sizes().isEmpty()) {
+      rebuild = rebuild.withNoOldGarbage();
+    }
     judged = verdict.result();
   }
 

@@ -199,7 +199,7 @@ public final class LedgerState {
         case Notice notice -> apply(notice);
         case LedgerRecord record -> apply(record);
         case JudgeRecord.Verdict verdict when judged().isFollowedBy(verdict) -> {
-          index.apply(verdict);
+          index.apply(verdict, topology().clusterVersion());
           questions.judged(position, verdict, clockMs());
         }
         case CollectorRecord _ -> {}
@@ -358,7 +358,8 @@ public final class LedgerState {
   /** Whether orphans wait for a build, or for the windows that a build started again. */
   public boolean windowsRestarted() {
     return rebuild().wanted()
-        || Math.max(clock.time().floor(), clock.foundingCommit()) < rebuild().base();
+        || (!rebuild().noOldGarbage()
+            && Math.max(clock.time().floor(), clock.foundingCommit()) < rebuild().base());
   }
 
   /** For each node that is down, the least time that it has been so. */

@@ -11,6 +11,7 @@ import winnow.model.message.BuildCalls.Owner;
  * @param marker 0 until the first attempt for this reason. For it and the next three, see {@link
  *     BuildCalls.Build}
  * @param judgedThrough how far any index had judged before that attempt. A build forgets it
+ * @param noOldGarbage the attempt found no orphan at its base, so it started no window again
  */
 public record Rebuild(
     String reason,
@@ -19,8 +20,9 @@ public record Rebuild(
     @Since(4) long lastCommit,
     @Since(4) boolean unjudged,
     @Since(4) long judgedThrough,
-    @Since(5) Owner owner) {
-  static final Rebuild NONE = new Rebuild("", 0, 0, 0, false, 0, Owner.NONE);
+    @Since(5) Owner owner,
+    @Since(6) boolean noOldGarbage) {
+  static final Rebuild NONE = new Rebuild("", 0, 0, 0, false, 0, Owner.NONE, false);
 
   public boolean wanted() {
     return !reason.isEmpty();
@@ -36,7 +38,7 @@ public record Rebuild(
   }
 
   Rebuild wantedBecause(String why) {
-    return new Rebuild(why, 0, 0, 0, false, judgedThrough, Owner.NONE);
+    return new Rebuild(why, 0, 0, 0, false, judgedThrough, Owner.NONE, false);
   }
 
   /**
@@ -51,7 +53,8 @@ public record Rebuild(
         newestCommit,
         through < newBase.oldestSnapshot(),
         through,
-        Owner.NONE);
+        Owner.NONE,
+        false);
   }
 
   Rebuild claimed(LedgerRecord.ClaimBuild claim) {
@@ -61,10 +64,16 @@ public record Rebuild(
     }
     long writtenBy = owner.writtenBy() == 0 && claim.written() ? claim.owner() : owner.writtenBy();
     Owner next = new Owner(claim.owner(), claim.takeovers(), writtenBy);
-    return new Rebuild(reason, marker, base, lastCommit, unjudged, judgedThrough, next);
+    return new Rebuild(
+        reason, marker, base, lastCommit, unjudged, judgedThrough, next, noOldGarbage);
+  }
+
+  Rebuild withNoOldGarbage() {
+    return new Rebuild(reason, marker, base, lastCommit, unjudged, judgedThrough, owner, true);
   }
 
   Rebuild ended() {
-    return new Rebuild("", marker, base, lastCommit, unjudged, judgedThrough, Owner.NONE);
+    return new Rebuild(
+        "", marker, base, lastCommit, unjudged, judgedThrough, Owner.NONE, noOldGarbage);
   }
 }

@@ -71,6 +71,25 @@ class TransferStoriesTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anImportStartsWindowsAgainOnlyIfItHasOrphans(boolean hasOrphan) {
+    story.order(new Order.SetGrace(3_600_000));
+    if (hasOrphan) {
+      items.add(new Item(NEXT_ID - 1, new long[0], new byte[1]));
+    }
+    Loading loading = begin();
+    send(loading, items);
+    run(() -> loading.finish(transferClient, items.size(), NEXT_ID, new IdSet(), "restored"));
+    assertThat(story.status().windowsRestarted()).as("during the build").isTrue();
+
+    story.runUntil(record -> record instanceof LedgerRecord.Rebuilt);
+    story.world.runFor(3_000);
+    story.restart(story.fleet.nodes(Role.LEDGER));
+
+    assertThat(story.status().windowsRestarted()).isEqualTo(hasOrphan);
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {1, 3})
   void anImportThatDoesNotFitLeavesItsStoresRunning(int smallStores) {
     items.replaceAll(item -> new Item(item.id(), item.refs(), new byte[200_000]));
