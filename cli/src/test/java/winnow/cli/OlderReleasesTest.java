@@ -1,4 +1,10 @@
 package winnow.cli;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.contentOf;
+import static winnow.cli.SharedCluster.command;
+import winnow.model.codec.Codec;
+import winnow.runtime.ClusterVersion;
+import winnow.server.node.VersionFile;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static winnow.cli.SharedCluster.await;
@@ -29,34 +35,41 @@ import winnow.testkit.TestCluster;
 import winnow.v1.ReadRequest;
 import winnow.v1.StoredObject;
 
-/** What the real programs of the earlier releases do with a folder that this one has used. */
+/** What the real programs of the earlier releases do with a folder that this one has used, and what this one does beside theirs. */
 @Timeout(value = 15, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class OlderReleasesTest {
-  @TempDir Path folder;
+  @TempDir static Path releases;
+@TempDir Path folder;
 
   @ParameterizedTest
   @CsvSource({
-    "59c3cdb, 0.1.0-final.zip, format 1",
-    "fd991a4, fd991a4.zip, format 1",
-    "fa252377, 0.2.0.zip, formats 1 to 2"
+    "59c3cdb, 0.1.0-final.zip, reads only format 1",
+    "fd991a4, fd991a4.zip, reads only format 1",
+    "fa252377, 0.2.0.zip, reads only formats 1 to 2",
+    "e2d49607, 0.3.0.zip, this program is too old",
+    "42a5cac3, 0.4.0.zip, this program is too old"
   })
-  void anUpgradedFolderIsRefusedUntouched(String commit, String fixture, String known)
-      throws Exception {
-    String older = unpack(commit);
+  void anUpgradedFolderIsRefusedUntouched(String commit, String fixture, String reason) throws Exception {
+    OlderRelease older = OlderRelease.in(releases, commit);
     Path dir = Files.createDirectory(folder.resolve("cluster"));
     Fixture.unpack(Fixture.FOLDER.resolve(fixture), dir);
-    LocalCluster.up(dir, TestCluster.smallest()).down();
-    Map<Path, HashCode> upgraded = contents(dir);
+    LocalCluster local = LocalCluster.up(dir, TestCluster.smallest());
+    try {
+      SharedCluster.Output finalized = command("upgrade", "--finalize", "--dir", dir, "--timeout=2m");
+      assertThat(finalized.exitCode()).as(finalized.err()).isZero();
+      await("every folder is marked", () -> Fixture.NODES.stream().allMatch(node -> contentOf(dir.resolve(node + "/version.json").toFile()).contains(": " + Codec.SCHEMA)));
+    } finally {
+      local.down();
+    }
+Map<Path, HashCode> upgraded = contents(dir, Fixture.NODES);
 
-    Result salvage = Programs.run(folder, older, "salvage", "salvaged", dir + "/store-1");
-    assertThat(contents(dir)).as(salvage.output()).isEqualTo(upgraded);
-    assertRefused(salvage, known);
+    Result salvage = older.run("salvage", folder.resolve("salvaged"), dir + "/store-1");
+    assertThat(contents(dir, Fixture.NODES)).as(salvage.output()).isEqualTo(upgraded);
+    assertRefused(salvage, reason);
 
     for (String node : Fixture.NODES) {
       Result start =
-          Programs.run(
-              folder,
-              older,
+          older.run(
               "node",
               "--role=" + node.replace("-1", ""),
               "--name=" + node,
@@ -64,32 +77,17 @@ class OlderReleasesTest {
               "--secret=" + dir.resolve("secret.json"),
               "--address=127.0.0.1:1",
               "--ledgers=127.0.0.1:" + (node.startsWith("ledger") ? 1 : 9));
-      assertThat(contents(dir)).as(start.output()).isEqualTo(upgraded);
-      assertRefused(start, known);
+      assertThat(contents(dir, Fixture.NODES)).as(start.output()).isEqualTo(upgraded);
+      assertRefused(start, reason);
     }
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/another-approval-takes-edited-trash.md",
-      withExceptions = VerifyException.class)
-  void goingBackAfterARebuildKeepsWhatAwaitsApproval() throws Exception {
+  void aClusterThatWasNeverFinalizedNeedsAStopAndKeepsWhatAwaitsApproval() throws Exception {
     Path dir = folder.resolve("cluster");
-    String[] upOnTheOlder = {
-      unpack("e2d49607"),
-      "up",
-      "--dir=" + dir,
-      "--port=0",
-      "--grace=2s",
-      "--partitions=2",
-      "--ledgers=1",
-      "--stores=1",
-      "--collectors=1",
-      "--gateways=1",
-      "--memory-mib=768"
-    };
-    Programs.run(folder, upOnTheOlder).succeeded();
-    LocalCluster local = LocalCluster.open(dir);
+    OlderRelease.in(releases, OlderRelease.V_0_3_0).up(dir, "--ledgers=1", "--stores=1", "--collectors=1", "--gateways=1");
+    OlderRelease last = OlderRelease.in(releases, OlderRelease.V_0_4_0);
+LocalCluster local = LocalCluster.open(dir);
     try (TestCluster cluster = TestCluster.in(dir)) {
       WinnowClient client = cluster.client();
       client.operator().setSweepLimit(10);
@@ -101,9 +99,11 @@ class OlderReleasesTest {
       client.update(edit -> edit.write(top, List.of(), ByteString.EMPTY));
       awaitALaterSweep(client);
 
-      local.kill("collector-1");
-      local.start("collector-1");
-      client.operator().rebuild();
+      assertRollingIsRefused(local);
+last.run("upgrade", "--dir", dir).succeeded();
+assertRollingIsRefused(local);
+last.run("up", "--dir", dir).succeeded();
+client.operator().rebuild();
       await("the rebuild asks too", () -> FixtureWriter.questions(client).size() == 2);
       FixtureWriter.questions(client).stream()
           .filter(id -> id != detach)
@@ -111,19 +111,35 @@ class OlderReleasesTest {
       awaitALaterSweep(client);
       assertThat(isReclaimed(client, document)).isFalse();
 
-      local.kill("collector-1");
-      Programs.run(folder, upOnTheOlder[0], "up", "--dir=" + dir).succeeded();
-      awaitALaterSweep(client);
-      awaitALaterSweep(client);
+      local.down();
+local.up();
 
-      assertThat(FixtureWriter.questions(client)).contains(detach);
-      Verify.verify(!isReclaimed(client, document), "it went without its approval");
-    } finally {
+assertThat(client.status().getClusterVersion()).isEqualTo(Codec.PREVIOUS_SCHEMA);
+assertThat(client.status().getPauseReason()).contains(Long.toString(detach));
+assertThat(isReclaimed(client, document)).isFalse();
+client.operator().approveSweep(detach);
+client.operator().resume();
+await("the approved orphans go", () -> isReclaimed(client, document));
+} finally {
       local.down();
     }
   }
 
-  /** Returns an object under the root that has a folder of documents. */
+  /** It leaves the collector stopped. */
+private static void assertRollingIsRefused(LocalCluster local) throws IOException {
+  local.kill("collector-1");
+  Map<Path, HashCode> before = contents(local.dir(), List.of("collector-1"));
+  long store = local.process("store-1").orElseThrow().pid();
+
+  assertThat(command("upgrade", "--dir", local.dir()).err()).contains(ClusterVersion.CLUSTER_TOO_OLD);
+  assertThatThrownBy(local::up).hasMessageContaining(ClusterVersion.CLUSTER_TOO_OLD);
+
+  assertThat(contents(local.dir(), List.of("collector-1"))).isEqualTo(before);
+  assertThat(local.process("store-1").orElseThrow().pid()).isEqualTo(store);
+  assertThat(VersionFile.isIn(local.folder("ledger-1"))).isFalse();
+}
+
+/** Returns an object under the root that has a folder of documents. */
   private static long publish(WinnowClient client, int documents) {
     return client
         .transact(
@@ -150,27 +166,15 @@ class OlderReleasesTest {
         == StoredObject.State.RECLAIMED;
   }
 
-  private static void assertRefused(Result result, String known) {
+  private static void assertRefused(Result result, String reason) {
     assertThat(result.exit()).isOne();
-    assertThat(result.output()).contains("has format", "reads only " + known);
+    assertThat(result.output()).contains(reason);
   }
 
-  /** Returns that release's launcher. */
-  private String unpack(String commit) throws Exception {
-    Path archive = folder.resolve("sources.tar");
-    SharedCluster.needs(
-        Programs.run(Programs.CHECKOUT, "git", "archive", "-o", archive.toString(), commit).exit()
-            == 0,
-        "a checkout with the git history");
-    Path sources = Files.createDirectory(folder.resolve("older"));
-    Programs.run(sources, "tar", "-xf", archive.toString()).succeeded();
-    return sources.resolve("winnow").toString();
-  }
 
-  private static Map<Path, HashCode> contents(Path dir) throws IOException {
+  private static Map<Path, HashCode> contents(Path dir, List<String> nodes) throws IOException {
     Map<Path, HashCode> hashes = new TreeMap<>();
-    for (String node : Fixture.NODES) {
-      try (Stream<Path> paths = Files.walk(dir.resolve(node))) {
+    for (String node : nodes) { try (Stream<Path> paths = Files.walk(dir.resolve(node))) {
         for (Path file : paths.filter(Files::isRegularFile).toList()) {
           hashes.put(file, Hashing.sha256().hashBytes(Files.readAllBytes(file)));
         }

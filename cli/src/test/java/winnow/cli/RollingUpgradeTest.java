@@ -1,4 +1,7 @@
 package winnow.cli;
+import com.google.common.collect.ObjectArrays;
+import winnow.platform.JsonFiles;
+import winnow.server.node.VersionFile;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -28,7 +31,7 @@ import winnow.server.local.LocalCluster;
 import winnow.testkit.TestCluster;
 import winnow.v1.StoredObject;
 
-/** A cluster under load goes to the {@link NextRelease}, back, and there again for good. */
+/** A cluster under load goes to a newer release, back, and there again for good. This program is the newer one beside 0.4.0, and the older one beside the {@link NextRelease}. */
 @Timeout(value = 20, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class RollingUpgradeTest {
   private static final int OLD = Codec.SCHEMA;
@@ -42,26 +45,71 @@ class RollingUpgradeTest {
   /** An object that counts the commits made to it. Each of them also orphans its last child. */
   private record Tally(long id, long commits) {}
 
-  @Test
-  void noCommitFailsAndAPendingSweepSurvives() throws Exception {
-    NextRelease next = new NextRelease(Files.createDirectory(folder.resolve("next")));
-    LocalCluster.Options options =
-        TestCluster.smallest().ledgers(3).stores(2).gateways(2).grace(Duration.ofSeconds(2));
+  private interface Journey { void make() throws Exception; }
 
-    try (TestCluster cluster = TestCluster.throwaway(folder, options);
-        ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      WinnowClient client = cluster.client();
+@Test
+void fromTheLastRelease() throws Exception {
+  OlderRelease last = OlderRelease.in(folder, OlderRelease.V_0_4_0);
+  Path dir = folder.resolve("cluster");
+  last.up(dir, "--ledgers=3", "--stores=2", "--collectors=2", "--gateways=2");
+  try (TestCluster cluster = TestCluster.in(dir)) {
+    assertNoCommitFailsAndAPendingSweepSurvives(cluster, () -> {
+      upgrade(dir);
+      awaitVersions(cluster, Codec.PREVIOUS_SCHEMA, Codec.SCHEMA);
+      awaitReclaiming(cluster);
+
+      last.run("upgrade", "--dir", dir, "--timeout=2m").succeeded();
+      awaitVersions(cluster, Codec.PREVIOUS_SCHEMA, Codec.PREVIOUS_SCHEMA);
+      awaitReclaiming(cluster);
+
+      // An operator has switched only one of the collectors.
+      cluster.local().kill("collector-1");
+      cluster.local().up();
+      awaitReclaiming(cluster);
+
+      upgrade(dir, "--finalize");
+      awaitVersions(cluster, Codec.SCHEMA, Codec.SCHEMA);
+    });
+  } finally {
+    LocalCluster.open(dir).down();
+  }
+}
+
+@Test
+void toTheNextRelease() throws Exception {
+  NextRelease next = new NextRelease(Files.createDirectory(folder.resolve("next")));
+  LocalCluster.Options options = TestCluster.smallest().ledgers(3).stores(2).gateways(2).grace(Duration.ofSeconds(2));
+  try (TestCluster cluster = TestCluster.throwaway(folder, options)) {
+    assertNoCommitFailsAndAPendingSweepSurvives(cluster, () -> {
+      goForwardAndBack(cluster, next);
+      goForwardForGood(cluster, next);
+      assertThisProgramIsRefused(cluster, next);
+    });
+  }
+}
+
+private static void upgrade(Path dir, Object... more) {
+  SharedCluster.Output output = command(ObjectArrays.concat(new Object[] {"upgrade", "--dir", dir, "--timeout=2m"}, more, Object.class));
+  assertThat(output.exitCode()).as(output.err()).isZero();
+}
+
+private static void awaitReclaiming(TestCluster cluster) {
+  long tid = cluster.client().status().getTid();
+  await("the collectors have judged the commits so far", () -> cluster.client().status().getAnalysedTid() >= tid);
+  long before = cluster.client().status().getObjectsReclaimed();
+  await("more is reclaimed", () -> cluster.client().status().getObjectsReclaimed() > before);
+}
+
+private void assertNoCommitFailsAndAPendingSweepSurvives(TestCluster cluster, Journey journey) throws Exception {
+ try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+WinnowClient client = cluster.client();
       long question = leaveASweepPending(client);
       List<Future<Tally>> writers =
           Stream.generate(() -> publish(client, 1))
               .limit(WRITERS)
               .map(id -> threads.submit(() -> write(client, id)))
               .toList();
-      try {
-        goForwardAndBack(cluster, next);
-        goForwardForGood(cluster, next);
-        assertThisProgramIsRefused(cluster, next);
-      } finally {
+      try { journey.make(); } finally {
         writing = false;
       }
 
@@ -83,9 +131,8 @@ class RollingUpgradeTest {
         .contains("--finalize");
     awaitVersions(cluster, OLD, NEW);
 
-    SharedCluster.Output back = command("upgrade", "--dir", dir, "--timeout=2m");
-    assertThat(back.exitCode()).as(back.err()).isZero();
-    awaitVersions(cluster, OLD, OLD);
+    upgrade(dir);
+awaitVersions(cluster, OLD, OLD);
     assertThatThrownBy(() -> cluster.client().operator().finalizeUpgrade(NEW))
         .hasMessageContaining("not every node is ready");
   }
@@ -97,7 +144,7 @@ class RollingUpgradeTest {
         "every folder is marked",
         () ->
             cluster.nodes().stream()
-                .allMatch(node -> Folders.exists(node.folder().resolve("version.json"))));
+                .allMatch(node -> contentOf(node.folder().resolve("version.json").toFile()).contains(": " + NEW)));
   }
 
   /** Afterwards the stopped nodes start again, on what the next release has stored. */
@@ -119,7 +166,7 @@ class RollingUpgradeTest {
     }
 
     // This is a node that was away when the upgrade was finalized.
-    Files.delete(local.folder("gateway-2").resolve("version.json"));
+    JsonFiles.write(local.folder("gateway-2").resolve("version.json"), new VersionFile(OLD));
     local.start("gateway-2");
     Path printed = local.dir().resolve("logs/gateway-2.out");
     await("it says why it stops", () -> contentOf(printed.toFile()).contains(tooOld));

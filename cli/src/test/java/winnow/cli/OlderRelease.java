@@ -1,0 +1,42 @@
+package winnow.cli;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+
+/** The real program of an earlier release, which is built from the git history at its first run. */
+record OlderRelease(Path sources) {
+  static final String V_0_3_0 = "e2d49607";
+  static final String V_0_4_0 = "42a5cac3";
+
+  /** Unpacks it under the folder, unless it is there. */
+  static OlderRelease in(Path folder, String commit) throws IOException, InterruptedException {
+    Path sources = folder.resolve(commit);
+    if (!Files.exists(sources)) {
+      String archive = folder.resolve(commit + ".tar").toString();
+      SharedCluster.needs(
+          Programs.run(Programs.CHECKOUT, "git", "archive", "-o", archive, commit).exit() == 0,
+          "a checkout with the git history");
+      Programs.run(Files.createDirectory(sources), "tar", "-xf", archive).succeeded();
+    }
+    return new OlderRelease(sources);
+  }
+
+  /** Runs its {@code winnow} command. */
+  Programs.Result run(Object... words) throws IOException, InterruptedException {
+    return Programs.run(
+        sources,
+        Stream.concat(Stream.of(sources.resolve("winnow")), Stream.of(words))
+            .map(Object::toString)
+            .toArray(String[]::new));
+  }
+
+  /** Starts a cluster of small nodes. */
+  void up(Path dir, String... counts) throws IOException, InterruptedException {
+    Stream<String> usual =
+        Stream.of(
+            "up", "--dir=" + dir, "--port=0", "--grace=2s", "--partitions=2", "--memory-mib=768");
+    run(Stream.concat(usual, Stream.of(counts)).toArray()).succeeded();
+  }
+}
