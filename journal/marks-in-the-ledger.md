@@ -24,7 +24,7 @@ Sometimes a mark cannot say all. The objects then become tops of the question, w
 
 ## In an upgrade
 
-The history begins at cluster version 5, and a gap would give an object to an older commit. So it tells nothing until `OlderMarks` has copied the index's earlier marks into it, or a replay has judged them again.
+The history begins at cluster version 5, and a gap would give an object to an older commit. So in 0.4.0 it told nothing until `OlderMarks` had copied the index's earlier marks into it, or a replay had judged them again. Now it [does without them](dropping-cluster-version-4.md#old-questions).
 A question from before that [keeps every orphan that could be its own](bugs/another-approval-takes-edited-trash.md#questions-from-before-cluster-version-5) once the index is rebuilt.
 
 Making the unknown garbage a question's tops was tried first. An independent tester (a model) showed that an edit which keeps the count hid the loss, and that an undone question then held unrelated garbage for good.

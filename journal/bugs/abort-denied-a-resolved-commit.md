@@ -21,3 +21,5 @@ The script passes with the fix. `RefusedIdStoriesTest` has the four grounds, but
 
 **What is left.** Nothing is kept of a commit from before an upgrade was finalized. Over 10 minutes later, a copy of its left-out part still makes `abort` give 0, as 0.3.0 always did, and a copy of an undated edit is `INVALID`, with a message that warns of this.
 Both look just like new requests. Doubting all of those would make 0.3.0's clients wait out their timeout after parts that lapse or are too large, and would hide the error that asks for a date. `noLateCopyDeniesAnUndatedCommitFromBeforeFinalizing` is expected to fail.
+
+**Since 0.4.0.** [Cluster version 4 no longer runs](../dropping-cluster-version-4.md), so a late copy would have to outlast a stop of the whole cluster. The simulator can no longer write such a log, and that test is deleted.

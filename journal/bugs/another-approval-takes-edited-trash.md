@@ -52,3 +52,7 @@ This is open. The ledger has the approval of the build's made-up commit, and the
 | The build pauses reclaiming | no | Nothing would be reclaimed after any such rebuild, whether or not anybody goes back |
 
 `OlderReleasesTest.goingBackAfterARebuildKeepsWhatAwaitsApproval` runs the real program of 0.3.0, and is expected to fail.
+
+## Since 0.4.0
+
+[Cluster version 4 no longer runs](../dropping-cluster-version-4.md), and nobody can go back to 0.3.0. A pause that names the question has replaced `InheritedQuestions`. `OldQuestionStoriesTest` and `OlderReleasesTest.aClusterThatWasNeverFinalizedNeedsAStopAndKeepsWhatAwaitsApproval` have replaced the tests of the last two sections.

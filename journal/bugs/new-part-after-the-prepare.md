@@ -9,3 +9,5 @@
 - **Tests.** `aNewPartOfAPreparedTransactionIsRefused`, which failed without the fix. So does the random simulation, with the mutant `prepared_takes_no_new_part`.
 - **Cost.** A field in `Prepared`, and one remembered id for each part.
 - **What is left.** The log of 0.3.0 has no such field. For what was prepared before an upgrade is finalized, a new part is still answered like a repeat, with no lease. Refusing both, as 0.3.0 did, would call a stored part invalid.
+
+**Since 0.4.0.** [Cluster version 4 no longer runs](../dropping-cluster-version-4.md), so what happened only before finalizing is gone, with its tests.

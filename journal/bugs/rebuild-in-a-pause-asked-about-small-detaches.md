@@ -25,3 +25,5 @@ A build therefore takes [their marks from the ledger](../marks-in-the-ledger.md)
   Thirty small detaches then look like one emptied folder, and asking is the only safe answer. The same holds for commits that leave their window while there is no index.
   A build that clears all old garbage was tried. The tester's script passed, but an emptied folder of 3,000, which 0.2.0 had not counted, went unapproved under a limit of 1,000.
   The index of 0.2.0 has each object's last drop, so reading it might tell the two apart. That was not built.
+
+**Since 0.4.0.** [Cluster version 4 no longer runs](../dropping-cluster-version-4.md). Orphans from before version 5 still count as one detach at their first rebuild, which the upgrade's steps say. That test is deleted.

@@ -7,3 +7,5 @@
 - **Rejected.** Testing the cluster version alone moves the false refusal to the moment of finalizing. Asking the ledger without logging misses a copy that is on its way.
 - **Test.** `UndatedEditsInAnUpgradeTest`. No test has a copy on its way at that moment.
 - **Cost.** An undated edit takes two trips to the leader and a record in the log, and its mended form needs a new `requestId`. Until the upgrade is finalized, a copy that is over ten minutes late is made again, as in 0.3.0.
+
+**Since 0.4.0.** [Cluster version 4 no longer runs](../dropping-cluster-version-4.md), so what happened only before finalizing is gone, with its tests.

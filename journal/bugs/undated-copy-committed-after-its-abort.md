@@ -20,3 +20,5 @@
 
 Members of 0.3.0 must derive the same state from the log. So what is aborted before an upgrade is finalized is barred for 10 minutes, as that release promised. A restored database has no request ids at all.
 Another tester (a model) showed that an `abort` which was repeated after finalizing did not last either. It is now logged again, and `anUndatedAbortLastsOnceItIsRepeatedAfterFinalizing` failed without that.
+
+**Since 0.4.0.** [Cluster version 4 no longer runs](../dropping-cluster-version-4.md), so what happened only before finalizing is gone, with its tests.

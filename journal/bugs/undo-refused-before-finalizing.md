@@ -12,3 +12,5 @@
 That answer names objects, and not their parents. So an undo of links is refused if some parent has dropped one of its objects since, and the stores can no longer show that it was another parent.
 That takes a commit past its window, or over 200 later writes of its parents. A gateway cannot tell this from a later delete, which the undo must not take back, and 0.3.0 has no message that would tell it. `relink` works, and so does the undo after finalizing.
 The oracle now accepts this refusal only if each object that it names really was dropped again. `anUndoOfLinksIsMadeThoughAnotherParentHasDroppedItsObject` is expected to fail.
+
+**Since 0.4.0.** [Cluster version 4 no longer runs](../dropping-cluster-version-4.md), so what happened only before finalizing is gone, with its tests.

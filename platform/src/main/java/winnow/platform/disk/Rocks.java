@@ -87,7 +87,8 @@ final class Rocks implements AutoCloseable {
         .setMemtableWholeKeyFiltering(true)
         .setTableFormatConfig(
             new BlockBasedTableConfig()
-                .setBlockCache(cache)
+// The last release must read these files, whatever a newer library prefers.
+.setFormatVersion(7).setBlockCache(cache)
                 .setFilterPolicy(bloom)
                 .setIndexType(IndexType.kTwoLevelIndexSearch)
                 .setPartitionFilters(true)
