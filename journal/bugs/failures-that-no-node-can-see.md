@@ -1,6 +1,6 @@
 # Two failures that no node can see
 
-Both were found by models that read the documents. Both are open, and `UnnoticedStoriesTest` has a test of each that is expected to fail. None of the options below was built.
+Both were found by models that read the documents. No node can detect either, and `UnnoticedStoriesTest` has a test of each that is expected to fail. None of the options in the tables was built.
 
 ## Every disk goes back to an older copy
 
@@ -15,6 +15,9 @@ Every node then reads the same bytes and the same clock, so it does the same in 
 | Note the files' inodes or times of birth | It sees `cp`, but not a snapshot of a volume or a machine, and it pauses after each harmless move |
 | Pause when a client shows a TID of the lost history | No such client need call before the window ends, and any application could then stop reclaiming |
 
+The operator knows, so `up` and `node` take `--restored`. A ledger member that has it logs a pause in its term's first batch, unless it has seen the log grow since it started. That is the test by which it already skips ids, so a later election does not pause again.
+Running `pause` after the start was a race with orphans that were already due. `disksThatAllGoBackAndAreStartedAsRestoredKeepWhatALostCommitHadLinked` failed without the pause.
+
 ## A short outage, or one between clients and gateways
 
 That time counts toward windows, and no program can leave all of it out.
@@ -27,4 +30,4 @@ Taking back each slow probe [all but stopped the clock](window-ends-in-an-unnoti
 
 ## A fast clock
 
-If every node's clock runs fast alike, as on one machine, the nodes see only slower hardware. If only the leader's does, comparing it with the others would show that after some seconds. That has not been tried, and has no test.
+If every node's clock runs fast alike, as on one machine, the nodes see only slower hardware. If only the leader's does, [it now learns that from the other members](fast-leader-shortened-windows.md).

@@ -32,6 +32,12 @@ final class NodeCommand implements Callable<Integer> {
       description = "Lines such as 'role = store'. Flags override them.")
   @Nullable Path config;
 
+  @Option(
+      names = "--restored",
+      description =
+          "For each ledger member, if the folders are older copies: pauses reclaiming first.")
+  boolean restored;
+
   @Override
   public Integer call() throws IOException {
     Map<String, String> text = config == null ? new TreeMap<>() : SettingsFile.read(config);
@@ -40,6 +46,9 @@ final class NodeCommand implements Callable<Integer> {
       if (value != null) {
         text.put(key, value);
       }
+    }
+    if (restored) {
+      text.put(NodeSettings.RESTORED, "true");
     }
     Libc.exec(NodeJvm.command(text, 1));
     return 1;

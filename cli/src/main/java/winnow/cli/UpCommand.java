@@ -87,6 +87,13 @@ final class UpCommand implements Runnable {
     setsMemory = true;
   }
 
+  @Option(
+      names = "--restored",
+      description = "The folders are older copies, so reclaiming is paused before anything can go.")
+  void restored(boolean given) {
+    options.restored(given);
+  }
+
   @Override
   public void run() {
     boolean existed = Folders.exists(dir.resolve("cluster.json"));

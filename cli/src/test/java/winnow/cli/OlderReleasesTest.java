@@ -1,16 +1,11 @@
 package winnow.cli;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.contentOf;
-import static winnow.cli.SharedCluster.command;
-import winnow.model.codec.Codec;
-import winnow.runtime.ClusterVersion;
-import winnow.server.node.VersionFile;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.contentOf;
 import static winnow.cli.SharedCluster.await;
+import static winnow.cli.SharedCluster.command;
 
-import com.google.common.base.Verify;
-import com.google.common.base.VerifyException;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
@@ -27,19 +22,24 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.cli.Programs.Result;
 import winnow.client.WinnowClient;
+import winnow.model.codec.Codec;
+import winnow.runtime.ClusterVersion;
 import winnow.server.local.LocalCluster;
+import winnow.server.node.VersionFile;
 import winnow.testkit.TestCluster;
 import winnow.v1.ReadRequest;
 import winnow.v1.StoredObject;
 
-/** What the real programs of the earlier releases do with a folder that this one has used, and what this one does beside theirs. */
+/**
+ * What the real programs of the earlier releases do with a folder that this one has used, and what
+ * this one does beside theirs.
+ */
 @Timeout(value = 15, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class OlderReleasesTest {
   @TempDir static Path releases;
-@TempDir Path folder;
+  @TempDir Path folder;
 
   @ParameterizedTest
   @CsvSource({
@@ -49,19 +49,28 @@ class OlderReleasesTest {
     "e2d49607, 0.3.0.zip, this program is too old",
     "42a5cac3, 0.4.0.zip, this program is too old"
   })
-  void anUpgradedFolderIsRefusedUntouched(String commit, String fixture, String reason) throws Exception {
+  void anUpgradedFolderIsRefusedUntouched(String commit, String fixture, String reason)
+      throws Exception {
     OlderRelease older = OlderRelease.in(releases, commit);
     Path dir = Files.createDirectory(folder.resolve("cluster"));
     Fixture.unpack(Fixture.FOLDER.resolve(fixture), dir);
     LocalCluster local = LocalCluster.up(dir, TestCluster.smallest());
     try {
-      SharedCluster.Output finalized = command("upgrade", "--finalize", "--dir", dir, "--timeout=2m");
+      SharedCluster.Output finalized =
+          command("upgrade", "--finalize", "--dir", dir, "--timeout=2m");
       assertThat(finalized.exitCode()).as(finalized.err()).isZero();
-      await("every folder is marked", () -> Fixture.NODES.stream().allMatch(node -> contentOf(dir.resolve(node + "/version.json").toFile()).contains(": " + Codec.SCHEMA)));
+      await(
+          "every folder is marked",
+          () ->
+              Fixture.NODES.stream()
+                  .allMatch(
+                      node ->
+                          contentOf(dir.resolve(node + "/version.json").toFile())
+                              .contains(": " + Codec.SCHEMA)));
     } finally {
       local.down();
     }
-Map<Path, HashCode> upgraded = contents(dir, Fixture.NODES);
+    Map<Path, HashCode> upgraded = contents(dir, Fixture.NODES);
 
     Result salvage = older.run("salvage", folder.resolve("salvaged"), dir + "/store-1");
     assertThat(contents(dir, Fixture.NODES)).as(salvage.output()).isEqualTo(upgraded);
@@ -85,9 +94,10 @@ Map<Path, HashCode> upgraded = contents(dir, Fixture.NODES);
   @Test
   void aClusterThatWasNeverFinalizedNeedsAStopAndKeepsWhatAwaitsApproval() throws Exception {
     Path dir = folder.resolve("cluster");
-    OlderRelease.in(releases, OlderRelease.V_0_3_0).up(dir, "--ledgers=1", "--stores=1", "--collectors=1", "--gateways=1");
+    OlderRelease.in(releases, OlderRelease.V_0_3_0)
+        .up(dir, "--ledgers=1", "--stores=1", "--collectors=1", "--gateways=1");
     OlderRelease last = OlderRelease.in(releases, OlderRelease.V_0_4_0);
-LocalCluster local = LocalCluster.open(dir);
+    LocalCluster local = LocalCluster.open(dir);
     try (TestCluster cluster = TestCluster.in(dir)) {
       WinnowClient client = cluster.client();
       client.operator().setSweepLimit(10);
@@ -100,10 +110,10 @@ LocalCluster local = LocalCluster.open(dir);
       awaitALaterSweep(client);
 
       assertRollingIsRefused(local);
-last.run("upgrade", "--dir", dir).succeeded();
-assertRollingIsRefused(local);
-last.run("up", "--dir", dir).succeeded();
-client.operator().rebuild();
+      last.run("upgrade", "--dir", dir).succeeded();
+      assertRollingIsRefused(local);
+      last.run("up", "--dir", dir).succeeded();
+      client.operator().rebuild();
       await("the rebuild asks too", () -> FixtureWriter.questions(client).size() == 2);
       FixtureWriter.questions(client).stream()
           .filter(id -> id != detach)
@@ -112,34 +122,35 @@ client.operator().rebuild();
       assertThat(isReclaimed(client, document)).isFalse();
 
       local.down();
-local.up();
+      local.up();
 
-assertThat(client.status().getClusterVersion()).isEqualTo(Codec.PREVIOUS_SCHEMA);
-assertThat(client.status().getPauseReason()).contains(Long.toString(detach));
-assertThat(isReclaimed(client, document)).isFalse();
-client.operator().approveSweep(detach);
-client.operator().resume();
-await("the approved orphans go", () -> isReclaimed(client, document));
-} finally {
+      assertThat(client.status().getClusterVersion()).isEqualTo(Codec.PREVIOUS_SCHEMA);
+      assertThat(client.status().getPauseReason()).contains(Long.toString(detach));
+      assertThat(isReclaimed(client, document)).isFalse();
+      client.operator().approveSweep(detach);
+      client.operator().resume();
+      await("the approved orphans go", () -> isReclaimed(client, document));
+    } finally {
       local.down();
     }
   }
 
   /** It leaves the collector stopped. */
-private static void assertRollingIsRefused(LocalCluster local) throws IOException {
-  local.kill("collector-1");
-  Map<Path, HashCode> before = contents(local.dir(), List.of("collector-1"));
-  long store = local.process("store-1").orElseThrow().pid();
+  private static void assertRollingIsRefused(LocalCluster local) throws IOException {
+    local.kill("collector-1");
+    Map<Path, HashCode> before = contents(local.dir(), List.of("collector-1"));
+    long store = local.process("store-1").orElseThrow().pid();
 
-  assertThat(command("upgrade", "--dir", local.dir()).err()).contains(ClusterVersion.CLUSTER_TOO_OLD);
-  assertThatThrownBy(local::up).hasMessageContaining(ClusterVersion.CLUSTER_TOO_OLD);
+    assertThat(command("upgrade", "--dir", local.dir()).err())
+        .contains(ClusterVersion.CLUSTER_TOO_OLD);
+    assertThatThrownBy(local::up).hasMessageContaining(ClusterVersion.CLUSTER_TOO_OLD);
 
-  assertThat(contents(local.dir(), List.of("collector-1"))).isEqualTo(before);
-  assertThat(local.process("store-1").orElseThrow().pid()).isEqualTo(store);
-  assertThat(VersionFile.isIn(local.folder("ledger-1"))).isFalse();
-}
+    assertThat(contents(local.dir(), List.of("collector-1"))).isEqualTo(before);
+    assertThat(local.process("store-1").orElseThrow().pid()).isEqualTo(store);
+    assertThat(VersionFile.isIn(local.folder("ledger-1"))).isFalse();
+  }
 
-/** Returns an object under the root that has a folder of documents. */
+  /** Returns an object under the root that has a folder of documents. */
   private static long publish(WinnowClient client, int documents) {
     return client
         .transact(
@@ -171,10 +182,10 @@ private static void assertRollingIsRefused(LocalCluster local) throws IOExceptio
     assertThat(result.output()).contains(reason);
   }
 
-
   private static Map<Path, HashCode> contents(Path dir, List<String> nodes) throws IOException {
     Map<Path, HashCode> hashes = new TreeMap<>();
-    for (String node : nodes) { try (Stream<Path> paths = Files.walk(dir.resolve(node))) {
+    for (String node : nodes) {
+      try (Stream<Path> paths = Files.walk(dir.resolve(node))) {
         for (Path file : paths.filter(Files::isRegularFile).toList()) {
           hashes.put(file, Hashing.sha256().hashBytes(Files.readAllBytes(file)));
         }

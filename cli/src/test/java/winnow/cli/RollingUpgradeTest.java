@@ -1,7 +1,4 @@
 package winnow.cli;
-import com.google.common.collect.ObjectArrays;
-import winnow.platform.JsonFiles;
-import winnow.server.node.VersionFile;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,6 +6,7 @@ import static org.assertj.core.api.Assertions.contentOf;
 import static winnow.cli.SharedCluster.await;
 import static winnow.cli.SharedCluster.command;
 
+import com.google.common.collect.ObjectArrays;
 import com.google.protobuf.ByteString;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,12 +24,16 @@ import winnow.backup.DirectClient;
 import winnow.client.WinnowClient;
 import winnow.model.codec.Codec;
 import winnow.model.message.LedgerCalls;
-import winnow.platform.Folders;
+import winnow.platform.JsonFiles;
 import winnow.server.local.LocalCluster;
+import winnow.server.node.VersionFile;
 import winnow.testkit.TestCluster;
 import winnow.v1.StoredObject;
 
-/** A cluster under load goes to a newer release, back, and there again for good. This program is the newer one beside 0.4.0, and the older one beside the {@link NextRelease}. */
+/**
+ * A cluster under load goes to a newer release, back, and there again for good. This program is the
+ * newer one beside 0.4.0, and the older one beside the {@link NextRelease}.
+ */
 @Timeout(value = 20, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class RollingUpgradeTest {
   private static final int OLD = Codec.SCHEMA;
@@ -45,71 +47,86 @@ class RollingUpgradeTest {
   /** An object that counts the commits made to it. Each of them also orphans its last child. */
   private record Tally(long id, long commits) {}
 
-  private interface Journey { void make() throws Exception; }
-
-@Test
-void fromTheLastRelease() throws Exception {
-  OlderRelease last = OlderRelease.in(folder, OlderRelease.V_0_4_0);
-  Path dir = folder.resolve("cluster");
-  last.up(dir, "--ledgers=3", "--stores=2", "--collectors=2", "--gateways=2");
-  try (TestCluster cluster = TestCluster.in(dir)) {
-    assertNoCommitFailsAndAPendingSweepSurvives(cluster, () -> {
-      upgrade(dir);
-      awaitVersions(cluster, Codec.PREVIOUS_SCHEMA, Codec.SCHEMA);
-      awaitReclaiming(cluster);
-
-      last.run("upgrade", "--dir", dir, "--timeout=2m").succeeded();
-      awaitVersions(cluster, Codec.PREVIOUS_SCHEMA, Codec.PREVIOUS_SCHEMA);
-      awaitReclaiming(cluster);
-
-      // An operator has switched only one of the collectors.
-      cluster.local().kill("collector-1");
-      cluster.local().up();
-      awaitReclaiming(cluster);
-
-      upgrade(dir, "--finalize");
-      awaitVersions(cluster, Codec.SCHEMA, Codec.SCHEMA);
-    });
-  } finally {
-    LocalCluster.open(dir).down();
+  private interface Journey {
+    void make() throws Exception;
   }
-}
 
-@Test
-void toTheNextRelease() throws Exception {
-  NextRelease next = new NextRelease(Files.createDirectory(folder.resolve("next")));
-  LocalCluster.Options options = TestCluster.smallest().ledgers(3).stores(2).gateways(2).grace(Duration.ofSeconds(2));
-  try (TestCluster cluster = TestCluster.throwaway(folder, options)) {
-    assertNoCommitFailsAndAPendingSweepSurvives(cluster, () -> {
-      goForwardAndBack(cluster, next);
-      goForwardForGood(cluster, next);
-      assertThisProgramIsRefused(cluster, next);
-    });
+  @Test
+  void fromTheLastRelease() throws Exception {
+    OlderRelease last = OlderRelease.in(folder, OlderRelease.V_0_4_0);
+    Path dir = folder.resolve("cluster");
+    last.up(dir, "--ledgers=3", "--stores=2", "--collectors=2", "--gateways=2");
+    try (TestCluster cluster = TestCluster.in(dir)) {
+      assertNoCommitFailsAndAPendingSweepSurvives(
+          cluster,
+          () -> {
+            upgrade(dir);
+            awaitVersions(cluster, Codec.PREVIOUS_SCHEMA, Codec.SCHEMA);
+            awaitReclaiming(cluster);
+
+            last.run("upgrade", "--dir", dir, "--timeout=2m").succeeded();
+            awaitVersions(cluster, Codec.PREVIOUS_SCHEMA, Codec.PREVIOUS_SCHEMA);
+            awaitReclaiming(cluster);
+
+            // An operator has switched only one of the collectors.
+            cluster.local().kill("collector-1");
+            cluster.local().up();
+            awaitReclaiming(cluster);
+
+            upgrade(dir, "--finalize");
+            awaitVersions(cluster, Codec.SCHEMA, Codec.SCHEMA);
+          });
+    } finally {
+      LocalCluster.open(dir).down();
+    }
   }
-}
 
-private static void upgrade(Path dir, Object... more) {
-  SharedCluster.Output output = command(ObjectArrays.concat(new Object[] {"upgrade", "--dir", dir, "--timeout=2m"}, more, Object.class));
-  assertThat(output.exitCode()).as(output.err()).isZero();
-}
+  @Test
+  void toTheNextRelease() throws Exception {
+    NextRelease next = new NextRelease(Files.createDirectory(folder.resolve("next")));
+    LocalCluster.Options options =
+        TestCluster.smallest().ledgers(3).stores(2).gateways(2).grace(Duration.ofSeconds(2));
+    try (TestCluster cluster = TestCluster.throwaway(folder, options)) {
+      assertNoCommitFailsAndAPendingSweepSurvives(
+          cluster,
+          () -> {
+            goForwardAndBack(cluster, next);
+            goForwardForGood(cluster, next);
+            assertThisProgramIsRefused(cluster, next);
+          });
+    }
+  }
 
-private static void awaitReclaiming(TestCluster cluster) {
-  long tid = cluster.client().status().getTid();
-  await("the collectors have judged the commits so far", () -> cluster.client().status().getAnalysedTid() >= tid);
-  long before = cluster.client().status().getObjectsReclaimed();
-  await("more is reclaimed", () -> cluster.client().status().getObjectsReclaimed() > before);
-}
+  private static void upgrade(Path dir, Object... more) {
+    SharedCluster.Output output =
+        command(
+            ObjectArrays.concat(
+                new Object[] {"upgrade", "--dir", dir, "--timeout=2m"}, more, Object.class));
+    assertThat(output.exitCode()).as(output.err()).isZero();
+  }
 
-private void assertNoCommitFailsAndAPendingSweepSurvives(TestCluster cluster, Journey journey) throws Exception {
- try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-WinnowClient client = cluster.client();
+  private static void awaitReclaiming(TestCluster cluster) {
+    long tid = cluster.client().status().getTid();
+    await(
+        "the collectors have judged the commits so far",
+        () -> cluster.client().status().getAnalysedTid() >= tid);
+    long before = cluster.client().status().getObjectsReclaimed();
+    await("more is reclaimed", () -> cluster.client().status().getObjectsReclaimed() > before);
+  }
+
+  private void assertNoCommitFailsAndAPendingSweepSurvives(TestCluster cluster, Journey journey)
+      throws Exception {
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      WinnowClient client = cluster.client();
       long question = leaveASweepPending(client);
       List<Future<Tally>> writers =
           Stream.generate(() -> publish(client, 1))
               .limit(WRITERS)
               .map(id -> threads.submit(() -> write(client, id)))
               .toList();
-      try { journey.make(); } finally {
+      try {
+        journey.make();
+      } finally {
         writing = false;
       }
 
@@ -132,7 +149,7 @@ WinnowClient client = cluster.client();
     awaitVersions(cluster, OLD, NEW);
 
     upgrade(dir);
-awaitVersions(cluster, OLD, OLD);
+    awaitVersions(cluster, OLD, OLD);
     assertThatThrownBy(() -> cluster.client().operator().finalizeUpgrade(NEW))
         .hasMessageContaining("not every node is ready");
   }
@@ -144,7 +161,10 @@ awaitVersions(cluster, OLD, OLD);
         "every folder is marked",
         () ->
             cluster.nodes().stream()
-                .allMatch(node -> contentOf(node.folder().resolve("version.json").toFile()).contains(": " + NEW)));
+                .allMatch(
+                    node ->
+                        contentOf(node.folder().resolve("version.json").toFile())
+                            .contains(": " + NEW)));
   }
 
   /** Afterwards the stopped nodes start again, on what the next release has stored. */

@@ -9,6 +9,7 @@ import winnow.ledger.feed.FeedTuning;
 import winnow.ledger.leader.Leader;
 import winnow.ledger.leader.LeadershipCheck;
 import winnow.ledger.leader.Sequencer;
+import winnow.ledger.leader.window.MemberClocks;
 import winnow.ledger.state.LedgerFolder;
 import winnow.ledger.state.LedgerState;
 import winnow.ledger.state.LedgerTable;
@@ -75,6 +76,7 @@ public final class LedgerMember implements Consensus.Listener {
     host.addressing()
         .guard(FeedCalls.FindRecord.class, (caller, _) -> member.leader().requireInformed(caller));
     network.serve(FeedCalls.FindRecord.class, member::findRecord);
+    MemberClocks.serve(loop, network);
     UndoAnswers.serve(host, loop, member::leader, folder::table);
     LeadershipCheck.serve(network, peers, consensus);
     if (peers.ledgers().size() > 1) {

@@ -18,6 +18,9 @@ public final class Machine {
   private long clockErrorMicros;
   private long slowestOffloadMicros = 2_000;
   private long timersLateMs;
+  private double clockSpeed = 1;
+  private long speedSetAt;
+  private long gainedBeforeNanos;
   private int lanes = 2;
   private long heapBytes = Long.MAX_VALUE;
   private boolean preempts;
@@ -84,6 +87,22 @@ public final class Machine {
   /** Moves the wall clock, either way. */
   public void jumpClock(long millis) {
     clockErrorMicros += millis * 1_000;
+  }
+
+  /** Makes the monotonic clock, and so the timers, run so many times as fast as true time. */
+  public void setClockSpeed(double speed) {
+    gainedBeforeNanos = gainedNanos();
+    speedSetAt = scheduler.now();
+    clockSpeed = speed;
+  }
+
+  long gainedNanos() {
+    return gainedBeforeNanos + (long) ((scheduler.now() - speedSetAt) * (clockSpeed - 1));
+  }
+
+  /** The true time that passes while the monotonic clock counts this much. */
+  long trueNanos(long nanos) {
+    return clockSpeed == 1 ? nanos : (long) Math.ceil(nanos / clockSpeed);
   }
 
   /** Offloaded work takes a random time, up to this long. */

@@ -125,7 +125,7 @@ final class Program implements Host {
   }
 
   long nanos() {
-    return clockOrigin + scheduler.now();
+    return clockOrigin + scheduler.now() + machine.gainedNanos();
   }
 
   boolean isAlive() {

@@ -49,7 +49,9 @@ final class SeededLoop implements Loop {
   public Timer after(long millis, Runnable task) {
     Alarm alarm = new Alarm(task);
     long dueMs = Math.min(millis, Long.MAX_VALUE / 4 / Scheduler.MILLI);
-    scheduler.after((dueMs + program.machine().timersLateMs()) * Scheduler.MILLI, alarm::ring);
+    Machine machine = program.machine();
+    scheduler.after(
+        machine.trueNanos((dueMs + machine.timersLateMs()) * Scheduler.MILLI), alarm::ring);
     return alarm;
   }
 

@@ -27,6 +27,7 @@ import winnow.ledger.leader.status.IncarnationCheck;
 import winnow.ledger.leader.status.Lags;
 import winnow.ledger.leader.status.StatusReport;
 import winnow.ledger.leader.status.StatusTurns;
+import winnow.ledger.leader.window.MemberClocks;
 import winnow.ledger.leader.window.RelinkWatch;
 import winnow.ledger.leader.window.TimeAnswers;
 import winnow.ledger.leader.window.Timekeeper;
@@ -208,10 +209,17 @@ public final class Leader {
           new Notice.Pause(
               "a forced recovery may have lost commits, holds and other orders; check, then resume"));
     }
+    if (mayBeRestored
+        && host.counters().read().stream().anyMatch(it -> it.name().equals(Heartbeat.RESTORED))) {
+      sweeps.pause(
+          new Notice.Pause(
+              "the folders were restored, so commits and holds may be lost; check, then resume"));
+    }
     WrongIndexWatch wrongIndex = new WrongIndexWatch(sequencer, state, sweeps);
 
     relinks = new RelinkWatch(state, roster, backpressure);
-    timekeeper = new Timekeeper(loop, sequencer, state, relinks, unledMs);
+    var clocks = new MemberClocks(loop, host.network(loop), LeadershipCheck.othersThanSelf(peers));
+    timekeeper = new Timekeeper(loop, sequencer, state, relinks, clocks, unledMs);
     Throttle throttle =
         new Throttle(
             loop,
@@ -266,6 +274,13 @@ public final class Leader {
 
     every(Heartbeat.INTERVAL_MS, settings::check);
     every(Timekeeper.TICK_MS, timekeeper::tick);
+    every(
+        MemberClocks.EVERY_MS,
+        () -> {
+          if (state.topology().clusterVersion() >= 6) {
+            clocks.compare();
+          }
+        });
     LeasePauses leases = new LeasePauses(sequencer, state, roster, holders, staging);
     every(
         Timekeeper.TICK_MS,

@@ -80,7 +80,7 @@ public final class LeadershipCheck {
     return othersThanSelf(peers);
   }
 
-  private static List<String> othersThanSelf(Peers peers) {
+  static List<String> othersThanSelf(Peers peers) {
     return peers.ledgers().stream().filter(it -> !it.equals(peers.self().address())).toList();
   }
 

@@ -53,6 +53,9 @@ public record Heartbeat(
   /** The counter of the node's setting {@code partitions}, if it has one. */
   public static final String CONFIGURED_PARTITIONS = "configured_partitions";
 
+  /** The counter that is 1 on a node whose operator says that its folder is an older copy. */
+  public static final String RESTORED = "started_as_restored";
+
   /** The counter of the newest cluster version that the node's program knows. */
   public static final String NEWEST_CLUSTER_VERSION = "newest_cluster_version";
 

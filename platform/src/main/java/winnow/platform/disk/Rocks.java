@@ -87,8 +87,9 @@ final class Rocks implements AutoCloseable {
         .setMemtableWholeKeyFiltering(true)
         .setTableFormatConfig(
             new BlockBasedTableConfig()
-// The last release must read these files, whatever a newer library prefers.
-.setFormatVersion(7).setBlockCache(cache)
+                // The last release must read these files, whatever a newer library prefers.
+                .setFormatVersion(7)
+                .setBlockCache(cache)
                 .setFilterPolicy(bloom)
                 .setIndexType(IndexType.kTwoLevelIndexSearch)
                 .setPartitionFilters(true)

@@ -45,6 +45,7 @@ public final class LocalCluster {
     Optional<Integer> partitions = Optional.empty();
     Optional<Duration> grace = Optional.empty();
     Optional<Integer> memoryMib = Optional.empty();
+    boolean restored;
     UnaryOperator<String> hosts = _ -> "127.0.0.1";
     Function<String, List<String>> wrappers = _ -> List.of();
 
@@ -87,6 +88,12 @@ public final class LocalCluster {
     /** The memory that each node plans for, from its next start. */
     public Options memoryMib(int each) {
       memoryMib = Optional.of(each);
+      return this;
+    }
+
+    /** Whether the folders are older copies, so that reclaiming must begin paused. */
+    public Options restored(boolean isRestored) {
+      restored = isRestored;
       return this;
     }
 
@@ -220,7 +227,14 @@ public final class LocalCluster {
         exclusively(
             () -> {
               Layout layout = plan(options);
-              return launch(layout, layout.slots());
+              if (options.restored
+                  && layout.of(Role.LEDGER).stream()
+                      .map(Layout.Slot::name)
+                      .anyMatch(processes.running(layout)::containsKey)) {
+                throw new SetupFailure(
+                    "--restored is for a stopped cluster, and this one's ledger is running. Run 'winnow pause' at once.");
+              }
+              return launch(layout, layout.slots(), options.restored);
             });
     Optional<Duration> grace;
     try {
@@ -250,11 +264,16 @@ public final class LocalCluster {
     return Layout.found(options, port);
   }
 
+  private Map<Layout.Slot, ProcessHandle> launch(Layout layout, List<Layout.Slot> wanted) {
+    return launch(layout, wanted, false);
+  }
+
   /**
    * Starts nothing until every setting, port and folder has been checked. Returns those that it
    * started.
    */
-  private Map<Layout.Slot, ProcessHandle> launch(Layout layout, List<Layout.Slot> wanted) {
+  private Map<Layout.Slot, ProcessHandle> launch(
+      Layout layout, List<Layout.Slot> wanted, boolean restored) {
     Map<String, ProcessHandle> running = processes.running(layout);
     List<Layout.Slot> missing =
         wanted.stream().filter(slot -> !running.containsKey(slot.name())).toList();
@@ -270,7 +289,7 @@ public final class LocalCluster {
     certifyGateways(layout);
     JsonFiles.write(dir.resolve(Layout.FILE), layout);
     Map<Layout.Slot, ProcessHandle> launched = new LinkedHashMap<>();
-    missing.forEach(slot -> launched.put(slot, processes.start(layout, slot)));
+    missing.forEach(slot -> launched.put(slot, processes.start(layout, slot, restored)));
     launched.forEach((slot, process) -> running.put(slot.name(), process));
     ClusterFile.publish(dir, layout, secret, running);
     return launched;

@@ -184,6 +184,9 @@ public final class NodeProcess {
     host.counters().get(Heartbeat.NEWEST_CLUSTER_VERSION).add(Codec.SCHEMA);
     host.counters().get(Heartbeat.RELEASE).add(Release.of(NodeProcess.class).number());
     host.counters().get(Heartbeat.SECRET_FINGERPRINT).add(secret.fingerprint());
+    if (node.restored()) {
+      host.counters().get(Heartbeat.RESTORED).add(1);
+    }
     if (node.named().contains("grace")) {
       host.counters().get(Heartbeat.CONFIGURED_GRACE_MS).add(node.grace().toMillis());
     }

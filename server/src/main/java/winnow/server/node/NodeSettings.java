@@ -27,6 +27,7 @@ import winnow.platform.net.Address;
  * @param publicNames names that a gateway's certificate from the cluster's authority must have
  * @param certificate the operator's own, which a gateway shows instead
  * @param partitions with the next three, used only by the ledger of a new database
+ * @param restored whether the folder is an older copy. It is meant for one start
  * @param named the settings that were given
  */
 public record NodeSettings(
@@ -47,10 +48,12 @@ public record NodeSettings(
     Duration grace,
     int stores,
     int collectors,
+    boolean restored,
     Set<String> named) {
 
   public static final Duration DEFAULT_GRACE = Duration.ofMinutes(10);
   public static final int DEFAULT_HTTP_PORT = 7400;
+  public static final String RESTORED = "restored";
 
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9._:\\[\\]-]{1,100}");
 
@@ -119,6 +122,7 @@ public record NodeSettings(
                 given.optional("first-grace", NodeSettings::grace, DEFAULT_GRACE)),
             stores,
             given.optional("collectors", between(1, 10_000), 3),
+            given.optional(RESTORED, NodeSettings::yesOrNo, false),
             Set.copyOf(text.keySet()));
     given.refuseRest();
     settings.checkLedgers();
@@ -139,7 +143,9 @@ public record NodeSettings(
             ? certificate.stream().map(_ -> "public-names")
             : Stream.of("http", "public-names", "certificate", "certificate-key");
     Stream<String> ofLedgers =
-        role == Role.LEDGER ? Stream.of() : Stream.of("stores", "collectors", "first-grace");
+        role == Role.LEDGER
+            ? Stream.of()
+            : Stream.of("stores", "collectors", "first-grace", RESTORED);
     Stream<String> replaced = named.contains("grace") ? Stream.of("first-grace") : Stream.of();
     return Streams.concat(ofGateways, ofLedgers, replaced)
         .distinct()
@@ -186,6 +192,13 @@ public record NodeSettings(
               .formatted(member),
           e);
     }
+  }
+
+  private static boolean yesOrNo(String text) {
+    if (!text.equals("true") && !text.equals("false")) {
+      throw new IllegalArgumentException("'" + text + "' is neither true nor false");
+    }
+    return text.equals("true");
   }
 
   private static Role role(String word) {

@@ -57,6 +57,15 @@ public final class Node {
 
   /** Starts the role, unless it is up or retired. */
   public void start() {
+    start(false);
+  }
+
+  /** The same, for an operator who says that the disk is an older copy. */
+  public void startAsRestored() {
+    start(true);
+  }
+
+  private void start(boolean restored) {
     if (machine.isUp() || retired) {
       return;
     }
@@ -68,6 +77,9 @@ public final class Node {
     machine.disk().relent();
     Host host = world.host(machine.address());
     host.counters().get(Heartbeat.NEWEST_CLUSTER_VERSION).add(Codec.SCHEMA);
+    if (restored) {
+      host.counters().get(Heartbeat.RESTORED).add(1);
+    }
     switch (role()) {
       case LEDGER -> startLedger(host, peers, Objects.requireNonNull(seat));
       case RELAY -> Roles.startRelay(host, peers);

@@ -16,6 +16,7 @@ public final class Timekeeper {
 
   private final Loop loop;
   private final Sequencer sequencer;
+  private final MemberClocks clocks;
   private final LedgerState state;
   private final RelinkWatch relinks;
   private final PruningFloor pruningFloor;
@@ -32,12 +33,18 @@ public final class Timekeeper {
 
   /** Time counts toward windows only while a re-link could commit. */
   public Timekeeper(
-      Loop loop, Sequencer sequencer, LedgerState state, RelinkWatch relinks, long unledMs) {
+      Loop loop,
+      Sequencer sequencer,
+      LedgerState state,
+      RelinkWatch relinks,
+      MemberClocks clocks,
+      long unledMs) {
     this.relinks = relinks;
     pruningFloor = new PruningFloor(state);
     this.unledMs = unledMs;
     this.loop = loop;
     this.sequencer = sequencer;
+    this.clocks = clocks;
     this.state = state;
     lastTickMs = loop.millis();
     tickedToMs = state.clockMs();
@@ -59,13 +66,14 @@ public final class Timekeeper {
     relinks.observeStores();
     boolean runs = relinks.obstacle().isEmpty();
     boolean counts = runs && ranAtLastTick;
+    long countedMs = clocks.count(step);
     long doubtMs = state.clock().time().doubtMs();
     var passed =
         new GraceClock.Step(
             step,
             unledMs + now - lastTickMs - step,
-            counts ? step : -doubtMs,
-            counts ? Math.min(doubtMs, relinks.doubtMs()) + step : 0,
+            counts ? countedMs : -doubtMs,
+            counts ? Math.min(doubtMs, relinks.doubtMs()) + countedMs : 0,
             loop.wallMicros() / 1_000);
     unledMs = 0;
     lastTickMs = now;

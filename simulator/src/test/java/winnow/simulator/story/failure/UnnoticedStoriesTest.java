@@ -9,6 +9,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.gateway.Database;
 import winnow.model.Role;
 import winnow.model.message.Order;
+import winnow.model.message.Status;
 import winnow.simulator.cluster.Node;
 import winnow.simulator.story.Rewind;
 import winnow.simulator.story.Story;
@@ -21,8 +22,40 @@ class UnnoticedStoriesTest {
   private final long document = story.child(ROOT);
 
   @Test
+  void disksThatAllGoBackAndAreStartedAsRestoredKeepWhatALostCommitHadLinked() {
+    Rewind rewind = loseALinkWithEveryDisk();
+    story.fleet.nodes().forEach(Node::startAsRestored);
+    story.world.runFor(30_000);
+
+    Status status = rewind.ask(Database::status);
+    assertThat(status.objectsReclaimed()).isZero();
+    assertThat(status.pauses()).singleElement().asString().contains("restored");
+  }
+
+  @Test
+  void aLaterLeaderDoesNotPauseAgain() {
+    Rewind rewind = loseALinkWithEveryDisk();
+    story.fleet.nodes().forEach(Node::startAsRestored);
+    story.world.runFor(5_000);
+    story.order(new Order.Resume(0));
+
+    story.fleet.quorum().depose(0);
+    story.world.runFor(30_000);
+
+    assertThat(rewind.ask(Database::status).objectsReclaimed()).isOne();
+  }
+
+  @Test
   @ExpectedToFail(value = OPEN, withExceptions = AssertionError.class)
-  void aClusterWhoseDisksAllGoBackKeepsWhatALostCommitHadLinked() {
+  void norIsItLostIfNobodySaysThatTheyAreRestored() {
+    Rewind rewind = loseALinkWithEveryDisk();
+    rewind.startEveryNode();
+    story.world.runFor(30_000);
+
+    assertThat(rewind.ask(Database::status).objectsReclaimed()).isZero();
+  }
+
+  private Rewind loseALinkWithEveryDisk() {
     story.unlink(ROOT, document);
     story.world.runFor(Story.GRACE_MS / 2);
     List<Runnable> restores = story.fleet.nodes().stream().map(Node::backUp).toList();
@@ -31,10 +64,7 @@ class UnnoticedStoriesTest {
     Rewind rewind = new Rewind(story);
     restores.forEach(Runnable::run);
     rewind.loseLedger();
-    rewind.startEveryNode();
-    story.world.runFor(30_000);
-
-    assertThat(rewind.ask(Database::status).objectsReclaimed()).isZero();
+    return rewind;
   }
 
   @Test

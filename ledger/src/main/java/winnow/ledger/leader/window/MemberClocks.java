@@ -1,0 +1,103 @@
+package winnow.ledger.leader.window;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import winnow.model.codec.Since;
+import winnow.model.message.Request;
+import winnow.model.message.RequestId;
+import winnow.runtime.Loop;
+import winnow.runtime.Network;
+import winnow.runtime.Promise;
+import winnow.runtime.Unavailable;
+
+/**
+ * Keeps a fast clock on the leader from shortening windows. The leader reads the other members'
+ * monotonic clocks, and what its own gains on the median member's does not count toward windows.
+ *
+ * <p>A reading is taken between its call and its answer, which bounds the offset between two clocks
+ * from both sides. Only a gain that those bounds prove is counted, so slow answers cost nothing.
+ */
+public final class MemberClocks {
+  /** Windows can be short by the gain of one such round. */
+  public static final long EVERY_MS = 1_000;
+
+  private static final Logger LOG = LoggerFactory.getLogger(MemberClocks.class);
+  private static final long WARN_EVERY_GAINED_MS = 10_000;
+
+  @Since(6)
+  @RequestId(0x6e1c84b95d27f30aL)
+  record Read() implements Request<Reading> {}
+
+  /** Only readings with the same {@code origin} can be compared. */
+  record Reading(long origin, long millis) {}
+
+  /** The leader's clock is at most so far ahead of a member's, apart from the gains counted. */
+  private record Offset(long origin, long mostMs) {}
+
+  private final Loop loop;
+  private final Network network;
+  private final List<String> others;
+  private final Map<String, Offset> offsets = new HashMap<>();
+  private long gainedMs;
+  private long withheldMs;
+
+  /** Every member answers, whether or not it leads. */
+  public static void serve(Loop loop, Network network) {
+    long origin = loop.wallMicros();
+    network.serve(Read.class, _ -> new Reading(origin, loop.millis()));
+  }
+
+  public MemberClocks(Loop loop, Network network, List<String> others) {
+    this.loop = loop;
+    this.network = network;
+    this.others = others;
+  }
+
+  /** In a fiber. Of two members in the middle, the slower one counts. */
+  public void compare() {
+    List<Promise<OptionalLong>> answers =
+        others.stream().map(member -> loop.fork(() -> gainOn(member))).toList();
+    List<Long> gains = new ArrayList<>(List.of(0L));
+    Promise.awaitAll(answers).forEach(gain -> gain.ifPresent(gains::add));
+    gains.sort(null);
+    long before = gainedMs;
+    gainedMs += gains.get(gains.size() / 2);
+    if (gainedMs / WARN_EVERY_GAINED_MS > before / WARN_EVERY_GAINED_MS) {
+      LOG.warn(
+          "This leader's clock has gained {} ms on the other members', which windows do not count",
+          gainedMs);
+    }
+  }
+
+  /** Returns how much of a step of the leader's clock counts. The rest pays back its gain. */
+  long count(long stepMs) {
+    long withheld = Math.min(stepMs, gainedMs - withheldMs);
+    withheldMs += withheld;
+    return stepMs - withheld;
+  }
+
+  private OptionalLong gainOn(String member) {
+    long askedMs = loop.millis();
+    Reading reading;
+    try {
+      reading = network.call(member, new Read(), EVERY_MS).await();
+    } catch (Unavailable e) {
+      return OptionalLong.empty();
+    }
+    // Each clock is rounded down to a millisecond.
+    long least = askedMs - reading.millis() - 1;
+    long most = loop.millis() - reading.millis() + 1;
+    Offset known = offsets.get(member);
+    if (known == null || known.origin() != reading.origin()) {
+      offsets.put(member, new Offset(reading.origin(), most));
+      return OptionalLong.empty();
+    }
+    offsets.put(member, new Offset(reading.origin(), Math.clamp(known.mostMs(), least, most)));
+    return OptionalLong.of(Math.max(0, least - known.mostMs()));
+  }
+}
