@@ -107,6 +107,14 @@ public record CollectorTuning(
     return cacheBytes;
   }
 
+  /**
+   * How much of that a copy takes before a reader asks for more. One node may have a copy of every
+   * partition, and most copies are never asked.
+   */
+  public long unaskedEpochBytes(int partitions) {
+    return Math.ceilDiv(16 * epochBytes(), Math.max(partitions, 32));
+  }
+
   /** How many referents with several referrers a search holds at once. */
   public long mostShared() {
     return 512L * sweepCandidates;

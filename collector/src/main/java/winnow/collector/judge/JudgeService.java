@@ -80,6 +80,7 @@ public final class JudgeService {
     JudgeCalls.Events run() {
       long through = request.view().lens().asOf();
       if (!request.everyDrop()) {
+        index.past().extendTo(through);
         index.awaitPast(request.after());
         through = Math.min(through, index.past().epochEnd());
       }
@@ -187,6 +188,7 @@ public final class JudgeService {
 
   private JudgeCalls.DatedRows rowsAndChains(JudgeCalls.GetRows request) {
     Reading reading = new Reading(replica, index, request.view());
+    index.past().extendTo(request.view().lens().asOf());
     IdSet ids = request.ids().copy();
     Long2ObjectMap<Row> read = new Long2ObjectOpenHashMap<>();
     request.chains().forEach(chain -> ids.addAll(along(chain, request, reading, read)));

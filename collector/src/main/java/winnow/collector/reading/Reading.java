@@ -130,7 +130,7 @@ public final class Reading {
   }
 
   private PastLinks.Page pageNow(long id, boolean ofReferrers, long from, int limit) {
-    Row row = withKnownPast(id, view.lens().asOf());
+    Row row = readyForLens(id);
     if (row == null) {
       throw new Unavailable("object " + id + " was purged while its references were read");
     }
@@ -228,7 +228,15 @@ public final class Reading {
 
   private @Nullable Row readForLens(long id) {
     rowsRead.increment();
-    return withKnownPast(id, view.judges() ? view.lens().asOf() : Long.MAX_VALUE);
+    return readyForLens(id);
+  }
+
+  private @Nullable Row readyForLens(long id) {
+    if (!view.judges()) {
+      return index.row(id);
+    }
+    index.past().extendTo(view.lens().asOf());
+    return withKnownPast(id, view.lens().asOf());
   }
 
   private @Nullable Row withKnownPast(long id, long tid) {

@@ -59,6 +59,7 @@ public final class Past {
   private final Dates dates;
   private final Epoch epoch;
   private final Entries entries;
+  private final long unaskedBytes;
   private final LongAdder undone;
   private final LongAdder pagesEntered;
 
@@ -72,15 +73,19 @@ public final class Past {
 
   private long unentered;
 
+  /** The last TID as of which a reader has wanted rows since the last verdict. */
+  private long wanted;
+
   /** Release 0.4.0 removes judged pages without retiring them. Entries are then made anew. */
   private boolean isStale;
 
   /** {@code judged} is the last judged TID. */
-  public Past(Rows stored, CollectorTuning limits, Counters counters, long judged) {
+  public Past(Rows stored, CollectorTuning limits, int partitions, Counters counters, long judged) {
     this.stored = stored;
     dates = new Dates(stored, limits.paging().dateChanges(), this::added);
     epoch = new Epoch(dates, limits.epochBytes());
     entries = new Entries(stored, Math.ceilDiv(limits.chunkLinks(), LINKS_AS_AN_ENTRY));
+    unaskedBytes = limits.unaskedEpochBytes(partitions);
     undone = counters.get("past_references_read");
     pagesEntered = counters.get("past_pages_entered");
     loaded = Place.endOf(judged);
@@ -101,6 +106,14 @@ public final class Past {
   /** The memory that it holds. */
   public long bytes() {
     return epoch.bytes();
+  }
+
+  /**
+   * Has the next steps extend the epoch through a TID, or until it is full. So every copy can reach
+   * a TID that one has reached.
+   */
+  public void extendTo(long tid) {
+    wanted = Math.max(wanted, tid);
   }
 
   /** Whether it knows the {@link #epochEnd}, and what the commits through a TID changed. */
@@ -143,13 +156,14 @@ public final class Past {
           dates.remove(page);
         });
     if (through > after) {
+      wanted = 0;
       epoch.forgetThrough(through);
       loaded = loaded.orLater(Place.endOf(through));
       pass(unloaded > through ? unloaded : dates.tidAfter(loaded));
     }
   }
 
-  /** The last TID as of which every row can be read. It is never before the next commit. */
+  /** The last TID as of which every row can be read now. It is never before the next commit. */
   public long epochEnd() {
     return unloaded - 1;
   }
@@ -236,7 +250,7 @@ public final class Past {
     if (!run.through().isBefore(page.place())) {
       return;
     }
-    if (unloaded == Dates.NO_TID && hasRoom()) {
+    if (unloaded == Dates.NO_TID && takes(page.tid())) {
       epoch.add(page);
       loaded = page.place();
       pass(Dates.NO_TID);
@@ -247,26 +261,30 @@ public final class Past {
   }
 
   private boolean canLoad() {
-    return unloaded != Dates.NO_TID && hasRoom();
+    return unloaded != Dates.NO_TID && takes(unloaded);
   }
 
-  private boolean hasRoom() {
-    return !isStale && (epoch.hasRoom() || !loaded.endsCommit());
+  /** Whether the epoch takes its next page, which is of this commit. */
+  private boolean takes(long tid) {
+    boolean isCalledFor =
+        epoch.bytes() < unaskedBytes || tid <= wanted || loaded.isBefore(run.after());
+    return !isStale && (!loaded.endsCommit() || (epoch.hasRoom() && isCalledFor));
   }
 
   private void loadSome() {
     List<Dates.Page> entered = new ArrayList<>();
     for (Dates.Page page : dates.after(loaded)) {
-      if (hasRoom()) {
-        epoch.add(page);
-        loaded = page.place();
-        if (run.contains(page)) {
-          entered.add(page);
-        }
+      if (!takes(page.tid())) {
+        break;
+      }
+      epoch.add(page);
+      loaded = page.place();
+      if (run.contains(page)) {
+        entered.add(page);
       }
     }
     entries.retire(entered);
-    if (!hasRoom() && loaded.isBefore(run.after())) {
+    if (loaded.isBefore(run.after()) && !takes(Dates.NO_TID)) {
       // The entries were made for a longer epoch.
       stored.put(KEY, CODEC.encode(Run.STALE));
       isStale = true;

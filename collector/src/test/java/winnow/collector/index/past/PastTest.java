@@ -88,7 +88,7 @@ class PastTest {
   private static final class Hub {
     final Unbuffered stored = new Unbuffered();
     final Counters counters = new Counters();
-    final Past past = new Past(stored, tuning(256, 16_000), counters, 0);
+    final Past past = new Past(stored, tuning(256, 32_000), 1, counters, 0);
     long tid;
 
     void commit(int commits) {
@@ -123,7 +123,7 @@ class PastTest {
     History(int seed) {
       random = new Random(seed);
       limits = someTuning();
-      past = new Past(stored, limits, counters, 0);
+      past = new Past(stored, limits, 1, counters, 0);
     }
 
     long counted(String name) {
@@ -138,6 +138,7 @@ class PastTest {
           case 2, 3 -> judge(Math.min(last(), judged + random.nextInt(4)));
           case 4, 5, 6, 7 -> past.step();
           case 8, 9 -> check();
+          case 10 -> past.extendTo(judged + random.nextInt(20));
           default -> commit();
         }
       }
@@ -155,7 +156,7 @@ class PastTest {
 
     private void restart() {
       limits = random.nextInt(4) == 0 ? someTuning() : limits;
-      past = new Past(stored, limits, counters, judged);
+      past = new Past(stored, limits, 1, counters, judged);
     }
 
     private void judge(int through) {
@@ -215,6 +216,9 @@ class PastTest {
     }
 
     private void check() {
+      if (random.nextInt(4) == 0) {
+        checkThatANewCopyEndsTheEpochAlike();
+      }
       settle(past);
       assertThat(past.bytes()).isLessThanOrEqualTo(2 * limits.epochBytes());
       assertThat(past.epochEnd()).isGreaterThan(judged);
@@ -227,6 +231,28 @@ class PastTest {
             checkChanges(row(id, tid), side, asOf);
             checkEntries(row(id, tid), side, end);
           });
+    }
+
+    /** A judge that has listed commits at one copy may read their rows at any other. */
+    private void checkThatANewCopyEndsTheEpochAlike() {
+      Unbuffered other = new Unbuffered();
+      Dates cutOtherwise = new Dates(other, 1 + random.nextInt(3), _ -> {});
+      past.dates()
+          .forEachPage(
+              judged,
+              last(),
+              page -> {
+                page.changes().forEach(cutOtherwise::add);
+                if (page.place().endsCommit()) {
+                  cutOtherwise.finish(page.tid());
+                }
+              });
+      Past copy = new Past(other, limits, 1, new Counters(), judged);
+      for (Past each : List.of(past, copy)) {
+        each.extendTo(last());
+        settle(each);
+      }
+      assertThat(past.epochEnd()).isEqualTo(copy.epochEnd());
     }
 
     private void checkDiffering(Row row, Side side, int tid) {
