@@ -12,6 +12,7 @@ They are in `./winnow status --json` and `/metrics`, for each node.
 | `due_rows_read` | Rows read to find later uses above an orphan, for the lag and for previews |
 | `judge_rounds`, `commits_judged_alone`, `verdicts_retried`, `objects_overtaking` | The judge's rounds of reads for batches; its large commits; its attempts that failed; orphans of commits that overtook it |
 | `calls_repeated`, `failures_warned_of` | Calls of long work that were repeated alone; warnings that work keeps failing |
+| `past_references_read`, `past_pages_entered`, `past_steps_put_off` | Changes and entries that reads of the past went through; pages that did not fit the epoch, and so got entries; turns in which a copy could not write those |
 | `rehearsals_cut_short` | Rehearsals of commits that ended because their batch's shared memory was used up |
 | `commits_rehearsed_again` | Commits that were put up for another rehearsal, because the real pass had waited often |
 | `paths_found_by_samples` | Live paths that were too long for the judge to hold, and that it read in pieces |

@@ -39,3 +39,5 @@ So the serial part would fill a core at about 70,000 commits a second. That is a
 
 - In a backlog, a small cut whose paste lies beyond its batch is marked and then unmarked. A large one still looks for its paste, however far.
 - Beyond about 10,000 busy objects in a partition, some sums are made again for each batch. An hour's backlog has not been run.
+
+That limit later stopped a fleet run, and [epochs and entries](epochs-and-entries.md) replaced the sums.

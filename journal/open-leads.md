@@ -62,7 +62,7 @@ Each was read in the code or seen once, by a model. None has a test. Remove a li
 - A relay's machine was lost while the judge was 14 minutes behind. Whether it ran out of memory is not known.
 - Stores moved 45 MB/s to give back 12 MB/s of everyday garbage.
 - Single small sweeps stayed open for 30 s on 1,000 nodes.
-- A sketch, the judge's hedged rounds and its stride after a failure have no test of their own. Nor has the import's send window.
+- The judge's hedged rounds and its stride after a failure have no test of their own. Nor has the import's send window.
 - One collector of 256 MiB ran out of heap while it built 8M objects. A later import, build and burst of that size peaked at 425 MiB resident.
 - Not yet tried by an independent tester: rotating credentials, and nodes that share one certificate; the page's actions; the purge by ranges; relays for survivors; edits on a full disk.
 

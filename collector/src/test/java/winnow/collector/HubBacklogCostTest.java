@@ -48,7 +48,8 @@ class HubBacklogCostTest {
 
   private static final class Site {
     final Scene scene =
-        new Scene(1, new CollectorTuning(64, 256, 2_048, 1_024, 3_000, 2_048, 8_192, 1_024, 32_000));
+        new Scene(
+            1, new CollectorTuning(64, 256, 2_048, 1_024, 3_000, 2_048, 8_192, 1_024, 32_000));
     private final long[] assets = LongStream.generate(scene::nearId).limit(ASSETS).toArray();
 
     /** Each is the only page of its folder. */
@@ -123,6 +124,5 @@ class HubBacklogCostTest {
           scene.counter("past_references_read"),
           scene.counter("judge_rounds"));
     }
-
   }
 }

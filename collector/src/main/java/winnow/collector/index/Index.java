@@ -87,7 +87,13 @@ public final class Index {
     searchCache = new SearchCache(replica.loop(), rows, spare, limits.cacheBytes());
     links = new RowLinks(stored, limits);
     dueTimes = new DueTimes(stored);
-    past = new Past(stored, limits, replica.partitions(), replica.counters(), Marks.judgedIn(stored).through());
+    past =
+        new Past(
+            stored,
+            limits,
+            replica.partitions(),
+            replica.counters(),
+            Marks.judgedIn(stored).through());
     pastKeeper = new PastKeeper(replica, past);
     pastKeeper.wake();
     marks = new Marks(replica, rows, links.referrers(), past, limits, spare);

@@ -4,8 +4,8 @@
  *
  * <p>As of the last judged commit, an object has a mark exactly if the root does not reach it. The
  * judge reads the graph as it was after each commit, so partitions keep later changes on disk until
- * it has passed them. A verdict counts only if it names the last one, so a deposed judge changes
- * nothing.
+ * it has passed them. They can tell that graph only within a bounded epoch, which ends each batch.
+ * A verdict counts only if it names the last one, so a deposed judge changes nothing.
  *
  * <p>A cut is a detach even if it is pasted, so it costs one walk to mark and one to unmark. With
  * parent pointers, each link to a leaf of a detached tree walks that tree, and a graph that is
