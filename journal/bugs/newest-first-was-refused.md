@@ -16,4 +16,4 @@
 
 **Left.** If a commit that dropped nothing came between, the older undo must follow within that commit's window, since the version to compare with goes then.
 
-**Tests.** `NewestFirstStoriesTest`, and `RescueHistoriesTest`, in which all 24 histories that undo newest first failed before.
+**Tests.** `NewestFirstStoriesTest`, and `RescueHistoriesTest`, in which all 24 histories that undo newest first failed before. Three of those failed even with this fix, because a pause kept no versions for a delete that had orphaned nothing. The pruning floor keeps them.

@@ -104,6 +104,26 @@ def test_an_operator_cannot_undo_a_split_below_later_inserts(databases: Database
     with pytest.raises(winnow.ConflictError, match="would leave detached"):
         databases.client.operator.undo(split)
 
+    databases.client.operator.undo(int(session.db.undoLog()[0]["id"]))
+    databases.client.operator.undo(split)
+    with session.manager:
+        assert list(tree) == list(range(45))
+
+
+def test_an_operator_undoes_two_deletes_from_one_folder(databases: Databases) -> None:
+    session = databases.session()
+    folder = PersistentMapping({name: PersistentMapping(name=name) for name in "abc"})
+    session.put(folder=folder)
+    for name in "ab":
+        with session.manager:
+            del folder[name]
+
+    for entry in session.db.undoLog()[:2]:
+        databases.client.operator.undo(int(entry["id"]))
+
+    with session.manager:
+        assert [page["name"] for page in folder.values()] == ["a", "b", "c"]
+
 
 def test_an_operators_undo_reaches_the_connections(databases: Databases) -> None:
     session = databases.session()

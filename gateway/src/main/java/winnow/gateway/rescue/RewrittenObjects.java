@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import winnow.gateway.Refusal;
 import winnow.gateway.RescueEvidence;
+import winnow.model.message.StoreCalls;
 import winnow.model.message.UndoCalls;
 
 /**
@@ -26,9 +27,10 @@ record RewrittenObjects(long tid, List<UndoCalls.Earlier> earlier, Map<Long, Lon
     if (written.length > 0) {
       reads.unchangedAmong(written, tid).forEach((id, likeness) -> alike.put(id, likeness.now()));
       alike.values().removeIf(version -> version > since);
-      refuseIfAny(tid, Arrays.stream(written).filter(id -> !alike.containsKey(id)).toArray());
+      refuseIfAny(
+          reads, tid, Arrays.stream(written).filter(id -> !alike.containsKey(id)).toArray());
       earlier = evidence.replacedBy(tid, true, alike, reads.maxBytes());
-      refuseIfAny(tid, writtenSince(earlier));
+      refuseIfAny(reads, tid, writtenSince(earlier));
     }
     return new RewrittenObjects(tid, earlier, alike);
   }
@@ -46,13 +48,14 @@ record RewrittenObjects(long tid, List<UndoCalls.Earlier> earlier, Map<Long, Lon
         .toArray();
   }
 
-  private static void refuseIfAny(long tid, long[] written) {
+  private static void refuseIfAny(RescueReads reads, long tid, long[] written) {
     if (written.length > 0) {
+      long last = reads.versions(written).mapToLong(StoreCalls.Stored::version).max().orElseThrow();
       throw Refusal.naming(
           Refusal.Code.CONFLICT,
           written,
-          "nothing was undone, since commit %d rewrote objects that have been written again"
-              .formatted(tid));
+          "nothing was undone. Commit %d is in the way, since commit %d rewrote objects that have been written again"
+              .formatted(last, tid));
     }
   }
 }

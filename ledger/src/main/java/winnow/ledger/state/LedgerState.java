@@ -163,7 +163,7 @@ public final class LedgerState {
         floorAtLastSweep,
         unswept,
         refusedRescue,
-        refusedLinks.at(clockMs(), clock.graceMs()));
+        refusedLinks());
   }
 
   void apply(Batch batch) {
@@ -482,7 +482,7 @@ public final class LedgerState {
   }
 
   public RefusedLinks refusedLinks() {
-    return refusedLinks;
+    return refusedLinks.at(clockMs(), clock.graceMs());
   }
 
   public LedgerRecord.RescueRefused refusedRescue() {

@@ -2,6 +2,7 @@ package winnow.ledger.state;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import winnow.model.IdSet;
 
 /**
@@ -37,6 +38,20 @@ public record RefusedLinks(List<Group> groups) {
 
   public long bytes() {
     return groups.stream().mapToLong(group -> group.ids().bytes()).sum();
+  }
+
+  /** For the status. */
+  public Optional<String> describe() {
+    if (groups.isEmpty()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        groups.stream().anyMatch(Group::keepsAll)
+            ? "all orphans are kept for now, since a full disk has refused links to too many"
+            : "a full disk has refused links to %d objects, which are kept for one window after there is room, or after %d minutes"
+                .formatted(
+                    groups.stream().mapToLong(group -> group.ids().size()).sum(),
+                    WAITS_MS / 60_000));
   }
 
   public RefusedLinks plus(IdSet ids, long clockMs, long graceMs) {

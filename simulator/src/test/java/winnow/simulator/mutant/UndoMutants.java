@@ -47,7 +47,7 @@ final class UndoMutants {
               "repaired bodies"),
           told(
               "late_relink",
-              swap("gateway/Rescues", "links.add(parentId, ids);", ""),
+              swap("gateway/Relinks", "links.add(parentId, ids);", ""),
               "aRelinkThatFoundNothingToDoDoesNotLinkLater",
               "takes back a later drop"),
           told(

@@ -285,6 +285,7 @@ public final class StatusReport {
     note(
         "nodes whose disk is full",
         roster.up().stream().filter(Heartbeat::full).map(node -> node.member().name()));
+    state.refusedLinks().describe().ifPresent(blockers::add);
     note(
         "collectors whose disk had no room to build the index",
         nodesWith(Heartbeat.BUILDS_WITHOUT_ROOM, 1));

@@ -53,6 +53,14 @@ class RescueHistoriesTest {
     history.undoAll(history::change, 0);
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void soAreDeletesWhoseWindowsEndedInAPause(int seed) {
+    History history = new History(seed, Story.GRACE_MS);
+    history.story.order(new Order.Pause("accident"));
+    history.undoAll(history::delete, 5_000);
+  }
+
   private static final class History extends RescueStories {
     private final Dice dice;
     private final Graph graph;

@@ -251,6 +251,7 @@ class WayBackStoriesTest extends RescueStories {
     story.restart(story.fleet.nodes(Role.LEDGER));
     story.world.runFor(120_000);
     assertThat(story.present(folder[1], below, folder[2])).containsExactly(folder[1], below);
+    assertThat(story.status().blockers()).anyMatch(it -> it.contains("refused links to 1 objects"));
 
     story.fleet.nodes(Role.STORE).forEach(store -> store.machine().disk().relent());
     story.world.runFor(5_000);

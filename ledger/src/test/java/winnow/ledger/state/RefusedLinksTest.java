@@ -1,0 +1,35 @@
+package winnow.ledger.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import winnow.model.IdSet;
+
+class RefusedLinksTest {
+  private static final long GRACE_MS = 60_000;
+
+  @Test
+  void steadyRefusalsKeepOnlyTheRecentInAFewGroups() {
+    RefusedLinks links = RefusedLinks.NONE;
+    for (long second = 1; second <= 3_000; second++) {
+      links = links.plus(IdSet.of(second), second * 1_000, GRACE_MS);
+    }
+
+    IdSet kept = new IdSet();
+    links.groups().forEach(group -> kept.addAll(group.ids()));
+    assertThat(links.groups()).hasSizeLessThan(70);
+    assertThat(kept.next(0)).isBetween(2_320L, 2_341L);
+    assertThat(kept.size()).isEqualTo(3_001 - kept.next(0));
+  }
+
+  @Test
+  void tooManyIdsKeepEverythingForOneLife() {
+    IdSet sparse = IdSet.of(LongStream.range(0, 300_000).map(i -> i << 20).toArray());
+    RefusedLinks links = RefusedLinks.NONE.plus(sparse, 0, GRACE_MS);
+
+    assertThat(links.bytes()).isLessThanOrEqualTo(RefusedLinks.MOST_BYTES);
+    assertThat(links.groups()).singleElement().matches(RefusedLinks.Group::keepsAll);
+    assertThat(links.at(RefusedLinks.WAITS_MS + GRACE_MS, GRACE_MS).groups()).isEmpty();
+  }
+}
