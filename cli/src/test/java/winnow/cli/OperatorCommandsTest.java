@@ -26,6 +26,7 @@ class OperatorCommandsTest {
   @AfterEach
   void restoreTheWindow() {
     succeeds("grace", "10m");
+    succeeds("sweep", "limit", "default");
   }
 
   @Test
@@ -49,6 +50,35 @@ class OperatorCommandsTest {
 
     assertThat(cluster.client.read(0).getRefsList()).containsOnlyOnce(folder);
     assertThat(succeeds("explain", document)).contains("root -> " + folder + " -> " + document);
+  }
+
+  @Test
+  void anApprovalSaysWhatItStrandsAndExplainThenAdvisesOnlyWhatWorks() {
+    long parent = cluster.publish();
+    long subfolder = cluster.publish();
+    cluster.client.update(
+        it -> {
+          it.unlink(0, subfolder);
+          it.link(parent, subfolder);
+        });
+    succeeds("sweep", "limit", 1);
+    long inner = cluster.client.update(it -> it.unlink(parent, subfolder));
+    long outer = cluster.detach(parent);
+    await(
+        "both await approval",
+        () -> cluster.winnow("sweep", "approve", outer, "--dry-run").out().contains("" + inner));
+
+    assertThat(succeeds("sweep", "approve", outer, "--dry-run")).contains("2 objects", "NOT UNDONE");
+    succeeds("sweep", "approve", outer);
+    succeeds("grace", "1s", "--yes");
+    awaitReclaimed(parent);
+
+    assertThat(cluster.winnow("undo", inner).err()).contains("'winnow explain TOP'");
+    assertThat(succeeds("explain", subfolder))
+        .contains("relink --commit " + inner + " --under 0")
+        .doesNotContain("winnow undo");
+    succeeds("relink", "--commit", inner, "--under", 0);
+    assertThat(succeeds("explain", subfolder)).contains("is reachable");
   }
 
   @Test

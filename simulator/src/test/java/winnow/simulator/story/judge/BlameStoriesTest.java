@@ -74,11 +74,35 @@ class BlameStoriesTest extends SweepLimitStories {
   @Test
   @ExpectedToFail(value = "journal/marks-in-the-ledger.md", withExceptions = AssertionError.class)
   void theOldestOfThousandsOfDueTopsKeepsItsCommitThroughARebuild() {
+    Story wide = wideStory();
+    long oldest = wide.child(ROOT);
+    long detach = wide.unlink(ROOT, oldest);
+    rebuildBehindThousandsOfTops(wide);
+
+    assertThat(wide.ask(() -> wide.client.explain(oldest)).detachment().commit()).isEqualTo(detach);
+  }
+
+  @Test
+  void aTopWhoseCommitARebuildHasForgottenIsRelinkedByItsMark() {
+    Story wide = wideStory();
+    long oldest = wide.child(ROOT);
+    wide.unlink(ROOT, oldest);
+    rebuildBehindThousandsOfTops(wide);
+    long mark = wide.ask(() -> wide.client.explain(oldest)).mark();
+
+    wide.ask(wide.client.relinkCommit(wide.ask(wide.client::newTicket), mark, ROOT));
+
+    assertThat(wide.oracle.graph().isReachable(oldest)).isTrue();
+  }
+
+  private static Story wideStory() {
     Story wide =
         new Story(1, new Layout(1, 0, 1, 1, 1, 128, Story.GRACE_MS, CollectorTuning.STANDARD));
     wide.order(new Order.Pause("checking"));
-    long oldest = wide.child(ROOT);
-    long detach = wide.unlink(ROOT, oldest);
+    return wide;
+  }
+
+  private static void rebuildBehindThousandsOfTops(Story wide) {
     for (int i = 0; i < 16; i++) {
       long emptied = wide.folder(128, 1)[0];
       wide.commit(draft -> draft.write(emptied).clear());
@@ -87,8 +111,6 @@ class BlameStoriesTest extends SweepLimitStories {
 
     wide.order(new Order.Rebuild());
     wide.runUntil(LedgerRecord.Rebuilt.class::isInstance);
-
-    assertThat(wide.ask(() -> wide.client.explain(oldest)).detachment().commit()).isEqualTo(detach);
   }
 
   @Test
