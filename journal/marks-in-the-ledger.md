@@ -40,6 +40,14 @@ None of this was timed.
 ## What is left
 
 - One verdict must hold all of a build's marks. So beside the questions, only the newest 64 large detaches keep their commits, and small ones up to 100,000 objects or 16,384 tops. With over 16 partitions there are fewer tops: 256 with 1,024.
-  The others count as one made-up commit, which needs no approval.
+  The others count as one made-up commit, which needs no approval. `relink --commit` takes its TID, so they can still be rescued, but only all together or one object at a time.
+
+  | fix | built | verdict, by reasoning |
+  | --- | --- | --- |
+  | Put the sizes in the pieces, so that the verdict need not hold them | no | Adopting them would mark millions of rows in one step |
+  | Further verdicts after the first | no | The judge and the sweeps would begin while some garbage has no mark, and so counts as living |
+  | Verdicts before it that judge no commit | no | Each drops the pieces of other attempts. A late one from a deposed owner would leave the new owner's garbage unmarked |
+  | A new record that marks some detaches while the index awaits its old garbage, and skips marked rows | no | **This is the one to try.** `FormerMarks` would log each page as it reads it, and so hold nothing. A second owner must leave out what the first has marked, and large detaches still need pieces |
+
 - If commits left the window unjudged, any of them may have linked an older orphan and detached it again. Only standing questions then keep their orphans.
 - Copied marks do not say whether their commit lay inside a move.

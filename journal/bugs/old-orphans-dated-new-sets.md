@@ -69,7 +69,7 @@ Rows are read at different moments, though, so a path may be cut just before the
 
 ### Still open: the lag during the walk
 
-`ReclaimLagStoriesTest.soDoesOneThatTakesLongToWalk` is expected to fail. Under a pause it shows 12.6 s for a true lag of none, until the walk ends.
+`ReclaimLagStoriesTest.soDoesOneThatTakesLongToWalk` is expected to fail. Under a pause it shows 12.6 s for a true lag of none, until the walk ends. A set that awaits approval [no longer counts at all](shared-subtree-of-two-questions.md).
 
 No fix was built. Whether a written leaf keeps the top depends on every reference between them, so no node can know it before it has read those. Until then the lag must be a bound, and it is the upper one.
 

@@ -48,7 +48,7 @@ export function resume(id) {
 /** @param {string} id the sweep's, which is its commit's TID */
 export function approve(id) {
   /** @param {api.Status} status */
-  const waitingIn = (status) => status.sweeps.find((each) => each.id === id && each.awaitsApproval);
+  const waitingIn = (status, sweep = id) => status.sweeps.find((each) => each.id === sweep && each.awaitsApproval);
 
   propose(`Approve sweep ${id}`, async () => {
     const shown = await api.patiently(api.status);
@@ -68,6 +68,7 @@ export function approve(id) {
       async isStillTrue() {
         if (plan && !isWithin(plan, await planApproval(id))) return false;
         const status = await api.patiently(api.status);
+        if (plan?.keptBy.some((other) => !waitingIn(status, other))) return false;
         const now = waitingIn(status);
         if (!now || Number(now.objects) > Number(sweep.objects)) return false;
         return (!leftMs || Number(now.dueInMs) > 0) && protectsAsShown(shown, status);
@@ -102,7 +103,6 @@ function whatIsShared({ leastObjects, keptBy, stranded }, sweep, { bodiesHoldIds
 const isWithin = (shown, now) =>
   now !== undefined &&
   Number(now.leastObjects) <= Number(shown.mostObjects) &&
-  shown.keptBy.every((id) => now.keptBy.includes(id)) &&
   now.stranded.every((id) => shown.stranded.includes(id));
 
 /** @returns {Promise<Look>} */
