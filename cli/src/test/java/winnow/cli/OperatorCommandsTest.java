@@ -68,7 +68,8 @@ class OperatorCommandsTest {
         "both await approval",
         () -> cluster.winnow("sweep", "approve", outer, "--dry-run").out().contains("" + inner));
 
-    assertThat(succeeds("sweep", "approve", outer, "--dry-run")).contains("2 objects", "NOT UNDONE");
+    assertThat(succeeds("sweep", "approve", outer, "--dry-run"))
+        .contains("2 objects", "NOT UNDONE");
     succeeds("sweep", "approve", outer);
     succeeds("grace", "1s", "--yes");
     awaitReclaimed(parent);

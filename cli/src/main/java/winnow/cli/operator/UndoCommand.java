@@ -71,7 +71,8 @@ public final class UndoCommand extends ClusterCommand {
                 + (linksOnly
                     ? " --links-only --skip-conflicts' puts back only the references that no later commit is known to have dropped again."
                     : " --links-only' keeps all later work, and puts back just the dropped references."));
-      } else if (e.error() == Failure.Error.SNAPSHOT_TOO_OLD || e.error() == Failure.Error.INVALID) {
+      } else if (e.error() == Failure.Error.SNAPSHOT_TOO_OLD
+          || e.error() == Failure.Error.INVALID) {
         screen.note(
             "winnow: whatever 'winnow preview' still lists can be kept. 'winnow explain TOP' says how.");
       }

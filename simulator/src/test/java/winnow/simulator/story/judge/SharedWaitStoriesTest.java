@@ -41,11 +41,16 @@ class SharedWaitStoriesTest extends SweepLimitStories {
     story.settle();
   }
 
-  @Test
-  void theLagRunsFromTheAnswer() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theLagRunsFromTheAnswerIfTheCollectorsNeverHearOfIt(boolean crash) {
     detachBoth(300);
     story.world.runFor(4 * LONG_ENOUGH_MS);
-    story.fleet.nodes(Role.COLLECTOR).forEach(node -> node.machine().crash());
+    if (crash) {
+      story.fleet.nodes(Role.COLLECTOR).forEach(node -> node.machine().crash());
+    } else {
+      story.world.wires().drop(it -> is("GetTerms", it.request()));
+    }
 
     story.order(new Order.Approve(second));
     story.world.runFor(LONG_ENOUGH_MS);
