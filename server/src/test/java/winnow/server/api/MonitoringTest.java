@@ -67,6 +67,21 @@ class MonitoringTest {
   }
 
   @Test
+  void versionsThatAQuestionKeepsSuspendThePromiseAndOtherLateErasureBreaksIt() {
+    List<Status.Sweep> question = List.of(Status.Sweep.awaitingApproval(5, 900, 0, 0));
+
+    assertThat(
+            StatusReplies.of(ScriptedDatabase.withLateErasure(600_000, question, 1)).getSummary())
+        .contains("suspended for a sweep that awaits approval");
+    assertThat(
+            StatusReplies.of(ScriptedDatabase.withLateErasure(600_000, question, 0)).getSummary())
+        .contains("NOT being kept");
+    assertThat(
+            StatusReplies.of(ScriptedDatabase.withLateErasure(600_000, List.of(), 1)).getSummary())
+        .contains("NOT being kept");
+  }
+
+  @Test
   void windowsThatEndTenMinutesLateSuspendThePromise() {
     StatusReply late = StatusReplies.of(ScriptedDatabase.withLateWindows(600_000));
 

@@ -41,6 +41,7 @@ import winnow.model.message.LedgerCalls;
 import winnow.model.message.Order;
 import winnow.model.message.Status;
 import winnow.model.message.StoreCalls;
+import winnow.model.message.Upkeep;
 import winnow.runtime.Loop;
 import winnow.runtime.Promise;
 
@@ -88,8 +89,15 @@ public final class ScriptedDatabase implements Database, Loop, AutoCloseable {
     return status(lagMs, healthy, pause, false, "", holds, sweeps);
   }
 
+  static Status withLateErasure(long lagMs, List<Status.Sweep> sweeps, long copiesKeepingVersions) {
+    var member = new Member("store-2", Role.STORE, "127.0.0.1:2", "b");
+    var keeping = new Heartbeat.Counter(Upkeep.COPIES_KEEPING_VERSIONS, copiesKeepingVersions);
+    var store = new Status.Node(member, true, false, 4, 4, 1 << 20, List.of(keeping), new int[0]);
+    return status(0, lagMs, 0, true, "", false, "", List.of(), sweeps, store);
+  }
+
   static Status withLateWindows(long delayMs) {
-    return status(0, delayMs, true, "", false, "", List.of(), List.of());
+    return status(0, 0, delayMs, true, "", false, "", List.of(), List.of());
   }
 
   static Status status(
@@ -101,11 +109,13 @@ public final class ScriptedDatabase implements Database, Loop, AutoCloseable {
       List<Status.Hold> holds,
       List<Status.Sweep> sweeps,
       Status.Node... others) {
-    return status(lagMs, 0, healthy, pause, windowsRestarted, auditFindings, holds, sweeps, others);
+    return status(
+        lagMs, 0, 0, healthy, pause, windowsRestarted, auditFindings, holds, sweeps, others);
   }
 
   private static Status status(
       long lagMs,
+      long erasureLagMs,
       long windowDelayMs,
       boolean healthy,
       String pause,
@@ -124,7 +134,7 @@ public final class ScriptedDatabase implements Database, Loop, AutoCloseable {
         0,
         lagMs,
         0,
-        0,
+        erasureLagMs,
         0,
         0,
         0,

@@ -100,12 +100,17 @@ public final class StatusReplies {
   }
 
   private static void judge(Status status, StatusReply.Builder reply) {
+    boolean asks = status.sweeps().stream().anyMatch(Status.Sweep::awaitsApproval);
+    boolean keepsVersions =
+        reply.getNodesList().stream()
+            .anyMatch(node -> node.getCountersOrDefault(Upkeep.COPIES_KEEPING_VERSIONS, 0) > 0);
+    // The versions that a question keeps for an undo wait as its orphans do.
     long lagMs =
         Longs.max(
             status.analysisLagMs(),
             status.reclaimLagMs(),
             status.purgeLagMs(),
-            status.erasureLagMs());
+            asks && keepsVersions ? 0 : status.erasureLagMs());
     String waited = "the oldest due work has waited " + lagMs / 1000 + " s";
     String verdict;
     if (lagMs >= PROMISE_MS) {
@@ -118,7 +123,7 @@ public final class StatusReplies {
       verdict = "is suspended: the window's clock stands still, because " + status.windowStopped();
     } else if (status.windowsRestarted()) {
       verdict = "is suspended: a new index is being built, or has started the windows again";
-    } else if (status.sweeps().stream().anyMatch(Status.Sweep::awaitsApproval)) {
+    } else if (asks) {
       verdict = "is suspended for a sweep that awaits approval";
     } else if (status.setsKeptByUse() > 0) {
       verdict = "is suspended for detached objects that commits keep using";

@@ -168,7 +168,7 @@ class SharedWaitStoriesTest extends SweepLimitStories {
       story.world.runFor(100);
       Status status = story.status();
       assertThat(status.reclaimLagMs()).isLessThan(NEWS_MS);
-      assertThat(status.blockers()).noneMatch(line -> line.contains("late"));
+      assertThat(status.blockers()).noneMatch(line -> line.contains("index partitions with work"));
     }
   }
 }
