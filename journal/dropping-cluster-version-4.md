@@ -32,7 +32,8 @@ The ledger has no record of what a commit orphaned before version 5. While the i
 | The build's collector pauses | no | It misses the questions that 0.4.0 has already taken through a rebuild |
 | The leader logs a pause that names the question, at a build's marker and at the start of each term | yes | `OldQuestions`, 50 lines |
 
-The pause is the leader's, so the ledger is now upgraded before the collectors. It costs all reclaiming until an operator looks, where 0.4.0 held back only the older orphans.
+The pause is the leader's, so the ledger is now upgraded before the collectors. At first the term's start put that pause straight into the log. The leader's own list then lacked it, so `resume` could not end it. The story had hidden that behind a restart, and the real programs showed it.
+The pause costs all reclaiming until an operator looks, where 0.4.0 held back only the older orphans.
 Other garbage from before version 5 loses its commit at the first rebuild, and counts as one detach, as it did in 0.3.0.
 
 An undo of links across commits of version 4 no longer searches the stores. If the ledger cannot tell whether a later commit dropped the same reference, it is refused, and `--skip-conflicts` makes it.

@@ -13,7 +13,7 @@
  *   graceMs: string, analysisLagMs: string, reclaimLagMs: string, purgeLagMs: string,
  *   erasureLagMs: string, commits: string, objectsReclaimed: string, bytesReclaimed: string, partitions: number,
  *   leader: string, nodes: ClusterNode[], sweeps: Sweep[], holds: Hold[], detaches: Detach[],
- *   pauses: Pause[], bodiesHoldIds: boolean, clusterVersion: number}} Status
+ *   pauses: Pause[], bodiesHoldIds: boolean}} Status
  * @typedef {{fate: string, summary: string, path: string[], omittedSteps?: string, cutOff?: string,
  *   formerParent?: string, detachedBy?: string, id?: string, top?: string, mark?: string}} Explanation
  * @typedef {{top: string, tops: string, objects: string, bytes: string, detachedBy: string, dueInMs: string,
@@ -30,8 +30,6 @@
 const PATIENCE_MS = 8000;
 const LONG_PATIENCE_MS = 60_000;
 const REPEAT_FOR_MS = 25_000;
-/** The first cluster version whose ledger takes `ifNext`. */
-const KNOWS_IF_NEXT = 5;
 
 /** A call that failed. `code` is the API's name for the error. */
 export class Failure extends Error {
@@ -78,14 +76,11 @@ export const ticket = () => call("ticket", {});
 /** @param {string} reason @param {string} ticket */
 export const pause = (reason, ticket) => call("pause", { reason, ticket });
 
-/** @param {Status} status */
-const ifNext = ({ clusterVersion }) => (clusterVersion >= KNOWS_IF_NEXT ? { ifNext: true } : {});
+/** @param {string} pause @param {string} ticket */
+export const resume = (pause, ticket) => call("resume", { pause, ticket, ifNext: true });
 
-/** @param {string} pause @param {string} ticket @param {Status} status */
-export const resume = (pause, ticket, status) => call("resume", { pause, ticket, ...ifNext(status) });
-
-/** @param {string} sweep @param {string} ticket @param {Status} status */
-export const approve = (sweep, ticket, status) => call("approve-sweep", { sweep, ticket, ...ifNext(status) });
+/** @param {string} sweep @param {string} ticket */
+export const approve = (sweep, ticket) => call("approve-sweep", { sweep, ticket, ifNext: true });
 
 /** @param {string} sweep @returns {Promise<ApprovalPlan>} */
 export const planApproval = (sweep) => call("plan-approval", { sweep });

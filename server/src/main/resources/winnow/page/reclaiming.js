@@ -38,7 +38,7 @@ export function resume(id) {
         return protectsAsShown(shown.status, now.status) && isDueAsShown(shown, now);
       },
       async act(ticket) {
-        await api.resume(id, ticket, shown.status);
+        await api.resume(id, ticket);
         return { lines: ["That pause has ended."] };
       },
     };
@@ -74,7 +74,7 @@ export function approve(id) {
         return (!leftMs || Number(now.dueInMs) > 0) && protectsAsShown(shown, status);
       },
       async act(ticket) {
-        await api.approve(id, ticket, shown);
+        await api.approve(id, ticket);
         return { lines: ["The sweep is approved."] };
       },
     };

@@ -215,6 +215,7 @@ public final class Leader {
           new Notice.Pause(
               "the folders were restored, so commits and holds may be lost; check, then resume"));
     }
+    OldQuestions.pauseFor(state).ifPresent(sweeps::pause);
     WrongIndexWatch wrongIndex = new WrongIndexWatch(sequencer, state, sweeps);
 
     relinks = new RelinkWatch(state, roster, backpressure);

@@ -1,12 +1,10 @@
 package winnow.ledger.leader;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import winnow.ledger.state.LedgerState;
 import winnow.model.IdSet;
 import winnow.model.log.LedgerRecord;
-import winnow.model.log.LogRecord;
 import winnow.model.log.Notice;
 import winnow.model.message.LimitCalls;
 
@@ -18,19 +16,19 @@ import winnow.model.message.LimitCalls;
 final class OldQuestions {
   private OldQuestions() {}
 
-  /** The records that follow the term's topology. */
-  static List<LogRecord> atStartOfTerm(LedgerState state) {
-    List<LogRecord> records = new ArrayList<>();
-    if (state.marks().gap().through() != 0) {
-      // The history of marks does without the older commits.
-      records.add(new LedgerRecord.CopiedMarks(state.position(), List.of()));
-    }
-    pauseFor(state, Math.max(state.index().builtAt(), state.rebuild().marker()))
-        .ifPresent(records::add);
-    return records;
+  /** The record by which the history of marks does without the older commits, if it lacks any. */
+  static Optional<LedgerRecord.CopiedMarks> endOfTheGap(LedgerState state) {
+    return state.marks().gap().through() == 0
+        ? Optional.empty()
+        : Optional.of(new LedgerRecord.CopiedMarks(state.position(), List.of()));
   }
 
-  /** The pause that an index needs if it is built at this TID, unless it is in force. */
+  /** The pause that the present index needs. */
+  static Optional<Notice.Pause> pauseFor(LedgerState state) {
+    return pauseFor(state, Math.max(state.index().builtAt(), state.rebuild().marker()));
+  }
+
+  /** The pause that an index needs if it is built at this TID. */
   static Optional<Notice.Pause> pauseFor(LedgerState state, long builtAt) {
     LimitCalls.Terms terms = state.sweepTerms();
     long[] commits =
@@ -43,8 +41,6 @@ final class OldQuestions {
             + IdSet.of(commits)
             + " have awaited approval since before an upgrade, and the rebuilt index cannot tell"
             + " which orphans are theirs. Undo or approve them before you resume";
-    return commits.length == 0 || state.pauses().stream().anyMatch(it -> it.reason().equals(reason))
-        ? Optional.empty()
-        : Optional.of(new Notice.Pause(reason));
+    return commits.length == 0 ? Optional.empty() : Optional.of(new Notice.Pause(reason));
   }
 }

@@ -86,7 +86,7 @@ record TermStart(Lineage.Term term, boolean forced, Sequencer.Appended firstReco
         forced || gap.before() - gap.after() > NOTEWORTHY_GAP_MICROS ? inTerm.withGap(gap) : inTerm;
     sequencer.append(tid -> new LedgerRecord.Placement(next.withVersion(tid)));
     skip.ifPresent(sequencer::append);
-    OldQuestions.atStartOfTerm(state).forEach(sequencer::append);
+    OldQuestions.endOfTheGap(state).ifPresent(sequencer::append);
     return notice;
   }
 

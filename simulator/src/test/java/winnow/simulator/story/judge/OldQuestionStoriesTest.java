@@ -58,13 +58,20 @@ class OldQuestionStoriesTest {
 
   @Test
   void aNewLeaderPausesForAQuestionThatHasBeenThroughARebuild() {
-    long detach = detachPastTheLimit(story.folder(20, 1));
+    long[] folder = story.folder(20, 1);
+    long detach = detachPastTheLimit(folder);
     rebuild();
     story.order(new Order.Resume(0));
 
     restart();
 
     assertThat(pauses()).singleElement().asString().contains(Long.toString(detach));
+    story.order(new Order.Approve(detach));
+    story.world.runFor(SETTLED_MS);
+    assertThat(story.present(folder)).hasSameSizeAs(folder);
+    story.order(new Order.Resume(0));
+    story.world.runFor(SETTLED_MS);
+    assertThat(story.present(folder)).isEmpty();
   }
 
   @Test
