@@ -18,7 +18,7 @@ Ratis is fast enough, actively kept, and brings its own log and transport. The l
 The adapter leans on internals, so check each row before changing the version. The first was met in the
 trials. The rest come from reading the source; not all were reproduced.
 
-| Ratis 3.3.0 | the adapter |
+| Ratis 3.3.1 | the adapter |
 | --- | --- |
 | Never lowers a follower's match, so a wiped follower is never refilled | `Appender` resets the match to nothing. The trials' cure set it to the follower's word, which claims a match that nobody checked |
 | Checks an append's term under its lock but extends the log outside it, so a vote can slip between | `Gate` serialises both; composed appends are off |
@@ -31,6 +31,9 @@ trials. The rest come from reading the source; not all were reproduced.
 | While a follower is down, drops too little of its cache, which grows with each large entry | `Eviction` trims it by reflection. `EvictionTest` fails if that stops working |
 | A leader that lost touch sits out for 10 s; a 60 s freeze closes the server; a channel backs off for up to 2 min | 1 s; never; a refused vote request reconnects |
 | A follower gives no pre-vote for 500 ms after it last heard its leader | `RatisVoter` clears the leader by reflection, [once its process has ended](leader-exit.md) |
+| Forgets an append after 3 s, sends more, and queues them all on the follower | `Intake` [stops reading](bugs/slow-follower-ran-out-of-heap.md). `Appender` remembers what a stream still owes |
+| Waits for a full stream on the thread that sends heartbeats | `Appender` looks at the stream first, by reflection |
+| Can [deadlock](bugs/closing-the-log-could-deadlock.md) on closing its log | `Eviction` replaces the trimming thread |
 | Serves its admin and client calls on the Raft port | Refused |
 
 Members are known to Ratis by position, and addresses come from the settings. That moves a member without

@@ -26,7 +26,7 @@ not fsynced.
 | Commit on the followers' fsyncs alone | Needs changes inside Ratis, and the leader's state is on the same disk |
 | Hand over when fsyncs pass a fixed time | Where every disk is slow, the lead would circle |
 | Ratis's transfer of leadership | Skips the pre-vote, which the restart rule relies on |
-| **Compare the leader with its followers; then end the term and abstain** | Chosen. It costs one ordinary election |
+| **Compare the leader with its followers; then end the term and abstain** | Chosen at first. It costs one ordinary election |
 
 With the leader's fsyncs delayed by 450 ms on an idle local cluster, it gave up the lead after about 3 s, and another led 1.4 s later
-(one run). We have not repeated the run on separate machines.
+(one run). That watch (`SlowLeaderWatch`, last in `42a5cac3`) saw only the disk, and [a test of progress](slow-leader.md) has replaced it.

@@ -1,7 +1,6 @@
 package winnow.consensus;
 
 import com.google.common.net.HostAndPort;
-import com.google.common.util.concurrent.RateLimiter;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -47,10 +46,6 @@ final class Relays implements Closeable {
     return relays.stream().filter(relay -> relay.caller == member);
   }
 
-  Stream<Relay> all() {
-    return relays.stream();
-  }
-
   @Override
   public void close() throws IOException {
     for (Closeable socket : sockets) {
@@ -65,7 +60,6 @@ final class Relays implements Closeable {
     private final boolean forRaft;
     private final AtomicInteger silencings = new AtomicInteger();
     private final AtomicBoolean awaitsMuch = new AtomicBoolean();
-    private final RateLimiter rate = RateLimiter.create(Double.POSITIVE_INFINITY);
     private volatile boolean carriesOnlyLittle;
 
     private Relay(int caller, int callee, boolean forRaft, int from, int to) throws IOException {
@@ -96,10 +90,6 @@ final class Relays implements Closeable {
       carriesOnlyLittle = true;
     }
 
-    void limit(int bytesASecond) {
-      rate.setRate(bytesASecond);
-    }
-
     private void join(Socket accepted, int port) throws IOException {
       int born = silencings.get();
       try (accepted;
@@ -117,7 +107,6 @@ final class Relays implements Closeable {
       for (int count; (count = from.getInputStream().read(bytes)) > 0; ) {
         silent |= count == bytes.length && (carriesOnlyLittle || awaitsMuch.getAndSet(false));
         if (!silent && born == silencings.get()) {
-          rate.acquire(count);
           to.getOutputStream().write(bytes, 0, count);
         }
       }

@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.stream.Stream;
+import org.apache.ratis.util.Timestamp;
+import org.assertj.core.util.introspection.FieldSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -69,14 +73,25 @@ class SilentLinkTest {
     members.awaitAgreement();
   }
 
-  /** Each message with entries takes longer than an election's timeout. */
+  /** The entry is larger than the stream's window, which never opens again. */
   @Test
-  void heartbeatsPassALargeEntryOnThinLinks() {
-    relays.all().forEach(relay -> relay.limit(1 << 20));
-
+  void heartbeatsGoOnWhileALargeEntryWaitsForItsStream() {
+    toAFollower().forEach(Relay::silenceAllThatCarryMuch);
     members.commit(new byte[14 << 20]);
 
-    members.awaitAgreement();
+    Set<Timestamp> heartbeats = new HashSet<>();
+    members.await(
+        "a dozen heartbeats beside one full stream",
+        () -> {
+          OpenLog log = members.node(members.leader()).consensus.log();
+          FieldSupport.extraction().fieldValue("retention", Retention.class, log).followers().stream()
+              .filter(it -> it.getMatchIndex() + 4 < it.getNextIndex())
+              .filter(it -> it.getNextIndex() < log.last().index())
+              .findAny()
+              .ifPresentOrElse(
+                  stuck -> heartbeats.add(stuck.getLastHeartbeatSendTime()), heartbeats::clear);
+          return heartbeats.size() >= 12;
+        });
   }
 
   private Stream<Relay> toAFollower() {
