@@ -29,13 +29,15 @@ Three members in network namespaces, 40 commits a second, on four cores of a cro
 | --- | --- |
 | The leader's zone drops packets over 1,500 bytes | Commits stood still for 4.3 s |
 | The leader's link has 4 Mbit/s, and the load needs 13 | It gave up after 3 s in both of two runs, and the longest gaps were 1.9 and 0.7 s |
-| The leader runs for 10 ms in every 200 | It gave up after 5 s, and another led 1 s later |
+| The leader runs for 10 ms in every 200 | It gave up after 5 s, and another led 1 s later. That was before late timers counted |
 | Every member's link has 4 Mbit/s | One handover in 60 s |
 | Every member's link has 40 Mbit/s, and one commit has 20 MB | No election, though commits waited 7.8 s for it |
 
 ## Wrong guesses
 
 - **The median wait would show starved cores.** It took 11 s. A process that runs in bursts commits several entries quickly within each, and those broke the run of late periods. The median is now weighted by time.
+- **An entry's wait would cover all of a commit's.** In a fault run the leader ran in longer bursts, finished its entries within each, and kept the lead for all 20 s. Commits waited before they became entries.
+  Every member now adds how late its loop's timers ring.
 - **Sending no entries to a follower that is down would change nothing.** A member that returned from a forced recovery had learned of its wrong state only because the failed appends had moved the leader's next index.
   Without them the leader took the member's word, went past the end of its own log, and sent heartbeats that named no entry. `ForcedRecoveryTest` failed, and `Appender` now never goes past that end.
 

@@ -30,6 +30,7 @@ import winnow.runtime.Unavailable;
 public final class LeaderPace {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderPace.class);
   private static final long PERIOD_MS = 500;
+  private static final long PULSE_MS = 50;
   private static final Slowness.Standard STANDARD = new Slowness.Standard(100, 5, 5);
 
   /** So rehearsals take little of links that are all too thin. */
@@ -100,6 +101,11 @@ public final class LeaderPace {
   /** One for each recent period, so that a stall of every disk is not blamed on the leader's. */
   private final Deque<Long> savingMs = new ArrayDeque<>();
 
+  private final WorkQueue pulses;
+
+  /** How long a request lately waits for this member's loop, before it can become an entry. */
+  private long loopWaitMs;
+
   private @Nullable Term term;
   private @Nullable Complaint complaint;
   private long complaintAtMs;
@@ -110,6 +116,7 @@ public final class LeaderPace {
     this.members = members;
     ownPosition = members.indexOf(self);
     this.seat = seat;
+    pulses = new WorkQueue(loop::millis);
     others = members.stream().filter(member -> !member.equals(self)).toList();
     rehearsal =
         new Rehearsal(
@@ -123,6 +130,7 @@ public final class LeaderPace {
   public void start() {
     rehearsal.serve();
     network.serve(Complaint.class, this::rehearse);
+    loop.execute(this::pulse);
     loop.repeat(PERIOD_MS, this::timeSaves);
     loop.repeat(PERIOD_MS, this::judgeTerm);
   }
@@ -146,8 +154,15 @@ public final class LeaderPace {
     return term;
   }
 
+  private void pulse() {
+    pulses.end();
+    pulses.begin(0);
+    loop.after(PULSE_MS, this::pulse);
+  }
+
   private void timeSaves() {
-    savingMs.addLast(seat.saves().endPeriod().map(WorkQueue.Wait::millis).orElse(0L));
+    loopWaitMs = pulses.endPeriod().map(wait -> Math.max(0, wait.millis() - PULSE_MS)).orElse(0L);
+    savingMs.addLast(loopWaitMs + seat.saves().endPeriod().map(WorkQueue.Wait::millis).orElse(0L));
     if (savingMs.size() > STANDARD.lateInARow() + 1) {
       savingMs.removeFirst();
     }
@@ -178,7 +193,7 @@ public final class LeaderPace {
     Term led = termNumbered(number);
     Optional<WorkQueue.Wait> usual =
         seat.hasCommittedInTerm()
-            ? led.commits.endPeriod()
+            ? led.commits.endPeriod().map(wait -> new WorkQueue.Wait(loopWaitMs + wait.millis(), wait.bytes()))
             : Optional.of(new WorkQueue.Wait(loop.millis() - led.beganMs, 0));
     usual.ifPresent(wait -> led.slowness.took(wait.millis()));
     weighPredecessor(led, usual.filter(wait -> STANDARD.isLate(wait.millis())).isPresent());

@@ -62,6 +62,29 @@ class LeaderPaceTest {
   }
 
   @Test
+  void aLeaderThatCommitsQuicklyWheneverItRunsAndSeldomRunsHandsOver() {
+    starve(List.of("a"), 4_000);
+
+    assertThat(gaveUp).containsExactly("a");
+  }
+
+  @Test
+  void whereEveryMemberSeldomRunsTheLeadStays() {
+    starve(MEMBERS, MINUTE_MS);
+
+    assertThat(gaveUp).isEmpty();
+  }
+
+  private void starve(List<String> names, long millis) {
+    for (long end = world.millis() + millis; world.millis() < end; ) {
+      names.forEach(name -> world.machine(name).pause());
+      world.runFor(220);
+      names.forEach(name -> world.machine(name).resume());
+      world.runFor(30);
+    }
+  }
+
+  @Test
   void onePauseIsNotHeldAgainstIt() {
     member("a").commitMs = 1_000;
     world.runFor(200);
