@@ -84,7 +84,10 @@ class SilentLinkTest {
         "a dozen heartbeats beside one full stream",
         () -> {
           OpenLog log = members.node(members.leader()).consensus.log();
-          FieldSupport.extraction().fieldValue("retention", Retention.class, log).followers().stream()
+          FieldSupport.extraction()
+              .fieldValue("retention", Retention.class, log)
+              .followers()
+              .stream()
               .filter(it -> it.getMatchIndex() + 4 < it.getNextIndex())
               .filter(it -> it.getNextIndex() < log.last().index())
               .findAny()

@@ -193,7 +193,9 @@ public final class LeaderPace {
     Term led = termNumbered(number);
     Optional<WorkQueue.Wait> usual =
         seat.hasCommittedInTerm()
-            ? led.commits.endPeriod().map(wait -> new WorkQueue.Wait(loopWaitMs + wait.millis(), wait.bytes()))
+            ? led.commits
+                .endPeriod()
+                .map(wait -> new WorkQueue.Wait(loopWaitMs + wait.millis(), wait.bytes()))
             : Optional.of(new WorkQueue.Wait(loop.millis() - led.beganMs, 0));
     usual.ifPresent(wait -> led.slowness.took(wait.millis()));
     weighPredecessor(led, usual.filter(wait -> STANDARD.isLate(wait.millis())).isPresent());
