@@ -31,9 +31,12 @@ public record LinkWatch(RescueReads reads, long ticket) {
   public RescueCommit guard(
       List<Api.Put> puts, List<Api.Edit> edits, ReferenceSet links, int overtaken) {
     ReferenceSet all = ReferenceSet.allTo(links.ids());
+    if (overtaken == 0) {
+      return new RescueCommit(puts, edits, List.of(), all, ticket);
+    }
     RescueEvidence evidence = reads.database().evidence();
-    long now = overtaken == 0 ? ticket : evidence.position();
-    IdSet dropped = overtaken == 0 ? new IdSet() : droppedAmong(all, now);
+    long now = evidence.position();
+    IdSet dropped = droppedAmong(all, now);
     if (dropped.isEmpty()) {
       return new RescueCommit(puts, edits, List.of(), all, now);
     }
