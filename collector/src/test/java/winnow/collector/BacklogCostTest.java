@@ -3,6 +3,7 @@ package winnow.collector;
 import static org.assertj.core.api.Assertions.assertThat;
 import static winnow.model.Ids.ROOT;
 
+import java.util.Arrays;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -94,6 +95,26 @@ class BacklogCostTest {
     jumpAboutARing(10_000, 40);
 
     assertThat(scene.counter("index_rows_read")).isLessThan(10L * 10_000);
+  }
+
+  /**
+   * Each document's second drop looked harmless when it was analysed. The verdicts on the first
+   * drops then give more documents a new support than a partition remembers.
+   */
+  @Test
+  void dropsThatEarlierVerdictsMadeHarmfulAreSeenHoweverManyThereAre() {
+    Scene small = new Scene(1, new CollectorTuning(64, 256, 8, 16, 200, 64, 64, 64, 2_000));
+    long[] documents = small.plant(ROOT, 40, 40, false);
+    long second = small.plant(ROOT, 1, 1, false)[0];
+    small.edit().link(second, Arrays.copyOfRange(documents, 1, documents.length)).commit();
+    small.settle();
+
+    for (long folder : new long[] {documents[0], second}) {
+      Arrays.stream(documents).skip(1).forEach(id -> small.edit().unlink(folder, id).commit());
+    }
+    small.settle();
+
+    assertThat(small.graph.reclaimed().size()).isEqualTo(documents.length - 1);
   }
 
   /** Its rehearsal takes the note for reachable, and so links the whole folder again. */
