@@ -1,4 +1,5 @@
 package winnow.simulator.story.api;
+import java.util.OptionalLong;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
@@ -82,12 +83,13 @@ class UpgradeOutcomeStoriesTest extends OutcomeStories {
             .toList();
     story.fleet.dismissOracle();
     List<Function<Database, Api.Vote>> prepares = new ArrayList<>();
+List<Long> tids = new ArrayList<>();
     for (Api.Transaction part : parts) {
       var own = new Api.Transaction(part.requestId(), List.of(), List.of());
       long[] names = {direct.ask(it -> it.stage(part, LEASE.ms())).part()};
       prepares.add(it -> it.prepare(own, names, LEASE, (_, work) -> work.get()));
       direct.ask(prepares.getLast());
-      direct.ask(it -> it.finish(part.requestId()));
+      tids.add(direct.ask(it -> it.finish(part.requestId())));
     }
     story.world.runFor(UNTIL_FORGOTTEN_MS);
     Api.Transaction fresh = story.transaction(16, draft -> draft.write(ROOT));
@@ -95,11 +97,13 @@ class UpgradeOutcomeStoriesTest extends OutcomeStories {
       direct.ask(it -> it.stage(part, LEASE.ms()));
     }
 
-    assertThat(answer(it -> it.abort(parts.get(0).requestId()))).isEqualTo("FORGOTTEN");
-    assertThat(answer(prepares.get(2))).as("without its parts").isEqualTo("FORGOTTEN");
-    story.world.runFor(2 * LEASE.ms());
-    assertThat(answer(it -> it.finish(parts.get(1).requestId()))).isEqualTo("FORGOTTEN");
-    assertThat(answer(it -> it.finish(fresh.requestId()))).isEqualTo("EXPIRED");
+    OptionalLong aborted = direct.ask(it -> it.abort(parts.get(0).requestId()));
+assertThat(aborted).hasValue(tids.get(0));
+assertThat(direct.ask(prepares.get(2))).as("without its parts").isEqualTo(new Api.Finished(tids.get(2)));
+story.world.runFor(2 * LEASE.ms());
+long finished = direct.ask(it -> it.finish(parts.get(1).requestId()));
+assertThat(finished).isEqualTo(tids.get(1));
+assertThat(answer(it -> it.finish(fresh.requestId()))).isEqualTo("EXPIRED");
   }
 
   @Test
