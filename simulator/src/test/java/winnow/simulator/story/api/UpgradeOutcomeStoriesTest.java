@@ -1,5 +1,4 @@
 package winnow.simulator.story.api;
-import java.util.OptionalLong;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
@@ -8,6 +7,7 @@ import static winnow.simulator.story.Story.ROOT;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -83,7 +83,7 @@ class UpgradeOutcomeStoriesTest extends OutcomeStories {
             .toList();
     story.fleet.dismissOracle();
     List<Function<Database, Api.Vote>> prepares = new ArrayList<>();
-List<Long> tids = new ArrayList<>();
+    List<Long> tids = new ArrayList<>();
     for (Api.Transaction part : parts) {
       var own = new Api.Transaction(part.requestId(), List.of(), List.of());
       long[] names = {direct.ask(it -> it.stage(part, LEASE.ms())).part()};
@@ -98,12 +98,14 @@ List<Long> tids = new ArrayList<>();
     }
 
     OptionalLong aborted = direct.ask(it -> it.abort(parts.get(0).requestId()));
-assertThat(aborted).hasValue(tids.get(0));
-assertThat(direct.ask(prepares.get(2))).as("without its parts").isEqualTo(new Api.Finished(tids.get(2)));
-story.world.runFor(2 * LEASE.ms());
-long finished = direct.ask(it -> it.finish(parts.get(1).requestId()));
-assertThat(finished).isEqualTo(tids.get(1));
-assertThat(answer(it -> it.finish(fresh.requestId()))).isEqualTo("EXPIRED");
+    assertThat(aborted).hasValue(tids.get(0));
+    assertThat(direct.ask(prepares.get(2)))
+        .as("without its parts")
+        .isEqualTo(new Api.Finished(tids.get(2)));
+    story.world.runFor(2 * LEASE.ms());
+    long finished = direct.ask(it -> it.finish(parts.get(1).requestId()));
+    assertThat(finished).isEqualTo(tids.get(1));
+    assertThat(answer(it -> it.finish(fresh.requestId()))).isEqualTo("EXPIRED");
   }
 
   @Test
