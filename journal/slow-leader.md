@@ -23,7 +23,7 @@ as slow as its predecessor before it hands over too, for five minutes. One that 
 
 ## Measured
 
-Three members in network namespaces, 40 commits a second, on four cores of a crowded machine. Each is one run unless it says otherwise, and the times are from the fault. Only the second and third rows were run again after the median was changed.
+Three members in network namespaces, 40 commits a second, on four cores of a crowded machine. Each is one run unless it says otherwise, and the times are from the fault. Only the second and third rows were run again after the median was changed, and none after late timers were added.
 
 | fault | outcome |
 | --- | --- |
@@ -32,6 +32,9 @@ Three members in network namespaces, 40 commits a second, on four cores of a cro
 | The leader runs for 10 ms in every 200 | It gave up after 5 s, and another led 1 s later. That was before late timers counted |
 | Every member's link has 4 Mbit/s | One handover in 60 s |
 | Every member's link has 40 Mbit/s, and one commit has 20 MB | No election, though commits waited 7.8 s for it |
+
+In one fault run, with 100 commits a second, the leader gave up 5 s after its link thinned, 3 s after its disk slowed, and 3 s after its large packets were dropped. No promise was broken.
+With late timers counted, `starve-leader` took 11.1, 9.7, 2.7, 6.7 and 3.5 s. The machine's load reached 180, and that fault forks `kill` for each burst. We traced the 6.7 s: the leader had run freely for over a second, which begins the count again.
 
 ## Wrong guesses
 
