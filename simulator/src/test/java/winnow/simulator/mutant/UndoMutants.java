@@ -54,7 +54,7 @@ final class UndoMutants {
               "drop_in_flight",
               drop("ledger/leader/commit/Admission", "drops.admitted(appended.tid(), commit);"),
               "norDoesOneThatArrivesWithTheDetach",
-              "the relink came first"),
+              "takes back a later drop"),
           ofLaterWork(
               "undo_watches_paths",
               swap(CUT_OFF, "paths.reliedOn()", "ReferenceSet.allTo(new long[0])"),
