@@ -32,3 +32,8 @@ As in 0.3.0, a commit that may be past the sweep limit keeps its versions until 
 **What it costs.** One field in the ledger's state, from cluster version 5 on. The history of drops grows during an outage, as it does in a pause. While some orphan is overdue, it is kept for up to 20 minutes more.
 
 **Tests.** `UndoInAnOutageStoriesTest`, of which four of five cases failed without the fix. On real processes, 500 documents came back after the collector was killed in the window's last second.
+
+## Closed by the pruning floor
+
+Once stores no longer asked the ledger about versions, keeping them until the orphans have gone cost nothing. [The floor](../pruning-floor.md) waits for the collectors' sweeps, so it need not notice an outage.
+`whereBodiesHoldIdsTheWholeUndoOutlastsTheWindow` was expected to fail, and passes. The five minutes now count from each window's end.

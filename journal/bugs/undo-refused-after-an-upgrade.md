@@ -15,5 +15,5 @@ The feed does not tell created objects from rewritten ones. Past the window, an 
 - **Fix.** The ledger says when it is certain that none of the commit's versions was ever let go. The gateway then takes each object that has none for created. A member also answers no store about kept versions until it has copied the feed.
   Trusting any commit that is kept was rejected: a lower limit can ask about one whose versions are being pruned, and half of it would be undone.
 - **Tests.** `AdoptedCommitStoriesTest`, of which the two undos failed before. The third story checks that a version which was let go still refuses.
-- **Open.** It needs the upgrade to be finalized. Outside a pause, it also needs the question to be that of the first index and the first limit. `relink` gets the orphans back in the other cases.
-  `AdoptedCommitStoriesTest.andAlsoAfterARebuild` is expected to fail.
+- **Later.** Outside a pause, it needed the question to be that of the first index and the first limit. [The pruning floor](../pruning-floor.md) stops before a question, so that is certain now.
+  `AdoptedCommitStoriesTest.andAlsoAfterARebuild` was expected to fail, and passes.
