@@ -78,7 +78,7 @@ class MonitoringTest {
         .contains("NOT being kept");
     assertThat(
             StatusReplies.of(ScriptedDatabase.withLateErasure(600_000, List.of(), 1)).getSummary())
-        .contains("NOT being kept");
+        .contains("suspended for replaced versions");
   }
 
   @Test

@@ -104,13 +104,13 @@ public final class StatusReplies {
     boolean keepsVersions =
         reply.getNodesList().stream()
             .anyMatch(node -> node.getCountersOrDefault(Upkeep.COPIES_KEEPING_VERSIONS, 0) > 0);
-    // The versions that a question keeps for an undo wait as its orphans do.
+    // Versions that are kept for an undo wait as their orphans do.
     long lagMs =
         Longs.max(
             status.analysisLagMs(),
             status.reclaimLagMs(),
             status.purgeLagMs(),
-            asks && keepsVersions ? 0 : status.erasureLagMs());
+            keepsVersions ? 0 : status.erasureLagMs());
     String waited = "the oldest due work has waited " + lagMs / 1000 + " s";
     String verdict;
     if (lagMs >= PROMISE_MS) {
@@ -129,6 +129,8 @@ public final class StatusReplies {
       verdict = "is suspended for detached objects that commits keep using";
     } else if (status.windowDelayMs() + lagMs >= PROMISE_MS) {
       verdict = "is suspended: " + lateWindows(status);
+    } else if (keepsVersions && status.erasureLagMs() >= PROMISE_MS) {
+      verdict = "is suspended for replaced versions that are kept for an undo";
     } else {
       reply.setPromiseKept(true);
       String risk = risk(status, lagMs >= WORRYING_MS ? waited : "");
