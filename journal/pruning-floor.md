@@ -40,6 +40,8 @@ Until version 6 no share is marked, so every version follows the floor. A store 
 - I gave the new queues upper-case kinds of key, since the store had used all 26 others. `R` holds the reclaimed ids, and the oracle at once saw the root reported as reclaimed.
 - Versions are queued in groups, which go with their last member. A question inside a group so kept the earlier ones. A group in which the floor has stood for 10 s is now broken up.
 - A question's own orphans keep the collectors from settling, so a commit that fell due in the same tick was never let go. The five minutes now run until the floor has reached the question.
+- A hold or a longer window stops the floor just behind the window, so the erasure lag grows with no question and no late orphan. The summary called that a broken promise, and now calls it suspended.
+- `aFloodOfSmallSavesLeavesRoomForAnOperatorsRelink` took for granted that a flood of 2 KB saves leaves no room for a smaller one. About 100 more bytes on the disk refused its last save, which left 4 KB. The flood now ends with small saves.
 
 ## Tests
 

@@ -6,4 +6,5 @@
 - **Fix.** A question gets its own orphans as tops, which the ledger has recorded. It gets all the garbage's tops only if those are fewer, or if it is older than that record.
   A call of the review takes 256 questions or 65,536 tops, a copy works on one at a time, and a failed call is repeated alone.
 - **A wrong guess.** I first gave answered questions no tops. But a lower limit makes them stand again, and an approval of the old garbage would then take what had left their tops.
+- **Measured** once: all 520,001 orphans had gone 52 s after the rebuild, and no collector stopped.
 - **Tests.** `ManyQuestionsStoriesTest`.

@@ -16,7 +16,7 @@ final class UndoMutants {
       List.of(
           told(
               "pause_keeps_versions",
-              swap(KEEPER, "if (!stands) {", "if (true) {"),
+              swap(KEEPER, "stands = state.keepsAllOrphans()", "stands = false"),
               "aPauseKeepsWhatADetachReplacedAndNothingElse",
               "to match given predicate"),
           told(

@@ -267,9 +267,9 @@ class UndoStoriesTest extends RescueStories {
     story.order(new Order.SetSweepLimit(10));
     stopCollectors();
     long tid = emptyTheFolder();
-    story.world.runFor(30_000);
-    story.fleet.nodes(Role.COLLECTOR).forEach(Node::start);
     story.world.runFor(2 * LONG_MS);
+    story.fleet.nodes(Role.COLLECTOR).forEach(Node::start);
+    story.world.runFor(30_000);
 
     assertUndone(tid);
     assertIsAgain(parent, original);

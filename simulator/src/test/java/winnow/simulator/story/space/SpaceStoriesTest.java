@@ -116,12 +116,13 @@ class SpaceStoriesTest {
       store.machine().disk().fill(400_000);
     }
     story.world.runFor(2_000);
-    for (int attempt = 0, saved = 0; attempt < 150; attempt++) {
+    // The smaller ones take what room the last of the larger has left.
+    for (int attempt = 0, saved = 0; attempt < 300; attempt++) {
       long tag = tags[1];
       Consumer<Draft> edit =
           saved % 2 == 0 ? it -> it.link(document, tag) : it -> it.unlink(document, tag);
       try {
-        story.tryOnce(story.transaction(2_000, edit));
+        story.tryOnce(story.transaction(attempt < 150 ? 2_000 : 16, edit));
         saved++;
       } catch (Unavailable refused) {
         story.world.runFor(500);
