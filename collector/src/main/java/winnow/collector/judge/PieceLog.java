@@ -66,6 +66,6 @@ final class PieceLog {
   }
 
   private long log(JudgeRecord.Piece piece) {
-    return context.copies().insistOn(() -> Records.submitAndApply(replica, piece));
+    return Records.submitAndApply(replica, piece, context.copies()::insistOn);
   }
 }

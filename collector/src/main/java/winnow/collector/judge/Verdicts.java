@@ -55,7 +55,7 @@ final class Verdicts {
   void add(JudgeRecord.Verdict verdict) {
     sent = verdict.result().name();
     // Only the first that arrives counts.
-    repeater(LEDGER_PATIENCE_MS).call(() -> Records.submitAndApply(replica, verdict));
+    Records.submitAndApply(replica, verdict, repeater(LEDGER_PATIENCE_MS)::call);
     last = verdict.result();
     if (marks.judged().name() != sent) {
       throw new Unavailable("another judge has given a verdict");

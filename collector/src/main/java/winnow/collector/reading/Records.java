@@ -1,5 +1,7 @@
 package winnow.collector.reading;
 
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import winnow.model.log.LogRecord;
 import winnow.replica.Replica;
 
@@ -18,10 +20,17 @@ public final class Records {
     return Math.clamp(replica.partitions() * 5L / 2, LEAST_GATHER_MS, MOST_GATHER_MS);
   }
 
-  /** In a fiber: returns the record's TID once this copy has applied it. */
-  public static long submitAndApply(Replica replica, LogRecord record) {
-    long tid = replica.cluster().submit(record);
-    replica.awaitPosition(tid);
-    return tid;
+  /**
+   * In a fiber: returns the record's TID once this copy has applied it. The two steps are repeated
+   * apart, so that a copy which is behind does not fill the log with the same record.
+   */
+  public static long submitAndApply(
+      Replica replica, LogRecord record, ToLongFunction<Supplier<Long>> repeating) {
+    long tid = repeating.applyAsLong(() -> replica.cluster().submit(record));
+    return repeating.applyAsLong(
+        () -> {
+          replica.awaitPosition(tid);
+          return tid;
+        });
   }
 }

@@ -84,7 +84,7 @@ public record SearchContext(
     while (!used.isEmpty()) {
       var record = new CollectorRecord.Suspect(used.take(limits.paging().recordIds()));
       // Until this copy has them in its queue, only their present turn shows in the lag.
-      copies.insistOn(() -> Records.submitAndApply(replica, record));
+      Records.submitAndApply(replica, record, copies::insistOn);
     }
   }
 
