@@ -54,6 +54,9 @@ class FormatsTest {
   private final boolean knowsAges;
   private final boolean keepsQuestions;
 
+  /** Its question goes through a rebuild, and the ledger has no record of its orphans. */
+  private final boolean pausesForItsQuestion;
+
   private final Map<Long, StoredObject> expected;
 
   FormatsTest(Path zip) throws IOException {
@@ -61,6 +64,7 @@ class FormatsTest {
     Fixture.unpack(zip, dir);
     knowsAges = !zip.getFileName().toString().startsWith("0.1.0");
     keepsQuestions = knowsAges && !zip.endsWith("fd991a4.zip");
+    pausesForItsQuestion = zip.endsWith("0.2.0.zip");
     expected = objectsOf(dir);
   }
 
@@ -101,6 +105,12 @@ class FormatsTest {
       assertHolds(client, expected);
       assertIndexed(client);
       assertRemembers(client);
+      var pauses = client.status().getPausesList();
+      assertThat(pauses).hasSize(pausesForItsQuestion ? 2 : 1);
+      assertThat(pauses.getFirst().getReason()).isEqualTo(Fixture.PAUSE);
+      if (pausesForItsQuestion) {
+        assertThat(pauses.getLast().getReason()).contains(questions.getFirst().toString());
+      }
       assertThat(client.explain(RECLAIMED).getSummary())
           .contains(knowsAges ? "(about " : "(before the upgrade)");
       AuditReply audit = client.operator().audit();
@@ -108,7 +118,7 @@ class FormatsTest {
       assertThat(audit.getReachable()).isEqualTo(audit.getObjects() - 2);
 
       client.operator().releaseHold(Fixture.HOLD);
-      client.operator().resume();
+      pauses.forEach(pause -> client.operator().resume(pause.getId()));
       questions.forEach(client.operator()::approveSweep);
       SharedCluster.await(
           "the orphan goes", () -> client.read(ORPHAN).getState() == State.RECLAIMED);
@@ -172,7 +182,7 @@ class FormatsTest {
   }
 
   private static void assertRemembers(WinnowClient client) {
-    assertThat(client.status().getPauseReason()).isEqualTo(Fixture.PAUSE);
+
     assertThat(client.status().getHolds(0).getName()).isEqualTo(Fixture.HOLD);
     long edit = client.read(EDITED).getVersion();
     StoredObject before =
