@@ -29,4 +29,4 @@ A link from a reachable object works for as long as the orphan exists. So every 
 Winnow cannot write the application's bodies, and its next save would drop a reference that the body lacks. So once the whole undo has ended, only the application can link the orphan.
 The page then offers a pause, and names the object. The ZODB chapter has the script. A second root for rescued objects was considered, and not built: it would keep them as a pause does, and the application would still have to link them.
 
-**Tests.** `DeepOrphanStoriesTest` failed first. `RescuePageTest` has the page's cases.
+**Tests.** `DeepOrphanStoriesTest` failed first. `RescuePageTest` has the page's cases; two were run with the old page, and failed.

@@ -92,6 +92,7 @@ class OutcomePageTest extends OperatorsPage {
               it.write(parent, List.of(), ByteString.EMPTY);
               it.link(other, children.getFirst());
             });
+    client.update(it -> it.write(parent, List.of(), ByteString.copyFromUtf8("edited")));
     deleteAgain(parent, children.get(1));
     ask("undo", commit);
     page.awaitText("effects", "both the old and the new place: 1 object (" + children.getFirst());
