@@ -115,7 +115,7 @@ class OutcomePageTest extends OperatorsPage {
   }
 
   @Test
-  void pastItsWindowAnUndoPromisesNothing() {
+  void anUndoThatDeadCollectorsProlongDoesWhatItPromises() {
     long folder = folder(0, 5);
     long commit = detach(0, folder);
     page.awaitText("trash", Long.toString(commit));
@@ -125,8 +125,9 @@ class OutcomePageTest extends OperatorsPage {
 
     ask("undo", commit);
 
-    awaitDialog("Nothing was changed", "It was made at");
-    assertThat(page.textOf("dialog")).doesNotContain("restores the earlier body");
+    page.awaitText("effects", "restores the earlier body");
+    confirm("The commit is undone");
+    assertThat(client.read(0).getRefsList()).containsExactly(folder);
   }
 
   private boolean hasExpired(long tid) {

@@ -63,6 +63,7 @@ class RescuePageTest extends OperatorsPage {
 
     page.click("#trash [name=undo]");
     page.awaitText("effects", "cannot be undone");
+    assertThat(page.textOf("dialog")).doesNotContain("restores the earlier body");
     page.click("#confirm");
     awaitDialog("as of TID");
 
