@@ -14,6 +14,7 @@
 A link from a reachable object works for as long as the orphan exists. So every offer now ends there.
 
 - The page's Undo tries the whole undo, then its links, and then `relink-commit` under the former parent or one that the operator chooses. Rows of no known commit, and explanations, have "Link again".
+  It also moves on if an undo expires while its dialog is open. That was missing at first for links, and is the likely reason why a test of the page once failed.
 - `explain` advises on every orphan, and names `undo` only if its plan is not refused.
 - The mark names the top, so `explain` reads that row if its walk is cut short. It calls the former parent enough only if a walk down from the top meets the walk up.
 - Approve names the waiting detaches that [would lose a former parent](shared-subtree-of-two-questions.md#the-counts).

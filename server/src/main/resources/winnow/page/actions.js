@@ -67,7 +67,11 @@ export function undo(commit, row) {
         ...exceptions(plan),
       ],
       label: "Put the references back",
-      act: async (ticket) => outcome(true, plan, await api.undo({ ...request, skipConflicts: plan.skipped.length > 0 }, ticket)),
+      act: (ticket) =>
+        api.undo({ ...request, skipConflicts: plan.skipped.length > 0 }, ticket).then(
+          (undone) => outcome(true, plan, undone),
+          (error) => (api.is(error, "SNAPSHOT_TOO_OLD") ? newParent(error) : Promise.reject(error)),
+        ),
     };
   }
 

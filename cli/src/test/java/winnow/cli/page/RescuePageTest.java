@@ -71,6 +71,23 @@ class RescuePageTest extends OperatorsPage {
   }
 
   @Test
+  void anUndoOfLinksThatExpiresWhileItsDialogIsOpenGivesWayToALink() {
+    long parent = folder(0, 1);
+    long folder = folder(parent, 5);
+    long commit = detach(parent, folder);
+    client.update(it -> it.write(parent, List.of(), ByteString.copyFromUtf8("edited")));
+    page.beforeFetch(
+        "if (url.endsWith('/undo')) return Response.json({error: 'SNAPSHOT_TOO_OLD', message: 'too late'}, {status: 410});");
+
+    ask("undo", commit);
+    page.awaitText("confirm", "Put the references back");
+    confirm("The commit cannot be undone: too late");
+    confirm("hangs from object " + parent);
+
+    assertThat(client.read(parent).getRefsList()).containsExactly(folder);
+  }
+
+  @Test
   void whereBodiesHoldIdsThePagePausesAndNamesWhatToLink() {
     long folder = folder(0, 5);
     client.declareBodiesHoldIds();
@@ -95,12 +112,16 @@ class RescuePageTest extends OperatorsPage {
     assertThat(client.explain(upload).getFate()).isEqualTo(Fate.REACHABLE);
   }
 
-  /** Detaches the folder, and writes it until the detach's versions have gone. */
+  /** Detaches the folder, and writes it until no undo of the detach is left. */
   private void outlastTheWindow(long parent, long folder) {
     long commit = detach(parent, folder);
     client.operator().setGrace(Duration.ofSeconds(5));
     List<Long> documents = client.read(folder).getRefsList();
-    UndoRequest undo = UndoRequest.newBuilder().setTid(commit).build();
+    UndoRequest undo =
+        UndoRequest.newBuilder()
+            .setTid(commit)
+            .setLinksOnly(!client.status().getBodiesHoldIds())
+            .build();
     SharedCluster.await(
         "the undo is refused",
         () -> {
