@@ -145,7 +145,7 @@ class WrongIndexStoriesTest {
       withExceptions = AssertionError.class)
   void notEvenASecondFailedAuditStartsTheWindowsAgain() {
     story.order(new Order.Hold("so that each build has commits to replay", 600_000));
-    story.child(ROOT);
+    story.unlink(ROOT, story.child(ROOT));
 
     spoil(spoil(beginASlowBuild()));
     story.world.runFor(10_000);

@@ -1,6 +1,7 @@
 package winnow.simulator.story.judge;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 import static winnow.simulator.story.Story.ROOT;
 
 import java.util.Arrays;
@@ -13,6 +14,7 @@ import winnow.model.log.JudgeRecord;
 import winnow.model.log.JudgeRecord.Judged;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.Order;
+import winnow.model.message.Status;
 
 /**
  * A cut is a detach, even if it is pasted. So what awaits approval does not depend on how many
@@ -138,8 +140,14 @@ class CutAndPasteStoriesTest extends SweepLimitStories {
             new JudgeRecord.Verdict(
                 last.name(), pinned, 0, List.of(), List.of(), new IdSet(), List.of())));
     judge.resume();
+    story.world.runFor(WINDOW_MS + LONG_ENOUGH_MS);
 
-    assertWaitsBeyondTheWindow(cut + 1, 20);
+    // The oracle's rule on lags would look for a question about the cut itself.
+    Status status = story.forge(new Status.Get());
+    assertThat(status.objectsReclaimed()).as("reclaimed unasked").isZero();
+    assertThat(status.sweeps())
+        .extracting(Status.Sweep::id, Status.Sweep::objects, Status.Sweep::awaitsApproval)
+        .containsExactly(tuple(cut + 1, 20L, true));
     assertThat(story.oracle.verdicts().judged().reachable()).isEqualTo(last.reachable() - 20);
     assertThat(story.counted("safety_alarms")).isZero();
   }

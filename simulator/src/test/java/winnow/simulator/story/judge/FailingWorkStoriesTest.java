@@ -68,10 +68,13 @@ class FailingWorkStoriesTest extends SweepLimitStories {
   private void assertAllIsWellOnceHealed() {
     story.world.wires().heal();
     story.settle();
-    assertThat(blockers()).isEmpty();
+    assertThat(story.status().blockers()).isEmpty();
   }
 
+  /** Versions are kept whenever the judge is behind, which is an effect and no cause. */
   private List<String> blockers() {
-    return story.status().blockers();
+    return story.status().blockers().stream()
+        .filter(it -> !it.startsWith("replaced versions are kept"))
+        .toList();
   }
 }
