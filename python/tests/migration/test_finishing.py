@@ -212,7 +212,7 @@ def test_all_is_kept_until_it_is_released_and_no_rescue_harms_it(
             client.operator.relink(id_of(moved), winnow.ROOT)
         end, seal = client.changes(start).commits
         client.operator.undo(seal.tid)
-        with pytest.raises(winnow.ConflictError):
+        with pytest.raises(winnow.InvalidError, match="ended a ZODB migration"):
             client.operator.undo(end.tid)
 
         move.new().put(shared=None)
