@@ -22,6 +22,8 @@ Bugs have [an index of their own](bugs/README.md).
 - [Naming a detached set that uses keep alive](sets-in-use.md)
 - [Counting one commit's orphans together](sweep-limit.md)
 - [The sweep limit's question is a fact in the log](sweep-questions.md)
+- [Reading the past at any backlog](epochs-and-entries.md)
+- [A failed call loses only its own work](failed-calls.md)
 
 ## Reclaiming, and its pace
 
@@ -70,6 +72,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [Reading cold data off the loop](cold-data.md)
 - [A full disk is `UNAVAILABLE`](full-disk-error.md)
 - [What each step expands into](what-each-step-expands-into.md)
+- [One floor decides which versions outlast the window](pruning-floor.md)
 
 ## The ledger
 
@@ -82,6 +85,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [Whom a request is for](whom-a-request-is-for.md)
 - [The grace window's clock](grace-clock.md)
 - [Orders that come late, and what pauses and holds protect](orders.md)
+- [A leader that is slow, and not dead](slow-leader.md)
 
 ## Partitions and copies
 
@@ -147,6 +151,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [What the code assumes of its libraries and disks](library-assumptions.md)
 - [Which classes were split, and which mechanisms stay apart](splits-and-mechanisms.md)
 - [A short manual](short-manual.md)
+- [Rolling only from the last release](dropping-cluster-version-4.md)
 
 ## Tests and trials
 

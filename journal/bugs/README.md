@@ -82,6 +82,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [`restore-subtree` took a stale version of a shared document](subtree-took-a-stale-shared-member.md)
 - [A repeated undo said that it had left out objects which it had restored](undo-repeat-called-restored-objects-left-out.md)
 - [An audit of a wide level never ended, and so neither did an import](wide-level-kept-an-import-from-ending.md)
+- [A backup to a URL went into a local folder](url-was-taken-for-a-folder.md)
 
 ## Preview, explain, undo and the status page
 
@@ -147,6 +148,11 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [An undo restored a body that named a reclaimed object](undo-restored-a-body-with-a-reclaimed-id.md)
 - [An undo threw away what later commits had put below a created object](undo-took-later-children.md)
 - [An undo cut off live work, by trusting a path through a reclaimed object](undo-trusted-a-reclaimed-parent.md)
+- [Any later drop refused the undo of a rescue](any-later-drop-refused-an-undo.md)
+- [Undoing the newest commit first refused the older one](newest-first-was-refused.md)
+- [Some orphans were offered only a rescue that had to fail](orphans-with-no-rescue.md)
+- [Relinking the preview's rows missed most tops](relinked-rows-missed-tops.md)
+- [The outcome of an undo did not say how it differed from its plan](undo-outcome-hid-differences.md)
 
 ## The sweep limit and the judge
 
@@ -192,6 +198,9 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [A limit that was lowered just before a window ended did not count that detach](stale-limit-settled-a-detach.md)
 - [The status called 407 objects past a limit of 61,250](status-called-a-small-rest-past-the-limit.md)
 - [A tangled load can outrun the judge, above all after a rebuild](tangle-outruns-the-judge.md)
+- [After a rebuild, answered questions starved the collectors](answered-questions-starved-collectors.md)
+- [A judge that was behind never caught up](judge-never-caught-up.md)
+- [Two waiting detaches that shared a subtree misled the status and the dialogs](shared-subtree-of-two-questions.md)
 
 ## The window, lags and orders
 
@@ -225,6 +234,10 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [A window that only doubt kept open showed no delay](window-in-doubt-showed-no-delay.md)
 - [The window ran out while no gateway could reach a store](window-ran-in-an-outage.md)
 - [The window ran while the stores got no log, and stood still through elections](window-ran-while-stores-got-no-log.md)
+- [The erasure lag was too low after a longer window, and near faults](erasure-lag-was-too-low.md)
+- [A fast clock on the leader shortened every window](fast-leader-shortened-windows.md)
+- [A restore with no orphans suspended the promise for a window](restore-suspended-the-promise.md)
+- [With 30,000 questions, a status stopped all commits](status-stopped-commits.md)
 
 ## Sweeps, the index and the audit
 
@@ -285,6 +298,8 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [A ledger member that got no appends kept erased bodies, under an erasure lag of 0](stuck-member-kept-bodies-unreported.md)
 - [With no free byte, `up` started nothing](up-started-nothing-on-a-full-disk.md)
 - [Uploads were taken while full stores were down](uploads-while-full-stores-were-down.md)
+- [A full disk refused an application's link, and the orphan went](full-disk-refused-a-link.md)
+- [Stores that restarted swamped the leader](restarted-stores-swamped-the-leader.md)
 
 ## Damage, copies and placement
 
@@ -322,6 +337,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [After a power loss, a damaged table could go back unnoticed](table-went-back-after-a-power-loss.md)
 - [Three damaged tables never mended, and one bad row could stop a partition](three-damaged-tables-never-mended.md)
 - [Two drains never ended](two-drains-never-ended.md)
+- [The loss of a zone filled the other zones' disks](lost-zone-filled-the-others.md)
 
 ## The ledger and its recovery
 
@@ -360,6 +376,9 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [A leader whose disk stalled never handed over](stalled-leader-never-handed-over.md)
 - [Not a bug: the status of a deposed leader](status-from-a-deposed-leader.md)
 - [A ZODB transaction committed what it had read from lost commits](zodb-committed-what-a-recovery-had-lost.md)
+- [Closing the ledger's log could deadlock](closing-the-log-could-deadlock.md)
+- [A leader whose entries did not arrive kept the lead](half-dead-leader-kept-the-lead.md)
+- [A ledger member with a slow disk ran out of heap](slow-follower-ran-out-of-heap.md)
 
 ## Gateways, clients and commits
 
@@ -424,6 +443,8 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [A legal wide commit was never made, and blocked every store](wide-commit-blocked-the-stores.md)
 - [An undated write of a reclaimed object is forgotten (open)](write-of-a-reclaimed-object-was-forgotten.md)
 - [An append lost a blob's content, once its local copy had been trimmed](zodb-append-lost-a-trimmed-blob.md)
+- [A closed Java subscription never freed its last page](closed-subscription-kept-a-page.md)
+- [Java took its own slow upload for the gateway's silence](java-took-its-upload-for-silence.md)
 
 ## ZODB and its migration
 
@@ -450,6 +471,8 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [A `.zexp` export silently left objects out](zodb-export-left-objects-out.md)
 - [Three things that the ZODB storage missed after a forced recovery](zodb-missed-what-a-recovery-lost.md)
 - [Three transactions that FileStorage takes were refused](zodb-refused-what-filestorage-takes.md)
+- [What only another ZODB database referred to was reclaimed](another-database-kept-nothing.md)
+- [A benchmark changed a database that was in use](bench-changed-a-live-database.md)
 
 ## Nodes, commands and the rest
 
@@ -496,6 +519,9 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [An upgrade in the middle of a fold left dead rows in the index](upgrade-in-a-fold-left-dead-rows.md)
 - [An upgrade could not go on after two kinds of failure](upgrade-met-a-failure.md)
 - [Partly open: a rebuild, an audit and a purge wait for the slowest machine](waiting-for-the-slowest-machine.md)
+- [Running out of direct memory did not stop a node](direct-memory-did-not-stop-a-node.md)
+- [A growing buffer of Netty's could overwrite others](netty-buffer-overwrote-its-neighbours.md)
+- [`status | head` said that it may have acted](reading-command-said-it-may-have-acted.md)
 
 ## Tests and benchmarks
 
