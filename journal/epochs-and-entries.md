@@ -44,6 +44,10 @@ All are counts in the simulator, except the first row. The two parts were measur
 The last three rows are of four partitions, where each commit adds a document with three assets and drops another. In the stopped run the epochs took most pages, and 4,600 on each collector were entered.
 The allocations include the oracle's, and the caches in that test are small.
 
+**What it costs.** `bench outage` already makes a backlog, so we added no scenario. We ran it at 1,000 commits a second, with the collectors down for 80 s, once each on four cores of a saturated machine.
+0.4.0 caught up in 60 s, and its collectors used 125 s of CPU after their return. This design took 63 s and 140 s, in a build that had other changes too.
+So where the old cache still fitted, entries gain nothing, and may cost a tenth more CPU until the backlog is gone. Every copy makes them, where only the copy that was asked made sums.
+
 ## Overtaking
 
 The overtaker used to read exact rows at any due commit, which no longer exist beyond the epoch. `DueCommit` climbs over references that certainly existed: those in the epoch, present ones with no entry, and entries' spans.
