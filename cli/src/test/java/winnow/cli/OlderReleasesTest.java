@@ -56,6 +56,7 @@ class OlderReleasesTest {
     Fixture.unpack(Fixture.FOLDER.resolve(fixture), dir);
     LocalCluster local = LocalCluster.up(dir, TestCluster.smallest());
     try {
+      assertThat(command("forget-backups", "--dir", dir).exitCode()).isZero();
       SharedCluster.Output finalized =
           command("upgrade", "--finalize", "--dir", dir, "--timeout=2m");
       assertThat(finalized.exitCode()).as(finalized.err()).isZero();
