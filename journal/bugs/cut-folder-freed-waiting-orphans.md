@@ -41,6 +41,7 @@ Four fixes had each taught `Moves` one more case in which a pin must be refused.
 | No pins of moves | Chosen |
 
 - **What it costs.** A folder that is cut and pasted at once took under 5 rows, and now takes about 3 for each of its objects, as a later paste always did (`EarlySweepStoriesTest`). A paste no longer ends the walk of its cut.
+  So does a tree that one commit creates and the next links: 62,281 rows for 20,000 objects, where it took under 10 (`ShapeCostTest`, whose bound rose with it). Uploads that link their parts last pay that.
   A cut that is past the limit is asked about until the next review finds it pasted, which takes about a second.
 - **Pins that 0.4.0 left standing.** Honouring one until its paste would have kept the bug for that move, and `aMoveThatTheLastReleaseLeftPinnedHidesNothingMore` then loses 20 objects. A rebuild would be exact, but takes hours.
   So the judge first logs that such a pin ends at the next TID, which is charged with the folder. That errs upward. If that TID is no commit, what is left in its row can be relinked, but not undone.

@@ -184,11 +184,11 @@ class ShapeCostTest {
   }
 
   @Test
-  void aTreeThatIsMadeBeforeItIsLinkedIsKeptByItsTop() {
+  void aTreeThatIsMadeBeforeItIsLinkedCostsWhatACutAndPasteDoes() {
     long top = scene.farId();
     scene.plant(top, SIZE, 10, false);
     scene.edit().link(ROOT, top).commit();
-    assertCost(0, 10);
+    assertCost(0, 3.2 * SIZE);
   }
 
   @Test
