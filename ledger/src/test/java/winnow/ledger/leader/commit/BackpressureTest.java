@@ -49,7 +49,8 @@ class BackpressureTest {
     return world.call(
         loop,
         () ->
-            new LedgerFolder(loop, host.network(loop), host.disk(), null, FeedTuning.STANDARD, () -> false)
+            new LedgerFolder(
+                    loop, host.network(loop), host.disk(), null, FeedTuning.STANDARD, () -> false)
                 .table()
                 .state());
   }
