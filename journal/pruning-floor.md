@@ -25,9 +25,9 @@ The store dates what it keeps, and the erasure lag counts from there until the b
 
 ## What it costs
 
-- In a pause, moves keep their versions too. Behind a question, so do all later commits that dropped something, also for objects that have been reclaimed since. 0.4.0 kept only the detaches, and only the asked one.
+- In a pause, moves keep their versions too. Behind a question, so do all later commits that dropped something. 0.4.0 kept only the detaches, and only the asked one.
   That took `KeptVersions` and `VerdictHistory`, and a review of everything kept after each reclaim.
-- The erasure lag now grows in a pause, where 0.4.0 showed none while bodies stayed. `WinnowErasureBroken` is silent then, and `WinnowVersionsKept` opens a ticket.
+- The erasure lag now grows in a pause, where 0.4.0 showed none while bodies stayed. `WinnowErasureBroken` [leaves those out](bugs/kept-versions-hid-late-erasure.md), and `WinnowVersionsKept` opens a ticket.
 - One byte in the row of each plain version.
 
 ## The upgrade
@@ -39,6 +39,7 @@ On real processes, two questions and a pause went from 0.4.0 to this program, ba
 ## What failed
 
 - I gave the new queues upper-case kinds of key, since the store had used all 26 others. `R` holds the reclaimed ids, and the oracle at once saw the root reported as reclaimed.
+- The floor at first also kept the versions of [objects that were reclaimed](bugs/reclaimed-objects-kept-their-versions.md) behind it.
 - Versions are queued in groups, which go with their last member. A question inside a group so kept the earlier ones. A group in which the floor has stood for 10 s is now broken up.
 - A question's own orphans keep the collectors from settling, so a commit that fell due in the same tick was never let go. The five minutes now run until the floor has reached the question.
 - A hold or a longer window stops the floor just behind the window, so the erasure lag grows with no question and no late orphan. The summary called that a broken promise, and now calls it suspended.

@@ -1,7 +1,12 @@
 package winnow.store;
 
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.partitioningBy;
+import static java.util.stream.Collectors.toList;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.Map;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -53,6 +58,36 @@ class PlanTest {
     stores.settle();
     assertThat(stores.counter("store_objects")).isEqualTo(log.objects.size());
     assertThat(stores.holdsPartOf(log.deadBodies(SIZE))).isFalse();
+    stores.assertReadsAllBelow(IDS);
+  }
+
+  @Test
+  void versionsThatAreKeptForAnUndoGoWithTheirObjectsAndNoOthersDo() {
+    stores.fill(IDS, SIZE);
+    LongStream.range(0, 60).forEach(id -> log.write(id, stores.body(SIZE), id));
+    log.keepDetachesAfter(log.commit());
+    Map<Boolean, List<byte[]>> kept =
+        LongStream.range(0, 60)
+            .boxed()
+            .collect(
+                partitioningBy(
+                    id -> scattered(0).anyMatch(id::equals),
+                    mapping(id -> log.newest(id).body(), toList())));
+    LongStream.range(0, 60).forEach(id -> log.write(id, stores.body(SIZE)));
+    log.commit();
+    long sweep = log.condemn(scattered(0), WINDOW_MS);
+    stores.world.runFor(WINDOW_MS);
+
+    log.execute(sweep);
+    stores.settle();
+
+    assertThat(stores.counter("store_dead_headers")).isEqualTo(IDS / 4);
+    assertThat(stores.holdsPartOf(kept.get(true))).as("those of reclaimed objects").isFalse();
+    assertThat(kept.get(false)).allMatch(body -> stores.holdsPartOf(List.of(body)));
+
+    log.keepDetachesAfter(0);
+    stores.settle();
+    assertThat(stores.counter("store_live_bytes")).isEqualTo(log.liveBytes());
     stores.assertReadsAllBelow(IDS);
   }
 

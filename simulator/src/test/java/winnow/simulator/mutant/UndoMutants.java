@@ -30,6 +30,11 @@ final class UndoMutants {
               "aQuestionThatIsAskedAfterTheWindowStillKeepsItsCommit",
               "the undo fails"),
           told(
+              "kept_goes_with_object",
+              drop("store/freeing/Purge", "contents.oldVersions().addAddresses(id, bodies);"),
+              "aKeptVersionGoesWithItsObject",
+              "a reclaimed object's version"),
+          told(
               "kept_is_copied",
               swap(
                   "store/bulk/ReplicaBackfill",

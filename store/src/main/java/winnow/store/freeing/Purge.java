@@ -18,10 +18,9 @@ import winnow.store.objects.Headers;
 import winnow.store.segments.Ranges;
 
 /**
- * Removes reclaimed objects' headers and notes their bodies as dead. Their old versions need
- * nothing here: an object is reclaimed a window after its last write, when those are due for
- * pruning anyway, or wait for the pruning floor. A {@link Plan} may have freed a body already, and
- * freeing it again does nothing.
+ * Removes reclaimed objects' headers and notes their bodies as dead. So are the bodies of their
+ * old versions, whose rows wait for the pruning floor. A {@link Plan} may have freed a body already,
+ * and freeing it again does nothing.
  *
  * <p>Where a plan has erased the bodies, the headers count as purged at once, and stay as {@link
  * DeadHeaders}. On a disk with no {@link RowRoom}, all headers do, and only their bodies go.
@@ -137,12 +136,29 @@ public final class Purge {
       gathered.addAll(backlog.get(items++).work());
     }
     IdSet erased = planner.erasedAmong(gathered);
+    freeOldBodies(erased, dueMs + slackMs);
     IdSet withoutRoom = remove(gathered.without(erased), dueMs + slackMs);
     leave(dueMs, erased, true);
     leave(dueMs, withoutRoom, false);
     backlog.removeOldest(items);
     planner.purged(gathered);
     noteDone(gathered);
+  }
+
+  /** For objects whose headers are not read. It skips those between two that have old versions. */
+  private void freeOldBodies(IdSet reclaimed, long dueMs) {
+    for (long id = reclaimed.next(0); id >= 0; ) {
+      Slice slice = Slice.await(replica, dueMs, tuning.pagesASlice());
+      Ranges.Builder bodies = new Ranges.Builder();
+      do {
+        long found = contents.oldVersions().firstWithVersions(id, reclaimed.last() + 1);
+        if (reclaimed.contains(found)) {
+          contents.oldVersions().addAddresses(found, bodies);
+        }
+        id = reclaimed.next(found + 1);
+      } while (id >= 0 && slice.hasRoom());
+      contents.deaths().add(bodies.build(), replica.time().clockMs());
+    }
   }
 
   private void leave(long dueMs, IdSet ids, boolean mayStay) {
@@ -180,6 +196,9 @@ public final class Purge {
         long page = HeaderPage.numberOf(ids[next]);
         for (; next < ids.length && HeaderPage.numberOf(ids[next]) == page; next++) {
           long id = ids[next];
+          if (contents.headers().page(id).version(id) > replica.time().pruningFloor()) {
+            contents.oldVersions().addAddresses(id, bodies);
+          }
           Body body =
               rewrites ? contents.headers().remove(id) : contents.headers().page(id).body(id);
           if (body == null) {

@@ -219,6 +219,15 @@ public final class HeaderPage {
     return has(slot(id)) ? bodyIn(slot(id)) : null;
   }
 
+  /** 0 if it has no header. */
+  public long version(long id) {
+    int slot = slot(id);
+    if (!has(slot)) {
+      return 0;
+    }
+    return changed[slot] != null ? changed[slot].version() : fields[FIELDS * slot + VERSION];
+  }
+
   /** Whether an object that the page has keeps its references in a row of their own. */
   public boolean isWide(long id) {
     Header header = changed[slot(id)];

@@ -253,6 +253,13 @@ public final class OldVersions {
     }
   }
 
+  /** The lowest id in a range of which a version is kept, or the range's end if there is none. */
+  public long firstWithVersions(long from, long end) {
+    try (KeyValueReader.Scan scan = rows.scan(key(from, 0), key(end, 0))) {
+      return scan.next() ? Keys.number(scan.key(), 0) : end;
+    }
+  }
+
   /**
    * The log's clock when the oldest window ended whose body is still here because of the pruning
    * floor; {@code otherwise} if that is earlier, or there is none.

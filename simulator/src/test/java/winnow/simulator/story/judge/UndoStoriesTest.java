@@ -326,7 +326,7 @@ class UndoStoriesTest extends RescueStories {
   }
 
   @Test
-  void aKeptVersionOfAReclaimedObjectGoesWithTheFloor() {
+  void aKeptVersionGoesWithItsObject() {
     long[] small = story.folder(1, SIZE);
     Life.Version other = newest(small[1]);
     story.order(new Order.SetSweepLimit(10));
@@ -336,15 +336,16 @@ class UndoStoriesTest extends RescueStories {
               draft.write(parent).clear();
               draft.write(small[1]);
             });
-    story.unlink(small[0], small[1]);
-    story.world.runFor(LONG_MS);
-    assertThat(story.status().erasureLagMs()).isGreaterThan(LONG_MS - 10_000);
+    story.world.runFor(2 * LONG_MS);
+    assertThat(isOnDisk(other)).isTrue();
 
-    assertThat(undo(tid, false).reclaimed()).containsExactly(small[1]);
+    story.unlink(small[0], small[1]);
     story.world.runFor(60_000);
 
-    assertIsAgain(parent, original);
     assertThat(isOnDisk(other)).as("a reclaimed object's version").isFalse();
+    assertThat(story.status().erasureLagMs()).isGreaterThan(2 * LONG_MS);
+    assertThat(undo(tid, false).reclaimed()).containsExactly(small[1]);
+    assertIsAgain(parent, original);
   }
 
   @ParameterizedTest
