@@ -51,6 +51,19 @@ tests:
         exp_samples:
           - { labels: '{alertname="WinnowErasureBroken"}', value: 1 }
 
+  - name: kept versions do not silence other late erasure
+    interval: 1m
+    input_series:
+      - { series: 'winnow_erasure_lag_seconds{instance="a"}', values: 0+60x20 }
+      - { series: 'winnow_node_figure{node="s",name="store_copies_keeping_versions"}', values: 4x20 }
+      - { series: 'winnow_node_figure{node="l",name="other_erasure_lag_ms"}', values: 0+60000x20 }
+      - { series: 'winnow_ledger_reachable{instance="a"}', values: 1x20 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="page"})
+        eval_time: 11m
+        exp_samples:
+          - { labels: '{alertname="WinnowErasureBroken"}', value: 1 }
+
   - name: lost copies and audit findings alert once, however many gateways report them
     interval: 1m
     input_series:

@@ -46,10 +46,11 @@ groups:
           summary: Deleted bodies have been on disk for over 5 minutes. 'winnow status' says why.
 
       - alert: WinnowErasureBroken
-        # What keeps versions for an undo suspends the 10 minutes.
+        # What keeps versions for an undo suspends the 10 minutes, but only for those.
         expr: |
           max by (job, cluster) (winnow_erasure_lag_seconds) >= 600
           unless max by (job, cluster) (max_over_time(winnow_node_figure{name="store_copies_keeping_versions"}[10m])) > 0
+          or max by (job, cluster) (winnow_node_figure{name="other_erasure_lag_ms"}) >= 600000
         labels: { severity: page }
         annotations:
           summary: Deleted bodies are not erased within 10 minutes. 'winnow status' says why.

@@ -23,7 +23,7 @@ After a restart, a collector counts from the window's end until a sweep has met 
 The oracle's lower bound on the lag now begins, for each orphan, when the last question stopped keeping it (`Awaited`). It is unchanged for all others.
 
 The erasure lag then began to count the versions that a question keeps for an undo, which brought the same verdict back. A story noticed, since it refused any line about lateness.
-That lag is true, and stays. The verdict leaves it out while a store says that it keeps versions, and is "suspended" then. Other late erasure meanwhile shows only in the lag and the lines below.
+That lag is true, and stays. The verdict leaves it out while a store says that it keeps versions, and is "suspended" then. [Other late erasure](kept-versions-hid-late-erasure.md) still counts.
 
 ## The counts
 

@@ -29,6 +29,12 @@ public record Upkeep(
   /** A store's figure: its copies in which the pruning floor has kept a body for a minute. */
   public static final String COPIES_KEEPING_VERSIONS = "store_copies_keeping_versions";
 
+  /**
+   * The leader's figure: how late erasure is for a reason that neither the versions kept for an undo
+   * nor the purge lag account for.
+   */
+  public static final String OTHER_ERASURE_LAG_MS = "other_erasure_lag_ms";
+
   /** A node's figure: the space of bodies that are erased, and share their pages with live ones. */
   public static final String WAITING_BYTES = "store_waiting_bytes";
 

@@ -1,6 +1,7 @@
 package winnow.server.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static winnow.server.api.ScriptedDatabase.withLateErasure;
 
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -70,15 +71,23 @@ class MonitoringTest {
   void versionsThatAQuestionKeepsSuspendThePromiseAndOtherLateErasureBreaksIt() {
     List<Status.Sweep> question = List.of(Status.Sweep.awaitingApproval(5, 900, 0, 0));
 
-    assertThat(
-            StatusReplies.of(ScriptedDatabase.withLateErasure(600_000, question, 1)).getSummary())
+    assertThat(summary(withLateErasure(600_000, question, 1, 0)))
         .contains("suspended for a sweep that awaits approval");
-    assertThat(
-            StatusReplies.of(ScriptedDatabase.withLateErasure(600_000, question, 0)).getSummary())
-        .contains("NOT being kept");
-    assertThat(
-            StatusReplies.of(ScriptedDatabase.withLateErasure(600_000, List.of(), 1)).getSummary())
+    assertThat(summary(withLateErasure(600_000, question, 0, 0))).contains("NOT being kept");
+    assertThat(summary(withLateErasure(600_000, List.of(), 1, 0)))
         .contains("suspended for replaced versions");
+  }
+
+  @Test
+  void keptVersionsHideNoOtherLateErasure() {
+    List<Status.Sweep> question = List.of(Status.Sweep.awaitingApproval(5, 900, 0, 0));
+
+    assertThat(summary(withLateErasure(900_000, question, 1, 600_000))).contains("NOT being kept");
+    assertThat(summary(withLateErasure(90_000, List.of(), 1, 0))).contains("at risk", "90 s");
+  }
+
+  private static String summary(Status status) {
+    return StatusReplies.of(status).getSummary();
   }
 
   @Test

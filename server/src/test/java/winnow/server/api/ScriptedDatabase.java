@@ -89,10 +89,12 @@ public final class ScriptedDatabase implements Database, Loop, AutoCloseable {
     return status(lagMs, healthy, pause, false, "", holds, sweeps);
   }
 
-  static Status withLateErasure(long lagMs, List<Status.Sweep> sweeps, long copiesKeepingVersions) {
+  static Status withLateErasure(
+      long lagMs, List<Status.Sweep> sweeps, long copiesKeepingVersions, long otherLagMs) {
     var member = new Member("store-2", Role.STORE, "127.0.0.1:2", "b");
     var keeping = new Heartbeat.Counter(Upkeep.COPIES_KEEPING_VERSIONS, copiesKeepingVersions);
-    var store = new Status.Node(member, true, false, 4, 4, 1 << 20, List.of(keeping), new int[0]);
+    var figures = List.of(keeping, new Heartbeat.Counter(Upkeep.OTHER_ERASURE_LAG_MS, otherLagMs));
+    var store = new Status.Node(member, true, false, 4, 4, 1 << 20, figures, new int[0]);
     return status(0, lagMs, 0, true, "", false, "", List.of(), sweeps, store);
   }
 

@@ -106,6 +106,11 @@ public final class Lags {
     return sinceMs(membersErasedMs());
   }
 
+  /** See {@link Upkeep#OTHER_ERASURE_LAG_MS}. A store's known work is in the purge lag. */
+  long otherErasureMs() {
+    return Math.max(logErasureMs(), sinceMs(stores.undatedSinceMs()));
+  }
+
   private long membersErasedMs() {
     return memberReports().values().stream()
         .mapToLong(this::erasedMs)

@@ -159,7 +159,7 @@ public final class StatusReport {
         state.questions().limit(),
         state.judged().reachable(),
         peers.self().name(),
-        describeNodes(),
+        describeNodes(new Heartbeat.Counter(Upkeep.OTHER_ERASURE_LAG_MS, lags.otherErasureMs())),
         holds,
         allSweeps(),
         state.lastAudit().findings(),
@@ -381,7 +381,7 @@ public final class StatusReport {
   /**
    * A node's copies are those of the placement: what it reports may be nothing yet, or too much.
    */
-  private List<Status.Node> describeNodes() {
+  private List<Status.Node> describeNodes(Heartbeat.Counter ofTheLeader) {
     ListMultimap<String, Integer> placed = ArrayListMultimap.create();
     topology.nodes(Role.LEDGER).forEach(node -> placed.put(node.member().name(), Request.NODE));
     for (int partition = 0; partition < topology.partitions(); partition++) {
@@ -392,13 +392,17 @@ public final class StatusReport {
       }
     }
     return topology.nodes().stream()
-        .map(node -> describe(node, placed.get(node.member().name())))
+        .map(node -> describe(node, placed.get(node.member().name()), ofTheLeader))
         .toList();
   }
 
-  private Status.Node describe(Topology.Node node, List<Integer> partitions) {
+  private Status.Node describe(Topology.Node node, List<Integer> partitions, Heartbeat.Counter ofTheLeader) {
     String name = node.member().name();
     Heartbeat last = roster.last(name);
+    List<Heartbeat.Counter> counters = new ArrayList<>(last == null ? List.of() : last.counters());
+    if (name.equals(peers.self().name())) {
+      counters.add(ofTheLeader);
+    }
     long serving =
         partitions.stream()
             .filter(partition -> roster.caughtUp(name, partition, state.clockMs()))
@@ -410,7 +414,7 @@ public final class StatusReport {
         partitions.size(),
         (int) serving,
         last == null ? 0 : last.freeBytes(),
-        last == null ? List.of() : last.counters(),
+        counters,
         partitions.stream()
             .filter(partition -> sweeps(node, partition))
             .mapToInt(partition -> partition)

@@ -1,7 +1,10 @@
 package winnow.ledger.leader.status;
 
+import com.google.common.collect.Sets;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongBinaryOperator;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
@@ -33,6 +36,9 @@ final class StoreErasure {
   private final LongBinaryOperator broughtForward;
   private Map<Copy, Erased> copies = Map.of();
 
+  /** The log's clock when this leader first found that a running store could not date a copy. */
+  private final Map<Copy, Long> undatedSinceMs = new HashMap<>();
+
   /** {@code broughtForward} tells where a copy is now, from when it reported and where it was. */
   StoreErasure(LedgerState state, NodeReports roster, LongBinaryOperator broughtForward) {
     this.state = state;
@@ -47,6 +53,7 @@ final class StoreErasure {
    */
   long observe(long unheardMs) {
     Map<Copy, Erased> heard = new HashMap<>();
+    Set<Copy> dated = new HashSet<>();
     for (Heartbeat node : roster.up()) {
       if (node.member().role() != Role.STORE) {
         continue;
@@ -54,6 +61,9 @@ final class StoreErasure {
       for (Heartbeat.Progress progress : node.replicas()) {
         Copy copy = new Copy(node.member().name(), progress.partition());
         heard.put(copy, new Erased(erasedMs(copy, progress, unheardMs), obstacle(node, progress)));
+        if (progress.upkeep().erasedMs() != Upkeep.UNKNOWN) {
+          dated.add(copy);
+        }
       }
       if (node.counters().stream()
           .anyMatch(it -> it.name().equals(Upkeep.PARTITIONS_TO_DELETE) && it.value() > 0)) {
@@ -71,9 +81,18 @@ final class StoreErasure {
     }
     addUnreported(heard, unheardMs);
     copies = heard;
+    Set<Copy> undated =
+        Sets.filter(Sets.difference(heard.keySet(), dated), copy -> roster.isUp(copy.node()));
+    undatedSinceMs.keySet().retainAll(undated);
+    undated.forEach(copy -> undatedSinceMs.putIfAbsent(copy, state.clockMs()));
     return ofRunningStores()
         .mapToLong(copy -> copy.getValue().throughMs())
         .reduce(unheardMs, Math::min);
+  }
+
+  /** Since when a running store has had files that it cannot speak for, as last observed. */
+  long undatedSinceMs() {
+    return undatedSinceMs.values().stream().reduce(state.clockMs(), Math::min);
   }
 
   /** A store that comes back is running for some time before it has opened its copies. */

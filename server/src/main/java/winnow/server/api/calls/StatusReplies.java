@@ -101,20 +101,17 @@ public final class StatusReplies {
 
   private static void judge(Status status, StatusReply.Builder reply) {
     boolean asks = status.sweeps().stream().anyMatch(Status.Sweep::awaitsApproval);
-    boolean keepsVersions =
-        reply.getNodesList().stream()
-            .anyMatch(node -> node.getCountersOrDefault(Upkeep.COPIES_KEEPING_VERSIONS, 0) > 0);
+    boolean keepsVersions = highest(Upkeep.COPIES_KEEPING_VERSIONS, reply) > 0;
     // Versions that are kept for an undo wait as their orphans do.
     long lagMs =
         Longs.max(
             status.analysisLagMs(),
             status.reclaimLagMs(),
             status.purgeLagMs(),
-            keepsVersions ? 0 : status.erasureLagMs());
-    String waited = "the oldest due work has waited " + lagMs / 1000 + " s";
+            keepsVersions ? highest(Upkeep.OTHER_ERASURE_LAG_MS, reply) : status.erasureLagMs());
     String verdict;
     if (lagMs >= PROMISE_MS) {
-      verdict = "is NOT being kept: " + waited;
+      verdict = "is NOT being kept: " + waited(lagMs);
     } else if (!status.pauseReason().isEmpty()) {
       verdict = "is suspended: reclaiming is paused";
     } else if (!status.holds().isEmpty()) {
@@ -133,10 +130,21 @@ public final class StatusReplies {
       verdict = "is suspended for replaced versions that are kept for an undo";
     } else {
       reply.setPromiseKept(true);
-      String risk = risk(status, lagMs >= WORRYING_MS ? waited : "");
+      long longestMs = Math.max(lagMs, status.erasureLagMs());
+      String risk = risk(status, longestMs >= WORRYING_MS ? waited(longestMs) : "");
       verdict = risk.isEmpty() ? "is being kept" : "is being kept so far, but is at risk: " + risk;
     }
     reply.setSummary("The 10-minute promise " + verdict + ".");
+  }
+
+  private static long highest(String figure, StatusReply.Builder reply) {
+    return reply.getNodesList().stream()
+        .mapToLong(node -> node.getCountersOrDefault(figure, 0))
+        .reduce(0, Math::max);
+  }
+
+  private static String waited(long lagMs) {
+    return "the oldest due work has waited " + lagMs / 1000 + " s";
   }
 
   /** The gravest, or none. */

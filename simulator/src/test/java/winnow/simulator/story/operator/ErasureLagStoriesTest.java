@@ -59,5 +59,6 @@ class ErasureLagStoriesTest {
     }
 
     assertThat(cut.get().stores()).isGreaterThan(recent);
+    assertThat(HiddenErasureStoriesTest.otherErasureLagMs(story)).isLessThan(15_000);
   }
 }

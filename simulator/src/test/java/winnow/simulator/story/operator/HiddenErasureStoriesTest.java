@@ -11,6 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import winnow.model.Role;
 import winnow.model.message.Heartbeat;
 import winnow.model.message.Order;
+import winnow.model.message.Upkeep;
 import winnow.simulator.cluster.Node;
 import winnow.simulator.story.Story;
 
@@ -90,6 +91,42 @@ class HiddenErasureStoriesTest {
 
     assertThat(four.status().erasureLagMs()).isLessThan(15_000);
     assertThat(four.status().purgeLagMs()).isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"STORE", "LEDGER"})
+  void aStalledNodeIsToldApartFromTheVersionsThatAQuestionKeeps(Role role) {
+    story.order(new Order.SetSweepLimit(10));
+    long folder = story.folder(20, 200)[0];
+    story.commit(draft -> draft.write(folder).clear());
+    story.world.runFor(700_000);
+    story.fleet.quorum().depose(0);
+    story.restart(List.of(follower(Role.STORE)));
+    for (int look = 0; look < 20; look++) {
+      story.world.runFor(500);
+      assertThat(otherErasureLagMs(story)).isLessThan(15_000);
+    }
+    assertThat(story.status().erasureLagMs()).isGreaterThan(600_000);
+
+    Node stalled = follower(role);
+    stalled.machine().setSlowestOffload(STALLED_MS);
+    if (role == Role.STORE) {
+      stalled.machine().crash();
+      stalled.start();
+    }
+    reclaimADocument();
+    story.world.runFor(100_000);
+
+    assertThat(otherErasureLagMs(story)).isBetween(100_000L, 125_000L);
+  }
+
+  static long otherErasureLagMs(Story story) {
+    return story.status().nodes().stream()
+        .flatMap(node -> node.counters().stream())
+        .filter(counter -> counter.name().equals(Upkeep.OTHER_ERASURE_LAG_MS))
+        .mapToLong(Heartbeat.Counter::value)
+        .max()
+        .orElseThrow();
   }
 
   private void reclaimADocument() {
