@@ -30,8 +30,8 @@ public record Upkeep(
   public static final String COPIES_KEEPING_VERSIONS = "store_copies_keeping_versions";
 
   /**
-   * The leader's figure: how late erasure is for a reason that neither the versions kept for an undo
-   * nor the purge lag account for.
+   * The leader's figure: how late erasure is for a reason that neither the versions kept for an
+   * undo nor the purge lag account for.
    */
   public static final String OTHER_ERASURE_LAG_MS = "other_erasure_lag_ms";
 

@@ -18,8 +18,8 @@ import winnow.store.objects.Headers;
 import winnow.store.segments.Ranges;
 
 /**
- * Removes reclaimed objects' headers and notes their bodies as dead. So are the bodies of their
- * old versions, whose rows wait for the pruning floor. A {@link Plan} may have freed a body already,
+ * Removes reclaimed objects' headers and notes their bodies as dead. So are the bodies of their old
+ * versions, whose rows wait for the pruning floor. A {@link Plan} may have freed a body already,
  * and freeing it again does nothing.
  *
  * <p>Where a plan has erased the bodies, the headers count as purged at once, and stay as {@link

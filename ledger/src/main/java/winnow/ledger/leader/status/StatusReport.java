@@ -396,7 +396,8 @@ public final class StatusReport {
         .toList();
   }
 
-  private Status.Node describe(Topology.Node node, List<Integer> partitions, Heartbeat.Counter ofTheLeader) {
+  private Status.Node describe(
+      Topology.Node node, List<Integer> partitions, Heartbeat.Counter ofTheLeader) {
     String name = node.member().name();
     Heartbeat last = roster.last(name);
     List<Heartbeat.Counter> counters = new ArrayList<>(last == null ? List.of() : last.counters());

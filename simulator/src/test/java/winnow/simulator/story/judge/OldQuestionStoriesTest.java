@@ -57,6 +57,28 @@ class OldQuestionStoriesTest {
   }
 
   @Test
+  void anEditedDetachKeepsWhatAnEarlierOneRefersTo() {
+    long[] first = story.folder(20, 1);
+    long[] second = story.folder(30, 1);
+    story.link(first[1], second[1]);
+    detachPastTheLimit(first);
+    long edited = detachPastTheLimit(second);
+    story.unlink(second[0], second[2]);
+    restart();
+
+    rebuild();
+
+    assertThat(story.ask(() -> story.client.explain(second[1])).detachment().commit())
+        .as("the commit of what both refer to")
+        .isEqualTo(edited);
+    assertThat(story.status().sweeps())
+        .extracting(Status.Sweep::objects)
+        .as("the two detaches, and what has left the tops")
+        .containsExactly(21L, 30L, 1L);
+    assertThat(story.present(second)).hasSameSizeAs(second);
+  }
+
+  @Test
   void aNewLeaderPausesForAQuestionThatHasBeenThroughARebuild() {
     long[] folder = story.folder(20, 1);
     long detach = detachPastTheLimit(folder);
