@@ -1,6 +1,6 @@
 # Tests that were replaced after 0.4.0
 
-No test, oracle or promise may become weaker, and someone who did not write a change checks it. An independent reviewer (a model) read the changes to tests, oracles and mutants since `42a5cac3`, and ran few of them.
+No test, oracle or promise may become weaker, and someone who did not write a change checks it. An independent reviewer (a model) read the changes to tests, oracles and mutants from `42a5cac3` to `e3a20202`, and ran few of them.
 
 ## Weaker without need, and restored
 
@@ -20,6 +20,7 @@ No test, oracle or promise may become weaker, and someone who did not write a ch
 | A cut that is pasted at once cost under 5 rows, and a tree that is made before it is linked under 10 | Both now cost about three rows an object, the price of [removing the pins](bugs/cut-folder-freed-waiting-orphans.md). For the tree, that is all the judge's work, with no sweep, and the new bound is 3% above it |
 | The mutants of pins, and of the review of kept versions | Their code is gone. That of `questions_in_moves` and `tops_by_their_rows` stays for the data of 0.4.0, and **no story reaches it** |
 | Tests of cluster version 4, and the forms of requests among collectors | [Gone with what they tested](dropping-cluster-version-4.md). Old fixtures must still open |
+| `aMoveThatTheLastReleaseLeftPinnedHidesNothingMore`, which is new, reads the status past the oracle | The oracle knows no pins. The story checks the question and the count itself, but not the lag |
 | A ZODB job that writes after the migration's end | The old test never passed. The new one requires a refused release and a list. Only the operator's fence prevents the write, and no test tries the fence |
 
 ## As strict, or stricter
