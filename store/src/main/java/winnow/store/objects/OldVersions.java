@@ -302,7 +302,7 @@ public final class OldVersions {
     if (version.isPlain()) {
       return plain;
     }
-    undoLag.adding();
+    undoLag.adding(version.replacedAt());
     return undoable;
   }
 

@@ -47,15 +47,18 @@ final class UndoLag {
     if (saved.isDue()) {
       unerased.add(new Pruned(saved.settledMs(time.clockMs()), time.clockMs()));
     }
-    // Release 0.4.0 did not date what it kept. TIDs count microseconds.
-    long undatedMs = time.clockMs() - Math.max(0, time.floor() - queue.oldest()) / 1_000;
-    floors = since(saved.settledMs(saved.isDue() ? time.clockMs() : Math.max(0, undatedMs)));
+    // Release 0.4.0 did not date what it kept.
+    floors =
+        since(saved.settledMs(saved.isDue() ? time.clockMs() : endedMsBy(queue.oldest(), time)));
   }
 
-  /** Before a version joins the queue. */
-  void adding() {
-    if (queue.isEmpty()) {
-      floors = since(replica.time().clockMs());
+  /** Before a version joins the queue. The window of one from a peer may have ended long ago. */
+  void adding(long replacedAt) {
+    Notice.Tick time = replica.time();
+    long endedMs = endedMsBy(replacedAt, time);
+    if (queue.isEmpty() || (replacedAt <= time.floor() && endedMs < floors.dueMs(replacedAt))) {
+      floors = since(endedMs);
+      datedTid = 0;
     }
   }
 
@@ -107,6 +110,11 @@ final class UndoLag {
       datedMs = floors.dueMs(oldest);
     }
     return Math.min(otherwise, datedMs);
+  }
+
+  /** For a window whose end this copy has not seen. TIDs count microseconds. */
+  private static long endedMsBy(long tid, Notice.Tick time) {
+    return Math.max(0, time.clockMs() - Math.max(0, time.floor() - tid) / 1_000);
   }
 
   private static FloorHistory since(long clockMs) {

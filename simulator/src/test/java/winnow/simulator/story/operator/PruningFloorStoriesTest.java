@@ -62,6 +62,26 @@ class PruningFloorStoriesTest extends RescueStories {
   }
 
   @Test
+  void newCopiesGoOnCountingTheErasureLagUntilTheBodyIsErased() {
+    story.order(new Order.Pause("accident"));
+    story.unlink(parent, folder[1]);
+    story.world.runFor(100_000);
+    for (Node store : story.fleet.nodes(Role.STORE)) {
+      store.wipe();
+      store.start();
+      story.world.runFor(10_000);
+      story.rest.await("health", () -> story.status().healthy());
+    }
+    assertThat(isOnDisk(original)).isTrue();
+    assertThat(story.status().erasureLagMs()).isBetween(125_000L, 140_000L);
+
+    story.order(new Order.Resume());
+    story.world.runFor(30_000);
+    assertThat(isOnDisk(original)).isFalse();
+    assertThat(story.status().erasureLagMs()).isLessThan(10_000);
+  }
+
+  @Test
   void aResumeKeepsADetachUntilItsOrphansHaveGone() {
     story.order(new Order.Pause("accident"));
     long tid = story.unlink(parent, folder[1]);
