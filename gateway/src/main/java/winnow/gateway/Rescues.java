@@ -117,7 +117,9 @@ public final class Rescues {
     }
     Order.Ticket ticket = brought.orElseGet(this::ownTicket);
     RescueCall call = new RescueCall(reads, requestId(ticket, undo), ticket, brought.isPresent());
-    UndoPlanner planner = UndoPlanner.of(reads, undo, ticket.position());
+    // A call with no ticket may have been sent at any time since the commit.
+    UndoPlanner planner =
+        UndoPlanner.of(reads, undo, brought.map(Order.Ticket::position).orElse(undo.tid()));
     return call.once(
         () ->
             RescueCall.untilTaken(

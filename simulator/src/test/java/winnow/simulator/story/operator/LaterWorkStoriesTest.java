@@ -1,6 +1,7 @@
 package winnow.simulator.story.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static winnow.simulator.story.Story.ROOT;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.gateway.Database;
 import winnow.gateway.Refusal;
 import winnow.gateway.Rescues;
@@ -112,6 +114,22 @@ class LaterWorkStoriesTest extends RescueStories {
     story.unlink(other, moved);
 
     assertThat(undo(tid, false).written()).containsExactly(parent);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/any-later-drop-refused-an-undo.md",
+      withExceptions = AssertionError.class)
+  void evenOnceTheWindowHasEndedInAPause() {
+    story.order(new Order.Pause("accident"));
+    story.unlink(other, moved);
+    long tid = replaceLostBy(moved);
+    story.link(other, moved);
+    story.unlink(other, moved);
+    story.order(new Order.SetGrace(Story.GRACE_MS));
+    story.world.runFor(10_000);
+
+    assertThatNoException().isThrownBy(() -> undo(tid, false));
   }
 
   @Test

@@ -1,16 +1,20 @@
 package winnow.simulator.story.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static winnow.simulator.story.Story.ROOT;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.gateway.Refusal;
+import winnow.gateway.Rescues;
 import winnow.model.message.Api;
 import winnow.model.message.Order;
 import winnow.simulator.oracle.Life;
@@ -76,5 +80,50 @@ class NewestFirstStoriesTest extends RescueStories {
     story.commit(0, draft -> draft.unlink(ROOT, document).write(document));
 
     refusal(() -> story.ask(late), Refusal.Code.CONFLICT);
+  }
+
+  @Test
+  void norDoesARepeatThatHasNoTicket() {
+    story.order(new Order.SetGrace(60_000));
+    long document = story.child(ROOT);
+    long tid = story.commit(0, draft -> draft.unlink(ROOT, document));
+    undo(tid, false);
+    story.commit(0, draft -> draft.unlink(ROOT, document).write(document));
+    story.world.runFor(20_000);
+
+    var repeat = new Api.Undo(tid, false, false);
+    refusal(
+        () ->
+            story.ask(
+                () -> story.client.unjudged(it -> new Rescues(it).undo(Optional.empty(), repeat))),
+        Refusal.Code.CONFLICT);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/newest-first-was-refused.md",
+      withExceptions = AssertionError.class)
+  void aDeleteIsUndoneLongAfterAPlainSaveThatFollowedItWas() {
+    long[] folder = story.folder(5, 16);
+    story.order(new Order.Pause("accident"));
+    long tid = story.unlink(folder[0], folder[1]);
+    undo(story.commit(draft -> draft.write(folder[0])), false);
+    story.world.runFor(30_000);
+
+    assertThatNoException().isThrownBy(() -> undo(tid, false));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/newest-first-was-refused.md",
+      withExceptions = AssertionError.class)
+  void soIsOneFromAWideListWhoseBodyHoldsNoIds() {
+    long[] folder = story.folder(400, 16);
+    story.order(new Order.Pause("accident"));
+    long tid = story.unlink(folder[0], folder[1]);
+    undo(story.unlink(folder[0], folder[200]), false);
+    story.world.runFor(30_000);
+
+    assertThatNoException().isThrownBy(() -> undo(tid, false));
   }
 }
