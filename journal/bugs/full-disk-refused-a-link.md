@@ -13,8 +13,28 @@
 | Keep them until there is room | One attempt to link the only large orphan would keep the disk full for ever |
 
 - **Bounds.** If the index cannot answer within a second, all targets are kept, up to 512 KiB of ids. If known orphans take over 1 MiB, no orphan goes for that time.
-- **Left.** A transaction in parts is refused at its first part, before anyone knows what it links.
 - **Tests.** `WayBackStoriesTest.aLinkThatAFullDiskRefusesKeepsItsTargetWhileOtherOrphansGo`, and the one after it.
+
+## An outage used up the window
+
+An independent tester (a model) stopped the gateways while it made room. The kept orphan was reclaimed before any commit could reach the cluster.
+Refusals were dated by the log's clock, which runs during an outage. They now use the window's, like every other window. `andAnOutageDoesNotCountTowardItsWindow` failed first.
+
+## Transactions in parts
+
+Such a transaction is refused at some part, and the link may be in one that was never sent. Only its client knows them all.
+So a client whose staging stays unavailable sends its targets with the call `keep`, which does what a refused commit does.
+
+| option | why not |
+| --- | --- |
+| Keep the targets of the refused part | It misses the parts before it and after it |
+| Keep every orphan | A large job that is tried again and again would keep the disk full for ever |
+| Accept the part without storing it, and refuse the `prepare` | A staged part is promised to be durable, and a repeat of that `prepare` could never succeed |
+| Send all targets with every part | Every large transaction would pay for it |
+
+- **Cost.** A client cannot tell a full disk from an outage, so in an outage such a transaction fails after two timeouts instead of one.
+- **Left.** The orphans are kept only once the client has given up, a minute after the first refusal by default. A client of 0.4.0 sends no `keep`. Nor does the ZODB storage if a large blob's upload is refused, which comes before the transaction's references are known.
+- **Tests.** `WayBackStoriesTest.aTransactionWhoseFirstPartFindsNoRoomKeepsItsTargetsToo`, `PartWriterTest`, and Python's `test_prepare.py`.
 
 ## A full disk in German
 

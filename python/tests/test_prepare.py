@@ -42,6 +42,23 @@ def test_large_work_goes_in_parts(client: winnow.Client, monkeypatch: pytest.Mon
     assert (stage.call_count, [it.data for it in stored]) == (5, [bytes(900)] * 5)
 
 
+def test_a_refused_part_keeps_what_the_others_link(
+    client: winnow.Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("winnow._parts._COMMIT_BYTES", 4000)
+    old = publish(client, b"")
+    writes = [api.Write(id=client.new_id(), data=bytes(900)) for _ in range(5)]
+    writes[-1].refs.extend([writes[0].id, old])
+    with (
+        mock.patch.object(client, "stage", side_effect=winnow.UnavailableError("full")),
+        mock.patch.object(client, "keep", wraps=client.keep) as keep,
+        pytest.raises(winnow.UnavailableError, match="full") as refusal,
+    ):
+        client.stage_all(client.new_request_id(), writes)
+    keep.assert_called_once_with([old])
+    assert refusal.value.__cause__ is None
+
+
 def test_a_lease_ends(client: winnow.Client) -> None:
     with contextlib.suppress(winnow.ExpiredError):  # A slow call's repeat comes too late.
         client.prepare("lapsed", [api.Write(id=client.new_id())], lease=timedelta(seconds=1))

@@ -2,7 +2,7 @@
 
 import os
 import ssl
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from datetime import timedelta
 from functools import partial
@@ -14,7 +14,7 @@ from winnow._errors import UnavailableError, WinnowError
 from winnow._gateway import Endpoint
 from winnow._ids import IdSupply
 from winnow._operator import Operator, milliseconds
-from winnow._parts import needs_parts, split
+from winnow._parts import needs_parts, split, targets
 from winnow._per_process import PerProcess
 from winnow._prepared import Prepared
 from winnow._request_dates import LONG_AGO, RequestDates, request_id_after
@@ -226,6 +226,29 @@ class Client:
         )
         return self._calls.call("stage", request, api.StageReply, writes=True).part
 
+    def keep(self, ids: Iterable[int]) -> None:
+        """Keeps the orphans among these, for a transaction whose parts a full disk refuses."""
+        self._calls.call("keep", api.KeepRequest(ids=ids), api.Done)
+
+    def stage_all(
+        self,
+        request_id: str,
+        writes: Sequence[api.Write],
+        checks: Sequence[api.Check] = (),
+        *,
+        lease: timedelta = _LEASE,
+    ) -> list[int]:
+        """Stages a whole transaction. If that stays unavailable, it keeps what it would link."""
+        try:
+            return [self.stage(request_id, *part, lease=lease) for part in split(writes, checks)]
+        except UnavailableError as refusal:
+            try:
+                for ids in targets(writes):
+                    self.keep(ids)
+            except WinnowError as error:
+                raise refusal from error
+            raise
+
     def finish(self, request_id: str, *, recovery: int = 0) -> api.CommitReply:
         """Commits a prepared transaction, or raises `ExpiredError`. It may be repeated.
 
@@ -267,7 +290,7 @@ class Client:
             prepare()
             return partial(prepare, after=LONG_AGO)
         try:
-            parts = [self.stage(request_id, *part, lease=lease) for part in split(writes, checks)]
+            parts = self.stage_all(request_id, writes, checks, lease=lease)
             prepare = partial(self.prepare, request_id, (), parts=parts, lease=lease)
             prepare()
         except WinnowError as error:

@@ -35,6 +35,14 @@ def split(
         yield (), checks[start : start + most_objects]
 
 
+def targets(writes: Sequence[api.Write]) -> Iterator[Sequence[int]]:
+    """The existing objects that the writes refer to, as many at a time as `keep` takes."""
+    created = {write.id for write in writes if not write.version}
+    ids = sorted({id for write in writes for id in write.refs} - created)
+    for start in range(0, len(ids), _COMMIT_OBJECTS):
+        yield ids[start : start + _COMMIT_OBJECTS]
+
+
 def _size(write: api.Write) -> int:
     """A little more than the cluster counts."""
     return write.ByteSize()

@@ -11,7 +11,7 @@ from ZODB import POSException
 
 import winnow
 from winnow import api
-from winnow._parts import needs_parts, split
+from winnow._parts import needs_parts
 from winnow._request_dates import LONG_AGO
 from winnow_zodb._bodies import serial_in
 from winnow_zodb._database import Database
@@ -166,10 +166,9 @@ class Commit:
     def _begin_request(self) -> None:
         self._request_id, self._parts = self._client.new_request_id(), []
         if needs_parts(*self._content()):
-            self._parts = [
-                self._client.stage(self._request_id, *part, lease=self._database.lease)
-                for part in split(*self._content())
-            ]
+            self._parts = self._client.stage_all(
+                self._request_id, *self._content(), lease=self._database.lease
+            )
 
     def _renew(self) -> None:
         self._client.read([])  # A small call finds out sooner that its gateway is frozen.

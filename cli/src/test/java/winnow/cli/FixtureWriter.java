@@ -30,6 +30,7 @@ import winnow.store.BulkCalls;
 import winnow.testkit.TestCluster;
 import winnow.v1.CommitRequest;
 import winnow.v1.Edit;
+import winnow.v1.KeepRequest;
 import winnow.v1.PrepareRequest;
 import winnow.v1.StageRequest;
 import winnow.v1.StatusReply;
@@ -85,6 +86,7 @@ final class FixtureWriter {
         leaveWorkPending();
         moveTheFirstEntryToTheEnd(folder, Long.toString(stageAPart()));
         client.declareBodiesHoldIds();
+        client.keep(KeepRequest.newBuilder().addIds(ORPHAN).build());
         assertThat(backup.catchUpWithin(Duration.ofMinutes(2))).isTrue();
       }
       Export.write(visit, dir.resolve(Fixture.BINARY), true, (_, _, _) -> {});

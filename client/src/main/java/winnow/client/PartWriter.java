@@ -1,6 +1,13 @@
 package winnow.client;
 
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import winnow.v1.Edit;
 import winnow.v1.Failure;
+import winnow.v1.KeepRequest;
 import winnow.v1.PrepareRequest;
 import winnow.v1.StageRequest;
 import winnow.v1.Write;
@@ -34,11 +41,7 @@ final class PartWriter {
     }
     PartWriter writer = new PartWriter(client, whole);
     try {
-      whole
-          .getWritesList()
-          .forEach(write -> writer.partWithRoomFor(bytesOf(write)).addWrites(write));
-      whole.getChecksList().forEach(check -> writer.partWithRoomFor(0).addChecks(check));
-      writer.send();
+      writer.stage(whole);
       PrepareRequest request = writer.prepare.build();
       client.prepare(request);
       return request;
@@ -48,6 +51,46 @@ final class PartWriter {
         client.abort(whole.getRequestId());
       }
       throw e;
+    }
+  }
+
+  private void stage(PrepareRequest whole) {
+    try {
+      whole.getWritesList().forEach(write -> partWithRoomFor(bytesOf(write)).addWrites(write));
+      whole.getChecksList().forEach(check -> partWithRoomFor(0).addChecks(check));
+      send();
+    } catch (WinnowException e) {
+      if (e.error() == Failure.Error.UNAVAILABLE) {
+        keepTargetsOf(whole, e);
+      }
+      throw e;
+    }
+  }
+
+  /** A full disk may have refused a part, and the cluster has not seen what the others link. */
+  private void keepTargetsOf(PrepareRequest whole, WinnowException refusal) {
+    Set<Long> created =
+        whole.getWritesList().stream()
+            .filter(write -> write.getVersion() == 0)
+            .map(Write::getId)
+            .collect(Collectors.toSet());
+    long[] ids =
+        Stream.concat(
+                whole.getWritesList().stream().map(Write::getRefsList),
+                whole.getEditsList().stream().map(Edit::getAddList))
+            .flatMap(List::stream)
+            .distinct()
+            .filter(id -> !created.contains(id))
+            .mapToLong(id -> id)
+            .toArray();
+    try {
+      for (int at = 0; at < ids.length; at += MOST_OBJECTS) {
+        KeepRequest.Builder some = KeepRequest.newBuilder();
+        Arrays.stream(ids).skip(at).limit(MOST_OBJECTS).forEach(some::addIds);
+        client.keep(some.build());
+      }
+    } catch (WinnowException e) {
+      refusal.addSuppressed(e);
     }
   }
 

@@ -26,6 +26,7 @@ import winnow.v1.FetchRequest;
 import winnow.v1.FinishRequest;
 import winnow.v1.IdsReply;
 import winnow.v1.IdsRequest;
+import winnow.v1.KeepRequest;
 import winnow.v1.ListCommitsReply;
 import winnow.v1.ListCommitsRequest;
 import winnow.v1.ListVersionsReply;
@@ -284,6 +285,11 @@ public final class WinnowClient implements AutoCloseable {
   public StageReply stage(StageRequest request) {
     return Gateways.await(
         gateways.call(WinnowGrpc.getStageMethod(), request), request.getRequestId());
+  }
+
+  /** Keeps the orphans among these, for a transaction whose parts a full disk refuses. */
+  public void keep(KeepRequest request) {
+    Gateways.await(gateways.call(WinnowGrpc.getKeepMethod(), request));
   }
 
   /**

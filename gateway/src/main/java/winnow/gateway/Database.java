@@ -101,6 +101,9 @@ public interface Database {
   /** Keeps a part of a transaction, unchecked and unseen. */
   Api.Staged stage(Api.Transaction part, long leaseMs);
 
+  /** Keeps the orphans among these, as if a full disk had refused a commit that links them. */
+  void keep(long[] ids);
+
   /** Commits a prepared transaction, and returns its TID. */
   default long finish(String requestId) {
     return finish(requestId, 0);

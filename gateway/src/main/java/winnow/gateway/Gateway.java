@@ -165,6 +165,15 @@ public final class Gateway implements Database {
   }
 
   @Override
+  public void keep(long[] ids) {
+    refusing(
+        () -> {
+          commits.keep(ids);
+          return true;
+        });
+  }
+
+  @Override
   public long finish(String requestId, long recovery) {
     return refusing(() -> commits.finish(requestId, recovery));
   }

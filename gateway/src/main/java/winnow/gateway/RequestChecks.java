@@ -24,6 +24,13 @@ public final class RequestChecks {
     }
   }
 
+  public static void checkKept(long[] ids) {
+    atMost(ids.length, Api.MAX_WRITES, "ids in one keep");
+    for (long id : ids) {
+      inRange(id, "id");
+    }
+  }
+
   public static void checkFetch(Api.Fetch fetch) {
     checkRead(fetch.ids(), fetch.at());
     if (fetch.at() == 0 || fetch.history().isNone()) {

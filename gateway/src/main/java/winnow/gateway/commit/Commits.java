@@ -52,6 +52,7 @@ public final class Commits {
   private final GatewayTuning tuning;
   private final StallWatch stalls;
   private final LateCopyCheck lateCopies;
+  private final RefusedLinkReport refusedLinks;
 
   /** The leader last said that it cannot tell whether a lower id is unused. */
   private long idsKnownFrom;
@@ -73,6 +74,7 @@ public final class Commits {
     this.tuning = tuning;
     this.stalls = stalls;
     lateCopies = new LateCopyCheck(cluster, newestPosition, reads);
+    refusedLinks = new RefusedLinkReport(loop, cluster, newestPosition);
   }
 
   LateCopyCheck lateCopies() {
@@ -109,6 +111,11 @@ public final class Commits {
       }
       throw refusal;
     }
+  }
+
+  public void keep(long[] ids) {
+    RequestChecks.checkKept(ids);
+    refusedLinks.send(ids);
   }
 
   public void checkDated(Api.Transaction transaction) {
@@ -333,7 +340,7 @@ public final class Commits {
           CommitCalls.Verdict verdict = verdict(request, key, transaction.after());
           if (verdict instanceof CommitCalls.NoRoomToLink) {
             keepOnly.accept(0);
-            new RefusedLinkReport(loop, cluster, newestPosition).send(linked);
+            refusedLinks.send(linked);
           }
           return Optional.of(new Answer(verdict, refusal, request instanceof PrepareCalls.Prepare));
         };

@@ -22,6 +22,9 @@ record RefusedLinkReport(Loop loop, Cluster cluster, NewestPosition newestPositi
   /** In a fiber. */
   void send(long[] linked) {
     LedgerCalls.Newest newest = newestPosition.ask();
+    if (cluster.topology().clusterVersion() < 6) {
+      return;
+    }
     List<Promise<CommitCalls.KeepLinked>> shares = new ArrayList<>();
     IdSet.of(linked)
         .byPartition(cluster.topology().partitions())

@@ -109,6 +109,11 @@ public final class GraceClock {
     return time;
   }
 
+  /** The window's clock, less the time that is still in doubt. */
+  public long certainMs() {
+    return time.windowClockMs() - time.doubtMs();
+  }
+
   /** For each TID, how long until the floor passes it, if no hold is in the way. */
   public long[] leftMs(long[] tids) {
     return Arrays.stream(tids).map(leftMs()).toArray();
@@ -132,7 +137,7 @@ public final class GraceClock {
     if (time.oldestSnapshot() <= foundingCommit) {
       return 0;
     }
-    long nowMs = time.windowClockMs() - time.doubtMs();
+    long nowMs = certainMs();
     return marks.stream()
         .filter(mark -> mark.tid() >= time.floor())
         .findFirst()
@@ -195,7 +200,7 @@ public final class GraceClock {
     }
     long inDoubtMs = 0;
     for (Mark mark : marks) {
-      if (!expired(mark, time.windowClockMs() - time.doubtMs())
+      if (!expired(mark, certainMs())
           && mark.lastCommit() > Math.max(before.lastCommit(), foundingCommit)) {
         inDoubtMs = Math.max(0, time.windowClockMs() - mark.clockMs() - graceMs);
         break;

@@ -303,7 +303,7 @@ public final class LedgerState {
       case LedgerRecord.ForgetBackups _ -> backups.forget();
       case LedgerRecord.RescueRefused next -> refusedRescue = next;
       case LedgerRecord.LinksRefused(IdSet ids) ->
-          refusedLinks = refusedLinks.plus(ids, clockMs(), clock.graceMs());
+          refusedLinks = refusedLinks().plus(ids, clock.time().windowClockMs(), clock.graceMs());
       case LedgerRecord.Slowdown next -> slowdown = next;
       case Cut next -> cut = next;
       case LedgerRecord.EndPause end -> stops.apply(end);
@@ -482,7 +482,7 @@ public final class LedgerState {
   }
 
   public RefusedLinks refusedLinks() {
-    return refusedLinks.at(clockMs(), clock.graceMs());
+    return refusedLinks.at(clock.certainMs(), clock.graceMs());
   }
 
   public LedgerRecord.RescueRefused refusedRescue() {

@@ -8,7 +8,8 @@ import winnow.model.IdSet;
 /**
  * The orphans that commits would have linked, had the disks had room. Each is kept for one window,
  * which begins when the disks are no longer full, but at most {@link #WAITS_MS} after the refusal.
- * So one attempt cannot keep a disk full for ever.
+ * So one attempt cannot keep a disk full for ever. All times are on the window's clock, which
+ * leaves out outages.
  *
  * @param groups oldest first. An id is in one at most
  */
@@ -26,7 +27,7 @@ public record RefusedLinks(List<Group> groups) {
   /**
    * Refusals that were close in time.
    *
-   * @param atMs the log's clock at the last of them
+   * @param atMs the time of the last of them
    * @param keepsAll whether there was no room for their ids, so that no orphan may go
    */
   public record Group(long atMs, IdSet ids, boolean keepsAll) {
@@ -59,7 +60,7 @@ public record RefusedLinks(List<Group> groups) {
     long spanMs = (WAITS_MS + graceMs) / GROUPS_A_LIFE;
     IdSet newest = new IdSet();
     boolean keepsAll = false;
-    for (Group group : at(clockMs, graceMs).groups()) {
+    for (Group group : groups) {
       IdSet others = group.ids().without(ids);
       if (group.atMs() / spanMs == clockMs / spanMs) {
         newest.addAll(others);

@@ -13,7 +13,7 @@ class RefusedLinksTest {
   void steadyRefusalsKeepOnlyTheRecentInAFewGroups() {
     RefusedLinks links = RefusedLinks.NONE;
     for (long second = 1; second <= 3_000; second++) {
-      links = links.plus(IdSet.of(second), second * 1_000, GRACE_MS);
+      links = links.at(second * 1_000, GRACE_MS).plus(IdSet.of(second), second * 1_000, GRACE_MS);
     }
 
     IdSet kept = new IdSet();

@@ -320,6 +320,11 @@ public final class ScriptedDatabase implements Database, Loop, AutoCloseable {
   }
 
   @Override
+  public void keep(long[] ids) {
+    throw new UnsupportedOperationException("tested on a real cluster");
+  }
+
+  @Override
   public void refuseAsTooLarge(RequestKey key) {}
 
   @Override

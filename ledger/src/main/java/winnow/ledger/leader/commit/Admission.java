@@ -136,6 +136,7 @@ public final class Admission {
   }
 
   public Request.Done keepLinked(CommitCalls.KeepLinked request) {
+    refuseWhileImporting();
     backpressure.refusedLinks().keep(request);
     return new Request.Done();
   }

@@ -27,18 +27,20 @@ final class RefusedLinkKeeper {
 
   private final Queue<Long> sparedSweeps = EvictingQueue.create(MOST_SWEEPS);
 
-  /** The log's clock when a disk was last full. An earlier leader's may have been, to its end. */
+  /**
+   * The window's clock when a disk was last full. An earlier leader's may have been, to its end.
+   */
   private long fullAtMs;
 
   RefusedLinkKeeper(Sequencer sequencer, LedgerState state) {
     this.sequencer = sequencer;
     this.state = state;
-    fullAtMs = state.clockMs();
+    fullAtMs = nowMs();
   }
 
   void observe(boolean isFull) {
     if (isFull) {
-      fullAtMs = state.clockMs();
+      fullAtMs = nowMs();
     }
   }
 
@@ -49,7 +51,7 @@ final class RefusedLinkKeeper {
       ids.addAll(request.unsure());
     }
     List<RefusedLinks.Group> groups = state.refusedLinks().groups();
-    if (!groups.isEmpty() && state.clockMs() - groups.getLast().atMs() < Heartbeat.INTERVAL_MS) {
+    if (!groups.isEmpty() && nowMs() - groups.getLast().atMs() < Heartbeat.INTERVAL_MS) {
       ids.removeAll(groups.getLast().ids());
     }
     if (!ids.isEmpty()) {
@@ -78,6 +80,11 @@ final class RefusedLinkKeeper {
 
   private Stream<RefusedLinks.Group> lasting() {
     return state.refusedLinks().groups().stream()
-        .filter(group -> group.lastsAt(state.clockMs(), fullAtMs, state.clock().graceMs()));
+        .filter(
+            group -> group.lastsAt(state.clock().certainMs(), fullAtMs, state.clock().graceMs()));
+  }
+
+  private long nowMs() {
+    return state.clock().time().windowClockMs();
   }
 }

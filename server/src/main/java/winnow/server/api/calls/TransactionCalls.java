@@ -21,9 +21,11 @@ import winnow.v1.AbortRequest;
 import winnow.v1.Check;
 import winnow.v1.CommitReply;
 import winnow.v1.CommitRequest;
+import winnow.v1.Done;
 import winnow.v1.Edit;
 import winnow.v1.Failure;
 import winnow.v1.FinishRequest;
+import winnow.v1.KeepRequest;
 import winnow.v1.PrepareReply;
 import winnow.v1.PrepareRequest;
 import winnow.v1.ReadRequest;
@@ -49,6 +51,7 @@ public final class TransactionCalls {
         Call.of(WinnowGrpc.getCommitMethod(), this::commit),
         Call.holding(WinnowGrpc.getPrepareMethod(), this::prepare),
         Call.of(WinnowGrpc.getStageMethod(), this::stage),
+        Call.of(WinnowGrpc.getKeepMethod(), this::keep),
         Call.of(WinnowGrpc.getFinishMethod(), this::finish),
         Call.of(WinnowGrpc.getAbortMethod(), this::abort));
   }
@@ -165,6 +168,15 @@ public final class TransactionCalls {
         database ->
             committed(
                 database, () -> database.finish(request.getRequestId(), request.getRecovery())));
+  }
+
+  private CompletableFuture<Done> keep(KeepRequest request) {
+    long[] ids = array(request.getIdsCount(), request::getIds);
+    return lanes.run(
+        database -> {
+          database.keep(ids);
+          return Done.getDefaultInstance();
+        });
   }
 
   private CompletableFuture<AbortReply> abort(AbortRequest request) {

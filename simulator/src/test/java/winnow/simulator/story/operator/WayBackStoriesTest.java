@@ -23,6 +23,7 @@ import winnow.model.Role;
 import winnow.model.message.Api;
 import winnow.model.message.Order;
 import winnow.model.message.UndoCalls;
+import winnow.simulator.cluster.Node;
 import winnow.simulator.oracle.Life;
 
 /** While an orphan exists it can be got back, and what the operator is told about that is true. */
@@ -268,6 +269,42 @@ class WayBackStoriesTest extends RescueStories {
 
     story.world.runFor(600_000);
     assertThat(story.present(folder[1])).isEmpty();
+  }
+
+  @Test
+  void andAnOutageDoesNotCountTowardItsWindow() {
+    Api.Transaction link = linkThatFindsNoRoom();
+    story.world.runFor(40_000);
+    List<Node> gateways = story.fleet.nodes(Role.GATEWAY);
+    gateways.forEach(gateway -> gateway.machine().crash());
+    story.fleet.nodes(Role.STORE).forEach(store -> store.machine().disk().relent());
+    story.world.runFor(60_000);
+    gateways.forEach(Node::start);
+    story.world.runFor(3_000);
+
+    assertThat(story.present(folder[1], folder[2])).containsExactly(folder[1]);
+    story.ask(() -> story.client.commit(link));
+  }
+
+  @Test
+  void aTransactionWhoseFirstPartFindsNoRoomKeepsItsTargetsToo() {
+    story.order(new Order.SetGrace(20_000));
+    story.commit(draft -> draft.unlink(parent, folder[1]).unlink(parent, folder[2]));
+    leaveFree(600_000);
+    Api.Transaction part = story.transaction(400_000, draft -> draft.write(folder[9]));
+    assertThatThrownBy(() -> story.rest.within("an answer", () -> story.client.stage(part, 5_000)))
+        .hasMessageContaining("is full");
+
+    story.ask(
+        () ->
+            story.client.unjudged(
+                database -> {
+                  database.keep(new long[] {folder[1], folder[3]});
+                  return true;
+                }));
+    story.unlink(parent, folder[3]);
+    story.world.runFor(60_000);
+    assertThat(story.present(folder[1], folder[2], folder[3])).containsExactly(folder[1]);
   }
 
   /** As a paste does that also writes a catalog. It links the orphan 1 and the live 3. */
