@@ -12,4 +12,6 @@
 
 **Cost.** A site with a second database, such as a temporary one for sessions, needs one more line before it starts. A program that opens the other database without Winnow's, and makes references by hand, is not seen.
 
+An independent tester (a model) found that a second Winnow database, once closed, was taken for another kind, so that the first refused to open. Closed databases no longer count.
+
 **Tests.** `test_neighbours.py`. Its refusals failed before the fix, and its last case is the loss.

@@ -16,7 +16,18 @@ The outcome of the first database to finish is the decision, and that cluster ke
 
 A storage is given only a copy of the transaction's metadata. The copies share one `extension` dict, by which the storages find each other.
 
+## Beside another storage
+
+An independent tester (a model) then put two real clusters and a FileStorage into transactions, and froze, killed or cut off a cluster after the vote. Two tears remained.
+
+- **A FileStorage committed, and Winnow did not.** ZODB finishes in the order of the sort keys, and a path comes before `winnow:`. The storage took itself for the only database, so it gave up when its lease had ended. Now `Connection.tpc_finish` is wrapped, and any storage's commit is the decision.
+- **A new vote got one timeout**, where a finish gets nine minutes. A signal during it also left a request id that could not be finished. Now the commit records that it needs a vote, and repeats that through an outage.
+
+We did not make Winnow's key sort first. Old and new processes would then take their locks in different orders, and a signal during Winnow's finish would still abort the other storage.
+
 ## What is left
+
+A resource that is not a ZODB connection decides nothing, and another storage that finishes after Winnow's follows only as far as ZODB makes it.
 
 The decision lives in the process, as it does for every ZODB storage. So a transaction can still tear if that process dies between two finishes, if a cluster is out of reach for nine minutes or loses the vote in a forced recovery, or if a conflicting commit comes after a lease has ended. Except for the first, the caller gets an `UnfinishedCommitError` that says what has committed.
 
@@ -32,4 +43,4 @@ The decision lives in the process, as it does for every ZODB storage. So a trans
 
 **Cost.** A commit to several databases may wait for minutes longer than `timeout`. A commit to one is as it was.
 
-**Tests.** `test_two_databases.py` replaces the expected failure. Eight of its nine cases failed before the fix, and the ninth guards against grouping by thread.
+**Tests.** `test_two_databases.py` replaces the expected failure. Eight of its first nine cases failed before the fix, and the ninth guards against grouping by thread. Seven more cover the other storage and the new vote. Five of those failed before their fix, and one hung.

@@ -59,6 +59,8 @@ class Commit:
         self._cleanup = contextlib.ExitStack()
         self.voted = False
         self._voted_again = False
+        self._needs_vote = False
+        """Its lease has ended, and it has not been prepared again yet."""
         self._decision = Decision.join(transaction)
         self._tid: int | None = None
         """Once it is settled. It is 0 unless the transaction is known to have committed here."""
@@ -279,14 +281,18 @@ class Commit:
 
     def _follow(self) -> int:
         for _ in range(_NEW_VOTES):
-            if tid := self._finishing().following():
-                return tid
-            self._vote_again()
+            if not self._needs_vote:
+                if tid := self._finishing().following():
+                    return tid
+                self._needs_vote, self._request_id = True, ""
+            self._finishing().outwait(self._vote_again)
+            self._needs_vote = False
         return self._finishing().following()
 
     def _vote_again(self) -> None:
         self._database.votes.get().remove(self._vote)
-        self._voted_again, self._request_id = True, ""
+        self._voted_again = True
+        self._unlock()  # An earlier try may have got some of the locks.
         try:
             self._prepare_despite_conflicts()
         except POSException.ConflictError:

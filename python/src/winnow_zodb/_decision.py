@@ -5,11 +5,14 @@ nothing records what it had decided. So the outcome of the first database to fin
 and the others follow that, whichever way ZODB ends them.
 """
 
+import functools
 import threading
 import time
 import weakref
 from collections.abc import Callable
 from typing import Any
+
+from ZODB.Connection import Connection
 
 _open: "weakref.WeakValueDictionary[tuple[int, int], Decision]" = weakref.WeakValueDictionary()
 
@@ -17,11 +20,11 @@ _open: "weakref.WeakValueDictionary[tuple[int, int], Decision]" = weakref.WeakVa
 class Decision:
     def __init__(self, shared: object) -> None:
         self._shared = shared  # Its id must not be given to another object.
-        self._key = threading.get_ident(), id(shared)
+        self._key = _key_of(shared)
         self.began = time.time()
         self.databases = 0
-        self.first: Callable[[], int] | None = None
-        """Gives the TID at which the first database has committed, or 0. It may wait."""
+        self.first: Callable[[], object] | None = None
+        """Tells whether the first database has committed. It may wait."""
 
     @staticmethod
     def join(transaction: Any) -> "Decision":
@@ -35,3 +38,20 @@ class Decision:
         """No database can join once one begins to end, and the dict may then be used again."""
         if _open.get(self._key) is self:
             del _open[self._key]
+
+
+def follow_other_storages() -> None:
+    """Most other storages finish before Winnow's, which has no hook to learn of that."""
+    plain_finish = Connection.tpc_finish
+
+    @functools.wraps(plain_finish)
+    def finish(connection: Any, transaction: Any) -> None:
+        plain_finish(connection, transaction)
+        if decision := _open.get(_key_of(transaction.extension)):
+            decision.first = decision.first or (lambda: True)
+
+    Connection.tpc_finish = finish
+
+
+def _key_of(shared: object) -> tuple[int, int]:
+    return threading.get_ident(), id(shared)

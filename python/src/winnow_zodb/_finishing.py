@@ -8,9 +8,12 @@ import itertools
 import math
 import time
 from collections.abc import Callable
+from typing import TypeVar
 
 import winnow
 from winnow._prepared import finish_unaborted
+
+T = TypeVar("T")
 
 _FINISH_TIMEOUTS = 5
 _OUTCOME_KNOWN_SECONDS = 9 * 60
@@ -43,6 +46,10 @@ class Finishing:
         """Another database has committed, so this one is tried for as long as it can answer."""
         return self._repeat(self._finish, math.inf, self._forgotten)
 
+    def outwait(self, vote: Callable[[], None]) -> None:
+        """A new vote gets as long as a finish, but a refusal of it is final."""
+        self._repeat(vote, math.inf, self._forgotten, winnow.UnavailableError)
+
     def _finish(self) -> int:
         try:
             return finish_unaborted(self._client, self._request_id).tid
@@ -54,12 +61,18 @@ class Finishing:
     def _abort(self) -> int:
         return self._client.abort(self._request_id) or 0
 
-    def _repeat(self, call: Callable[[], int], most_tries: float, deadline: float) -> int:
+    def _repeat(
+        self,
+        call: Callable[[], T],
+        most_tries: float,
+        deadline: float,
+        passing: type[winnow.WinnowError] = winnow.WinnowError,
+    ) -> T:
         tries = itertools.count(1)
         while True:
             try:
                 return call()
-            except winnow.WinnowError as error:
+            except passing as error:
                 tried = next(tries)
                 forgotten = isinstance(error, winnow.UnavailableError) and error.forgotten
                 out_of_time = tried >= most_tries or time.time() + self._timeout > deadline

@@ -18,7 +18,8 @@ def refuse_outside_references(storage_class: Any) -> None:
 
     @functools.wraps(plain_open)
     def guarded_open(db: Any, *arguments: Any, **keywords: Any) -> Any:
-        databases = list(db.databases.values())
+        # One that has been closed stays in the others' dict, and has an empty one itself.
+        databases = [it for it in list(db.databases.values()) if it.databases]
         # Winnow's own storages refuse to store such a reference.
         ours = [it for it in databases if isinstance(it.storage, storage_class)]
         guarded = [it for it in ours if not it.storage._allows_outside_references]

@@ -20,6 +20,7 @@ from winnow_zodb._bodies import record_and_serial
 from winnow_zodb._boundaries import guard_boundaries
 from winnow_zodb._commit import Commit
 from winnow_zodb._database import Database
+from winnow_zodb._decision import follow_other_storages
 from winnow_zodb._errors import UnfinishedCommitError, translated
 from winnow_zodb._exports import report_failed_loads
 from winnow_zodb._finishing import LONGEST_LEASE_SECONDS
@@ -343,6 +344,7 @@ class WinnowStorage(UndoLogCompatible):
 
 
 load_before_edits(WinnowStorage)
+follow_other_storages()
 guard_boundaries(WinnowStorage)
 refuse_outside_references(WinnowStorage)
 report_failed_loads(WinnowStorage)

@@ -40,9 +40,16 @@ def test_a_cluster_file_that_is_none_is_named(tmp_path: Path) -> None:
         opened(f"cluster {tmp_path}/empty")
 
 
-def test_a_url_is_no_folder_for_blobs(databases: Databases) -> None:
+@pytest.mark.parametrize("folder", ["s3://bucket/blobs", "nas-1:blobs", "10.0.0.15:2027"])
+def test_a_url_is_no_folder_for_blobs(databases: Databases, folder: str) -> None:
     with pytest.raises(ValueError, match="only local paths"):
-        databases.storage(blob_dir="s3://bucket/blobs")
+        databases.storage(blob_dir=folder)
+
+
+@pytest.mark.parametrize("folder", ["~/blobs", "$HOME/blobs", '"/srv/my blobs"'])
+def test_a_folder_that_needs_a_shell_is_refused(databases: Databases, folder: str) -> None:
+    with pytest.raises(ValueError, match="only a shell"):
+        databases.storage(blob_dir=folder)
 
 
 def test_a_wrapper_that_changes_records_is_refused(databases: Databases) -> None:

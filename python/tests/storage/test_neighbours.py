@@ -68,6 +68,13 @@ def test_two_of_winnows_are_accepted_since_each_refuses_such_references(
     assert Session(other).connection.get_connection(db.database_name).root() == {}
 
 
+def test_a_database_that_has_been_closed_is_no_obstacle(databases: Databases) -> None:
+    db = databases.db()
+    ZODB.DB(databases.storage(), database_name="other", databases=db.databases).close()
+
+    assert Session(db).root == {}
+
+
 def test_on_the_operators_word_what_only_the_other_refers_to_is_reclaimed(
     databases: Databases,
 ) -> None:

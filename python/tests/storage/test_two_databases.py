@@ -5,10 +5,12 @@ Each has a storage and a prepared transaction of its own, as it would in a clust
 
 import contextlib
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any
 from unittest import mock
 
 import pytest
+import ZODB
 from BTrees.Length import Length
 from persistent.mapping import PersistentMapping
 from ZODB.blob import Blob
@@ -23,6 +25,16 @@ FINISH = winnow.Client.finish
 
 class TimeLimitError(Exception):
     pass
+
+
+class InterruptedPartner(Partner):
+    """Finishes after a FileStorage, whose key is its path, and before Winnow."""
+
+    def sortKey(self) -> str:
+        return "partner"
+
+    def tpc_finish(self, _: object) -> None:
+        raise TimeLimitError
 
 
 class Transfer:
@@ -148,6 +160,46 @@ def test_a_later_database_whose_lease_has_ended_is_prepared_again(transfer: Tran
     assert transfer.counts() == [1, 11, 1]
     with transfer.homes[1]["file"].open() as file:
         assert file.read() == bytes(2 << 20)
+
+
+@pytest.mark.parametrize("method", ["new_request_id", "prepare"])
+@pytest.mark.parametrize("error", [winnow.UnavailableError, TimeLimitError])
+def test_a_new_vote_outlasts_an_outage_or_a_signal(
+    transfer: Transfer, method: str, error: type[Exception]
+) -> None:
+    plain, errors = getattr(transfer.clients[1], method), [error("no answer")]
+
+    def fail_once(*arguments: Any, **keywords: Any) -> Any:
+        if errors:
+            raise errors.pop()
+        return plain(*arguments, **keywords)
+
+    transfer.end_lease_before_finish(1, lambda _: transfer.intercept(1, method, fail_once))
+    with contextlib.suppress(TimeLimitError):
+        transfer.manager.commit()
+
+    assert not errors
+    assert transfer.counts() == [1, 1, 1]
+
+
+@pytest.mark.parametrize("fault", ["lease", "outage", "signal"])
+def test_all_follow_a_file_storage_that_has_committed(
+    transfer: Transfer, fault: str, tmp_path: Path
+) -> None:
+    db = transfer.databases.enter_context(contextlib.closing(ZODB.DB(f"{tmp_path}/Data.fs")))
+    db.open(transfer.manager).root()["moved"] = True
+    if fault == "lease":
+        transfer.end_lease_before_finish(0, lambda _: None)
+    elif fault == "outage":
+        transfer.cut_off(0, "finish", 8)
+    else:
+        transfer.manager.get().join(InterruptedPartner(lambda: None))
+
+    with contextlib.suppress(TimeLimitError):
+        transfer.manager.commit()
+
+    assert Session(db).root["moved"]
+    assert transfer.counts() == [1, 1, 1]
 
 
 def test_a_share_that_can_no_longer_commit_is_reported_and_overwrites_nothing(

@@ -18,6 +18,10 @@ class PathOptionsTest {
     "backup, --to=s3://bucket/winnow, only local paths",
     "backup, --to=s3:bucket, only local paths",
     "backup, --to=backups.example:/srv, only local paths",
+    "backup, --to=backups.example:winnow, only local paths",
+    "backup, --to=nas-1:backups, only local paths",
+    "backup, --to=10.0.0.15:2027, only local paths",
+    "backup, --to=[fd00::1]:/srv, only local paths",
     "export, me@backups.example:site.jsonl, only local paths",
     "import, https://files.example/site.jsonl, only local paths",
     "up, --dir=file:///srv/winnow, only local paths"

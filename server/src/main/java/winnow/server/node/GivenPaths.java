@@ -7,9 +7,8 @@ import java.util.regex.Pattern;
 public final class GivenPaths {
   private static final Pattern QUOTED = Pattern.compile("^[\"'`\\p{Pi}\\p{Pf}\u201A\u201E]");
 
-  /** Such as s3://bucket, host:/folder, user@host:folder or remote:folder. */
-  private static final Pattern ELSEWHERE =
-      Pattern.compile("[^/:]+:/|[^/:]+@[^/:]+:|[A-Za-z][A-Za-z0-9]{0,9}:");
+  /** A colon before the first slash, as in s3://bucket or host:folder, but not in a time of day. */
+  private static final Pattern ELSEWHERE = Pattern.compile("[^/]*((?<!\\d):|:(?!\\d\\d(?!\\d)))");
 
   private GivenPaths() {}
 
