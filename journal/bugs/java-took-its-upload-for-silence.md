@@ -12,4 +12,6 @@
 
 **Cost.** Behind a proxy, another gateway may answer the small call. In the first version, that could keep an upload waiting at a frozen gateway until its timeout. So one unanswered small call now ends the attempt. With N gateways behind the proxy, that takes about N of them.
 
+**Partly open.** A second independent tester (a model) sent requests through a local proxy to a real gateway. At 5 Mbit/s, a commit and an attachment of 20 MB were each sent once. At 1 Mbit/s, a commit of 4 MB was begun again and timed out with a failed keepalive, and an attachment of 8 MB had not ended after 170 s. The likely cause is that the socket's buffers take seconds to drain, and the small call and the keepalive wait behind them. The caller gets `UNAVAILABLE`, so nothing is lost. `aRequestThatWaitsInASlowLinksBuffersIsSentOnce` is expected to fail.
+
 **Tests.** `LargeMessagesTest.aRequestThatTakesLongToSendIsSentOnce`, which sent 10.4 MB for a commit of 4.2 MB before the fix. Two more cases there freeze a gateway, directly and as if behind a proxy.

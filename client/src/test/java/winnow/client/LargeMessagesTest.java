@@ -19,6 +19,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
@@ -27,6 +28,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.v1.ChangesReply;
 import winnow.v1.ChangesRequest;
 import winnow.v1.CommitReply;
@@ -43,14 +45,7 @@ class LargeMessagesTest {
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final AtomicLong uploaded = new AtomicLong();
   private volatile boolean oneOfThreeIsFrozen;
-  private final Server gateway =
-      NettyServerBuilder.forAddress(new InetSocketAddress(HERE, 0))
-          .flowControlWindow(64 << 10)
-          .maxInboundMessageSize(32 * MIB)
-          .addService(new Answers())
-          .intercept(new Stalls())
-          .build()
-          .start();
+  private Server gateway = serve(64 << 10);
 
   LargeMessagesTest() throws IOException {}
 
@@ -105,15 +100,47 @@ class LargeMessagesTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/java-took-its-upload-for-silence.md",
+      withExceptions = AssertionError.class)
+  void aRequestThatWaitsInASlowLinksBuffersIsSentOnce() throws IOException {
+    gateway.shutdownNow();
+    gateway = serve(8 * MIB);
+    try (ServerSocket link = slowLink(Long.MAX_VALUE);
+        WinnowClient client =
+            WinnowClient.builder(List.of("http://127.0.0.1:" + link.getLocalPort()), "token")
+                .attemptTimeout(Duration.ofMillis(500))
+                .connect()) {
+      client.commit(commitOf(MIB));
+
+      assertThat(uploaded.get()).isLessThan(MIB + MIB / 16);
+    }
+  }
+
+  private Server serve(int window) throws IOException {
+    return NettyServerBuilder.forAddress(new InetSocketAddress(HERE, 0))
+        .flowControlWindow(window)
+        .maxInboundMessageSize(32 * MIB)
+        .addService(new Answers())
+        .intercept(new Stalls())
+        .build()
+        .start();
+  }
+
   private static WinnowClient connect(int... ports) {
     List<String> urls = Arrays.stream(ports).mapToObj(port -> "http://127.0.0.1:" + port).toList();
     return WinnowClient.connect(urls, "token");
   }
 
   private static CommitRequest largeCommit() {
+    return commitOf(4 * MIB);
+  }
+
+  private static CommitRequest commitOf(int bytes) {
     return CommitRequest.newBuilder()
         .setRequestId("after/1/large")
-        .addWrites(Write.newBuilder().setId(1).setData(ByteString.copyFrom(new byte[4 * MIB])))
+        .addWrites(Write.newBuilder().setId(1).setData(ByteString.copyFrom(new byte[bytes])))
         .build();
   }
 
