@@ -146,6 +146,9 @@ public final class Dates {
   /** A large commit's changes are often looked up in the order of their ids. */
   private @Nullable Page lastRead;
 
+  /** No earlier page than that has an id at or above this one. */
+  private long lastReadFrom;
+
   Dates(Rows stored, int pageChanges, Consumer<Page> whenStored) {
     this.stored = stored;
     this.pageChanges = pageChanges;
@@ -237,13 +240,14 @@ public final class Dates {
   /** What a commit did to the object, or null if it did not use it or has been judged. */
   public @Nullable Change find(long tid, long id) {
     Page page = lastRead;
-    if (page == null || page.tid() != tid || !covers(page, id)) {
+    if (page == null || page.tid() != tid || id > page.bound() || id < lastReadFrom) {
       byte[] last = stored.get(Keys.of(KIND, tid, LAST));
       page = last == null ? null : decode(tid, LAST, last);
-      if (page != null && !covers(page, id)) {
+      if (page != null && id < firstIdOf(page)) {
         page = read(Keys.of(KIND, tid, id), tid, 1).getFirst();
       }
       lastRead = page;
+      lastReadFrom = page == null ? id : Math.min(id, firstIdOf(page));
     }
     if (page != null) {
       for (Change change : page.changes()) {
@@ -255,8 +259,8 @@ public final class Dates {
     return null;
   }
 
-  private static boolean covers(Page page, long id) {
-    return !page.changes().isEmpty() && page.changes().getFirst().id() <= id && id <= page.bound();
+  private static long firstIdOf(Page page) {
+    return page.changes().isEmpty() ? page.bound() : page.changes().getFirst().id();
   }
 
   /** Large pages come fewer at a time. */
