@@ -69,4 +69,5 @@ If that run begins before the last verdict, an older program has judged, and the
 - Showing that a hub had no live referrer at a commit still pages through those that it has gained since. That is bounded by its present size. A climb that only needs one referrer turns back at the first empty page.
 - An index that has no entries yet answers for a busy row only once they are made, which is one pass over the backlog.
 - Entries are read on the loop, with no reading ahead. A backlog that does not fit the machine's memory has not been run, and nor has the fleet run been repeated.
-- Without sketches, a batch carries each hub's changes even where only its rank matters.
+- Without sketches, a batch carries each hub's changes even where only its rank matters, [up to a bound](bugs/batch-held-every-hubs-changes.md).
+- Each partition that a batch lists may fill its epoch, and that memory is not taken from the node's budget.

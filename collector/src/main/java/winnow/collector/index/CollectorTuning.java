@@ -115,6 +115,14 @@ public record CollectorTuning(
     return Math.ceilDiv(16 * epochBytes(), Math.max(partitions, 32));
   }
 
+  /**
+   * About how many changed references a batch holds with its rows. The epochs alone would allow far
+   * more, since each partition has its own.
+   */
+  public long batchChanges() {
+    return 4L * quickRows;
+  }
+
   /** How many referents with several referrers a search holds at once. */
   public long mostShared() {
     return 512L * sweepCandidates;

@@ -54,8 +54,10 @@ final class Agenda {
             context.limits().sweeping().judgedEvents(),
             Math.min(replica.partitions(), BUSY_PARTITIONS));
     List<Request<JudgeCalls.Events>> requests = new ArrayList<>();
-    for (int to : partitionsToAsk(replica, after, view.lens().asOf())) {
-      requests.add(new JudgeCalls.GetEvents(to, view, after, enough, everyDrop));
+    int[] partitions = partitionsToAsk(replica, after, view.lens().asOf());
+    for (int to : partitions) {
+      long mostChanges = context.limits().batchChanges() / partitions.length;
+      requests.add(new JudgeCalls.GetEvents(to, view, after, enough, everyDrop, mostChanges));
     }
     Agenda agenda = new Agenda(view.lens().asOf());
     for (JudgeCalls.Events events : HedgedRound.ask(replica, context.copies(), view, requests)) {

@@ -73,10 +73,10 @@ final class BatchRows {
     return rounds + pages.size();
   }
 
-  private void hold(JudgeCalls.DatedRows reply, IdSet asked) {
+  private void hold(List<DatedRow> arrived, IdSet asked) {
     // A search may have relied on what is there already.
     List<DatedRow> fresh =
-        reply.rows().stream().filter(row -> asked.contains(row.id()) || !has(row.id())).toList();
+        arrived.stream().filter(row -> asked.contains(row.id()) || !has(row.id())).toList();
     fresh.stream().filter(row -> !asked.contains(row.id())).forEach(row -> unasked.add(row.id()));
     hold(fresh);
   }
@@ -130,19 +130,36 @@ final class BatchRows {
         });
   }
 
+  /**
+   * Partitions that had too little room for their hubs' changes then share what the others left. A
+   * row that still lacks them serves for its rank and support. A commit that needs more is judged
+   * by itself.
+   */
   private void fetchRound(IdSet ids) {
     Set<JudgeCalls.Chain> ahead = chains;
     chains = new LinkedHashSet<>();
-    List<Request<JudgeCalls.DatedRows>> requests = new ArrayList<>();
-    ids.byPartition(replica.partitions())
-        .forEach(
-            (to, share) -> {
-              var own = ahead.stream().filter(chain -> share.contains(chain.id())).toList();
-              requests.add(new JudgeCalls.GetRows(to, view, after, share, own));
-            });
-    HedgedRound.ask(replica, copies, view, requests).forEach(reply -> hold(reply, ids));
+    IdSet abridged = new IdSet();
+    for (JudgeCalls.DatedRows reply : ask(ids, ahead)) {
+      hold(reply.unabridged(), ids);
+      abridged.addAll(reply.abridged().and(ids));
+    }
+    if (!abridged.isEmpty()) {
+      ask(abridged, Set.of()).forEach(reply -> hold(reply.rows(), abridged));
+    }
     ids.forEach(id -> rows.putIfAbsent(id, Optional.empty()));
     replica.counters().get("judge_rounds").increment();
     rounds++;
+  }
+
+  private List<JudgeCalls.DatedRows> ask(IdSet ids, Set<JudgeCalls.Chain> ahead) {
+    var shares = ids.byPartition(replica.partitions());
+    long room = Math.max(0, context.limits().batchChanges() - weight);
+    List<Request<JudgeCalls.DatedRows>> requests = new ArrayList<>();
+    shares.forEach(
+        (to, share) -> {
+          var own = ahead.stream().filter(chain -> share.contains(chain.id())).toList();
+          requests.add(new JudgeCalls.GetRows(to, view, after, share, own, room / shares.size()));
+        });
+    return HedgedRound.ask(replica, copies, view, requests);
   }
 }

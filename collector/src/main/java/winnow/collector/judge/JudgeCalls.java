@@ -23,9 +23,11 @@ final class JudgeCalls {
    * @param enough it stops after the commit at which it has so many
    * @param everyDrop to list all that lost a reference or was created without one, whatever the
    *     marks. Only then does it go beyond the epoch, and it sends no rows
+   * @param mostChanges as in {@link GetRows}. It leaves out the rows that would be abridged
    */
   @RequestId(0x3d91c6f70be24a58L)
-  record GetEvents(int partition, Viewpoint view, long after, int enough, boolean everyDrop)
+  record GetEvents(
+      int partition, Viewpoint view, long after, int enough, boolean everyDrop, long mostChanges)
       implements Request<Events> {}
 
   /**
@@ -52,15 +54,22 @@ final class JudgeCalls {
    * Rows of reclaimed objects that have been purged are left out.
    *
    * @param chains those of the ids beyond which it may send more of its rows
+   * @param mostChanges how many changed references the reply may list, beyond a few for each row
    */
   @RequestId(0x86e0b3d42f7c195aL)
-  record GetRows(int partition, Viewpoint view, long after, IdSet ids, List<Chain> chains)
+  record GetRows(
+      int partition, Viewpoint view, long after, IdSet ids, List<Chain> chains, long mostChanges)
       implements Request<DatedRows> {}
 
   /** A search has come to this object along a chain, and is likely to go on the same way. */
   record Chain(long id, boolean upward) {}
 
-  record DatedRows(List<DatedRow> rows) {}
+  /** The abridged rows list no changes, only because the reply had no room for them. */
+  record DatedRows(List<DatedRow> rows, IdSet abridged) {
+    List<DatedRow> unabridged() {
+      return rows.stream().filter(row -> !abridged.contains(row.id())).toList();
+    }
+  }
 
   /**
    * A row from which the object's references at any commit of a batch can be told.

@@ -35,6 +35,9 @@ public final class JudgeService {
   /** How many rows are sent ahead along a chain. */
   private static final int ROWS_AHEAD = 256;
 
+  /** A row may list so many changed references, however full its reply is. */
+  private static final int FEW_CHANGES = 4;
+
   private final Replica replica;
   private final Index index;
   private final BooleanSupplier orphansInUse;
@@ -169,7 +172,8 @@ public final class JudgeService {
 
     /** With many partitions, each round that this saves would have asked most of them. */
     private List<JudgeCalls.DatedRow> withNeighbours(IdSet own) {
-      List<JudgeCalls.DatedRow> rows = rows(own, request.view(), request.after(), read);
+      var reader = new RowReader(request.view(), request.after(), read, request.mostChanges());
+      List<JudgeCalls.DatedRow> rows = new ArrayList<>(reader.read(own).unabridged());
       if (replica.partitions() <= replica.tuning(JudgeTuning.STANDARD).askAllUpTo()) {
         return rows;
       }
@@ -181,7 +185,7 @@ public final class JudgeService {
               .forEach(near::add);
         }
       }
-      rows.addAll(rows(near.without(own), request.view(), request.after(), read));
+      rows.addAll(reader.read(near.without(own)).unabridged());
       return rows;
     }
   }
@@ -192,7 +196,7 @@ public final class JudgeService {
     IdSet ids = request.ids().copy();
     Long2ObjectMap<Row> read = new Long2ObjectOpenHashMap<>();
     request.chains().forEach(chain -> ids.addAll(along(chain, request, reading, read)));
-    return new JudgeCalls.DatedRows(rows(ids, request.view(), request.after(), read));
+    return new RowReader(request.view(), request.after(), read, request.mostChanges()).read(ids);
   }
 
   /** The next objects along a chain, as far as it stays in this partition. It reads their rows. */
@@ -219,20 +223,45 @@ public final class JudgeService {
     return found;
   }
 
-  private List<JudgeCalls.DatedRow> rows(
-      IdSet ids, Viewpoint view, long after, Long2ObjectMap<Row> read) {
-    Reading reading = new Reading(replica, index, view).expecting(ids);
-    List<JudgeCalls.DatedRow> rows = new ArrayList<>();
-    ids.forEach(
-        id -> {
-          boolean isKnown = read.containsKey(id) && read.get(id).used() <= view.lens().asOf();
-          Row row = isKnown ? reading.throughLens(read.get(id)) : reading.living(id);
-          if (row != null) {
-            rows.add(dated(row, after, view.lens().asOf()));
-          }
-        });
-    requireUnjudged(index, after);
-    return rows;
+  /** Reads the rows of one reply, which has room for only so many changes. */
+  private final class RowReader {
+    private final Viewpoint view;
+    private final long after;
+    private final Long2ObjectMap<Row> known;
+    private long room;
+
+    RowReader(Viewpoint view, long after, Long2ObjectMap<Row> known, long room) {
+      this.view = view;
+      this.after = after;
+      this.known = known;
+      this.room = room;
+    }
+
+    JudgeCalls.DatedRows read(IdSet ids) {
+      Reading reading = new Reading(replica, index, view).expecting(ids);
+      var reply = new JudgeCalls.DatedRows(new ArrayList<>(), new IdSet());
+      ids.forEach(
+          id -> {
+            boolean isKnown = known.containsKey(id) && known.get(id).used() <= view.lens().asOf();
+            Row row = isKnown ? reading.throughLens(known.get(id)) : reading.living(id);
+            if (row != null) {
+              add(row, reply);
+            }
+          });
+      requireUnjudged(index, after);
+      return reply;
+    }
+
+    private void add(Row row, JudgeCalls.DatedRows reply) {
+      int mostOfARow = index.limits().paging().linkIds();
+      room += FEW_CHANGES;
+      JudgeCalls.DatedRow dated = dated(row, after, view.lens().asOf(), Math.min(room, mostOfARow));
+      if (!dated.allChanges() && room < mostOfARow) {
+        reply.abridged().add(row.id());
+      }
+      room -= dated.changes().stream().mapToLong(Dates.Change::references).sum();
+      reply.rows().add(dated);
+    }
   }
 
   /** A verdict removes the dates of its commits, so what was read since may lack some. */
@@ -242,12 +271,11 @@ public final class JudgeService {
     }
   }
 
-  private JudgeCalls.DatedRow dated(Row row, long after, long through) {
+  private JudgeCalls.DatedRow dated(Row row, long after, long through, long most) {
     if (row.used() > after) {
       index.awaitPast(row.used());
     }
-    Optional<List<Dates.Change>> changes =
-        index.past().changes(row, after, through, index.limits().paging().linkIds());
+    Optional<List<Dates.Change>> changes = index.past().changes(row, after, through, most);
     boolean all = changes.isPresent();
     boolean allReferrers = all && row.referrers().isWhole();
     boolean allReferents = all && row.referents().isWhole();
