@@ -16,3 +16,5 @@ A row that still does not fit comes without its changes, as a very busy one alwa
 | Equal shares, with no second call | With 256 partitions, a lone hub would get 780 changes where it had 4,096 |
 
 **Test.** In `BacklogBoundsTest` the largest reply grew from 42 KB to 167 KB with a backlog four times as long. It now stays level, whether or not the hubs lose their support.
+
+On real processes the same backlog was judged after one attempt that timed out, where two had before. With hubs that lose their support at each of its ten deletions, none timed out, and at least seven commits were judged by themselves.
