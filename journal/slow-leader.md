@@ -46,5 +46,5 @@ With late timers counted, `starve-leader` took 11.1, 9.7, 2.7, 6.7 and 3.5 s. Th
 
 ## Limits
 
-Members can rehearse only from cluster version 6, so until an upgrade is finalized no slow leader hands over. A leader whose link is thin only toward gateways or stores is not judged, since its entries do not wait.
-The successor is the follower with the newest log, which need not be the one whose rehearsal was best.
+A member of 0.4.0 cannot rehearse, so a new leader needs a majority of new followers. A leader whose link is thin only toward gateways or stores is not judged, since its entries do not wait.
+An independent tester (a model) found [two cases that 0.4.0 had handled](bugs/slow-members-kept-the-lead.md).

@@ -16,6 +16,7 @@ Every node then reads the same bytes and the same clock, so it does the same in 
 | Pause when a client shows a TID of the lost history | No such client need call before the window ends, and any application could then stop reclaiming |
 
 The operator knows, so `up` and `node` take `--restored`. A ledger member that has it logs a pause in its term's first batch, unless it has seen the log grow since it started. That is the test by which it already skips ids, so a later election does not pause again.
+The only member of a ledger never passes that test, so it paused again in each term. An independent tester (a model) found that, and a member now forgets the flag once its pause is in the log.
 Running `pause` after the start was a race with orphans that were already due. `disksThatAllGoBackAndAreStartedAsRestoredKeepWhatALostCommitHadLinked` failed without the pause.
 
 ## A short outage, or one between clients and gateways

@@ -6,8 +6,9 @@
 - **Fix.** Once a second the leader reads the other members' clocks (`MemberClocks`). What it has gained on the median member is taken off the next ticks. If a member is silent, the slower of the two in the middle counts.
   A reading lies between its call and its answer, so it bounds the offset between two clocks. Only a rise above the lowest upper bound counts, and healthy clocks lose nothing however slow the network is.
 - **Tests.** `FastClockStoriesTest`. Its four stories of a fast leader failed before. The fifth shows that one slow follower lengthens nothing.
+- **Later.** The first fix [miscounted when answers were late or missing](median-clock-miscounted.md).
 - **Cost.** One small call a second to each other member.
-- **What is left.** A window can be short by what the leader gains in about a second, and in the first two seconds of each term. The readings need cluster version 6. Leases, holds and lags still follow the leader's clock, and so the oracle is off in these stories.
+- **What is left.** A window can be short by what the leader gains in about a second, and in the first two seconds of each term. Leases, holds and lags still follow the leader's clock, and so the oracle is off in these stories.
 
 | option, none of them built | why not |
 | --- | --- |

@@ -20,4 +20,7 @@ The status names the stores that lack room, and the partitions with two copies i
 
 **Costs.** A drain stops at the same fill. A cluster that has repaired everything forgets the lost zone, and is then healthy on two racks, with a line that says so.
 
+**Two drains passed the limit.** Another independent tester (a model) drained two of five stores that were 72% full, and two of the others reached 91 and 92%. A partition on both draining stores counted as down to its last copy, though it had three.
+A draining store's copy now counts while that store is up and sound. The status also spoke only of missing copies, while `drain` waited without end, so it now names drains too.
+
 **Tests.** `ZoneLossTest` and `RackLossStoriesTest`. Three cases of `PlacementByRoomTest` got a disk that is one reserve larger, so that it still has room for exactly three copies.

@@ -57,6 +57,11 @@ final class Forms {
     };
   }
 
+  /** How the line of this request begins. */
+  static String request(RequestId id) {
+    return REQUEST + "%016x".formatted(id.value());
+  }
+
   private String add(Type type) {
     if (type instanceof ParameterizedType list) {
       return "List<" + add(list.getActualTypeArguments()[0]) + ">";
@@ -68,7 +73,7 @@ final class Forms {
       RequestId id = plain.getAnnotation(RequestId.class);
       if (id != null) {
         String reply = add(argumentsTo(Request.class, plain).findFirst().orElseThrow());
-        lines.add(REQUEST + "%016x %s gives %s".formatted(id.value(), name, reply));
+        lines.add("%s %s gives %s".formatted(request(id), name, reply));
       }
     }
     return name;

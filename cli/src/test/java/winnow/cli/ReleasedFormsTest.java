@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import winnow.model.codec.Codec;
 import winnow.model.codec.Since;
 import winnow.model.log.Batch;
+import winnow.model.message.Dispensable;
 import winnow.model.message.Request;
 import winnow.model.message.RequestCodecs;
 import winnow.model.message.RequestId;
@@ -64,7 +65,9 @@ class ReleasedFormsTest {
       if (!WITHOUT_FORMS.contains(release)) {
         List<String> lines = Files.readAllLines(file.resolveSibling(release + ".forms"));
         int schema = Integer.parseInt(lines.getFirst().substring(HEAD.length()));
-        assertThat(breaks(Set.copyOf(lines.subList(1, lines.size())), Forms.of(types, schema)))
+        Set<String> released = Set.copyOf(lines.subList(1, lines.size()));
+        List<Class<?>> sent = types.stream().filter(it -> !mayBeRefused(it, released)).toList();
+        assertThat(breaks(released, Forms.of(sent, schema)))
             .as(
                 "Release %s could not read this. Mark what is new @Since(%d), as docs/reference/formats.md says."
                     + " After a mere rename, rename it in %s.forms too",
@@ -72,6 +75,13 @@ class ReleasedFormsTest {
             .isEmpty();
       }
     }
+  }
+
+  /** Whether it is a request that the release lacks, and need not have. */
+  private static boolean mayBeRefused(Class<?> type, Set<String> released) {
+    return type.isAnnotationPresent(Dispensable.class)
+        && released.stream()
+            .noneMatch(line -> line.startsWith(Forms.request(type.getAnnotation(RequestId.class))));
   }
 
   @Test

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -332,16 +333,17 @@ public final class RatisConsensus implements Consensus, Closeable {
 
   /** Passes the lead on, if this member has it, and then runs {@code done}. Any thread may call. */
   public void retire(Runnable done) {
-    loop.execute(() -> loop.fork(this::passOnTheLead).whenDone(done));
+    loop.execute(() -> loop.fork(() -> passOnTheLead(Set.of())).whenDone(done));
   }
 
   /** In a fiber. Returns whether this member led. */
-  boolean passOnTheLead() {
+  boolean passOnTheLead(Set<String> preferred) {
     OpenLog open = log();
     boolean leads = open.leads(open.term());
     if (leads) {
       new LeaderHandover(loop, network, settings.self(), settings.members())
           .passOn(
+              preferred,
               () -> {
                 handOver();
                 return open.term();

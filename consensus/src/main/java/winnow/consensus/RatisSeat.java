@@ -1,6 +1,7 @@
 package winnow.consensus;
 
 import java.util.OptionalInt;
+import java.util.Set;
 import winnow.consensus.pace.LeaderPace;
 import winnow.consensus.pace.WorkQueue;
 import winnow.runtime.Gauge;
@@ -35,9 +36,9 @@ record RatisSeat(RatisConsensus consensus, Gauge blamed) implements LeaderPace.S
 
   /** Its calls to the others may fail for the same reason that makes it slow. */
   @Override
-  public void handOver() {
+  public void handOver(Set<String> quick) {
     long term = leadsInTerm();
-    consensus.passOnTheLead();
+    consensus.passOnTheLead(quick);
     if (term != 0 && leadsInTerm() == term) {
       consensus.handOver();
     }

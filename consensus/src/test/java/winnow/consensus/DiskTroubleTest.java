@@ -134,6 +134,25 @@ class DiskTroubleTest {
     }
   }
 
+  /** The slow follower has as new a log as the others, and comes first in the list of members. */
+  @Test
+  void theLeadPassesOverAFollowerThatIsSlowToo(@TempDir(factory = InMemory.class) Path folder)
+      throws IOException {
+    try (Members members = Members.started(folder, 5)) {
+      Node first = members.node(members.leader());
+      long term = first.leadingTerm;
+      List<Integer> slow = List.of(members.leader(), members.leader() == 0 ? 1 : 0);
+      List<Path> files = slow.stream().map(member -> members.segments(member).getLast()).toList();
+      try (var _ = Strace.inject("fdatasync", "delay_enter=450ms", files)) {
+        for (int i = 0; i < 40 && first.leadingTerm == term; i++) {
+          members.commit("entry " + i);
+        }
+        assertThat(members.leader()).isNotIn(slow);
+      }
+      members.awaitAgreement();
+    }
+  }
+
   /** Ratis forgets an append after 3 s, and sends more. */
   @Test
   void aFollowerWhoseDiskHangsTakesInNoMoreThanItsBound() throws IOException {

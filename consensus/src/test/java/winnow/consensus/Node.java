@@ -14,7 +14,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import winnow.model.codec.Codec;
 import winnow.platform.RealHost;
 import winnow.platform.net.Address;
 import winnow.platform.net.Transport;
@@ -62,7 +61,6 @@ final class Node implements Consensus.Listener, Closeable {
     loop = host.newLoop("ledger");
     network = host.network(loop);
     consensus = new RatisConsensus(host, loop, network, settings);
-    host.addressing().clusterVersion().learn(Codec.SCHEMA);
     if (!entries.isEmpty()) {
       join(1);
     }

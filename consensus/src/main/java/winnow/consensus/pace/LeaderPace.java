@@ -1,16 +1,19 @@
 package winnow.consensus.pace;
 
+import com.google.common.collect.Maps;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.consensus.pace.Rehearsal.Estimate;
-import winnow.model.codec.Since;
+import winnow.model.message.Dispensable;
 import winnow.model.message.Request;
 import winnow.model.message.RequestId;
 import winnow.runtime.Loop;
@@ -58,8 +61,8 @@ public final class LeaderPace {
     /** The entries that it takes as a follower, until each is fsynced. */
     WorkQueue saves();
 
-    /** In a fiber. */
-    void handOver();
+    /** In a fiber: gives up the lead, if possible to one of these followers. */
+    void handOver(Set<String> quick);
 
     /** Says which member gave up the lead and has proved to be the slow one, if any. */
     void blame(OptionalInt position);
@@ -70,7 +73,7 @@ public final class LeaderPace {
    *
    * @param leader its position among the members
    */
-  @Since(6)
+  @Dispensable
   @RequestId(0xa45c07e9d3b1f862L)
   record Complaint(int leader, long waitMs, long bytes) implements Request<Estimate> {}
 
@@ -233,19 +236,18 @@ public final class LeaderPace {
   private void compareWithFollowers(Term led, long bytes) {
     Complaint own = new Complaint(ownPosition, led.slowness.usualMs(), bytes);
     long beganMs = loop.millis();
-    Optional<Long> bestMs =
-        network.canvass(others, own, Rehearsal.TIMEOUT_MS + PERIOD_MS).values().stream()
-            .map(Estimate::millis)
-            .min(Long::compare);
+    Map<String, Estimate> quick =
+        Maps.filterValues(
+            network.canvass(others, own, Rehearsal.TIMEOUT_MS + PERIOD_MS),
+            estimate -> led.slowness.isFarSlowerThan(estimate.millis()));
     led.restsUntilMs = loop.millis() + REST_PER_REHEARSAL * (loop.millis() - beganMs);
-    if (bestMs.filter(led.slowness::isFarSlowerThan).isPresent()
-        && seat.leadsInTerm() == led.number) {
+    if (!quick.isEmpty() && seat.leadsInTerm() == led.number) {
       LOG.warn(
           "commits wait {} ms with this member, and would wait {} ms with another, so it gives up the lead; check its disk, network and cores",
           own.waitMs(),
-          bestMs.get());
+          quick.values().stream().mapToLong(Estimate::millis).min().orElseThrow());
       remember(own);
-      seat.handOver();
+      seat.handOver(Set.copyOf(quick.keySet()));
     }
   }
 }

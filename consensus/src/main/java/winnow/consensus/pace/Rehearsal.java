@@ -4,7 +4,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
-import winnow.model.codec.Since;
+import winnow.model.message.Dispensable;
 import winnow.model.message.Request;
 import winnow.model.message.RequestId;
 import winnow.runtime.Loop;
@@ -28,7 +28,7 @@ final class Rehearsal {
   /** The time for more is scaled up from this, which can only make the follower seem slower. */
   private static final int MOST_BYTES = 256 << 10;
 
-  @Since(6)
+  @Dispensable
   @RequestId(0x3f9b6d21c8e4a705L)
   record Carry(byte[] filler) implements Request<Estimate> {}
 

@@ -4,6 +4,8 @@ import com.google.common.collect.Maps;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,9 +29,10 @@ public record LeaderHandover(Loop loop, Network network, String self, List<Strin
   /**
    * In a fiber. Returns once another member leads, since this one's vote may be needed until then.
    *
+   * @param preferred the heir is one of these, if one has a log that can win the election
    * @param stepDown ends this member's term, and gives the next
    */
-  public void passOn(LongSupplier stepDown) {
+  public void passOn(Set<String> preferred, LongSupplier stepDown) {
     List<String> others = members.stream().filter(member -> !member.equals(self)).toList();
     List<String> heirs =
         List.copyOf(
@@ -39,10 +42,8 @@ public record LeaderHandover(Loop loop, Network network, String self, List<Strin
     }
     // A follower gives no vote while it believes in a leader.
     Map<String, MemberStatus> fenced = ask(heirs, new MemberCalls.Fence(stepDown.getAsLong(), 0));
-    fenced.entrySet().stream()
-        .max(Map.Entry.comparingByValue(Comparator.comparingLong(heir -> heir.last().index())))
-        .ifPresent(
-            heir -> network.call(heir.getKey(), new MemberCalls.Stand(), PATIENCE_MS).await());
+    heirAmong(Maps.transformValues(fenced, heir -> heir.last().index()), preferred)
+        .ifPresent(heir -> network.call(heir, new MemberCalls.Stand(), PATIENCE_MS).await());
     long deadline = loop.millis() + PATIENCE_MS;
     Map<String, MemberStatus> left = fenced;
     // When the whole cluster is being stopped, none is left.
@@ -54,6 +55,22 @@ public record LeaderHandover(Loop loop, Network network, String self, List<Strin
         return;
       }
     }
+  }
+
+  /** A member votes only for a log that is as long as its own. */
+  private Optional<String> heirAmong(Map<String, Long> lastIndexes, Set<String> preferred) {
+    long leastToWin =
+        lastIndexes.values().stream()
+            .sorted()
+            .skip(members.size() / 2)
+            .findFirst()
+            .orElse(Long.MAX_VALUE);
+    return lastIndexes.entrySet().stream()
+        .max(
+            Comparator.<Map.Entry<String, Long>, Boolean>comparing(
+                    heir -> preferred.contains(heir.getKey()) && heir.getValue() >= leastToWin)
+                .thenComparing(Map.Entry::getValue))
+        .map(Map.Entry::getKey);
   }
 
   private Map<String, MemberStatus> ask(List<String> asked, Request<MemberStatus> question) {

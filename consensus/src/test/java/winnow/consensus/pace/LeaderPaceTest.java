@@ -7,10 +7,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import winnow.model.codec.Codec;
 import winnow.runtime.Host;
 import winnow.runtime.Loop;
 import winnow.world.World;
@@ -198,7 +198,6 @@ class LeaderPaceTest {
     Member(String name) {
       this.name = name;
       Host host = world.host(name);
-      host.addressing().clusterVersion().learn(Codec.SCHEMA);
       Loop loop = host.newLoop("ledger");
       pace = new LeaderPace(loop, host.network(loop), name, MEMBERS, this);
       loop.execute(pace::start);
@@ -225,7 +224,7 @@ class LeaderPaceTest {
     }
 
     @Override
-    public void handOver() {
+    public void handOver(Set<String> quick) {
       gaveUp.add(name);
       leader = MEMBERS.get(gaveUp.size() % MEMBERS.size());
       term++;

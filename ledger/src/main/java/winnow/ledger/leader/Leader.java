@@ -58,10 +58,13 @@ import winnow.runtime.Addressing;
 import winnow.runtime.Host;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
+import winnow.runtime.Promise;
 import winnow.runtime.Unavailable;
 
 /** The ledger's leader for one term. It starts with no memory but the replayed state. */
 public final class Leader {
+  private static final Heartbeat.Counter RESTORED = new Heartbeat.Counter(Heartbeat.RESTORED, 1);
+
   private static final long CUT_EVERY_MS = 1_000;
 
   private final Loop loop;
@@ -209,11 +212,18 @@ public final class Leader {
           new Notice.Pause(
               "a forced recovery may have lost commits, holds and other orders; check, then resume"));
     }
-    if (mayBeRestored
-        && host.counters().read().stream().anyMatch(it -> it.name().equals(Heartbeat.RESTORED))) {
+    if (mayBeRestored && host.counters().read().contains(RESTORED)) {
       sweeps.pause(
           new Notice.Pause(
               "the folders were restored, so commits and holds may be lost; check, then resume"));
+      // The only member of a ledger never sees the log grow, and may have further terms.
+      Promise<?> logged = firstRecord.durable();
+      logged.whenDone(
+          () -> {
+            if (logged.succeeded()) {
+              host.counters().get(RESTORED.name()).reset();
+            }
+          });
     }
     OldQuestions.pauseFor(state).ifPresent(sweeps::pause);
     WrongIndexWatch wrongIndex = new WrongIndexWatch(sequencer, state, sweeps);
@@ -275,13 +285,7 @@ public final class Leader {
 
     every(Heartbeat.INTERVAL_MS, settings::check);
     every(Timekeeper.TICK_MS, timekeeper::tick);
-    every(
-        MemberClocks.EVERY_MS,
-        () -> {
-          if (state.topology().clusterVersion() >= 6) {
-            clocks.compare();
-          }
-        });
+    every(MemberClocks.EVERY_MS, clocks::compare);
     LeasePauses leases = new LeasePauses(sequencer, state, roster, holders, staging);
     every(
         Timekeeper.TICK_MS,

@@ -113,6 +113,11 @@ final class ReplicaAssignment {
       return room.isHeard() && !room.full() && room.levelWith(arrivingBytes + bytes) > 0;
     }
 
+    /** A draining node does, until others have it. */
+    private boolean keepsItsCopy() {
+      return !unwanted || (up && !room.full());
+    }
+
     private boolean welcomes(long bytes) {
       return room.welcomes(arrivingBytes + bytes);
     }
@@ -205,8 +210,9 @@ final class ReplicaAssignment {
         List<Holder> wanted = wanted(partition);
         if (wanted.size() == left && mayGainACopy(role, partition)) {
           long bytes = copyBytes[partition];
+          boolean savesTheLast = copies.stream().filter(Holder::keepsItsCopy).count() < 2;
           Stream<Holder> candidates =
-              others(copies).filter(holder -> wanted.size() < 2 || holder.welcomes(bytes));
+              others(copies).filter(holder -> savesTheLast || holder.welcomes(bytes));
           best(candidates, wanted, bytes, byRoom(bytes).thenComparing(BY_LOAD))
               .filter(holder -> holder.arrivals < MAX_ARRIVALS && holder.mayFit(bytes))
               .ifPresent(newcomer -> startArrival(copies, newcomer, bytes));

@@ -53,7 +53,9 @@ public record Heartbeat(
   /** The counter of the node's setting {@code partitions}, if it has one. */
   public static final String CONFIGURED_PARTITIONS = "configured_partitions";
 
-  /** The counter that is 1 on a node whose operator says that its folder is an older copy. */
+  /**
+   * The counter that is 1 on a member whose folder is said to be an older copy, until it pauses.
+   */
   public static final String RESTORED = "started_as_restored";
 
   /** The counter of the newest cluster version that the node's program knows. */

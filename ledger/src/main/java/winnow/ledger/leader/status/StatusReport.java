@@ -105,7 +105,7 @@ public final class StatusReport {
           "erasure waits: the ledger's log, with its bodies, is kept for stores that are down, behind or copying, or a ledger member is slow to delete it");
     }
     note(
-        "some partitions lack a third copy or a third rack, because it would fill these stores past "
+        "some partitions lack a third copy or a third rack, or cannot leave a draining store, because a copy would fill these stores past "
             + Shortfalls.MOST_FILL_PERCENT
             + "%",
         shortfalls.lackRoom().stream());

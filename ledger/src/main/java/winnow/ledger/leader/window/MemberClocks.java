@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import winnow.model.codec.Since;
+import winnow.model.message.Dispensable;
 import winnow.model.message.Request;
 import winnow.model.message.RequestId;
 import winnow.runtime.Loop;
@@ -29,20 +29,37 @@ public final class MemberClocks {
   private static final Logger LOG = LoggerFactory.getLogger(MemberClocks.class);
   private static final long WARN_EVERY_GAINED_MS = 10_000;
 
-  @Since(6)
+  @Dispensable
   @RequestId(0x6e1c84b95d27f30aL)
   record Read() implements Request<Reading> {}
 
   /** Only readings with the same {@code origin} can be compared. */
   record Reading(long origin, long millis) {}
 
-  /** The leader's clock is at most so far ahead of a member's, apart from the gains counted. */
-  private record Offset(long origin, long mostMs) {}
+  /** What the leader knows of one member's clock. */
+  private static final class Comparison {
+    final long origin;
+
+    /** The leader's clock is at most so far ahead, apart from the gains that were proved. */
+    long mostAheadMs;
+
+    /**
+     * The gain that was proved on this member, less all that has counted. Members prove the same
+     * gain in different rounds, if their answers are late or missing.
+     */
+    long uncountedMs;
+
+    Comparison(long origin, long mostAheadMs) {
+      this.origin = origin;
+      this.mostAheadMs = mostAheadMs;
+    }
+  }
 
   private final Loop loop;
   private final Network network;
   private final List<String> others;
-  private final Map<String, Offset> offsets = new HashMap<>();
+  private final Map<String, Comparison> comparisons = new HashMap<>();
+  private long comparedAtMs;
   private long gainedMs;
   private long withheldMs;
 
@@ -56,6 +73,7 @@ public final class MemberClocks {
     this.loop = loop;
     this.network = network;
     this.others = others;
+    comparedAtMs = loop.millis();
   }
 
   /** In a fiber. Of two members in the middle, the slower one counts. */
@@ -64,9 +82,14 @@ public final class MemberClocks {
         others.stream().map(member -> loop.fork(() -> gainOn(member))).toList();
     List<Long> gains = new ArrayList<>(List.of(0L));
     Promise.awaitAll(answers).forEach(gain -> gain.ifPresent(gains::add));
+    if (gains.size() > 1) {
+      comparedAtMs = loop.millis();
+    }
     gains.sort(null);
+    long medianMs = gains.get(gains.size() / 2);
+    comparisons.values().forEach(member -> member.uncountedMs -= medianMs);
     long before = gainedMs;
-    gainedMs += gains.get(gains.size() / 2);
+    gainedMs += medianMs;
     if (gainedMs / WARN_EVERY_GAINED_MS > before / WARN_EVERY_GAINED_MS) {
       LOG.warn(
           "This leader's clock has gained {} ms on the other members', which windows do not count",
@@ -92,12 +115,16 @@ public final class MemberClocks {
     // Each clock is rounded down to a millisecond.
     long least = askedMs - reading.millis() - 1;
     long most = loop.millis() - reading.millis() + 1;
-    Offset known = offsets.get(member);
-    if (known == null || known.origin() != reading.origin()) {
-      offsets.put(member, new Offset(reading.origin(), most));
+    Comparison known = comparisons.get(member);
+    if (known == null || known.origin != reading.origin()) {
+      comparisons.put(member, new Comparison(reading.origin(), most));
       return OptionalLong.empty();
     }
-    offsets.put(member, new Offset(reading.origin(), Math.clamp(known.mostMs(), least, most)));
-    return OptionalLong.of(Math.max(0, least - known.mostMs()));
+    long provedMs = Math.max(0, least - known.mostAheadMs);
+    known.mostAheadMs = Math.clamp(known.mostAheadMs, least, most);
+    // Any more was gained in rounds that other members have settled, so this one's clock is slow.
+    long unsettledMs = loop.millis() - comparedAtMs + EVERY_MS;
+    known.uncountedMs = Math.clamp(known.uncountedMs + provedMs, 0, unsettledMs);
+    return OptionalLong.of(known.uncountedMs);
   }
 }

@@ -3,16 +3,22 @@ package winnow.simulator.story.failure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static winnow.simulator.story.Story.ROOT;
 
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import winnow.gateway.Database;
+import winnow.ledger.leader.window.MemberClocks;
 import winnow.model.Role;
 import winnow.model.message.Api;
 import winnow.model.message.Order;
 import winnow.simulator.cluster.Node;
 import winnow.simulator.story.Rewind;
 import winnow.simulator.story.Story;
+import winnow.world.Machine;
+import winnow.world.Wires;
 
 /** A window lasts as long as the median member's clock says. */
 class FastClockStoriesTest {
@@ -53,6 +59,48 @@ class FastClockStoriesTest {
     assertAWindowHasItsLength();
   }
 
+  /** Each round then proves a gain on one member only. */
+  @Test
+  void aFastClockIsSeenWhereAnswersAreSlowByTurns() {
+    member(true).machine().setClockSpeed(1.1);
+    Predicate<Wires.Message> slow = readingsOfEachMemberByTurns();
+    story.world.wires().delay(message -> slow.test(message) ? 250 : 0);
+
+    assertAWindowHasItsLength();
+  }
+
+  @Test
+  void aGainCountsOnceWhereMembersAreSilentByTurns() {
+    member(true).machine().setClockSpeed(2);
+    story.world.wires().refuse(readingsOfEachMemberByTurns());
+
+    assertAWindowHasItsLength();
+  }
+
+  @Test
+  void aMemberWhoseClockStoodStillWhileItWasAwayDoesNotStopWindows() {
+    List<Machine> followers = members(false).map(Node::machine).toList();
+    story.world.runFor(3_000);
+    followers.getFirst().pause();
+    followers.getFirst().setClockSpeed(0.001);
+    story.world.runFor(2 * WINDOW_MS);
+    followers.getFirst().setClockSpeed(1);
+    followers.getFirst().resume();
+    story.world.wires().drop(it -> isReading(it) && it.to().equals(followers.getLast().address()));
+
+    assertAWindowHasItsLength();
+  }
+
+  /** Each round calls both followers, so of four calls this takes the first and the last. */
+  private static Predicate<Wires.Message> readingsOfEachMemberByTurns() {
+    int[] calls = {0};
+    return message -> isReading(message) && message.reply() == null && calls[0]++ % 4 % 3 == 0;
+  }
+
+  private static boolean isReading(Wires.Message message) {
+    return message.request().getClass().getEnclosingClass() == MemberClocks.class;
+  }
+
   private void assertAWindowHasItsLength() {
     story.world.runFor(3_000);
     direct.ask(gateway -> gateway.commit(detach));
@@ -64,10 +112,12 @@ class FastClockStoriesTest {
   }
 
   private Node member(boolean leads) {
+    return members(leads).findFirst().orElseThrow();
+  }
+
+  private Stream<Node> members(boolean leads) {
     String leader = story.fleet.quorum().leader().orElseThrow();
     return story.fleet.nodes(Role.LEDGER).stream()
-        .filter(node -> node.machine().address().equals(leader) == leads)
-        .findFirst()
-        .orElseThrow();
+        .filter(node -> node.machine().address().equals(leader) == leads);
   }
 }

@@ -6,10 +6,12 @@ import static winnow.simulator.story.Story.ROOT;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import winnow.collector.index.CollectorTuning;
 import winnow.gateway.Database;
 import winnow.model.Role;
 import winnow.model.message.Order;
 import winnow.model.message.Status;
+import winnow.simulator.cluster.Layout;
 import winnow.simulator.cluster.Node;
 import winnow.simulator.story.Rewind;
 import winnow.simulator.story.Story;
@@ -43,6 +45,24 @@ class UnnoticedStoriesTest {
     story.world.runFor(30_000);
 
     assertThat(rewind.ask(Database::status).objectsReclaimed()).isOne();
+  }
+
+  /** A ledger of one member has a new term whenever it opens its log again, as on a full disk. */
+  @Test
+  void norDoesALaterTermOfTheOnlyMember() {
+    Story alone =
+        new Story(1, new Layout(1, 0, 1, 1, 1, 2, Story.GRACE_MS, CollectorTuning.STANDARD));
+    Node member = alone.fleet.nodes(Role.LEDGER).getFirst();
+    member.machine().crash();
+    member.startAsRestored();
+    alone.world.runFor(5_000);
+    assertThat(alone.status().pauses()).hasSize(1);
+    alone.order(new Order.Resume(0));
+
+    alone.fleet.quorum().depose(0);
+    alone.world.runFor(5_000);
+
+    assertThat(alone.status().pauses()).isEmpty();
   }
 
   @Test

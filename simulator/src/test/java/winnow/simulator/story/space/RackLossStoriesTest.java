@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import winnow.collector.index.CollectorTuning;
 import winnow.model.Role;
 import winnow.model.message.Heartbeat;
+import winnow.model.message.Order;
 import winnow.simulator.cluster.Layout;
 import winnow.simulator.cluster.Node;
 import winnow.simulator.story.Story;
@@ -21,11 +22,7 @@ class RackLossStoriesTest {
   @Test
   void repairLeavesRoomForUploadsAndSaysWhatItLeftUndone() {
     Story story = withStores(4);
-    IntStream.range(0, PARTITIONS).forEach(_ -> story.folder(100, BODY_BYTES));
-    story.world.runFor(30_000);
-    List<MemoryDisk> disks =
-        story.fleet.nodes(Role.STORE).stream().map(store -> store.machine().disk()).toList();
-    disks.forEach(disk -> disk.setTotalBytes((disk.totalBytes() - disk.freeBytes()) * 100 / 72));
+    List<MemoryDisk> disks = fill(story);
 
     Node lost = loseForLong(story, "store-1");
 
@@ -60,6 +57,38 @@ class RackLossStoriesTest {
 
     assertThat(story.status().healthy()).isTrue();
     assertThat(story.status().blockers()).isEmpty();
+  }
+
+  /** A draining store still has its copies, so none of them is a last one to be saved. */
+  @Test
+  void drainsStopShortOfFullDisksAndGoOnOnceThereIsRoom() {
+    Story story = withStores(5);
+    List<MemoryDisk> staying = fill(story).subList(0, 3);
+    for (String name : List.of("store-4", "store-5")) {
+      story.order(new Order.Drain(name));
+      story.world.runFor(60_000);
+    }
+
+    assertThat(staying)
+        .allSatisfy(
+            disk -> assertThat(100 * disk.freeBytes() / disk.totalBytes()).isBetween(14L, 22L));
+    assertThat(story.status().blockers())
+        .anyMatch(it -> it.contains("draining") && it.contains("past 85%"));
+
+    staying.forEach(disk -> disk.setTotalBytes(2 * disk.totalBytes()));
+    story.world.runFor(120_000);
+    assertThat(story.status().nodes()).noneMatch(node -> node.draining() && node.copies() > 0);
+    assertThat(story.status().blockers()).isEmpty();
+  }
+
+  /** Leaves every store's disk 72% full. */
+  private static List<MemoryDisk> fill(Story story) {
+    IntStream.range(0, PARTITIONS).forEach(_ -> story.folder(100, BODY_BYTES));
+    story.world.runFor(30_000);
+    List<MemoryDisk> disks =
+        story.fleet.nodes(Role.STORE).stream().map(store -> store.machine().disk()).toList();
+    disks.forEach(disk -> disk.setTotalBytes((disk.totalBytes() - disk.freeBytes()) * 100 / 72));
+    return disks;
   }
 
   private static Story withStores(int stores) {
