@@ -37,17 +37,31 @@ None of this was timed.
 - While commits fall due, each partition gets one more call every 10 s.
 - A build may wait for the leader's next save, which is up to a second.
 
+## More detaches than one verdict holds
+
+**The problem.** In 0.4.0 one verdict held all of a build's marks. So beside the questions, only the newest 64 large detaches kept their commits, and small ones up to 100,000 objects or 16,384 tops. With over 16 partitions there were fewer tops: 256 with 1,024.
+The others counted as one made-up commit. `BlameStoriesTest` showed it with an expected failure.
+
+| fix | built | result |
+| --- | --- | --- |
+| Put the sizes in the pieces, so that the verdict need not hold them | no | Adopting them would mark millions of rows in one step |
+| Further verdicts after the first | no | The judge and the sweeps would begin while some garbage has no mark, and so counts as living |
+| A new record that marks some detaches, and skips marked rows | no | It was the plan. But a second owner may see other terms, and so would have to learn what the first has marked. Large detaches would need a second kind of piece |
+| Verdicts before it that judge no commit | yes | No new record, and the ledger asks about their sizes as about any |
+
+The last was first rejected by a wrong guess: that a late verdict from a deposed owner would drop the new owner's pieces. Each verdict names the one before, so only one owner's chain counts at all.
+What remained was an owner whose chain does not count. The ledger now refuses its `Rebuilt` while nothing is judged, and the build begins again.
+
+`FormerMarks` fills the last verdict as before, and keeps only sets of ids for the `Overflow`. That reads the history a second time, and logs a batch at a time. A failed call repeats only its batch.
+A build without overflow logs the same records as before.
+
+The last verdict cannot name all those commits, so the history stays as it is through the newest of them. It does name the few there whose orphans went to another commit. Their entries would otherwise take those orphans back in the next build, perhaps from a question.
+
+`OverflowStoriesTest` lowers `verdictGroups` to three. The seeds leave it alone, so they have no overflow. With room for one detach, set by hand, 380 seeds with rebuilds were clean and logged 298 batches. The stories of questions and protections passed that way too. Nothing was timed, and no run had more than about 2,000 tops.
+
 ## What is left
 
-- One verdict must hold all of a build's marks. So beside the questions, only the newest 64 large detaches keep their commits, and small ones up to 100,000 objects or 16,384 tops. With over 16 partitions there are fewer tops: 256 with 1,024.
-  The others count as one made-up commit, which needs no approval. `relink --commit` takes its TID, so they can still be rescued, but only all together or one object at a time.
-
-  | fix | built | verdict, by reasoning |
-  | --- | --- | --- |
-  | Put the sizes in the pieces, so that the verdict need not hold them | no | Adopting them would mark millions of rows in one step |
-  | Further verdicts after the first | no | The judge and the sweeps would begin while some garbage has no mark, and so counts as living |
-  | Verdicts before it that judge no commit | no | Each drops the pieces of other attempts. A late one from a deposed owner would leave the new owner's garbage unmarked |
-  | A new record that marks some detaches while the index awaits its old garbage, and skips marked rows | no | **This is the one to try.** `FormerMarks` would log each page as it reads it, and so hold nothing. A second owner must leave out what the first has marked, and large detaches still need pieces |
-
+- An owner that is lost between two of those verdicts costs the whole build. Names that are derived from each batch's content would let its successor go on.
+- A build before an upgrade from 0.4.0 is finalized still counts the overflow as one made-up commit, which needs no approval. After finalizing, `relink --commit` takes its TID.
 - If commits left the window unjudged, any of them may have linked an older orphan and detached it again. Only standing questions then keep their orphans.
 - Copied marks do not say whether their commit lay inside a move.

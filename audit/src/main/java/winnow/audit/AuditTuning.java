@@ -13,6 +13,7 @@ import winnow.runtime.Unavailable;
  * @param callTimeoutMs how long a copy has for each attempt at a request
  * @param chainHops after so many hops that each marked little, the mark looks for shortcuts
  * @param sampleEvery those start from one object in so many, at most
+ * @param verdictGroups groups of small former detaches that one verdict of a build marks
  * @param markBytes the memory for the marks on one node. An audit that needs more fails
  */
 public record AuditTuning(
@@ -21,9 +22,10 @@ public record AuditTuning(
     long callTimeoutMs,
     int chainHops,
     int sampleEvery,
+    int verdictGroups,
     long markBytes) {
   public static final AuditTuning STANDARD =
-      new AuditTuning(65_536, 50_000, 20_000, 128, 16, Heap.ofThisJvm().part(2));
+      new AuditTuning(65_536, 50_000, 20_000, 128, 16, 16_384, Heap.ofThisJvm().part(2));
 
   /** The auditor holds about so many sets as large as its largest. */
   private static final int SETS_AT_ONCE = 3;
@@ -33,7 +35,13 @@ public record AuditTuning(
   /** Nothing is reclaimed without a build, so its auditor gives up only if one set is too large. */
   AuditTuning forBuild() {
     return new AuditTuning(
-        requestIds, suspectIds, callTimeoutMs, chainHops, sampleEvery, markBytes * SETS_AT_ONCE);
+        requestIds,
+        suspectIds,
+        callTimeoutMs,
+        chainHops,
+        sampleEvery,
+        verdictGroups,
+        markBytes * SETS_AT_ONCE);
   }
 
   /** Adds to one of the auditor's sets, and ends the audit if that has outgrown its memory. */

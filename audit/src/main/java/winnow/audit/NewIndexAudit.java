@@ -83,7 +83,7 @@ final class NewIndexAudit implements BuildAudit {
         LimitCalls.Terms terms = cluster.askLedger(new LimitCalls.GetTerms(-1));
         Mark mark = audit.markOfStores(build.marker(), build.base(), takeovers);
         tries = 0;
-        return Optional.of(new OldGarbage(cluster, build, terms, mark));
+        return Optional.of(new OldGarbage(cluster, tuning, build, terms, mark));
       } catch (Unavailable e) {
         lacksMemory.show(AuditTuning.NO_MEMORY.equals(e.getMessage()) ? 1 : 0);
         LOG.info("the search for old garbage will be tried again: {}", e.getMessage());

@@ -1,8 +1,7 @@
 package winnow.audit;
 
-import static winnow.audit.FormerMarks.MOST_GROUPS;
+import static winnow.audit.DetachBatch.MOST_GROUPS;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import java.util.ArrayList;
@@ -15,7 +14,6 @@ import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.log.CollectorRecord;
 import winnow.model.log.JudgeRecord;
-import winnow.model.log.JudgeRecord.OfBuild;
 import winnow.model.log.JudgeRecord.Orphans;
 import winnow.model.log.JudgeRecord.Size;
 import winnow.model.log.LedgerRecord;
@@ -25,7 +23,6 @@ import winnow.model.message.LimitCalls;
 import winnow.model.message.LimitCalls.Question;
 import winnow.replica.Cluster;
 import winnow.runtime.Loop;
-import winnow.runtime.Promise;
 
 /**
  * The objects that were already unreachable at a build's base. The judge starts from their marks.
@@ -39,8 +36,6 @@ import winnow.runtime.Promise;
  * those, so the leader has paused reclaiming.
  */
 final class OldGarbage {
-  private static final int COMMITS_AT_ONCE = 16;
-
   private final BuildCalls.Build build;
   private final Mark mark;
   private final LimitCalls.Terms terms;
@@ -61,15 +56,21 @@ final class OldGarbage {
   private final Optional<Size> clearance;
 
   /** In a fiber: finds them with a new mark, which must read the stores as of the base. */
-  OldGarbage(Cluster cluster, BuildCalls.Build build, LimitCalls.Terms terms, Mark mark) {
+  OldGarbage(
+      Cluster cluster,
+      AuditTuning tuning,
+      BuildCalls.Build build,
+      LimitCalls.Terms terms,
+      Mark mark) {
     this.build = build;
     this.terms = terms;
     this.mark = mark;
     reachable = mark.from(IdSet.of(Ids.ROOT));
     left = mark.unmarked();
     all = reachable + left.size();
-    former = new FormerMarks(cluster, build, terms, left);
+    former = new FormerMarks(cluster, tuning, build, terms, left);
     former.detaches().forEach(this::keep);
+    tops.addAll(former.overflow().tops());
     moreTops.addAll(former.questionsInMoves());
     List<Question> questions =
         terms.questions().stream()
@@ -102,27 +103,23 @@ final class OldGarbage {
     return mark.missing();
   }
 
-  /** In a fiber: marks and queues them. Only the first such verdict for a build counts. */
+  /** In a fiber: marks and queues them. Only one owner's verdicts count. */
   void log(Cluster cluster, Loop loop, AuditTuning tuning) {
+    long after = former.overflow().log(loop);
     long attempt = loop.random().nextLong(1, Long.MAX_VALUE);
-    for (List<Long> commits : Iterables.partition(sizes.keySet(), COMMITS_AT_ONCE)) {
-      Promise.awaitAll(
-          commits.stream()
-              .map(commit -> loop.fork(() -> logPieces(commit, attempt, cluster)))
-              .toList());
-    }
+    new Pieces(cluster, loop, attempt).log(sizes.keySet().stream().map(groups::get).toList());
     moreTops.forEach(ask -> cluster.askLedger(new LimitCalls.Ask(ask)));
     var judged = new JudgeRecord.Judged(attempt, build.base(), reachable, List.of());
     cluster.submit(
         new JudgeRecord.Verdict(
-            build.marker(),
+            after,
             judged,
             attempt,
             List.copyOf(sizes.values()),
             List.of(),
             new IdSet(),
             List.of(),
-            new OfBuild(madeUp, former.formerParents())));
+            former.ofBuild(madeUp)));
     clearance.ifPresent(
         size -> cluster.submit(new LedgerRecord.Recount(size.commit(), size.objects(), true)));
     for (IdSet rest = tops.copy(); !rest.isEmpty(); ) {
@@ -130,17 +127,7 @@ final class OldGarbage {
     }
   }
 
-  private boolean logPieces(long commit, long attempt, Cluster cluster) {
-    for (Orphans group : groups.get(commit)) {
-      for (IdSet rest = group.ids().copy(); !rest.isEmpty(); ) {
-        var some = new Orphans(commit, group.top(), Mark.takePiece(rest, Integer.MAX_VALUE));
-        cluster.submit(new JudgeRecord.Piece(attempt, some, new IdSet(), List.of()));
-      }
-    }
-    return true;
-  }
-
-  private void keep(FormerMarks.Detach detach) {
+  private void keep(DetachBatch.Detach detach) {
     long commit = detach.size().commit();
     groups.putAll(commit, detach.groups());
     detach.groups().stream()
@@ -214,7 +201,16 @@ final class OldGarbage {
   }
 
   private long found(long commit) {
-    return groups.get(commit).stream().mapToLong(group -> group.ids().size()).sum();
+    return count(groups.get(commit));
+  }
+
+  private static long count(List<Orphans> groups) {
+    return groups.stream().mapToLong(group -> group.ids().size()).sum();
+  }
+
+  /** The size, with at least as many objects as the groups have. */
+  static Size covering(Size least, List<Orphans> groups) {
+    return new Size(least.commit(), Math.max(count(groups), least.objects()), least.reachable());
   }
 
   /**
@@ -258,10 +254,8 @@ final class OldGarbage {
   }
 
   private void note(Size least) {
-    long found = found(least.commit());
-    if (found > 0) {
-      long objects = Math.max(found, least.objects());
-      sizes.put(least.commit(), new Size(least.commit(), objects, least.reachable()));
+    if (found(least.commit()) > 0) {
+      sizes.put(least.commit(), covering(least, groups.get(least.commit())));
     }
   }
 }

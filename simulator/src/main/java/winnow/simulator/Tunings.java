@@ -128,6 +128,7 @@ final class Tunings {
             dice.oneOf(1_000L, 20_000L),
             1,
             2,
+            AuditTuning.STANDARD.verdictGroups(),
             AuditTuning.STANDARD.markBytes()));
   }
 

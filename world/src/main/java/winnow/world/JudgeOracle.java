@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,7 @@ public final class JudgeOracle {
   private final Consumer<String> onWrong;
   private final NavigableMap<Long, List<Write>> commits = new TreeMap<>();
   private final List<JudgeRecord.Piece> pieces = new ArrayList<>();
+  private final List<Size> overflow = new ArrayList<>();
   private final Set<Pin> proven = new HashSet<>();
   private final IdSet reclaimed = new IdSet();
 
@@ -90,7 +92,7 @@ public final class JudgeOracle {
   }
 
   /**
-   * A new index is built at this marker. Its first verdict marks all the garbage as of its base.
+   * A new index is built at this marker. Its first verdicts mark all the garbage as of its base.
    */
   public void rebuild(long marker, long newBase) {
     base = newBase;
@@ -100,6 +102,7 @@ public final class JudgeOracle {
     goneAtBuild = reclaimed.copy();
     List.of(graph, trueMarks, loggedMarks, sizes).forEach(Map::clear);
     pieces.clear();
+    overflow.clear();
     proven.clear();
   }
 
@@ -124,11 +127,10 @@ public final class JudgeOracle {
       // A pin must make no difference, so the truth is found without it.
       proven.addAll(verdict.result().pins());
       follow(verdict);
-      List<Size> expected = awaitsOldGarbage ? markOldGarbage(verdict) : replay(through);
+      List<Size> logged = awaitsOldGarbage ? withOverflow(verdict) : verdict.sizes();
+      List<Size> expected = awaitsOldGarbage ? markOldGarbage(through, logged) : replay(through);
       expected.forEach(size -> sizes.put(size.commit(), size));
-      require(
-          verdict.sizes().equals(expected),
-          "the sizes are " + expected + ", not " + verdict.sizes());
+      require(logged.equals(expected), "the sizes are " + expected + ", not " + logged);
       for (long id : graph.keySet().toLongArray()) {
         if (trueMarks.get(id) != loggedMarks.get(id)) {
           onWrong.accept(
@@ -139,6 +141,8 @@ public final class JudgeOracle {
       require(
           verdict.result().reachable() == reachable.size(),
           "%d are reachable at %d, not %s".formatted(reachable.size(), through, verdict.result()));
+    } else if (!verdict.sizes().isEmpty()) {
+      markOverflow(verdict);
     }
     judged = verdict.result();
   }
@@ -152,12 +156,37 @@ public final class JudgeOracle {
   }
 
   private void mark(JudgeRecord.Orphans orphans) {
-    orphans.ids().forEach(id -> loggedMarks.put(id, orphans.commit()));
+    orphans
+        .ids()
+        .forEach(
+            id -> {
+              long former = loggedMarks.put(id, orphans.commit());
+              if (awaitsOldGarbage && former != 0 && former != orphans.commit()) {
+                onWrong.accept("a build gives " + id + " to two commits");
+              }
+            });
   }
 
-  /** The verdict may give it to any commits through the base, with sizes that are not too small. */
-  private List<Size> markOldGarbage(JudgeRecord.Verdict verdict) {
-    require(verdict.result().through() == base, "the old garbage is not as of " + base);
+  /** Its marks are taken on trust until the verdict on the rest of the old garbage. */
+  private void markOverflow(JudgeRecord.Verdict verdict) {
+    require(awaitsOldGarbage, "a verdict that judges no commit has " + verdict.sizes());
+    follow(verdict);
+    trueMarks.putAll(loggedMarks);
+    overflow.addAll(verdict.sizes());
+  }
+
+  private List<Size> withOverflow(JudgeRecord.Verdict verdict) {
+    List<Size> all = new ArrayList<>(verdict.sizes());
+    if (all.addAll(overflow)) {
+      all.sort(Comparator.comparingLong(Size::commit));
+    }
+    return all;
+  }
+
+  /** Verdicts may give it to any commits through the base, with sizes that are not too small. */
+  private List<Size> markOldGarbage(long through, List<Size> logged) {
+    require(through == base, "the old garbage is not as of " + base);
+    trueMarks.clear();
     awaitsOldGarbage = false;
     commits.headMap(base, true).values().forEach(this::write);
     reachable = reach();
@@ -173,7 +202,7 @@ public final class JudgeOracle {
     counts.forEach(
         (commit, count) ->
             expected.add(
-                verdict.sizes().stream()
+                logged.stream()
                     .filter(size -> size.commit() == commit && size.objects() >= count)
                     .findAny()
                     .orElse(new Size(commit, count, reachable.size() + count))));

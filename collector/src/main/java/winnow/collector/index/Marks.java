@@ -137,7 +137,7 @@ public final class Marks {
     return base;
   }
 
-  /** Whether this index was built, and the garbage that it was built with has no mark yet. */
+  /** Whether this index was built, and some garbage that it was built with may have no mark yet. */
   public boolean awaitsOldGarbage() {
     return builtAt != 0 && judged.through() == 0;
   }
@@ -214,9 +214,9 @@ public final class Marks {
 
   private void follow(long tid, JudgeRecord.Verdict verdict) {
     long through = verdict.result().through();
-    boolean advances = through > judged.through();
-    Drafts.Draft draft = drafts.of(advances ? verdict.attempt() : 0);
-    drafts.keepOnly(advances ? 0 : verdict.attempt());
+    boolean adopts = through > judged.through() || verdict.marksOverflow();
+    Drafts.Draft draft = drafts.of(adopts ? verdict.attempt() : 0);
+    drafts.keepOnly(adopts ? 0 : verdict.attempt());
 
     if (verdict.attempt() != 0) {
       allInDoubtThrough = tid;
@@ -273,12 +273,14 @@ public final class Marks {
   }
 
   private void inherit(JudgeRecord.OfBuild build, Map<Long, Found> found) {
-    if (build.madeUp().isEmpty()) {
+    if (!build.madeUp().isEmpty()) {
+      madeUp = build.madeUp();
+      stored.put(MADE_UP_KEY, MADE_UP.encode(new MadeUp(madeUp)));
+    }
+    ReferenceSet parents = build.formerParents();
+    if (parents.ids().length == 0) {
       return;
     }
-    madeUp = build.madeUp();
-    stored.put(MADE_UP_KEY, MADE_UP.encode(new MadeUp(madeUp)));
-    ReferenceSet parents = build.formerParents();
     IdSet tops = IdSet.of(parents.ids());
     for (Found orphans : found.values()) {
       tops.and(orphans.ids()).forEach(top -> orphans.entry().addTop(top, parents.parentsOf(top)));

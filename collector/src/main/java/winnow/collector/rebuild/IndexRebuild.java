@@ -16,6 +16,8 @@ import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.model.log.LedgerRecord;
 import winnow.model.message.BuildCalls.Build;
+import winnow.model.message.LedgerCalls;
+import winnow.model.message.Outcome;
 import winnow.replica.Checkpoints;
 import winnow.replica.Cluster;
 import winnow.replica.RefillCalls;
@@ -185,13 +187,9 @@ public final class IndexRebuild {
             failedItsAudit ? "its audit found a fault" : "the stores have lost its checkpoints");
       }
       flooded.await();
-      insist(
-          () -> {
-            ownership.askTheLedger();
-            ownership.require();
-            audit.logOldGarbage();
-            return cluster.submit(new LedgerRecord.Rebuilt(marker, build.base()));
-          });
+      if (!(insist(() -> conclude(audit)) instanceof Outcome.Accepted)) {
+        throw new Unavailable("another owner has marked only a part of the old garbage");
+      }
     } catch (Unavailable e) {
       // An owner that was only away must not release the checkpoints that its successor reads.
       ownership.confirm();
@@ -204,6 +202,14 @@ public final class IndexRebuild {
         checkpoints.close();
       }
     }
+  }
+
+  private Outcome conclude(BuildAudit audit) {
+    ownership.askTheLedger();
+    ownership.require();
+    audit.logOldGarbage();
+    return cluster.askLedger(
+        new LedgerCalls.Submit(new LedgerRecord.Rebuilt(marker, build.base())));
   }
 
   private void write(Topology topology) {

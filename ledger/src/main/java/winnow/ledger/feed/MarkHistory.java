@@ -131,11 +131,16 @@ public final class MarkHistory {
     }
   }
 
-  /** A replay may see other moves than the last index did, so it replaces that one's verdicts. */
+  /**
+   * A replay may see other moves than the last index did, so it replaces that one's verdicts. What
+   * a build has marked as overflow stays as it is.
+   */
   private static void add(Verdict verdict, long after, long builtAt, MarkRows.Edit edit) {
     if (after < builtAt) {
       IdSet commits = IdSet.of(verdict.sizes().stream().mapToLong(Size::commit).toArray());
-      edit.keepOnly(commits, after, verdict.result().through());
+      JudgeRecord.OfBuild build = verdict.ofBuild();
+      edit.keepOnly(commits, Math.max(after, build.overflowThrough()), verdict.result().through());
+      build.dissolved().forEach(commit -> edit.keepOnly(commits, commit - 1, commit));
     }
     ListMultimap<Long, Orphans> groups = Multimaps.index(verdict.orphans(), Orphans::commit);
     for (Size size : verdict.sizes()) {

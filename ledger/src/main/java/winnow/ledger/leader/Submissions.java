@@ -55,6 +55,11 @@ final class Submissions {
     if (request.record() instanceof Notice.Rebuild build && !mayBegin(build)) {
       return new Outcome.Refused(Outcome.Reason.NOT_WANTED);
     }
+    if (request.record() instanceof LedgerRecord.Rebuilt built
+        && built.marker() == state.rebuild().attempt()
+        && state.judged().through() == 0) {
+      return new Outcome.Refused(Outcome.Reason.REBUILDING);
+    }
     if (request.record() instanceof JudgeRecord.Verdict verdict) {
       throttle.hear(verdict);
     }

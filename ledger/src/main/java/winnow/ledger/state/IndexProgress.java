@@ -39,12 +39,13 @@ final class IndexProgress {
     }
   }
 
-  /** The verdict must follow the last one. A built index's first one has the old garbage. */
+  /** The verdict must follow the last one. A built index's first ones have the old garbage. */
   void apply(JudgeRecord.Verdict verdict, int clusterVersion) {
     if (clusterVersion >= 6
         && rebuild.attempt() != 0
         && judged.through() == 0
-        && verdict.sizes().isEmpty()) {
+        && verdict.sizes().isEmpty()
+        && verdict.ofBuild().overflowThrough() == 0) {
       rebuild = rebuild.withNoOldGarbage();
     }
     judged = verdict.result();

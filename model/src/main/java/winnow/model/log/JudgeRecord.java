@@ -22,6 +22,8 @@ public sealed interface JudgeRecord extends CollectorRecord {
    * <p>First the pieces of its attempt take effect. Then the revived lose their marks, the lines
    * are applied, and the orphans get their marks.
    *
+   * <p>From cluster version 6 on, a build may begin with verdicts that {@link #marksOverflow}.
+   *
    * @param result what has been judged once it counts. A long search logs its lines as it goes, in
    *     verdicts that judge no further commit
    * @param attempt whose pieces it adopts, or keeps if it judges no further commit. It drops all
@@ -53,6 +55,14 @@ public sealed interface JudgeRecord extends CollectorRecord {
       this(after, result, attempt, sizes, orphans, revived, lines, OfBuild.NONE);
     }
 
+    /**
+     * Whether it marks only a part of a build's old garbage. It adopts its pieces, but judges no
+     * commit, so the index goes on waiting for the rest.
+     */
+    public boolean marksOverflow() {
+      return result.through() == 0 && !sizes.isEmpty();
+    }
+
     /** About how many objects and commits it names. */
     public long entries() {
       return sizes.size()
@@ -64,19 +74,30 @@ public sealed interface JudgeRecord extends CollectorRecord {
   }
 
   /**
-   * What only the first verdict of a built index says.
+   * What only the verdicts on a built index's old garbage say.
    *
-   * @param madeUp the TIDs that stand for no real commit. It has at least one
+   * @param madeUp the TIDs that stand for no real commit. Only the last of these verdicts has any,
+   *     and it has at least one
    * @param formerParents references that the other commits took from their tops
+   * @param overflowThrough the newest commit that the verdicts before the last have marked, or 0
+   * @param dissolved the commits before that one whose orphans now belong to others
    */
-  record OfBuild(IdSet madeUp, ReferenceSet formerParents) {
-    public static final OfBuild NONE = new OfBuild(new IdSet(), ReferenceSet.NONE);
+  record OfBuild(
+      IdSet madeUp,
+      ReferenceSet formerParents,
+      @Since(6) long overflowThrough,
+      @Since(6) IdSet dissolved) {
+    public static final OfBuild NONE = new OfBuild(new IdSet(), ReferenceSet.NONE, 0, new IdSet());
 
+    /** What an index partition needs of it. */
     public OfBuild shareOf(int partition, int partitions) {
-      return madeUp.isEmpty()
+      return madeUp.isEmpty() && formerParents.ids().length == 0
           ? this
           : new OfBuild(
-              madeUp, formerParents.onlyTo(id -> Ids.partition(id, partitions) == partition));
+              madeUp,
+              formerParents.onlyTo(id -> Ids.partition(id, partitions) == partition),
+              0,
+              new IdSet());
     }
   }
 

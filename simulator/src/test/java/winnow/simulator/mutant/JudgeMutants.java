@@ -154,7 +154,7 @@ final class JudgeMutants {
           new Told(
               new Mutant(
                   "lines_adopt_no_pieces",
-                  swap(MARKS, "advances ? verdict.attempt() : 0", "verdict.attempt()")),
+                  swap(MARKS, "adopts ? verdict.attempt() : 0", "verdict.attempt()")),
               STORIES,
               "anAttemptThatEndsBeforeItsVerdictUnmarksNothing",
               "WRONG_VERDICT"),

@@ -11,6 +11,7 @@ final class ProtectionMutants {
   private static final String OLD = "audit/OldGarbage";
   private static final String FORMER = "audit/FormerMarks";
   private static final String QUESTIONS = "judge.LastingQuestionStoriesTest";
+  private static final String OVERFLOW = "judge.OverflowStoriesTest";
 
   static final List<Told> TOLD =
       List.of(
@@ -26,7 +27,26 @@ final class ProtectionMutants {
               new Mutant(
                   "rest_counts_as_asked",
                   drop(OLD, "objects = Math.max(objects, asked.objects());")),
-              "what has left the tops"));
+              "what has left the tops"),
+          new Told(
+              new Mutant(
+                  "half_marked",
+                  swap("ledger/leader/Submissions", "state.judged().through() == 0", "false")),
+              OVERFLOW,
+              "aBuildWhoseOwnerIsLostAmidTheOverflowBeginsAgain",
+              "builds"),
+          new Told(
+              new Mutant(
+                  "overflow_stays_listed",
+                  swap("ledger/feed/MarkHistory", "build.overflowThrough()", "0")),
+              OVERFLOW,
+              "everyDetachKeepsItsCommitThroughTwoRebuildsAndThenGoes",
+              "blamed"),
+          new Told(
+              new Mutant("dissolved_is_unlisted", drop(FORMER, "dissolved.add(commit);")),
+              OVERFLOW,
+              "aMadeUpCommitAmidTheOverflowLeavesTheHistory",
+              "size"));
 
   private ProtectionMutants() {}
 

@@ -6,8 +6,8 @@ import static winnow.simulator.story.Story.ROOT;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.collector.index.CollectorTuning;
+import winnow.model.codec.Codec;
 import winnow.model.log.LedgerRecord;
 import winnow.model.message.ExplainCalls.Cause;
 import winnow.model.message.ExplainCalls.Detachment;
@@ -72,9 +72,8 @@ class BlameStoriesTest extends SweepLimitStories {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/marks-in-the-ledger.md", withExceptions = AssertionError.class)
   void theOldestOfThousandsOfDueTopsKeepsItsCommitThroughARebuild() {
-    Story wide = wideStory();
+    Story wide = wideStory(Codec.SCHEMA);
     long oldest = wide.child(ROOT);
     long detach = wide.unlink(ROOT, oldest);
     rebuildBehindThousandsOfTops(wide);
@@ -84,20 +83,21 @@ class BlameStoriesTest extends SweepLimitStories {
 
   @Test
   void aTopWhoseCommitARebuildHasForgottenIsRelinkedByItsMark() {
-    Story wide = wideStory();
+    Story wide = wideStory(Codec.SCHEMA - 1);
     long oldest = wide.child(ROOT);
     wide.unlink(ROOT, oldest);
     rebuildBehindThousandsOfTops(wide);
     long mark = wide.ask(() -> wide.client.explain(oldest)).mark();
+    wide.finalizeUpgrade();
 
     wide.ask(wide.client.relinkCommit(wide.ask(wide.client::newTicket), mark, ROOT));
 
     assertThat(wide.oracle.graph().isReachable(oldest)).isTrue();
   }
 
-  private static Story wideStory() {
-    Story wide =
-        new Story(1, new Layout(1, 0, 1, 1, 1, 128, Story.GRACE_MS, CollectorTuning.STANDARD));
+  private static Story wideStory(int clusterVersion) {
+    Layout layout = new Layout(1, 0, 1, 1, 1, 128, Story.GRACE_MS, CollectorTuning.STANDARD);
+    Story wide = new Story(1, layout.atClusterVersion(clusterVersion));
     wide.order(new Order.Pause("checking"));
     return wide;
   }

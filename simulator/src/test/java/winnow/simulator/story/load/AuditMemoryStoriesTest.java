@@ -67,6 +67,7 @@ class AuditMemoryStoriesTest {
             usual.callTimeoutMs(),
             usual.chainHops(),
             usual.sampleEvery(),
+            usual.verdictGroups(),
             bytes));
     story.restart(story.fleet.nodes(Role.COLLECTOR));
     story.world.runFor(10_000);
