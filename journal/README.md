@@ -171,6 +171,8 @@ Bugs have [an index of their own](bugs/README.md).
 - [A reading of checks that were changed after they failed](loosened-checks.md)
 - [Independent trials of 0.3.0, and of the first fixes to it](tested-after-0.3.0.md)
 - [Rotation, edits, backups and full disks, tried together](tested-where-mechanisms-meet.md)
+- [Tests that were replaced after 0.4.0](replaced-tests.md)
+- [Trials of the first fixes after 0.4.0](tested-after-0.4.0.md)
 
 ## Measurements
 

@@ -201,6 +201,8 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [After a rebuild, answered questions starved the collectors](answered-questions-starved-collectors.md)
 - [A judge that was behind never caught up](judge-never-caught-up.md)
 - [Two waiting detaches that shared a subtree misled the status and the dialogs](shared-subtree-of-two-questions.md)
+- [A batch held every change of every hub](batch-held-every-hubs-changes.md)
+- [A wide edit was decoded for every row](wide-edit-decoded-for-every-row.md)
 
 ## The window, lags and orders
 
@@ -238,6 +240,8 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [A fast clock on the leader shortened every window](fast-leader-shortened-windows.md)
 - [A restore with no orphans suspended the promise for a window](restore-suspended-the-promise.md)
 - [With 30,000 questions, a status stopped all commits](status-stopped-commits.md)
+- [The median member's clock was miscounted when answers were late or missing](median-clock-miscounted.md)
+- [New copies hid the erasure lag of kept versions](new-copies-hid-the-erasure-lag.md)
 
 ## Sweeps, the index and the audit
 
@@ -300,6 +304,8 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [Uploads were taken while full stores were down](uploads-while-full-stores-were-down.md)
 - [A full disk refused an application's link, and the orphan went](full-disk-refused-a-link.md)
 - [Stores that restarted swamped the leader](restarted-stores-swamped-the-leader.md)
+- [Versions that were kept for an undo hid all other late erasure](kept-versions-hid-late-erasure.md)
+- [A question kept the old bodies of objects that had been reclaimed](reclaimed-objects-kept-their-versions.md)
 
 ## Damage, copies and placement
 
@@ -379,6 +385,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [Closing the ledger's log could deadlock](closing-the-log-could-deadlock.md)
 - [A leader whose entries did not arrive kept the lead](half-dead-leader-kept-the-lead.md)
 - [A ledger member with a slow disk ran out of heap](slow-follower-ran-out-of-heap.md)
+- [Slow members kept the lead in two cases that 0.4.0 had handled](slow-members-kept-the-lead.md)
 
 ## Gateways, clients and commits
 
