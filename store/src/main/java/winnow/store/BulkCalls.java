@@ -196,7 +196,11 @@ public final class BulkCalls {
       int partition, long need, long since, long at, Stripe stripe, byte[] from, boolean onlySmall)
       implements Request<OldVersions> {}
 
-  /** A replaced version, with its references as its row has them. */
+  /**
+   * A replaced version, with its references as its row has them.
+   *
+   * @param endedMs its window did not end before this time of the log's clock; 0 if that is unknown
+   */
   public record OldVersion(
       long id,
       long version,
@@ -205,7 +209,8 @@ public final class BulkCalls {
       int checksum,
       byte[] body,
       @Since(5) long originalVersion,
-      @Since(6) boolean isPlain) {}
+      @Since(6) boolean isPlain,
+      @Since(6) long endedMs) {}
 
   /** {@code next} is empty at the end. */
   public record OldVersions(List<OldVersion> versions, byte[] next, Position position) {}

@@ -297,7 +297,7 @@ public final class ReplicaBackfill {
             .map(
                 header ->
                     new OldVersions.Listed(header, old.replacedAt(), old.refs(), old.isPlain()))
-            .ifPresent(kept::keepCopied);
+            .ifPresent(version -> kept.keepCopied(version, old.endedMs()));
       }
     }
     filling.took(bytes);

@@ -133,12 +133,27 @@ public final class OldVersions {
     var version =
         new Listed(
             previous, tid, endsChain ? refs.alone(next.get()) : refs, tid == lastPlainCommit);
+    if (!version.isPlain()) {
+      undoLag.adding();
+    }
     queueFor(version).add(put(version));
   }
 
-  /** Keeps a version that came from a peer. It is older than any of its object's from the log. */
-  public void keepCopied(Listed version) {
+  /**
+   * Keeps a version that came from a peer. It is older than any of its object's from the log.
+   *
+   * @param endedMs the peer's {@link #windowEndMs}, or 0 if it gave none
+   */
+  public void keepCopied(Listed version, long endedMs) {
+    if (!version.isPlain()) {
+      undoLag.addingCopied(version.replacedAt(), endedMs);
+    }
     queueFor(version).addCopied(put(version));
+  }
+
+  /** For a version that is not plain: a time of the log's clock before which it was not due. */
+  public long windowEndMs(long replacedAt) {
+    return undoLag.dateOf(replacedAt);
   }
 
   public boolean has(long id, long replacedAt) {
@@ -299,11 +314,7 @@ public final class OldVersions {
       prunedThroughMs = replica.time().clockMs();
       wakeup.signal();
     }
-    if (version.isPlain()) {
-      return plain;
-    }
-    undoLag.adding(version.replacedAt());
-    return undoable;
+    return version.isPlain() ? plain : undoable;
   }
 
   private long settledMs(long nowMs) {

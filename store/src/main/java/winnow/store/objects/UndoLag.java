@@ -47,19 +47,30 @@ final class UndoLag {
     if (saved.isDue()) {
       unerased.add(new Pruned(saved.settledMs(time.clockMs()), time.clockMs()));
     }
-    // Release 0.4.0 did not date what it kept.
-    floors =
-        since(saved.settledMs(saved.isDue() ? time.clockMs() : endedMsBy(queue.oldest(), time)));
+    long unseenMs =
+        replica.isCatchingUp() ? replica.filling().orElseThrow().sinceMs() : undatedMs();
+    floors = since(saved.settledMs(unseenMs));
   }
 
-  /** Before a version joins the queue. The window of one from a peer may have ended long ago. */
-  void adding(long replacedAt) {
-    Notice.Tick time = replica.time();
-    long endedMs = endedMsBy(replacedAt, time);
-    if (queue.isEmpty() || (replacedAt <= time.floor() && endedMs < floors.dueMs(replacedAt))) {
-      floors = since(endedMs);
-      datedTid = 0;
+  /** Before a version that the log has just replaced joins the queue. */
+  void adding() {
+    if (queue.isEmpty()) {
+      countFrom(replica.time().clockMs());
     }
+  }
+
+  /** The same for one from a peer, with that peer's {@link #dateOf}, or 0 if it gave none. */
+  void addingCopied(long replacedAt, long peersDateMs) {
+    adding();
+    long endedMs = peersDateMs > 0 ? peersDateMs : earliestEndMs(replacedAt);
+    if (replacedAt <= replica.time().floor() && endedMs < floors.dueMs(replacedAt)) {
+      countFrom(oldestEndedMs(endedMs));
+    }
+  }
+
+  /** The window of a version in the queue did not end before this time. */
+  long dateOf(long replacedAt) {
+    return floors.dueMs(replacedAt);
   }
 
   /** Called often, as long as the queue has something. */
@@ -112,9 +123,24 @@ final class UndoLag {
     return Math.min(otherwise, datedMs);
   }
 
-  /** For a window whose end this copy has not seen. TIDs count microseconds. */
-  private static long endedMsBy(long tid, Notice.Tick time) {
-    return Math.max(0, time.clockMs() - Math.max(0, time.floor() - tid) / 1_000);
+  /** Release 0.4.0 saved no date for what it kept. */
+  private long undatedMs() {
+    return saved.isDue() || queue.oldest() > replica.time().floor()
+        ? replica.time().clockMs()
+        : earliestEndMs(queue.oldest());
+  }
+
+  /**
+   * For a window whose end nobody has dated: the time of its commit, since TIDs count microseconds.
+   * The floor tells nothing better, because it may have stood still.
+   */
+  private long earliestEndMs(long tid) {
+    return Math.max(0, replica.time().clockMs() - (replica.position() - tid) / 1_000);
+  }
+
+  private void countFrom(long clockMs) {
+    floors = since(clockMs);
+    datedTid = 0;
   }
 
   private static FloorHistory since(long clockMs) {

@@ -6,6 +6,8 @@ import static winnow.simulator.story.Story.ROOT;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import winnow.model.Role;
 import winnow.model.message.Order;
 import winnow.model.message.UndoCalls;
@@ -14,6 +16,12 @@ import winnow.simulator.oracle.Life;
 
 /** What dropping commits replaced stays while their orphans wait, and nothing else does. */
 class PruningFloorStoriesTest extends RescueStories {
+  enum Floor {
+    MOVING,
+    HELD,
+    BEHIND_A_LONGER_WINDOW
+  }
+
   private final long[] folder = story.folder(40, 200);
   private final long parent = folder[0];
   private final Life.Version original = newest(parent);
@@ -61,11 +69,18 @@ class PruningFloorStoriesTest extends RescueStories {
     assertThat(undo(tid, false).written()).containsExactly(parent);
   }
 
-  @Test
-  void newCopiesGoOnCountingTheErasureLagUntilTheBodyIsErased() {
+  @ParameterizedTest
+  @EnumSource
+  void newCopiesGoOnCountingTheErasureLagUntilTheBodyIsErased(Floor floor) {
     story.order(new Order.Pause("accident"));
     story.unlink(parent, folder[1]);
-    story.world.runFor(100_000);
+    story.world.runFor(30_000);
+    switch (floor) {
+      case MOVING -> {}
+      case HELD -> story.order(new Order.Hold("legal", 3_600_000));
+      case BEHIND_A_LONGER_WINDOW -> story.order(new Order.SetGrace(3_600_000));
+    }
+    story.world.runFor(70_000);
     for (Node store : story.fleet.nodes(Role.STORE)) {
       store.wipe();
       store.start();
@@ -75,6 +90,11 @@ class PruningFloorStoriesTest extends RescueStories {
     assertThat(isOnDisk(original)).isTrue();
     assertThat(story.status().erasureLagMs()).isBetween(125_000L, 140_000L);
 
+    switch (floor) {
+      case MOVING -> {}
+      case HELD -> story.order(new Order.ReleaseHold("legal"));
+      case BEHIND_A_LONGER_WINDOW -> story.order(new Order.SetGrace(2_000));
+    }
     story.order(new Order.Resume());
     story.world.runFor(30_000);
     assertThat(isOnDisk(original)).isFalse();
