@@ -28,3 +28,15 @@ given an older version can later serve rolling upgrades. Its price is that old c
 one method handle for each record. Encoding and decoding a commit of three writes went from about 2.2 to 1.7 µs, of some 1,000
 that a commit costs in all, and deriving the log's codecs at start from 124 to 340 ms. Much of what the profile charged to the
 codec was the heap growing under it ([jvm-settings.md](jvm-settings.md)). The rewrite was dropped.
+
+**A generated class for each record did.** A later profile charged 83 of a transaction's 1,220 µs to the codec, and 149 at 1,500 a second, since a commit is encoded or decoded about ten times on its way.
+`RecordCompiler` now writes each record's codec with the JDK's class-file API. Only a plain `long` has code of its own there. Every other component calls a codec that is a constant of the class, so each format is still written once, in `Codecs`.
+The wrappers for lists and `@Since` are records, since the JIT folds a constant record's fields.
+
+| a commit of three writes of 200 bytes, encoded and decoded; thread CPU on a busy machine | reflection | generated |
+| --- | --- | --- |
+| best of six rounds, in two JVMs each | 1.36 and 2.56 µs | 0.73 and 0.75 µs |
+| with the quick compiler only, as in a crowded local cluster | 6.9 µs | 1.8 µs |
+| the first batch, which derives all of the log's codecs | 145 to 175 ms | 231 to 271 ms |
+
+The bytes had the same hash. An annotation processor would save those 90 ms at the start, but needs a module and a build step, and would not cover the records of tests. It was not built.

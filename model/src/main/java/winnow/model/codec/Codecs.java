@@ -3,6 +3,7 @@ package winnow.model.codec;
 import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.Field;
 import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -13,9 +14,13 @@ import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import winnow.model.IdSet;
 
-/** Chooses the codec for each kind of type. */
+/**
+ * Chooses the codec for each kind of type. Codecs that wrap others are records, because the JIT
+ * takes a constant record's fields as constants too.
+ */
 final class Codecs {
   private static final ClassValue<Codec<Object>> DERIVED =
       new ClassValue<>() {
@@ -52,9 +57,15 @@ final class Codecs {
 
   static Codec<Object> of(Type type) {
     if (type instanceof ParameterizedType generic && generic.getRawType().equals(List.class)) {
-      return list(of(generic.getActualTypeArguments()[0]));
+      return new ListOf(of(generic.getActualTypeArguments()[0]));
     }
     return DERIVED.get((Class<?>) type);
+  }
+
+  static Codec<Object> of(RecordComponent component) {
+    Codec<Object> codec = of(component.getGenericType());
+    String name = component.getDeclaringRecord().getName() + "." + component.getName();
+    return since(component) == 1 ? codec : new AddedComponent(codec, name, since(component));
   }
 
   /** The schema version that added a type, component or constant. */
@@ -65,7 +76,8 @@ final class Codecs {
 
   private static Codec<Object> derive(Class<?> type) {
     if (type.isRecord()) {
-      return new RecordCodec(type);
+      Codec<Object> codec = RecordCompiler.compile(type);
+      return since(type) == 1 ? codec : new AddedRecord(codec, type.getName(), since(type));
     }
     if (type.isEnum()) {
       return constants(type);
@@ -76,6 +88,7 @@ final class Codecs {
     return Objects.requireNonNull(BASIC.get(type), () -> type + " has no binary form");
   }
 
+  @SuppressWarnings("EnumOrdinal") // The format is the ordinal.
   private static Codec<Object> constants(Class<?> type) {
     List<?> constants = List.of(type.getEnumConstants());
     Map<String, Field> fields =
@@ -87,7 +100,7 @@ final class Codecs {
     return codec(
         Object.class,
         (out, value) -> {
-          int index = constants.indexOf(value);
+          int index = ((Enum<?>) value).ordinal();
           if (since[index] > out.schema()) {
             throw new NeedsNewerSchema(type.getName() + "." + value, since[index], out.schema());
           }
@@ -102,36 +115,83 @@ final class Codecs {
         });
   }
 
-  private static Codec<Object> list(Codec<Object> item) {
-    return codec(
-        Object.class,
-        (out, value) -> {
-          List<?> items = (List<?>) value;
-          out.number(items.size());
-          items.forEach(each -> item.write(out, each));
-        },
-        in -> {
-          int count = in.count();
-          List<Object> items = new ArrayList<>(count);
-          while (items.size() < count) {
-            items.add(item.read(in));
-          }
-          return items;
-        });
-  }
-
   private static <T> Codec<Object> codec(
       Class<T> type, BiConsumer<Encoder, T> writer, Function<Decoder, T> reader) {
-    return new Codec<>() {
-      @Override
-      public void write(Encoder out, Object value) {
-        writer.accept(out, type.cast(value));
-      }
+    return new Simple<>(type, writer, reader);
+  }
 
-      @Override
-      public Object read(Decoder in) {
-        return reader.apply(in);
+  private record Simple<T>(
+      Class<T> type, BiConsumer<Encoder, T> writer, Function<Decoder, T> reader)
+      implements Codec<Object> {
+    @Override
+    public void write(Encoder out, Object value) {
+      writer.accept(out, type.cast(value));
+    }
+
+    @Override
+    public Object read(Decoder in) {
+      return reader.apply(in);
+    }
+  }
+
+  private record ListOf(Codec<Object> item) implements Codec<Object> {
+    @Override
+    public void write(Encoder out, Object value) {
+      List<?> items = (List<?>) value;
+      out.number(items.size());
+      for (Object each : items) {
+        item.write(out, each);
       }
-    };
+    }
+
+    @Override
+    public Object read(Decoder in) {
+      int count = in.count();
+      List<Object> items = new ArrayList<>(count);
+      while (items.size() < count) {
+        items.add(item.read(in));
+      }
+      return items;
+    }
+  }
+
+  private record AddedRecord(Codec<Object> codec, String name, int since) implements Codec<Object> {
+    @Override
+    public void write(Encoder out, Object value) {
+      if (since > out.schema()) {
+        throw new NeedsNewerSchema(name, since, out.schema());
+      }
+      codec.write(out, value);
+    }
+
+    @Override
+    public Object read(Decoder in) {
+      return codec.read(in);
+    }
+  }
+
+  private record AddedComponent(Codec<Object> codec, String name, int since)
+      implements Codec<Object> {
+    /** Every type reads zero bytes as its zero or empty value. */
+    private static final byte[] ZEROS = new byte[64];
+
+    @Override
+    public void write(Encoder out, Object value) {
+      if (since <= out.schema()) {
+        codec.write(out, value);
+      } else if (!isEmpty(value)) {
+        throw new NeedsNewerSchema(name, since, out.schema());
+      }
+    }
+
+    private boolean isEmpty(Object value) {
+      byte[] bytes = codec.encodeVersioned(value, Codec.SCHEMA);
+      return IntStream.range(1, bytes.length).allMatch(i -> bytes[i] == 0);
+    }
+
+    @Override
+    public Object read(Decoder in) {
+      return codec.read(since <= in.schema() ? in : new Decoder(ZEROS));
+    }
   }
 }

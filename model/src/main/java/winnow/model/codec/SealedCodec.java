@@ -1,5 +1,7 @@
 package winnow.model.codec;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -11,7 +13,7 @@ final class SealedCodec implements Codec<Object> {
 
   private final Class<?> type;
   private final Map<Class<?>, Variant> byClass = new HashMap<>();
-  private final Map<Long, Variant> byTag = new HashMap<>();
+  private final Long2ObjectMap<Variant> byTag = new Long2ObjectOpenHashMap<>();
 
   SealedCodec(Class<?> type) {
     this.type = type;

@@ -73,4 +73,22 @@ class SchemaTest {
         .isInstanceOf(Malformed.class)
         .hasMessageContaining("a row has format " + (Codec.SCHEMA + 1));
   }
+
+  @Test
+  void whatAPrivateRecordsConstructorRefusesIsMalformed() {
+    Codec<Checked> codec = Codec.of(Checked.class);
+
+    assertThat(codec.decode(codec.encode(new Checked(-3, true)))).isEqualTo(new Checked(-3, true));
+    assertThatThrownBy(() -> codec.decode(new byte[] {0, 1}))
+        .isInstanceOf(Malformed.class)
+        .hasMessageContainingAll("Checked", "no step");
+  }
+
+  private record Checked(int step, boolean last) {
+    Checked {
+      if (step == 0) {
+        throw new IllegalArgumentException("no step");
+      }
+    }
+  }
 }
