@@ -33,8 +33,24 @@ So a client whose staging stays unavailable sends its targets with the call `kee
 | Send all targets with every part | Every large transaction would pay for it |
 
 - **Cost.** A client cannot tell a full disk from an outage, so in an outage such a transaction fails after two timeouts instead of one.
-- **Left.** The orphans are kept only once the client has given up, a minute after the first refusal by default. A client of 0.4.0 sends no `keep`. Nor does the ZODB storage if a large blob's upload is refused, which comes before the transaction's references are known.
 - **Tests.** `WayBackStoriesTest.aTransactionWhoseFirstPartFindsNoRoomKeepsItsTargetsToo`, `PartWriterTest`, and Python's `test_prepare.py`.
+
+## Links that nobody has seen
+
+`keep` came only once the client had given up, never from a client of 0.4.0, and never for a ZODB blob, whose upload comes before the transaction's references are known.
+The missing fact was that some refused work does not show its links at all. That is a part, or a commit that creates objects and changes none that the root reaches.
+The ledger now logs the time of such a refusal, and the floor waits where it was due then. So every window that was open gets what a named orphan gets.
+
+| option | why not |
+| --- | --- |
+| Stop the clock while such work is refused | A site whose editors keep uploading would never free its disk |
+| Stop it for at most ten minutes a window | An orphan that comes after the allowance is spent gets nothing |
+| Do this for every refused commit, and delete the lists of ids | Every full disk would be freed 20 minutes late |
+| Keep only what was an orphan at the refusal | The gate does not know when a member was detached, and the judge may be behind |
+
+- **Cost.** Later orphans and replaced versions wait behind the floor too, for at most a window and ten minutes.
+- **Bound.** An attempt that comes after an orphan's own window gives it no more time, since nothing tells it from any other upload. Only named links and `keep` do.
+- **Tests.** `WayBackStoriesTest.noWindowEndsWhileWorkWithUnseenLinksWaitsForRoom` failed first, and the one after it shows that the disk is freed. The test of `keep` now looks after that wait.
 
 ## A full disk in German
 

@@ -245,10 +245,12 @@ public final class CommitCalls {
    * Has the leader keep the orphans that a commit would have linked, had the disks had room.
    *
    * @param unsure other objects that it would have linked, and that may be orphans too
+   * @param unseen as in {@link winnow.model.log.LedgerRecord.LinksRefused}
    */
   @Since(6)
   @RequestId(0x5835edfa0d989b3dL)
-  public record KeepLinked(IdSet orphans, IdSet unsure) implements Request<Request.Done> {}
+  public record KeepLinked(IdSet orphans, IdSet unsure, boolean unseen)
+      implements Request<Request.Done> {}
 
   /** Asks where the log ends, as {@link LedgerCalls.GetNewest} does, and about these objects. */
   @RequestId(0x9bf9175567dcf6d0L)

@@ -115,7 +115,7 @@ public final class Commits {
 
   public void keep(long[] ids) {
     RequestChecks.checkKept(ids);
-    refusedLinks.send(ids);
+    refusedLinks.keep(ids);
   }
 
   public void checkDated(Api.Transaction transaction) {
@@ -296,7 +296,7 @@ public final class Commits {
     ReplacedRefs.Pass<Answer> pass =
         (maxRefs, keepOnly) -> {
           Refusal refusal = null;
-          long[] linked = {};
+          CommitCalls.Propose proposal = null;
           Request<CommitCalls.Verdict> request;
           try {
             EditedObjects edited =
@@ -312,13 +312,12 @@ public final class Commits {
                 fresh == null
                     ? firstValidation(resolved, edited, maxRefs, watch)
                     : finalValidation(resolved, edited, fresh, maxRefs, watch);
-            CommitCalls.Propose proposal = validation.run(key, edited.premises());
+            proposal = validation.run(key, edited.premises());
             if (!edited.areOfTerm(proposal.term())) {
               throw new Unavailable("the ledger's leader changed");
             }
             long held = CommitMemory.Size.of(proposal.commit()).replaced() + edited.bytes();
             keepOnly.accept(Math.min(maxRefs, held / Long.BYTES));
-            linked = proposal.linked();
             request = purpose.ifValid(proposal);
           } catch (Refusal e) {
             if (e.code() == Refusal.Code.TOO_LARGE && maxRefs < Api.MAX_REPLACED_REFS) {
@@ -338,9 +337,9 @@ public final class Commits {
             throw new Unavailable("this gateway has been frozen; send the request again");
           }
           CommitCalls.Verdict verdict = verdict(request, key, transaction.after());
-          if (verdict instanceof CommitCalls.NoRoomToLink) {
+          if (verdict instanceof CommitCalls.NoRoomToLink && proposal != null) {
             keepOnly.accept(0);
-            refusedLinks.send(linked);
+            refusedLinks.send(proposal);
           }
           return Optional.of(new Answer(verdict, refusal, request instanceof PrepareCalls.Prepare));
         };

@@ -5,8 +5,10 @@ import java.util.List;
 import winnow.gateway.NewestPosition;
 import winnow.ledger.CommitCalls;
 import winnow.model.IdSet;
+import winnow.model.Ids;
 import winnow.model.Role;
 import winnow.model.Topology;
+import winnow.model.log.Write;
 import winnow.model.message.LaterWorkCalls;
 import winnow.model.message.LedgerCalls;
 import winnow.replica.Cluster;
@@ -19,29 +21,62 @@ import winnow.runtime.Unavailable;
  * knows an orphan, and what the root reaches needs no keeping.
  */
 record RefusedLinkReport(Loop loop, Cluster cluster, NewestPosition newestPosition) {
+  /** What the index says of some ids. It cannot vouch for those that are {@code unsure}. */
+  private record Sorted(IdSet orphans, IdSet unsure) {}
+
+  /**
+   * In a fiber. A commit that creates objects, and changes none that the root reaches, is a step of
+   * an upload or the like. The commit that attaches them is still to come.
+   */
+  void send(CommitCalls.Propose refused) {
+    List<Write> writes = refused.commit().writes();
+    boolean unseen = writes.stream().anyMatch(Write::creates) && !changesWhatTheRootReaches(writes);
+    report(refused.linked(), unseen);
+  }
+
   /** In a fiber. */
-  void send(long[] linked) {
-    LedgerCalls.Newest newest = newestPosition.ask();
-    if (cluster.topology().clusterVersion() < 6) {
-      return;
-    }
-    List<Promise<CommitCalls.KeepLinked>> shares = new ArrayList<>();
-    IdSet.of(linked)
-        .byPartition(cluster.topology().partitions())
-        .forEach((partition, ids) -> shares.add(loop.fork(() -> sort(partition, ids, newest))));
-    var all = new CommitCalls.KeepLinked(new IdSet(), new IdSet());
-    for (CommitCalls.KeepLinked share : Promise.awaitAll(shares)) {
-      all.orphans().addAll(share.orphans());
-      all.unsure().addAll(share.unsure());
-    }
-    if (!all.orphans().isEmpty() || !all.unsure().isEmpty()) {
-      cluster.askLedger(all);
+  void keep(long[] linked) {
+    report(linked, false);
+  }
+
+  private void report(long[] linked, boolean unseen) {
+    Sorted targets = sort(IdSet.of(linked));
+    boolean keepsAny = unseen || !targets.orphans().isEmpty() || !targets.unsure().isEmpty();
+    if (keepsAny && cluster.topology().clusterVersion() >= 6) {
+      cluster.askLedger(new CommitCalls.KeepLinked(targets.orphans(), targets.unsure(), unseen));
     }
   }
 
-  private CommitCalls.KeepLinked sort(int partition, IdSet ids, LedgerCalls.Newest newest) {
-    var unknown = new CommitCalls.KeepLinked(new IdSet(), ids);
-    if (newest.rebuilding()
+  private boolean changesWhatTheRootReaches(List<Write> writes) {
+    IdSet changed =
+        IdSet.of(writes.stream().filter(it -> !it.creates()).mapToLong(Write::id).toArray());
+    if (changed.contains(Ids.ROOT)) {
+      return true;
+    }
+    Sorted sorted = sort(changed);
+    return sorted.orphans().size() + sorted.unsure().size() < changed.size();
+  }
+
+  private Sorted sort(IdSet ids) {
+    Sorted all = new Sorted(new IdSet(), new IdSet());
+    if (ids.isEmpty()) {
+      return all;
+    }
+    LedgerCalls.Newest newest = newestPosition.ask();
+    List<Promise<Sorted>> shares = new ArrayList<>();
+    ids.byPartition(cluster.topology().partitions())
+        .forEach((partition, own) -> shares.add(loop.fork(() -> sort(partition, own, newest))));
+    for (Sorted share : Promise.awaitAll(shares)) {
+      all.orphans().addAll(share.orphans());
+      all.unsure().addAll(share.unsure());
+    }
+    return all;
+  }
+
+  private Sorted sort(int partition, IdSet ids, LedgerCalls.Newest newest) {
+    var unknown = new Sorted(new IdSet(), ids);
+    if (cluster.topology().clusterVersion() < 6
+        || newest.rebuilding()
         || cluster.topology().copies(Role.COLLECTOR, partition).stream()
             .noneMatch(Topology.Node::up)) {
       return unknown;
@@ -51,8 +86,7 @@ record RefusedLinkReport(Loop loop, Cluster cluster, NewestPosition newestPositi
           cluster.askCopy(
               Role.COLLECTOR,
               new LaterWorkCalls.GetMarked(partition, newest.position(), newest.lastCommit(), ids));
-      return new CommitCalls.KeepLinked(
-          marked.ids(), marked.isCurrent() ? new IdSet() : ids.without(marked.ids()));
+      return new Sorted(marked.ids(), marked.isCurrent() ? new IdSet() : ids.without(marked.ids()));
     } catch (Unavailable _) {
       return unknown;
     }

@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongUnaryOperator;
 import winnow.model.codec.Since;
 import winnow.model.log.Keeping;
@@ -223,6 +224,21 @@ public final class GraceClock {
         .reduce((_, newer) -> newer)
         .map(mark -> new Floor(mark.tid(), mark.lastCommit()))
         .orElse(floor());
+  }
+
+  /** A hold for {@link #next} on the windows that had not ended when their clock showed this. */
+  public Optional<Hold> keepingWindowsOpenAt(long windowClockMs) {
+    if (windowClockMs == RefusedLinks.NEVER) {
+      return Optional.empty();
+    }
+    Floor floor =
+        floorKeeping(
+            marks.stream()
+                .takeWhile(mark -> expired(mark, windowClockMs))
+                .mapToLong(Mark::tid)
+                .max()
+                .orElse(0));
+    return Optional.of(new Hold("", floor.tid(), Long.MAX_VALUE, floor.oldestSnapshot(), true));
   }
 
   /** The tick that follows the last. The floor passes none of the holds. */

@@ -9,7 +9,6 @@ import winnow.gate.OpenSet;
 import winnow.gate.OpenSets;
 import winnow.ledger.feed.MarkHistory;
 import winnow.model.IdLine;
-import winnow.model.IdSet;
 import winnow.model.Topology;
 import winnow.model.codec.Since;
 import winnow.model.log.Batch;
@@ -302,8 +301,9 @@ public final class LedgerState {
       case LedgerRecord.BackedUp report -> backups.apply(report);
       case LedgerRecord.ForgetBackups _ -> backups.forget();
       case LedgerRecord.RescueRefused next -> refusedRescue = next;
-      case LedgerRecord.LinksRefused(IdSet ids) ->
-          refusedLinks = refusedLinks().plus(ids, clock.time().windowClockMs(), clock.graceMs());
+      case LedgerRecord.LinksRefused refusal ->
+          refusedLinks =
+              refusedLinks().plus(refusal, clock.time().windowClockMs(), clock.graceMs());
       case LedgerRecord.Slowdown next -> slowdown = next;
       case Cut next -> cut = next;
       case LedgerRecord.EndPause end -> stops.apply(end);

@@ -4,12 +4,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import winnow.model.IdSet;
+import winnow.model.log.LedgerRecord;
 
 /**
  * The orphans that commits would have linked, had the disks had room. Each is kept for one window,
  * which begins when the disks are no longer full, but at most {@link #WAITS_MS} after the refusal.
  * So one attempt cannot keep a disk full for ever. All times are on the window's clock, which
  * leaves out outages.
+ *
+ * <p>An upload or a part comes ahead of its transaction, whose links nobody has seen. So it keeps
+ * every orphan whose window is still open: the floor waits where it was due at the refusal. A later
+ * refusal gives those orphans no more time, or a job that is tried again and again would never let
+ * one go.
  *
  * @param groups oldest first. An id is in one at most
  */
@@ -22,6 +28,8 @@ public record RefusedLinks(List<Group> groups) {
   /** Every save of the ledger's state writes them all. */
   public static final long MOST_BYTES = 1 << 20;
 
+  public static final long NEVER = Long.MAX_VALUE;
+
   private static final int GROUPS_A_LIFE = 64;
 
   /**
@@ -29,8 +37,9 @@ public record RefusedLinks(List<Group> groups) {
    *
    * @param atMs the time of the last of them
    * @param keepsAll whether there was no room for their ids, so that no orphan may go
+   * @param unseenAtMs the time of the first whose links were not seen, or {@link #NEVER}
    */
-  public record Group(long atMs, IdSet ids, boolean keepsAll) {
+  public record Group(long atMs, IdSet ids, boolean keepsAll, long unseenAtMs) {
     /** {@code fullAtMs} is when a disk was last full. */
     public boolean lastsAt(long clockMs, long fullAtMs, long graceMs) {
       return clockMs - graceMs < Math.clamp(fullAtMs, atMs, atMs + WAITS_MS);
@@ -46,6 +55,11 @@ public record RefusedLinks(List<Group> groups) {
     if (groups.isEmpty()) {
       return Optional.empty();
     }
+    if (groups.stream().anyMatch(group -> group.unseenAtMs() != NEVER)) {
+      return Optional.of(
+          "a full disk has refused an upload or a part, whose transaction may link any orphan, so windows end up to one window and %d minutes late"
+              .formatted(WAITS_MS / 60_000));
+    }
     return Optional.of(
         groups.stream().anyMatch(Group::keepsAll)
             ? "all orphans are kept for now, since a full disk has refused links to too many"
@@ -55,7 +69,9 @@ public record RefusedLinks(List<Group> groups) {
                     WAITS_MS / 60_000));
   }
 
-  public RefusedLinks plus(IdSet ids, long clockMs, long graceMs) {
+  public RefusedLinks plus(LedgerRecord.LinksRefused refusal, long clockMs, long graceMs) {
+    IdSet ids = refusal.ids();
+    long unseenAtMs = refusal.unseen() ? clockMs : NEVER;
     List<Group> next = new ArrayList<>();
     long spanMs = (WAITS_MS + graceMs) / GROUPS_A_LIFE;
     IdSet newest = new IdSet();
@@ -65,13 +81,14 @@ public record RefusedLinks(List<Group> groups) {
       if (group.atMs() / spanMs == clockMs / spanMs) {
         newest.addAll(others);
         keepsAll |= group.keepsAll();
-      } else if (group.keepsAll() || !others.isEmpty()) {
-        next.add(new Group(group.atMs(), others, group.keepsAll()));
+        unseenAtMs = Math.min(unseenAtMs, group.unseenAtMs());
+      } else if (group.keepsAll() || group.unseenAtMs() != NEVER || !others.isEmpty()) {
+        next.add(new Group(group.atMs(), others, group.keepsAll(), group.unseenAtMs()));
       }
     }
     newest.addAll(ids);
     boolean fits = new RefusedLinks(next).bytes() + newest.bytes() <= MOST_BYTES;
-    next.add(new Group(clockMs, fits ? newest : new IdSet(), keepsAll || !fits));
+    next.add(new Group(clockMs, fits ? newest : new IdSet(), keepsAll || !fits, unseenAtMs));
     return new RefusedLinks(List.copyOf(next));
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import winnow.model.IdSet;
+import winnow.model.log.LedgerRecord.LinksRefused;
 
 class RefusedLinksTest {
   private static final long GRACE_MS = 60_000;
@@ -13,7 +14,10 @@ class RefusedLinksTest {
   void steadyRefusalsKeepOnlyTheRecentInAFewGroups() {
     RefusedLinks links = RefusedLinks.NONE;
     for (long second = 1; second <= 3_000; second++) {
-      links = links.at(second * 1_000, GRACE_MS).plus(IdSet.of(second), second * 1_000, GRACE_MS);
+      links =
+          links
+              .at(second * 1_000, GRACE_MS)
+              .plus(new LinksRefused(IdSet.of(second), false), second * 1_000, GRACE_MS);
     }
 
     IdSet kept = new IdSet();
@@ -26,7 +30,7 @@ class RefusedLinksTest {
   @Test
   void tooManyIdsKeepEverythingForOneLife() {
     IdSet sparse = IdSet.of(LongStream.range(0, 300_000).map(i -> i << 20).toArray());
-    RefusedLinks links = RefusedLinks.NONE.plus(sparse, 0, GRACE_MS);
+    RefusedLinks links = RefusedLinks.NONE.plus(new LinksRefused(sparse, false), 0, GRACE_MS);
 
     assertThat(links.bytes()).isLessThanOrEqualTo(RefusedLinks.MOST_BYTES);
     assertThat(links.groups()).singleElement().matches(RefusedLinks.Group::keepsAll);

@@ -211,10 +211,12 @@ public sealed interface LedgerRecord extends LogRecord {
   /**
    * A commit found no room on the disks, and would have linked these orphans. See {@code
    * RefusedLinks}.
+   *
+   * @param unseen whether it was only a step of some work, which may link any orphan later
    */
   @Since(6)
   @Tag(120)
-  record LinksRefused(IdSet ids) implements LedgerRecord {}
+  record LinksRefused(IdSet ids, boolean unseen) implements LedgerRecord {}
 
   /**
    * Of the commits after one TID and through another, only these still have orphans.

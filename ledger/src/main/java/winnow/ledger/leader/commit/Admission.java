@@ -258,7 +258,7 @@ public final class Admission {
       if (backpressure.lacksDiskRoomFor(proposal)) {
         // Locks that it has kept would hold up the commits that make room.
         holders.end(key);
-        if (proposal.linked().length > 0 && state.topology().clusterVersion() >= 6) {
+        if (state.topology().clusterVersion() >= 6) {
           return new CommitCalls.NoRoomToLink(objection);
         }
       }

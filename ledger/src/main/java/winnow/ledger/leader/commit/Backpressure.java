@@ -148,14 +148,23 @@ public final class Backpressure {
     return CommitMemory.excessInParts(amount, anyHeap.node(), anyHeap.bytes());
   }
 
-  /** Counts a part against the disks, or says why there is no room for it. */
+  /** In a fiber, which waits only to refuse. Counts a part, or says why there is no room for it. */
   Optional<String> admitPart(long bytes) {
     long unsaved = state.staged().unsavedBytes();
     if (sequencer.overloaded()
         || (unsaved > 0 && unsaved + bytes > memberHeap.bytes() / HEAP_PER_STAGED_BYTE)) {
       return Optional.of("the ledger has no memory for more parts until its next save");
     }
-    return disks.admitPart(bytes);
+    Optional<String> noRoom = disks.admitPart(bytes);
+    if (noRoom.isPresent()) {
+      refusedLinks.keepForAPart();
+    }
+    return noRoom;
+  }
+
+  /** See {@link RefusedLinkKeeper#unseenSinceMs}. */
+  public long unseenLinksSinceMs() {
+    return refusedLinks.unseenSinceMs();
   }
 
   /** Whether the stores are so far behind that no commit is taken. */

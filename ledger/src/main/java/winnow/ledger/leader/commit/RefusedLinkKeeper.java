@@ -32,6 +32,8 @@ final class RefusedLinkKeeper {
    */
   private long fullAtMs;
 
+  private long unseenLoggedAtMs = RefusedLinks.NEVER;
+
   RefusedLinkKeeper(Sequencer sequencer, LedgerState state) {
     this.sequencer = sequencer;
     this.state = state;
@@ -54,12 +56,29 @@ final class RefusedLinkKeeper {
     if (!groups.isEmpty() && nowMs() - groups.getLast().atMs() < Heartbeat.INTERVAL_MS) {
       ids.removeAll(groups.getLast().ids());
     }
-    if (!ids.isEmpty()) {
-      Sequencer.Appended record = sequencer.append(new LedgerRecord.LinksRefused(ids));
+    observe(request.unseen());
+    boolean unseen = request.unseen() && nowMs() != unseenLoggedAtMs;
+    if (unseen) {
+      unseenLoggedAtMs = nowMs();
+    }
+    if (unseen || !ids.isEmpty()) {
+      Sequencer.Appended record = sequencer.append(new LedgerRecord.LinksRefused(ids, unseen));
       appended.put(record.tid(), ids);
       record.durable().whenDone(() -> appended.remove(record.tid()));
       record.await();
     }
+  }
+
+  /** In a fiber. */
+  void keepForAPart() {
+    if (state.topology().clusterVersion() >= 6) {
+      keep(new CommitCalls.KeepLinked(new IdSet(), new IdSet(), true));
+    }
+  }
+
+  /** No window may end that was still open at this reading of the window's clock. */
+  long unseenSinceMs() {
+    return lasting().mapToLong(RefusedLinks.Group::unseenAtMs).min().orElse(RefusedLinks.NEVER);
   }
 
   IdSet keptAmong(OpenSet set) {

@@ -95,6 +95,11 @@ public final class RelinkWatch {
     return Math.max(unconfirmedMs(), state.clockMs() - advancedAtMs - 2 * Heartbeat.INTERVAL_MS);
   }
 
+  /** Windows that were open at this reading of their clock must stay open. */
+  long unseenLinksSinceMs() {
+    return backpressure.unseenLinksSinceMs();
+  }
+
   private long unconfirmedMs() {
     return state.clockMs() - confirmedMs;
   }

@@ -1,8 +1,11 @@
 package winnow.ledger.leader.window;
 
+import java.util.ArrayList;
+import java.util.List;
 import winnow.ledger.leader.Sequencer;
 import winnow.ledger.state.GraceClock;
 import winnow.ledger.state.LedgerState;
+import winnow.model.log.LedgerRecord.Hold;
 import winnow.model.log.Notice;
 import winnow.runtime.Loop;
 import winnow.runtime.Promise;
@@ -79,7 +82,9 @@ public final class Timekeeper {
     lastTickMs = now;
     tickedToMs = state.clockMs() + step;
     ranAtLastTick = runs;
-    Notice.Tick tick = state.clock().next(passed, state.holds(), sequencer.takeSlowestMicros());
+    List<Hold> holds = new ArrayList<>(state.holds());
+    state.clock().keepingWindowsOpenAt(relinks.unseenLinksSinceMs()).ifPresent(holds::add);
+    Notice.Tick tick = state.clock().next(passed, holds, sequencer.takeSlowestMicros());
     endTurn(sequencer.append(tick.with(pruningFloor.next(tick))));
   }
 

@@ -295,16 +295,77 @@ class WayBackStoriesTest extends RescueStories {
     assertThatThrownBy(() -> story.rest.within("an answer", () -> story.client.stage(part, 5_000)))
         .hasMessageContaining("is full");
 
-    story.ask(
+    Supplier<?> keep =
         () ->
             story.client.unjudged(
                 database -> {
-                  database.keep(new long[] {folder[1], folder[3]});
+                  database.keep(new long[] {folder[1]});
                   return true;
-                }));
+                });
+    story.ask(keep);
     story.unlink(parent, folder[3]);
-    story.world.runFor(60_000);
+    story.world.runFor(400_000);
+    story.ask(keep);
+    story.world.runFor(300_000);
     assertThat(story.present(folder[1], folder[2], folder[3])).containsExactly(folder[1]);
+  }
+
+  /** What is refused comes ahead of its transaction, so the cluster never hears of the link. */
+  @ParameterizedTest
+  @ValueSource(strings = {"a part", "an upload's first chunk", "its next chunk"})
+  void noWindowEndsWhileWorkWithUnseenLinksWaitsForRoom(String refused) {
+    refusalAheadOfItsLink(refused).run();
+    story.world.runFor(2_000);
+    story.restart(story.fleet.nodes(Role.LEDGER));
+    story.world.runFor(120_000);
+
+    assertThat(story.present(folder[1])).containsExactly(folder[1]);
+    assertThat(story.status().blockers()).anyMatch(it -> it.contains("an upload or a part"));
+    story.fleet.nodes(Role.STORE).forEach(store -> store.machine().disk().relent());
+    story.world.runFor(10_000);
+    story.link(ROOT, folder[1]);
+    story.world.runFor(60_000);
+    assertThat(story.present(folder[1], folder[2])).containsExactly(folder[1]);
+  }
+
+  @Test
+  void butSuchWorkCannotKeepADiskFullHoweverOftenItIsTried() {
+    Runnable attempt = refusalAheadOfItsLink("a part");
+    for (int i = 0; i < 45; i++) {
+      attempt.run();
+      story.world.runFor(15_000);
+    }
+
+    assertThat(story.present(folder[1], folder[2])).isEmpty();
+  }
+
+  private Runnable refusalAheadOfItsLink(String refused) {
+    story.order(new Order.SetGrace(20_000));
+    long chunk = story.newId();
+    long manifest = story.newId();
+    story.commit(draft -> draft.create(manifest));
+    story.commit(draft -> draft.unlink(parent, folder[1]).unlink(parent, folder[2]));
+    leaveFree(600_000);
+    Api.Transaction work =
+        story.transaction(
+            400_000,
+            draft -> {
+              switch (refused) {
+                case "a part" -> draft.write(folder[9]);
+                case "its next chunk" -> draft.create(chunk).link(manifest, chunk);
+                default -> draft.create(chunk);
+              }
+            });
+    return () ->
+        assertThatThrownBy(
+                () -> {
+                  if (refused.equals("a part")) {
+                    story.rest.within("an answer", () -> story.client.stage(work, 5_000));
+                  } else {
+                    story.tryOnce(work);
+                  }
+                })
+            .hasMessageContaining("is full");
   }
 
   /** As a paste does that also writes a catalog. It links the orphan 1 and the live 3. */
