@@ -1,8 +1,10 @@
 package winnow.replica;
 
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import winnow.runtime.KeyValueReader;
+import winnow.runtime.Runs;
 
 /**
  * A replica's table, on its loop. Changes show at once, and become durable together with the
@@ -16,6 +18,13 @@ public interface Rows extends KeyValueReader {
   void put(byte[] key, byte[] value);
 
   void delete(byte[] key);
+
+  /**
+   * Says that a kind's rows are small, and come and go in about the order of their keys. They may
+   * then be stored in {@link Runs} whenever {@code packs} allows, so a checkpoint must be read
+   * through those. Call it before any use of the kind, each time that the copy is opened.
+   */
+  default void keepInRuns(char kind, BooleanSupplier packs) {}
 
   /** In a fiber: gives back the space of rows in the range whose removal has been saved. */
   void compact(byte[] from, byte[] to);

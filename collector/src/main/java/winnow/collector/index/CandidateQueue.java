@@ -17,6 +17,7 @@ import winnow.replica.Replica;
 import winnow.replica.Rows;
 import winnow.runtime.KeyValueReader;
 import winnow.runtime.Keys;
+import winnow.runtime.Runs;
 
 /**
  * The possible orphans of one partition, durably.
@@ -41,7 +42,7 @@ public final class CandidateQueue {
   /** The first due list after a position. */
   private record Peek(long after, long position, long clockMs) {}
 
-  private static final char WAITING = 'w';
+  static final char WAITING = 'w';
   private static final char DUE = 'd';
   private static final byte[] CURSOR = Keys.of('c');
   private static final byte[] BEHIND_SINCE = Keys.of('b');
@@ -278,7 +279,8 @@ public final class CandidateQueue {
   /** Every id that is waiting or due. */
   static IdSet queued(KeyValueReader stored) {
     IdSet ids = new IdSet();
-    try (KeyValueReader.Scan waiting = stored.scan(Keys.of(WAITING), Keys.after(WAITING));
+    try (KeyValueReader.Scan waiting =
+            new Runs(stored).scan(Keys.of(WAITING), Keys.after(WAITING));
         KeyValueReader.Scan due = stored.scan(Keys.of(DUE), Keys.after(DUE))) {
       while (waiting.next()) {
         ids.addAll(IDS.decode(waiting.value()));

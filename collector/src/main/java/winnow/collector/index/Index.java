@@ -15,12 +15,14 @@ import winnow.collector.index.past.Dates;
 import winnow.collector.index.past.Past;
 import winnow.collector.index.past.PastKeeper;
 import winnow.collector.index.trash.Mark;
+import winnow.collector.index.trash.Trash;
 import winnow.gate.OpenSet;
 import winnow.model.IdSet;
 import winnow.model.Rank;
 import winnow.model.log.Notice;
 import winnow.replica.Replica;
 import winnow.replica.Rows;
+import winnow.runtime.Runs;
 
 /**
  * One partition of the reference index. At the replica's position it equals the graph, plus the
@@ -79,6 +81,9 @@ public final class Index {
     this.replica = replica;
     this.limits = limits;
     Rows stored = replica.rows();
+    for (char kind : new char[] {Dates.KIND, Trash.SMALL, CandidateQueue.WAITING}) {
+      stored.keepInRuns(kind, () -> replica.cluster().topology().clusterVersion() >= Runs.SINCE);
+    }
     alarm = new Alarm(replica);
     header = new IndexHeader(stored);
 

@@ -29,6 +29,7 @@ import winnow.runtime.KeyValueReader;
 import winnow.runtime.KeyValues;
 import winnow.runtime.Keys;
 import winnow.runtime.Loop;
+import winnow.runtime.Runs;
 import winnow.runtime.Unavailable;
 
 /**
@@ -218,7 +219,7 @@ public final class MarkHistory {
   }
 
   /** Begins the next save. The result blocks, and hands over the rows. */
-  public Runnable save(Consumer<KeyValues.Change> changes) {
+  public Runnable save(int clusterVersion, Consumer<KeyValues.Change> changes) {
     List<Step> steps = List.copyOf(unsaved);
     saving = steps.size();
     if (!extent.equals(Extent.NOT_BEGUN)) {
@@ -227,7 +228,7 @@ public final class MarkHistory {
     return () -> {
       MarkRows.Edit edit = rows.new Edit();
       steps.forEach(step -> step.change().accept(edit));
-      edit.handOver(changes);
+      edit.handOver(clusterVersion >= Runs.SINCE, changes);
     };
   }
 

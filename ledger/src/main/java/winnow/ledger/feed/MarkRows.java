@@ -18,6 +18,7 @@ import winnow.model.message.MarkCalls.Place;
 import winnow.runtime.KeyValueReader;
 import winnow.runtime.KeyValues;
 import winnow.runtime.Keys;
+import winnow.runtime.Runs;
 
 /**
  * The {@link MarkHistory} on disk, newest commit first. Each commit has a head, and a large one
@@ -46,16 +47,18 @@ final class MarkRows {
   private record Piece(List<Orphans> groups) {}
 
   private final KeyValueReader table;
+  private final Runs runsOfHeads;
 
   MarkRows(KeyValueReader table) {
     this.table = table;
+    runsOfHeads = new Runs(table);
   }
 
   Page read(Place from, long oldest) {
     List<Part> parts = new ArrayList<>();
     long bytes = 0;
     try (KeyValueReader.Scan heads =
-        table.scan(key(HEADS, from.commit()), key(HEADS, oldest - 1))) {
+        runsOfHeads.scan(key(HEADS, from.commit()), key(HEADS, oldest - 1))) {
       while (heads.next()) {
         long commit = commitOf(heads.key());
         if (bytes >= PAGE_BYTES || parts.size() >= PAGE_PARTS) {
@@ -108,28 +111,36 @@ final class MarkRows {
             .keySet()
             .removeIf(key -> !commits.contains(commitOf(key)));
         int most = removed.size() + MOST_REMOVED;
+        KeyValueReader stored = kind == HEADS ? runsOfHeads : table;
         for (long next = through; next > after; ) {
-          try (KeyValueReader.Scan scan = table.scan(key(kind, next), key(kind, after))) {
+          try (KeyValueReader.Scan scan = stored.scan(key(kind, next), key(kind, after))) {
             next = removeUntilKept(scan, commits, most) - 1;
           }
         }
       }
     }
 
-    /** Returns the first commit that stays, whose pieces need not be read, or 0 at the end. */
+    /** Returns the first commit whose pieces stay, and so need not be read, or 0 at the end. */
     private long removeUntilKept(KeyValueReader.Scan scan, IdSet kept, int most) {
       while (removed.size() < most && scan.next()) {
-        if (kept.contains(commitOf(scan.key()))) {
-          return commitOf(scan.key());
+        byte[] key = scan.key();
+        if (!kept.contains(commitOf(key))) {
+          removed.add(key);
+        } else if (key[0] == PIECES) {
+          return commitOf(key);
         }
-        removed.add(scan.key());
       }
       return 0;
     }
 
-    void handOver(Consumer<KeyValues.Change> changes) {
-      removed.forEach(key -> changes.accept(new KeyValues.Change(key, null)));
-      added.forEach((key, value) -> changes.accept(new KeyValues.Change(key, value)));
+    /** {@code packs} says whether heads may be stored in {@link Runs}. */
+    void handOver(boolean packs, Consumer<KeyValues.Change> changes) {
+      NavigableMap<byte[], KeyValues.Change> all = new TreeMap<>(Arrays::compareUnsigned);
+      removed.forEach(key -> all.put(key, new KeyValues.Change(key, null)));
+      added.forEach((key, value) -> all.put(key, new KeyValues.Change(key, value)));
+      List<KeyValues.Change> heads = List.copyOf(all.headMap(Keys.of(PIECES)).values());
+      runsOfHeads.storing(heads, packs).forEach(changes);
+      all.tailMap(Keys.of(PIECES)).values().forEach(changes);
     }
   }
 

@@ -178,7 +178,7 @@ public final class LedgerTable {
     state.metadata().save(expiredMetadata, state.clockMs(), rows::add);
     changes.save(rows::add);
     drops.save(rows::add);
-    Runnable saveMarks = state.marks().save(rows::add);
+    Runnable saveMarks = state.marks().save(state.topology().clusterVersion(), rows::add);
     long kept = state.history().at(state.clockMs() - changes.leastKeptMs()).position();
     long expired = Math.min(kept, state.clock().time().floor());
     long dropsExpired =

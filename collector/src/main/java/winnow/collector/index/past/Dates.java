@@ -20,7 +20,7 @@ import winnow.runtime.Keys;
  * the judge may be hours behind. A commit's changes are in pages, by ascending id.
  */
 public final class Dates {
-  private static final char KIND = 'o';
+  public static final char KIND = 'o';
 
   /** In place of the last id, in the key of a commit's last page. */
   private static final long LAST = Long.MAX_VALUE;

@@ -27,7 +27,7 @@ import winnow.runtime.Keys;
  */
 public final class Trash {
   /** Under commit 0, which does not exist, this kind also holds the order by size. */
-  static final char SMALL = 'q';
+  public static final char SMALL = 'q';
 
   private static final char LARGE = 's';
   private static final int PART_BYTES = 1 << 20;

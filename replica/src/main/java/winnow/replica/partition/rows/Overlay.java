@@ -11,6 +11,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
@@ -30,7 +31,7 @@ import winnow.runtime.Promise;
 public final class Overlay implements Rows {
   private static final byte[] REMOVED = {};
 
-  private static final int ENTRY_OVERHEAD_BYTES = 80;
+  static final int ENTRY_OVERHEAD_BYTES = 80;
 
   /** The changes between two saves. */
   public static final class Layer {
@@ -44,8 +45,7 @@ public final class Overlay implements Rows {
 
     public List<KeyValues.Change> changes() {
       List<KeyValues.Change> changes = new ArrayList<>(rows.size());
-      rows.forEach(
-          (key, value) -> changes.add(new KeyValues.Change(key, isRemoved(value) ? null : value)));
+      rows.forEach((key, value) -> changes.add(change(key, value)));
       return changes;
     }
   }
@@ -64,6 +64,11 @@ public final class Overlay implements Rows {
   private final List<Layer> layers = new ArrayList<>(List.of(new Layer()));
 
   private long layersDropped;
+
+  /** By kind, and as a list: the rows that are stored in runs. They enter a layer once packed. */
+  private final @Nullable RunBuffer[] runsByKind = new RunBuffer[1 << Byte.SIZE];
+
+  private final List<RunBuffer> runs = new ArrayList<>();
 
   /** During a look-up that may not wait for the disk: what it and those before it have missed. */
   private @Nullable Map<byte[], NotInMemory> missed;
@@ -90,8 +95,41 @@ public final class Overlay implements Rows {
     return Map.entry(change.key(), Objects.requireNonNullElse(change.value(), REMOVED));
   }
 
+  /** The reverse of {@link #entry}. */
+  static KeyValues.Change change(byte[] key, byte[] value) {
+    return new KeyValues.Change(key, isRemoved(value) ? null : value);
+  }
+
+  @Override
+  public void keepInRuns(char kind, BooleanSupplier packs) {
+    KeyValueReader stored =
+        new KeyValueReader() {
+          @Override
+          public byte @Nullable [] get(byte[] key) {
+            return getStored(key);
+          }
+
+          @Override
+          public Scan scan(byte[] from, byte[] to) {
+            return scanStored(from, to);
+          }
+        };
+    runsByKind[kind] =
+        new RunBuffer(kind, stored, it -> putStored(it.key(), entry(it).getValue()), packs);
+    runs.add(runsByKind[kind]);
+  }
+
+  private @Nullable RunBuffer runsOf(byte[] key) {
+    return key.length == 0 ? null : runsByKind[Byte.toUnsignedInt(key[0])];
+  }
+
   @Override
   public byte @Nullable [] get(byte[] key) {
+    RunBuffer buffer = runsOf(key);
+    return buffer == null ? getStored(key) : buffer.get(key);
+  }
+
+  private byte @Nullable [] getStored(byte[] key) {
     byte[] value = cache.get(key);
     if (value == null) {
       value = lookUp(key);
@@ -217,6 +255,11 @@ public final class Overlay implements Rows {
 
   @Override
   public Scan scan(byte[] from, byte[] to) {
+    RunBuffer buffer = runsOf(from);
+    return buffer == null ? scanStored(from, to) : buffer.scan(from, to);
+  }
+
+  private Scan scanStored(byte[] from, byte[] to) {
     Scan scan = saved().scan(from, to);
     if (Arrays.compareUnsigned(from, to) < 0) {
       for (Layer layer : layers.reversed()) {
@@ -230,6 +273,15 @@ public final class Overlay implements Rows {
 
   @Override
   public void put(byte[] key, byte[] value) {
+    RunBuffer buffer = runsOf(key);
+    if (buffer == null) {
+      putStored(key, value);
+    } else {
+      buffer.put(key, value);
+    }
+  }
+
+  private void putStored(byte[] key, byte[] value) {
     if (cache.remove(key) && !isRemoved(value)) {
       cache.add(key, value);
     }
@@ -258,12 +310,20 @@ public final class Overlay implements Rows {
 
   /** The memory taken by changes that no save has begun with. */
   public long freshBytes() {
-    return layers.getFirst().bytes;
+    return layers.getFirst().bytes + unpackedBytes();
+  }
+
+  private long unpackedBytes() {
+    long bytes = 0;
+    for (RunBuffer buffer : runs) {
+      bytes += buffer.pendingBytes();
+    }
+    return bytes;
   }
 
   /** The memory taken by all unsaved changes. */
   public long unsavedBytes() {
-    long bytes = 0;
+    long bytes = unpackedBytes();
     for (Layer layer : layers) {
       bytes += layer.bytes;
     }
@@ -272,6 +332,7 @@ public final class Overlay implements Rows {
 
   /** Ends the newest layer, which other threads may then read. */
   public Layer freeze() {
+    runs.forEach(RunBuffer::flush);
     layers.addFirst(new Layer());
     return layers.get(1);
   }
