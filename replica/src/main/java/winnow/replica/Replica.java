@@ -122,8 +122,10 @@ public interface Replica {
 
   /**
    * In a fiber: like {@link #pace}, but runs a slice that waits for the disk, and counts that wait.
+   *
+   * @param urgency from 0 to 1: how much of the disk's budget it gets even while commits are slow
    */
-  <T> T paceDisk(long overdueMs, Supplier<T> slice);
+  <T> T paceDisk(long overdueMs, double urgency, Supplier<T> slice);
 
   /**
    * In a fiber: runs work that rewrites much of the table, and ends with a compaction. A lane's

@@ -243,7 +243,7 @@ final class ScriptedReplica implements Replica, Rows, Reclaimed, Cluster {
   }
 
   @Override
-  public <T> T paceDisk(long overdueMs, Supplier<T> slice) {
+  public <T> T paceDisk(long overdueMs, double urgency, Supplier<T> slice) {
     do {
       pace(overdueMs);
     } while (diskHeld);

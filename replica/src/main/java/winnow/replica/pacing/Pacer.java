@@ -135,9 +135,9 @@ public final class Pacer {
    * In a fiber: runs a slice that waits for the disk. The lanes have one disk between them, so they
    * divide the share.
    */
-  public <T> T paceDisk(long overdueMs, Supplier<T> slice) {
+  public <T> T paceDisk(long overdueMs, double urgency, Supplier<T> slice) {
     Promise<Boolean> ended = new Promise<>();
-    diskQueues.of(overdueMs).await(() -> diskShare(overdueMs), 0, ended);
+    diskQueues.of(overdueMs).await(() -> diskShare(overdueMs, urgency), 0, ended);
     try {
       return slice.get();
     } finally {
@@ -164,9 +164,10 @@ public final class Pacer {
   }
 
   /** A slow disk's lag settles where lateness gives it the time that it needs. */
-  private double diskShare(long overdueMs) {
-    double queues =
+  private double diskShare(long overdueMs, double urgency) {
+    double spare =
         overdueMs < 0 ? Math.min(MOST_EARLY_DISK_QUEUES, spareDiskQueues) : spareDiskQueues;
+    double queues = Math.max(spare, urgency * MOST_DISK_QUEUES);
     double hurry = (overdueMs - DISK_HURRIES_AT_MS) / (DISK_FLAT_OUT_AT_MS - DISK_HURRIES_AT_MS);
     return share(queues / lanes, Math.max(hurry, overdueMs / FLAT_OUT_AT_MS));
   }

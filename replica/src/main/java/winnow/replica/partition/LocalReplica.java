@@ -534,8 +534,8 @@ public final class LocalReplica<S> implements Replica, Saver.Source, Applier.Par
   }
 
   @Override
-  public <T> T paceDisk(long overdueMs, Supplier<T> slice) {
-    return lane.pacer().paceDisk(overdueMs, slice);
+  public <T> T paceDisk(long overdueMs, double urgency, Supplier<T> slice) {
+    return lane.pacer().paceDisk(overdueMs, urgency, slice);
   }
 
   @Override

@@ -185,14 +185,23 @@ class PacerTest {
     assertThat(diskShare(120_000)).isBetween(0.95, 1.0);
   }
 
+  @Test
+  void earlyWorkThatHasFallenBehindItsPlanTakesTheDiskDespiteSlowCommits() {
+    tick(20, SLOW_MICROS, false);
+    assertThat(diskShare(-60_000, 0.8)).isBetween(0.75, 0.85);
+  }
+
   private double diskShare(long overdueMs) {
+    return diskShare(overdueMs, 0);
+  }
+
+  private double diskShare(long overdueMs, double urgency) {
     long[] busyMs = {0};
     for (int fiber = 0; fiber < 10; fiber++) {
       loop.repeat(
           0,
           () ->
-              pacer.paceDisk(
-                  overdueMs,
+              pacer.paceDisk(overdueMs, urgency,
                   () -> {
                     loop.sleep(20);
                     return busyMs[0] += 20;

@@ -126,7 +126,7 @@ public final class Cleaner {
       return false;
     }
     List<Long> regions = plan.toFree(tuning.regionsAVisit());
-    if (plan.freed(regions.isEmpty() ? 0 : visit(plan.dueMs()).free(regions, plan::dead))) {
+    if (plan.freed(regions.isEmpty() ? 0 : visit(plan, plan.dueMs()).free(regions, plan::dead))) {
       planner.freed(plan);
     }
     return true;
@@ -169,21 +169,24 @@ public final class Cleaner {
     long nowMs = clockMs();
     Plan plan =
         planner.plans().stream()
-            .filter(it -> it.isToPrepare() && it.nextVisitMs() <= nowMs)
+            .filter(it -> it.isToPrepare() && it.lateMs(nowMs) >= 0)
             .findFirst()
             .orElse(null);
     if (plan == null) {
       return false;
     }
-    int readyPercent = contents.tuning().planning().readyPercent();
-    List<Long> regions = plan.toPrepare(tuning.regionsAVisit());
-    int visited = visit(plan.readyMs(readyPercent)).prepare(regions, planner::doomed);
-    plan.prepared(regions.subList(0, visited), nowMs, readyPercent);
+    List<Long> regions = plan.toPrepare(tuning.regionsAVisit(), nowMs);
+    int visited = visit(plan, plan.readyMs()).prepare(regions, planner::doomed);
+    plan.prepared(regions.subList(0, visited));
     return true;
   }
 
   private RegionRewrite visit(long dueMs) {
     return new RegionRewrite(replica, contents, dueMs);
+  }
+
+  private RegionRewrite visit(Plan plan, long dueMs) {
+    return new RegionRewrite(replica, contents, dueMs, plan.urgency(clockMs()));
   }
 
   private long clockMs() {

@@ -57,7 +57,7 @@ public final class FreeingPlanner {
   /** Takes a set that can only shrink. */
   public void consider(OpenSet set) {
     if (planOf(set).isEmpty() && set.members() >= tuning.planning().leastIds()) {
-      plans.add(new Plan(set, replica.time().clockMs()));
+      plans.add(new Plan(set, replica.time().clockMs(), tuning.planning().readyPercent()));
       wakeup.signal();
     }
   }

@@ -17,7 +17,12 @@ import winnow.store.segments.RegionMap;
  * plans the open sets again, and the {@link Purge} frees whatever no plan has freed.
  */
 final class Plan {
+
+  /** What is left to do once the set has gone is mostly brief, and its space is awaited. */
+  private static final double URGENCY_WHEN_EXECUTED = 0.5;
+
   private final OpenSet set;
+  private final int readyPercent;
   private final RangesByRegion condemned = new RangesByRegion();
   private final RangesByRegion spared = new RangesByRegion();
 
@@ -33,14 +38,16 @@ final class Plan {
   /** The regions below this have had their doomed bytes set aside. */
   private long nextRegion;
 
-  private long nextVisitMs;
+  private int regionsPrepared;
+  private long preparingSinceMs;
 
   /** From the Execute on: the regions that are still to free, in the order in which they go. */
   private List<Long> toFree = List.of();
 
   private boolean ordered;
 
-  Plan(OpenSet set, long clockMs) {
+  Plan(OpenSet set, long clockMs, int readyPercent) {
+    this.readyPercent = readyPercent;
     madeMs = clockMs;
     this.set = set;
     excluded = set.spared().copy();
@@ -122,26 +129,37 @@ final class Plan {
   }
 
   /** When all regions should be prepared, on the log's clock. */
-  long readyMs(int readyPercent) {
+  long readyMs() {
     return madeMs + (dueMs - madeMs) * readyPercent / 100;
   }
 
-  /** When the next regions should be prepared, on the log's clock. */
-  long nextVisitMs() {
-    return nextVisitMs;
+  /**
+   * How far preparing is behind its timetable; below 0 while it is ahead. That spreads the regions
+   * evenly until {@link #readyMs}, so that commits feel little, and a set that is spared early has
+   * cost little.
+   */
+  long lateMs(long clockMs) {
+    if (regionsPrepared == 0) {
+      return Math.max(0, clockMs - readyMs());
+    }
+    long fromMs = Math.min(preparingSinceMs, readyMs());
+    return clockMs - fromMs - (readyMs() - fromMs) * regionsPrepared / condemned.regions().size();
   }
 
-  List<Long> toPrepare(int most) {
+  /** It is 1 once the plan has lost half of the time that its timetable keeps in hand. */
+  double urgency(long clockMs) {
+    return isExecuted()
+        ? URGENCY_WHEN_EXECUTED
+        : Math.clamp(2.0 * lateMs(clockMs) / Math.max(1, dueMs - readyMs()), 0, 1);
+  }
+
+  List<Long> toPrepare(int most, long clockMs) {
+    preparingSinceMs = regionsPrepared == 0 ? clockMs : preparingSinceMs;
     return condemned.regions().tailSet(nextRegion).stream().limit(most).toList();
   }
 
-  /**
-   * Spreads the rest evenly over a part of the time that is left, so that commits feel little, and
-   * a set that is spared early has cost little.
-   */
-  void prepared(List<Long> regions, long beganMs, int readyPercent) {
-    int left = condemned.regions().tailSet(nextRegion).size();
-    nextVisitMs = beganMs + Math.max(0, readyMs(readyPercent) - beganMs) * regions.size() / left;
+  void prepared(List<Long> regions) {
+    regionsPrepared += regions.size();
     nextRegion = regions.getLast() + 1;
   }
 

@@ -1,5 +1,6 @@
 package winnow.store.freeing;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -32,6 +33,11 @@ import winnow.store.segments.Segments;
 final class RegionRewrite {
 
   private static final int FREE_SPACE_SHARE = 256;
+
+  /** Moves share their fsyncs up to here. Others' fsyncs on the disk would wait behind more. */
+  private static final int BYTES_A_MOVE = 4 << 20;
+
+  private static final int REGIONS_A_MOVE = 16;
   private static final byte[] MARK_KEY = Keys.of(Kinds.MARKED);
   private static final Codec<long[]> MARK = Codec.of(long[].class);
 
@@ -42,17 +48,26 @@ final class RegionRewrite {
   private final RegionMap space;
 
   private final long dueMs;
+  private final double urgency;
   private final Wipe wipe = new Wipe();
 
   /** By segment. An area that this visit gives up is in use until its end, so it is not added. */
   private final Map<Long, Ranges> roomForAreas = new TreeMap<>();
 
+  private final List<Repack> gathered = new ArrayList<>();
+  private int gatheredBytes;
   private boolean markSaved;
   private boolean changed;
   private long returnedBytes;
 
   /** {@code dueMs} is on the log's clock. */
   RegionRewrite(Replica replica, Contents contents, long dueMs) {
+    this(replica, contents, dueMs, 0);
+  }
+
+  /** {@code urgency} is that of {@link Replica#paceDisk}. */
+  RegionRewrite(Replica replica, Contents contents, long dueMs, double urgency) {
+    this.urgency = urgency;
     this.replica = replica;
     this.contents = contents;
 
@@ -120,10 +135,10 @@ final class RegionRewrite {
     do {
       Slice slice = Slice.await(replica, dueMs, regions.size());
       do {
-        Region before = space.region(regions.get(visited++));
-        room -= remap(before, repacks.apply(before));
+        room -= remap(repacks.apply(space.region(regions.get(visited++))));
       } while (visited < regions.size() && room >= 0 && slice.hasRoom());
     } while (visited < regions.size() && room >= 0 && replica.loop().millis() < endMs);
+    moveGathered();
     if (changed) {
       replica.awaitSaved();
       segments.awaitOffloaded();
@@ -135,17 +150,30 @@ final class RegionRewrite {
   }
 
   /** Returns the bytes to move. */
-  private int remap(Region before, Repack repack) {
+  private int remap(Repack repack) {
     if (repack.movedBytes() > 0) {
-      if (!markSaved) {
-        replica.awaitSaved();
-        markSaved = true;
+      gathered.add(repack);
+      gatheredBytes += repack.movedBytes();
+      if (gatheredBytes >= BYTES_A_MOVE || gathered.size() == REGIONS_A_MOVE) {
+        moveGathered();
       }
-      inTurn(() -> segments.alone(() -> putMap(before, move(repack))));
-    } else if (repack.after().liveBytes() < before.liveBytes()) {
-      putMap(before, repack.after());
+    } else if (repack.after().liveBytes() < repack.before().liveBytes()) {
+      putMap(repack.before(), repack.after());
     }
     return repack.movedBytes();
+  }
+
+  private void moveGathered() {
+    if (gathered.isEmpty()) {
+      return;
+    }
+    if (!markSaved) {
+      replica.awaitSaved();
+      markSaved = true;
+    }
+    inTurn(() -> segments.alone(() -> move(List.copyOf(gathered))));
+    gathered.clear();
+    gatheredBytes = 0;
   }
 
   /**
@@ -157,18 +185,25 @@ final class RegionRewrite {
   }
 
   /** Bytes that cannot be read stay where they are, for a repair to find. */
-  private Region move(Repack repack) {
-    if (!hasRoomToMove(replica, repack.movedBytes())) {
-      contents.deaths().toRepack().add(dueMs, new long[] {repack.unmoved().number()});
-      return repack.unmoved();
+  private void move(List<Repack> repacks) {
+    if (!hasRoomToMove(replica, gatheredBytes)) {
+      for (Repack repack : repacks) {
+        contents.deaths().toRepack().add(dueMs, new long[] {repack.unmoved().number()});
+        putMap(repack.before(), repack.unmoved());
+      }
+      return;
     }
-    if (!segments.attempt(repack::move)) {
-      contents.damage().checkAll("the cleaner could not read bodies that it was to move");
-      return repack.unmoved();
+    List<Repack> unreadable = segments.call(files -> Repack.move(repacks, files));
+    for (Repack repack : repacks) {
+      if (unreadable.contains(repack)) {
+        contents.damage().checkAll("the cleaner could not read bodies that it was to move");
+        putMap(repack.before(), repack.unmoved());
+      } else {
+        count("store_rewritten_bytes", repack.survivorBytes());
+        count("store_set_aside_bytes", repack.doomedBytes());
+        putMap(repack.before(), repack.after());
+      }
     }
-    count("store_rewritten_bytes", repack.survivorBytes());
-    count("store_set_aside_bytes", repack.doomedBytes());
-    return repack.after();
   }
 
   private void putMap(Region before, Region after) {
@@ -209,8 +244,7 @@ final class RegionRewrite {
   }
 
   private void inTurn(Runnable work) {
-    replica.paceDisk(
-        overdueMs(),
+    replica.paceDisk(overdueMs(), urgency,
         () -> {
           work.run();
           return true;

@@ -8,7 +8,9 @@ import static winnow.store.segments.Region.PAGES;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import winnow.store.segments.Ranges;
@@ -34,6 +36,7 @@ final class Repack {
     }
   }
 
+  private final Region before;
   private final Region rest;
   private final Ranges doomed;
   private final BitSet usedBefore;
@@ -45,6 +48,7 @@ final class Repack {
   private Region after;
 
   private Repack(Region before, Region rest, Ranges doomed) {
+    this.before = before;
     this.rest = rest;
     this.doomed = doomed;
     after = rest;
@@ -101,6 +105,10 @@ final class Repack {
     return repack;
   }
 
+  Region before() {
+    return before;
+  }
+
   /** The region if nothing moves. */
   Region unmoved() {
     return rest;
@@ -124,26 +132,42 @@ final class Repack {
   }
 
   /**
-   * Blocks. It writes only to pages that were free, so the region as it was stays readable. A body
-   * keeps its checksum when it moves, so no move can make damage pass for sound. It returns false,
-   * and moves nothing, if the disk does not give all the bytes.
+   * Blocks. It makes the moves of all these regions with one fsync for each file, and returns those
+   * that it has left out because the disk did not give all their bytes.
+   *
+   * <p>It writes only to pages that were free, so each region as it was stays readable. A body
+   * keeps its checksum when it moves, so no move can make damage pass for sound.
    */
-  boolean move(SegmentFiles files) {
+  static List<Repack> move(List<Repack> repacks, SegmentFiles files) {
+    Map<Long, List<Span>> byFile = new TreeMap<>();
+    List<Repack> unreadable = new ArrayList<>();
+    for (Repack repack : repacks) {
+      if (!repack.read(files, byFile)) {
+        unreadable.add(repack);
+      }
+    }
+    byFile.values().forEach(files::write);
+    return unreadable;
+  }
+
+  /** Reads the bytes that move, and adds their new places to those of each file. */
+  private boolean read(SegmentFiles files, Map<Long, List<Span>> byFile) {
     byte[] packed = new byte[movedBytes()];
-    List<Span> from = new ArrayList<>();
-    List<Span> to = new ArrayList<>();
-    List<Span> toArea = new ArrayList<>();
+    List<Span> from = new ArrayList<>(moves.size());
+    List<Span> to = new ArrayList<>(moves.size());
     for (Move move : moves) {
       boolean isDoomed = move.to() >= OWN_PAGES * PAGE;
       int at = move.packedAt() + (isDoomed ? survivors.bytes : 0);
       from.add(new Span(rest.position(move.from()), packed, at, move.length()));
-      (isDoomed ? toArea : to).add(new Span(after.position(move.to()), packed, at, move.length()));
+      to.add(new Span(after.position(move.to()), packed, at, move.length()));
     }
     if (!files.reach(from) || !files.read(from)) {
       return false;
     }
-    files.write(to);
-    files.write(toArea);
+    for (Span span : to) {
+      long file = span.position() / SegmentFiles.SEGMENT_BYTES;
+      byFile.computeIfAbsent(file, _ -> new ArrayList<>()).add(span);
+    }
     return true;
   }
 

@@ -8,7 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -57,7 +57,7 @@ public final class Segments {
   private final Supplier<SegmentFiles> opener;
   private final SegmentFiles files;
   private final ArrayDeque<Tail> tails = new ArrayDeque<>();
-  private final Set<Promise<Boolean>> running = new LinkedHashSet<>();
+  private final Set<Promise<?>> running = new LinkedHashSet<>();
   private Promise<Boolean> lastAlone = Promise.of(true);
 
   public Segments(
@@ -223,27 +223,27 @@ public final class Segments {
 
   /** In a fiber: waits for blocking work on the files. */
   public void offload(Consumer<SegmentFiles> work) {
-    attempt(
+    call(
         own -> {
           work.accept(own);
           return true;
         });
   }
 
-  /** In a fiber: like {@link #offload}, for work that says whether it succeeded. */
-  public boolean attempt(Predicate<SegmentFiles> work) {
+  /** In a fiber: like {@link #offload}, for work that has a result. */
+  public <T> T call(Function<SegmentFiles, T> work) {
     return awaitRunning(
         replica
             .loop()
             .offload(
                 () -> {
                   try (SegmentFiles own = opener.get()) {
-                    return work.test(own);
+                    return work.apply(own);
                   }
                 }));
   }
 
-  private boolean awaitRunning(Promise<Boolean> done) {
+  private <T> T awaitRunning(Promise<T> done) {
     running.add(done);
     done.whenDone(() -> running.remove(done));
     return done.await();
@@ -251,7 +251,7 @@ public final class Segments {
 
   /** In a fiber: waits until no read or repair can still be at a page that is free now. */
   public void awaitOffloaded() {
-    Promise.awaitAll(List.copyOf(running));
+    List.copyOf(running).forEach(Promise::await);
   }
 
   /** In a fiber: removes files in which nothing is live. */
