@@ -42,6 +42,12 @@ final class Reclamation {
     GIVEN_UP
   }
 
+  /** Gives the set's view of the index, for a piece of work that begins now. */
+  interface Contexts {
+    SearchContext forWork(boolean isLong);
+  }
+
+  private final Contexts contexts;
   private final SearchContext context;
   private final Replica replica;
   private final SweepRecord.Close close;
@@ -50,6 +56,7 @@ final class Reclamation {
   private final EvidenceGatherer gatherer;
   private final boolean large;
   private long outlastedBy;
+  private long longestLookMs;
   private long sealedAtMs;
   private long longestSealMs;
 
@@ -59,9 +66,10 @@ final class Reclamation {
   private long repairAllowanceMs;
 
   Reclamation(
-      SearchContext context, SweepRecord.Close close, Steps steps, BooleanSupplier anyTopUnused) {
+      Contexts contexts, SweepRecord.Close close, Steps steps, BooleanSupplier anyTopUnused) {
+    this.contexts = contexts;
     this.anyTopUnused = anyTopUnused;
-    this.context = context;
+    context = contexts.forWork(false);
     this.close = close;
     this.steps = steps;
     replica = context.replica();
@@ -75,8 +83,13 @@ final class Reclamation {
     while (context.isEarly()) {
       context.checkStillWanted();
       boolean topWasUnused = anyTopUnused.getAsBoolean();
+      long beganMs = replica.loop().millis();
       if (!isWorthKeeping()) {
         return giveUp();
+      }
+      longestLookMs = Math.max(longestLookMs, replica.loop().millis() - beganMs);
+      if (large && close.dueMs() - replica.time().clockMs() > LOOKS * longestLookMs) {
+        gatherer.prepareStandbys(present());
       }
       awaitNextLook(() -> topWasUnused && !anyTopUnused.getAsBoolean());
     }
@@ -118,7 +131,7 @@ final class Reclamation {
     }
     IdSet unfit = evidence.used().copy();
     unfit.addAll(evidence.reclaimed());
-    IdSet spared = Descent.throughMembers(context.with(now()), unfit, evidence.members() / 2);
+    IdSet spared = Descent.throughMembers(forAWalk(large), unfit, evidence.members() / 2);
     if (spared.size() > evidence.members() / 2) {
       outlastedBy = Search.lastUse(context.with(now()), evidence.used());
       return false;
@@ -216,7 +229,11 @@ final class Reclamation {
   }
 
   private IdSet reachedFrom(IdSet unfit, boolean paced) {
-    return Descent.throughMembers(context.with(now().inBackground(paced)), unfit, Long.MAX_VALUE);
+    return Descent.throughMembers(forAWalk(paced), unfit, Long.MAX_VALUE);
+  }
+
+  private SearchContext forAWalk(boolean paced) {
+    return contexts.forWork(large).with(now().inBackground(paced));
   }
 
   private void spare(IdSet spared) {

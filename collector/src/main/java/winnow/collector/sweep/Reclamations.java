@@ -142,7 +142,7 @@ final class Reclamations {
     Steps steps = new Steps(replica, set.sweep(), set.newestRecord());
     Reclamation reclamation =
         new Reclamation(
-            contexts.forSet(close, isOpen),
+            isLong -> contexts.forSet(close, isOpen, isLong),
             close,
             steps,
             contexts.anyUnused(close.handover().tops(), close.horizon()));

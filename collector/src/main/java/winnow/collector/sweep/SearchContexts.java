@@ -73,8 +73,9 @@ record SearchContexts(Replica replica, Index index, IndexClient copies, Approval
         RankLog.OF_SWEEPS);
   }
 
-  SearchContext forSet(SweepRecord.Close close, BooleanSupplier isOpen) {
-    var view = new Viewpoint(replica.position(), close.horizon(), false, close.dueMs());
+  /** For a closed set. Work that {@code isLong} repeats its failed calls, each by itself. */
+  SearchContext forSet(SweepRecord.Close close, BooleanSupplier isOpen, boolean isLong) {
+    var view = new Viewpoint(replica.position(), close.horizon(), isLong, close.dueMs());
     return make(view, close.sweep(), close.horizon(), isOpen);
   }
 

@@ -201,7 +201,9 @@ class PacerTest {
       loop.repeat(
           0,
           () ->
-              pacer.paceDisk(overdueMs, urgency,
+              pacer.paceDisk(
+                  overdueMs,
+                  urgency,
                   () -> {
                     loop.sleep(20);
                     return busyMs[0] += 20;

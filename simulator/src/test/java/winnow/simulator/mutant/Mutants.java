@@ -187,7 +187,7 @@ final class Mutants {
               drop(WATCH, "reached.addAll(members);"),
               swap(
                   RECLAMATION,
-                  "Descent.throughMembers(context.with(now().inBackground(paced)), unfit, Long.MAX_VALUE)",
+                  "Descent.throughMembers(forAWalk(paced), unfit, Long.MAX_VALUE)",
                   "unfit.copy()")),
           new Mutant("follow_spared", drop(WATCH, "reached.addAll(members);")),
           new Mutant("spared_unsettled", never("collector/sweep/Sweep", "!unsettled.isEmpty()")),

@@ -244,7 +244,9 @@ final class RegionRewrite {
   }
 
   private void inTurn(Runnable work) {
-    replica.paceDisk(overdueMs(), urgency,
+    replica.paceDisk(
+        overdueMs(),
+        urgency,
         () -> {
           work.run();
           return true;
