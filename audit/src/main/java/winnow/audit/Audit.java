@@ -39,7 +39,7 @@ final class Audit {
     this.cluster = cluster;
   }
 
-  /** In a fiber. Throws Unavailable if a copy that it relies on goes away. */
+  /** In a fiber. Throws Unavailable if some partition has no copy left that answers. */
   AuditCalls.Findings check(long marker) {
     Topology topology = cluster.topology();
     try (var _ = new Checkpoints(loop, network, topology, marker, Role.STORE, Role.COLLECTOR)) {
@@ -47,7 +47,8 @@ final class Audit {
           new Comparison(
               loop, new CheckpointHolders(loop, network, topology, marker, tuning, true), true);
       Verdicts verdicts = comparison.verdicts();
-      Mark mark = new Mark(loop, newRun(marker, marker, 0), comparison.soundStores(), tuning);
+      Mark mark =
+          new Mark(loop, newRun(marker, marker, 0), markers(comparison.soundStores()), tuning);
       long reachable = mark.from(IdSet.of(Ids.ROOT));
       IdSet unjudged = mark.listFrom(verdicts.mayBeCutOff());
       IdSet unreachable = mark.listFrom(comparison.covered());
@@ -112,11 +113,15 @@ final class Audit {
   Mark markOfStores(long marker, long asOf, int takeovers) {
     var auditCopies =
         new CheckpointHolders(loop, network, cluster.topology(), marker, tuning, false);
-    List<Witness> stores =
-        auditCopies.copies(Role.STORE).stream()
-            .map(copies -> copies.get(copies.getFirst().partition() % copies.size()))
-            .toList();
-    return new Mark(loop, newRun(marker, asOf, takeovers), stores, tuning.forBuild());
+    List<List<Witness>> stores = auditCopies.perPartition(it -> auditCopies.copies(Role.STORE, it));
+    return new Mark(loop, newRun(marker, asOf, takeovers), markers(stores), tuning.forBuild());
+  }
+
+  /** A store of release 0.4.0 cannot help another copy to begin again. */
+  private List<List<Witness>> markers(List<List<Witness>> stores) {
+    return cluster.topology().clusterVersion() >= 6
+        ? stores
+        : stores.stream().map(copies -> copies.subList(0, 1)).toList();
   }
 
   private Calls.Run newRun(long marker, long asOf, int takeovers) {

@@ -3,6 +3,7 @@ package winnow.audit;
 import java.util.List;
 import winnow.model.IdSet;
 import winnow.model.Rank;
+import winnow.model.codec.Since;
 import winnow.model.message.Request;
 import winnow.model.message.RequestId;
 import winnow.replica.chain.Shortcuts;
@@ -16,8 +17,12 @@ final class Calls {
 
   private Calls() {}
 
+  /**
+   * @param onlyContents whether the other sums of the reply may be left at 0
+   */
   @RequestId(0xa57441698cd76ac0L)
-  record SumStore(int partition, long marker, long from) implements Request<StoreSums> {}
+  record SumStore(int partition, long marker, long from, @Since(6) boolean onlyContents)
+      implements Request<StoreSums> {}
 
   /**
    * Sums of hashes, which are equal for equal sets however those are sliced.
@@ -28,6 +33,9 @@ final class Calls {
    */
   record StoreSums(long next, long objects, long contents, long rows, long[] edges) {}
 
+  /**
+   * @param sampled false for a new index. Its rows are all unjudged, and are not listed as that
+   */
   @RequestId(0x325f7880c22a38b0L)
   record SumIndex(int partition, long marker, long from, boolean sampled)
       implements Request<IndexSums> {}
@@ -104,6 +112,7 @@ final class Calls {
    * @param seeds ids to start from, if they exist
    * @param listed whether the reply is to name the objects that it has marked
    * @param recipients get the large shares that the last reply named
+   * @param forgetful these partitions have begun again, and need all references into them again
    */
   @RequestId(0x68247db6db70eb49L)
   record Mark(
@@ -113,7 +122,8 @@ final class Calls {
       IdSet referenced,
       IdSet seeds,
       boolean listed,
-      List<Recipient> recipients)
+      List<Recipient> recipients,
+      @Since(6) long[] forgetful)
       implements Request<Marked> {}
 
   record Recipient(int partition, String address) {}

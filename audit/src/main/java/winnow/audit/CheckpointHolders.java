@@ -1,10 +1,17 @@
 package winnow.audit;
 
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.replica.Checkpoints;
@@ -13,10 +20,16 @@ import winnow.runtime.Network;
 import winnow.runtime.Promise;
 import winnow.runtime.Unavailable;
 
-/** The copies that have the checkpoint of one marker. */
+/**
+ * The copies that have the checkpoint of one marker. One that fails is left out from then on, for
+ * as long as its partition has another.
+ */
 final class CheckpointHolders {
+  private static final Logger LOG = LoggerFactory.getLogger(CheckpointHolders.class);
+
   private final Loop loop;
   private final long marker;
+  private final boolean isFinalized;
   private final AuditTuning tuning;
   private final List<List<Witness>> stores;
   private final List<List<Witness>> indexes;
@@ -32,6 +45,7 @@ final class CheckpointHolders {
     this.tuning = tuning;
     this.loop = loop;
     this.marker = marker;
+    isFinalized = topology.clusterVersion() >= 6;
     stores = gather(network, topology, Role.STORE);
     indexes = withIndex ? gather(network, topology, Role.COLLECTOR) : List.of();
   }
@@ -48,14 +62,59 @@ final class CheckpointHolders {
     return stores.size();
   }
 
-  /** For each partition, its copies. */
-  List<List<Witness>> copies(Role role) {
-    return role == Role.STORE ? stores : indexes;
+  /** Whether the stores know the requests of cluster version 6. */
+  boolean isFinalized() {
+    return isFinalized;
+  }
+
+  /** The partition's copies that have not failed. Each partition begins with another node's. */
+  List<Witness> copies(Role role, int partition) {
+    List<Witness> copies = new ArrayList<>(all(role, partition));
+    Collections.rotate(copies, -partition);
+    copies.removeIf(Witness::hasFailed);
+    if (copies.isEmpty()) {
+      throw new Unavailable(
+          "every %s of partition %d has failed".formatted(role.word(), partition));
+    }
+    return copies;
   }
 
   /** In a fiber: asks every copy at once, and returns the answers for each partition. */
-  <T> List<List<T>> askAll(Role role, Function<Witness, T> question) {
-    return forkAll(copies(role), question).stream().map(Promise::awaitAll).toList();
+  <T> List<Map<Witness, T>> askAll(Role role, Function<Witness, T> question) {
+    List<List<Witness>> asked = perPartition(partition -> copies(role, partition));
+    List<List<Promise<Optional<T>>>> replies =
+        forkAll(asked, copy -> attempt(role, copy, question));
+    return perPartition(
+        partition -> {
+          Map<Witness, T> answers = new LinkedHashMap<>();
+          Iterator<Witness> copies = asked.get(partition).iterator();
+          for (Optional<T> reply : Promise.awaitAll(replies.get(partition))) {
+            Witness copy = copies.next();
+            reply.ifPresent(answer -> answers.put(copy, answer));
+          }
+          return answers;
+        });
+  }
+
+  /** In a fiber: empty if the copy has failed, and another is left. */
+  <T> Optional<T> attempt(Role role, Witness copy, Function<Witness, T> question) {
+    try {
+      return Optional.of(question.apply(copy));
+    } catch (Unavailable e) {
+      if (!copy.hasFailed() || all(role, copy.partition()).stream().allMatch(Witness::hasFailed)) {
+        throw e;
+      }
+      LOG.info("the audit goes on without a copy: {}", e.getMessage());
+      return Optional.empty();
+    }
+  }
+
+  <T> List<T> perPartition(IntFunction<T> each) {
+    return IntStream.range(0, partitions()).mapToObj(each).toList();
+  }
+
+  private List<Witness> all(Role role, int partition) {
+    return (role == Role.STORE ? stores : indexes).get(partition);
   }
 
   private <T> List<List<Promise<T>>> forkAll(

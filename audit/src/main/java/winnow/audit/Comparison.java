@@ -1,15 +1,21 @@
 package winnow.audit;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import winnow.model.IdSet;
 import winnow.model.Role;
 import winnow.replica.Slices;
 import winnow.runtime.Loop;
 import winnow.runtime.Promise;
+import winnow.runtime.Unavailable;
 
 /**
  * Compares store copies with each other, and every index copy with the stores, by sums of hashes.
@@ -19,14 +25,20 @@ import winnow.runtime.Promise;
  * parked its release, since nothing else would ever release it.
  */
 final class Comparison {
-  private record StoreTotals(long objects, long contents, long rows) {}
+  private record StoreTotals(long objects, long contents, long rows) {
+    static final StoreTotals NONE = new StoreTotals(0, 0, 0);
+
+    StoreTotals plus(Calls.StoreSums slice) {
+      return new StoreTotals(
+          objects + slice.objects(), contents + slice.contents(), rows + slice.rows());
+    }
+  }
 
   private record IndexTotals(long rows, long edges, long marks) {}
 
   private final CheckpointHolders auditCopies;
   private final boolean sampled;
-  private final long[] objects;
-  private final long[] expectedRows;
+  private List<StoreTotals> expected;
   private final long[] expectedEdges;
   private final List<Calls.Unreleased> unreleased;
   private final List<String> replicaMismatches = new ArrayList<>();
@@ -34,52 +46,55 @@ final class Comparison {
   private final IdSet covered = new IdSet();
   private final Verdicts verdicts = new Verdicts();
   private final RankCheck ranks;
-  private final List<Witness> soundStores = new ArrayList<>();
+  private final List<List<Witness>> soundStores = new ArrayList<>();
 
   /**
    * In a fiber.
    *
-   * @param sampled whether {@link #unsupported} will be asked
+   * @param sampled whether {@link #unsupported} and {@link #verdicts} will be asked
    */
   Comparison(Loop loop, CheckpointHolders auditCopies, boolean sampled) {
     this.sampled = sampled;
     this.auditCopies = auditCopies;
     ranks = new RankCheck(auditCopies, verdicts);
-    objects = new long[auditCopies.partitions()];
-    expectedRows = new long[auditCopies.partitions()];
+
     expectedEdges = new long[auditCopies.partitions()];
     unreleased =
         IntStream.range(0, auditCopies.partitions())
             .mapToObj(partition -> new Calls.Unreleased(partition, new IdSet(), new IdSet()))
             .toList();
 
-    List<List<Long>> largeDetaches = auditCopies.askAll(Role.COLLECTOR, this::takeVerdicts);
-    Promise<List<List<IndexTotals>>> summing =
-        loop.fork(() -> auditCopies.askAll(Role.COLLECTOR, this::sumIndex));
-    List<List<StoreTotals>> stores =
-        auditCopies.askAll(Role.STORE, copy -> sumStore(copy, isFavourite(copy)));
+    var largeDetaches = auditCopies.askAll(Role.COLLECTOR, this::takeVerdicts);
+    var summing = loop.fork(() -> auditCopies.askAll(Role.COLLECTOR, this::sumIndex));
+    List<List<Witness>> copies = auditCopies.perPartition(it -> auditCopies.copies(Role.STORE, it));
+    List<Promise<StoreTotals>> whole = sumInFull(loop, copies);
+    List<Map<Witness, Long>> contents =
+        auditCopies.askAll(
+            Role.STORE,
+            copy ->
+                copy.equals(copies.get(copy.partition()).getFirst())
+                    ? ownContents(copy, whole.get(copy.partition()).await())
+                    : sumContents(copy));
+    expected = Promise.awaitAll(whole);
+    boolean isSound = true;
     for (int partition = 0; partition < auditCopies.partitions(); partition++) {
-      compareStores(partition, stores.get(partition));
+      isSound &= compareStores(contents.get(partition)) == expected.get(partition).contents();
     }
-    if (!soundStores.stream().allMatch(this::isFavourite)) {
+    if (!isSound) {
       Arrays.fill(expectedEdges, 0);
-      Promise.awaitAll(
-          soundStores.stream().map(copy -> loop.fork(() -> sumStore(copy, true))).toList());
+      expected = Promise.awaitAll(sumInFull(loop, soundStores));
     }
-    List<List<IndexTotals>> indexes = summing.await();
+
+    List<Map<Witness, IndexTotals>> indexes = summing.await();
     auditCopies.askAll(
         Role.COLLECTOR,
-        copy ->
-            compareIndex(
-                copy,
-                indexes
-                    .get(copy.partition())
-                    .get(auditCopies.copies(Role.COLLECTOR).get(copy.partition()).indexOf(copy))));
+        copy -> compareIndex(copy, requireNonNull(indexes.get(copy.partition()).get(copy))));
     for (int partition = 0;
         partition < auditCopies.partitions() && indexMismatches.isEmpty();
         partition++) {
-      if (largeDetaches.get(partition).stream().distinct().count() > 1
-          || indexes.get(partition).stream().map(IndexTotals::marks).distinct().count() > 1) {
+      if (largeDetaches.get(partition).values().stream().distinct().count() > 1
+          || indexes.get(partition).values().stream().map(IndexTotals::marks).distinct().count()
+              > 1) {
         indexMismatches.add(
             "the copies of index partition " + partition + " differ in their marks");
       }
@@ -87,11 +102,11 @@ final class Comparison {
   }
 
   long objects() {
-    return Arrays.stream(objects).sum();
+    return expected.stream().mapToLong(StoreTotals::objects).sum();
   }
 
-  /** For each partition, a store copy that agrees with the most others. */
-  List<Witness> soundStores() {
+  /** For each partition, the largest group of store copies that agree. */
+  List<List<Witness>> soundStores() {
     return soundStores;
   }
 
@@ -121,32 +136,54 @@ final class Comparison {
     return indexMismatches;
   }
 
-  /** A different copy for each partition, which spreads the marking over the nodes. */
-  private boolean isFavourite(Witness copy) {
-    List<Witness> copies = auditCopies.copies(Role.STORE).get(copy.partition());
-    return copies.indexOf(copy) == copy.partition() % copies.size();
+  /**
+   * Keeping each partition's sums of edges would take memory for the square of the partitions. So
+   * they go straight into the total, which is made again if a copy that gave some is unsound.
+   */
+  private List<Promise<StoreTotals>> sumInFull(Loop loop, List<List<Witness>> stores) {
+    return stores.stream().map(copies -> loop.fork(() -> sumInFull(copies))).toList();
   }
 
-  /**
-   * Keeping each copy's sums of edges would take memory for the square of the partitions. So those
-   * of the favourites go straight into the total, which is made again if one of them is unsound.
-   */
-  private StoreTotals sumStore(Witness copy, boolean withEdges) {
-    StoreTotals total = new StoreTotals(0, 0, 0);
+  /** If a copy fails, the next goes on from there. */
+  private StoreTotals sumInFull(List<Witness> copies) {
+    Iterator<Witness> others = copies.iterator();
+    Witness copy = others.next();
+    StoreTotals total = StoreTotals.NONE;
     for (long from = 0; from != Slices.END; ) {
-      Calls.StoreSums slice =
-          copy.ask(new Calls.SumStore(copy.partition(), auditCopies.marker(), from));
-      if (withEdges) {
+      try {
+        Calls.StoreSums slice =
+            copy.ask(new Calls.SumStore(copy.partition(), auditCopies.marker(), from, false));
         add(expectedEdges, slice.edges());
+        total = total.plus(slice);
+        from = slice.next();
+      } catch (Unavailable e) {
+        if (!others.hasNext()) {
+          throw e;
+        }
+        copy = others.next();
       }
-      total =
-          new StoreTotals(
-              total.objects() + slice.objects(),
-              total.contents() + slice.contents(),
-              total.rows() + slice.rows());
-      from = slice.next();
     }
     return total;
+  }
+
+  private static long ownContents(Witness first, StoreTotals whole) {
+    if (first.hasFailed()) {
+      throw first.fail("has left its sums to another copy");
+    }
+    return whole.contents();
+  }
+
+  private long sumContents(Witness copy) {
+    long contents = 0;
+    for (long from = 0; from != Slices.END; ) {
+      Calls.StoreSums slice =
+          copy.ask(
+              new Calls.SumStore(
+                  copy.partition(), auditCopies.marker(), from, auditCopies.isFinalized()));
+      contents += slice.contents();
+      from = slice.next();
+    }
+    return contents;
   }
 
   /** Returns a hash of the copy's large detaches. */
@@ -169,8 +206,10 @@ final class Comparison {
       rows += slice.rows();
       edges += slice.edges();
       marks += slice.marks();
-      auditCopies.tuning().collect(slice.detached(), verdicts.detached());
-      auditCopies.tuning().collect(slice.unjudged(), verdicts.unjudged());
+      if (sampled) {
+        auditCopies.tuning().collect(slice.detached(), verdicts.detached());
+        auditCopies.tuning().collect(slice.unjudged(), verdicts.unjudged());
+      }
       ranks.add(slice.sample());
       for (Calls.Unreleased share : slice.unreleased()) {
         unreleased.get(share.partition()).referrers().addAll(share.referrers());
@@ -181,29 +220,24 @@ final class Comparison {
     return new IndexTotals(rows, edges, marks);
   }
 
-  private void compareStores(int partition, List<StoreTotals> sums) {
-    List<Witness> copies = auditCopies.copies(Role.STORE).get(partition);
-    // Among equals the first wins, which is the favourite.
-    int sound =
-        IntStream.range(0, sums.size())
-            .map(i -> (i + partition) % sums.size())
-            .boxed()
-            .max(
-                Comparator.comparingLong(
-                    i ->
-                        sums.stream()
-                            .filter(other -> other.contents() == sums.get(i).contents())
-                            .count()))
-            .orElseThrow();
-    for (int i = 0; i < sums.size(); i++) {
-      if (sums.get(i).contents() != sums.get(sound).contents()) {
-        replicaMismatches.add(
-            copies.get(i) + " differs from the copy on " + copies.get(sound).node().name());
-      }
-    }
-    soundStores.add(copies.get(sound));
-    objects[partition] = sums.get(sound).objects();
-    expectedRows[partition] = sums.get(sound).rows();
+  /** Returns the sum that the most copies have. Among equals the first wins. */
+  private long compareStores(Map<Witness, Long> contents) {
+    Map.Entry<Witness, Long> sound =
+        Collections.max(
+            contents.entrySet(),
+            Comparator.comparingInt(it -> Collections.frequency(contents.values(), it.getValue())));
+    List<Witness> agreeing = new ArrayList<>();
+    contents.forEach(
+        (copy, sum) -> {
+          if (sum.equals(sound.getValue())) {
+            agreeing.add(copy);
+          } else {
+            replicaMismatches.add(
+                copy + " differs from the copy on " + sound.getKey().node().name());
+          }
+        });
+    soundStores.add(agreeing);
+    return sound.getValue();
   }
 
   private boolean compareIndex(Witness copy, IndexTotals totals) {
@@ -229,7 +263,7 @@ final class Comparison {
       willVisit.addAll(found.targets().and(toBeReleased));
     }
     auditCopies.tuning().collect(willVisit, covered);
-    if (totals.rows() != expectedRows[partition]) {
+    if (totals.rows() != expected.get(partition).rows()) {
       return indexMismatches.add(
           "the objects or referents of index " + copy + " differ from the stores");
     }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.Rank;
@@ -68,16 +69,18 @@ public final class IndexWitness {
             row -> {
               if (!row.reclaimed()) {
                 sums.rows += Hashes.row(row.id(), row.size(), row.referents());
-                row.referrers().forEach(referrer -> sums.edges += Hashes.edge(referrer, row.id()));
+                row.forEachReferrer(referrer -> sums.edges += Hashes.edge(referrer, row.id()));
                 if (row.mark() != 0) {
                   sums.marks += Hashes.edge(row.mark(), row.id());
                   detached.add(row.id());
                 }
+                if (!request.sampled()) {
+                  return;
+                }
                 if (row.used() > judged) {
                   unjudged.add(row.id());
-                } else if (request.sampled()
-                    && ((request.from() == 0 && sample.size() < SAMPLED_FIRST)
-                        || Hashes.edge(request.marker(), row.id()) % SAMPLED_ONE_IN == 0)) {
+                } else if ((request.from() == 0 && sample.size() < SAMPLED_FIRST)
+                    || Hashes.edge(request.marker(), row.id()) % SAMPLED_ONE_IN == 0) {
                   addToSample(row, sample);
                 }
                 return;
@@ -131,13 +134,12 @@ public final class IndexWitness {
 
   private static void addToSample(IndexView.Row row, List<Calls.Sampled> sample) {
     LongArrayList referrers = new LongArrayList();
-    row.referrers()
-        .forEach(
-            referrer -> {
-              if (referrers.size() <= MOST_SAMPLED_REFERRERS) {
-                referrers.add(referrer);
-              }
-            });
+    row.forEachReferrer(
+        referrer -> {
+          if (referrers.size() <= MOST_SAMPLED_REFERRERS) {
+            referrers.add(referrer);
+          }
+        });
     if (referrers.size() <= MOST_SAMPLED_REFERRERS && row.id() != Ids.ROOT) {
       sample.add(
           new Calls.Sampled(
@@ -152,7 +154,7 @@ public final class IndexWitness {
         view -> {
           var found = new Calls.Ranks(new ArrayList<>(), new IdSet());
           for (long id : request.ids()) {
-            var row = view.scan(id, 1).stream().filter(first -> first.id() == id).findFirst();
+            var row = view.find(id);
             found.ranks().add(row.map(IndexView.Row::rank).orElse(Rank.BOTTOM));
             if (row.isEmpty() || row.get().reclaimed() || row.get().mark() != 0) {
               found.gone().add(id);
@@ -174,16 +176,14 @@ public final class IndexWitness {
                   .targets()
                   .without(checkpoint.reclaimed().among(request.targets()))
                   .toArray()) {
-            for (IndexView.Row row : view.scan(target, 1)) {
-              row.referrers()
-                  .forEach(
-                      referrer -> {
-                        if (row.id() == target && request.referrers().contains(referrer)) {
-                          found.add(target);
-                          edges[0] += Hashes.edge(referrer, target);
-                        }
-                      });
-            }
+            LongConsumer note =
+                referrer -> {
+                  if (request.referrers().contains(referrer)) {
+                    found.add(target);
+                    edges[0] += Hashes.edge(referrer, target);
+                  }
+                };
+            view.find(target).ifPresent(row -> row.forEachReferrer(note));
           }
           return new Calls.FoundUnreleased(found, edges[0]);
         });

@@ -2,12 +2,16 @@ package winnow.audit;
 
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import winnow.model.IdSet;
 import winnow.replica.Slices;
 import winnow.replica.chain.Shortcuts;
@@ -20,8 +24,13 @@ import winnow.runtime.Unavailable;
  * its own marks; this carries small shares of ids from one to another, and tells the stores where
  * to send large ones. Marks add up over calls to {@link #from}. On a long chain it also takes
  * {@link Shortcuts}.
+ *
+ * <p>If a store loses its marks, another copy of its partition begins again. Every other partition
+ * then reads what it has marked once more, and sends that copy the references into it.
  */
 final class Mark {
+  private static final Logger LOG = LoggerFactory.getLogger(Mark.class);
+
   /** A hop takes about as long as marking so many objects. */
   private static final int OBJECTS_A_HOP = 128;
 
@@ -31,9 +40,18 @@ final class Mark {
   private static final long PIECE_BYTES = 128 << 10;
 
   private static final class Partition {
-    final Witness store;
+    Witness store;
+    final Iterator<Witness> standingBy;
     final Inbound referenced = new Inbound();
     final IdSet seeds = new IdSet();
+
+    /** All that it has ever been given. */
+    final IdSet allSeeds = new IdSet();
+
+    /** The partitions that have begun again since its last step was asked for. */
+    final IdSet forgetful = new IdSet();
+
+    long marked;
     long step;
 
     /** How many times the mark had changed partitions on its longest way here. */
@@ -45,10 +63,11 @@ final class Mark {
     boolean offered;
 
     /** It takes offers only after its first step, whose reply gives this name for its memory. */
-    final Promise<Long> begun = new Promise<>();
+    Promise<Long> begun = new Promise<>();
 
-    Partition(Witness store) {
-      this.store = store;
+    Partition(List<Witness> copies) {
+      standingBy = copies.iterator();
+      store = standingBy.next();
     }
   }
 
@@ -85,7 +104,10 @@ final class Mark {
 
   private long markedAtCheck;
 
-  Mark(Loop loop, Calls.Run run, List<Witness> stores, AuditTuning tuning) {
+  /**
+   * @param stores for each partition, the copies that may mark, best first
+   */
+  Mark(Loop loop, Calls.Run run, List<List<Witness>> stores, AuditTuning tuning) {
     this.tuning = tuning;
     this.loop = loop;
     this.run = run;
@@ -100,12 +122,19 @@ final class Mark {
     long before = marked;
     Map<Integer, IdSet> shares = seeds.byPartition(partitions.size());
     for (Partition partition : partitions) {
-      partition.seeds.addAll(shares.getOrDefault(partition.store.partition(), new IdSet()));
+      IdSet share = shares.getOrDefault(partition.store.partition(), new IdSet());
+      partition.seeds.addAll(share);
+      partition.allSeeds.addAll(share);
       // Each takes a first step, by which it can later tell that it has lost its marks.
       if (partition.step == 0 || !partition.seeds.isEmpty()) {
         wake(partition);
       }
     }
+    awaitWorkers();
+    return marked - before;
+  }
+
+  private void awaitWorkers() {
     while (!workers.isEmpty()) {
       if (onAChain && !shortcuts.isDone() && !workers.element().isDone()) {
         shortcuts.advance();
@@ -113,7 +142,6 @@ final class Mark {
         workers.remove().await();
       }
     }
-    return marked - before;
   }
 
   /** In a fiber: like {@link #from}, but returns the objects that it newly marked. */
@@ -161,16 +189,51 @@ final class Mark {
     return ids.take(Math.clamp(Math.ceilDiv(ids.size(), pieces), 1, most));
   }
 
-  /** Asks every partition at once, and joins the answers. */
+  /** Asks every partition at once, and joins the answers. One that fails is marked elsewhere. */
   private IdSet gather(BiConsumer<Witness, Consumer<IdSet>> question) {
     IdSet ids = new IdSet();
-    Function<Partition, Boolean> ask =
-        partition -> {
-          question.accept(partition.store, some -> tuning.collect(some, ids));
-          return true;
-        };
-    Promise.awaitAll(partitions.stream().map(it -> loop.fork(() -> ask.apply(it))).toList());
+    for (List<Partition> unasked = partitions; !unasked.isEmpty(); awaitWorkers()) {
+      Map<Partition, Unavailable> failed = new LinkedHashMap<>();
+      Function<Partition, Boolean> ask =
+          partition -> {
+            try {
+              question.accept(partition.store, some -> tuning.collect(some, ids));
+            } catch (Unavailable e) {
+              failed.put(partition, e);
+            }
+            return true;
+          };
+      Promise.awaitAll(unasked.stream().map(it -> loop.fork(() -> ask.apply(it))).toList());
+      failed.forEach(this::moveOn);
+      unasked = List.copyOf(failed.keySet());
+    }
     return ids;
+  }
+
+  /** Has the partition begin again on its next copy, or else throws the cause. */
+  private void moveOn(Partition partition, Unavailable cause) {
+    // A new copy could not tell which objects an earlier call had marked.
+    if (listed != null
+        || failure != null
+        || !partition.store.hasFailed()
+        || !partition.standingBy.hasNext()) {
+      throw cause;
+    }
+    partition.store = partition.standingBy.next();
+    LOG.info("the mark goes on with {}: {}", partition.store, cause.getMessage());
+    marked -= partition.marked;
+    partition.marked = 0;
+    partition.step = 0;
+    partition.seeds.addAll(partition.allSeeds);
+    if (partition.begun.isDone()) {
+      partition.begun = new Promise<>();
+    }
+    for (Partition other : partitions) {
+      if (other != partition) {
+        other.forgetful.add(partition.store.partition());
+      }
+      wake(other);
+    }
   }
 
   private void checkForChain(long hops) {
@@ -201,10 +264,16 @@ final class Mark {
     }
   }
 
-  /** One failure ends all the work, which would otherwise disturb the next mark. */
+  /** A failure that no other copy makes good ends all the work, lest it disturb the next mark. */
   private boolean work(Partition partition) {
     try {
-      takeSteps(partition);
+      while (partition.working) {
+        try {
+          takeSteps(partition);
+        } catch (Unavailable e) {
+          moveOn(partition, e);
+        }
+      }
       return true;
     } catch (Unavailable e) {
       failure = e;
@@ -235,13 +304,14 @@ final class Mark {
               partition.referenced.takePiece(),
               takePiece(partition.seeds, tuning.requestIds()),
               listed != null,
-              addressed);
+              addressed,
+              partition.forgetful.take(Integer.MAX_VALUE).toArray());
       do {
         reply = partition.store.ask(request);
       } while (reply.isPending());
       partition.begun.complete(reply.memory());
       if (partition.begun.await() != reply.memory()) {
-        throw new Unavailable(partition.store + " has lost its marks");
+        throw partition.store.fail("has lost its marks");
       }
       for (Partition recipient : recipients) {
         recipient.offered = true;
@@ -250,6 +320,7 @@ final class Mark {
       }
       recipients = Arrays.stream(reply.large()).mapToObj(to -> partitions.get((int) to)).toList();
       marked += reply.objects();
+      partition.marked += reply.objects();
       if (listed != null) {
         tuning.collect(reply.ids(), listed);
       }
@@ -267,6 +338,7 @@ final class Mark {
       checkForChain(partition.hops);
     } while (reply.more()
         || partition.offered
+        || !partition.forgetful.isEmpty()
         || !partition.referenced.isEmpty()
         || !partition.seeds.isEmpty());
     partition.working = false;

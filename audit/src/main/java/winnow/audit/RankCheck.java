@@ -9,6 +9,7 @@ import java.util.stream.LongStream;
 import winnow.model.IdSet;
 import winnow.model.Rank;
 import winnow.model.Role;
+import winnow.runtime.Unavailable;
 
 /**
  * Checks the ranks and supports of a sample of objects. Where they are wrong, the collector could
@@ -60,9 +61,11 @@ final class RankCheck {
     Map<Long, Rank> ranks = new HashMap<>();
     IdSet gone = referrers.and(verdicts.detached());
     Map<Integer, IdSet> shares = referrers.byPartition(auditCopies.partitions());
-    auditCopies.askAll(
-        Role.COLLECTOR,
-        copy -> lookUp(copy, shares.getOrDefault(copy.partition(), new IdSet()), ranks, gone));
+    while (!shares.values().stream().allMatch(IdSet::isEmpty)) {
+      auditCopies.askAll(
+          Role.COLLECTOR,
+          copy -> lookUp(copy, shares.getOrDefault(copy.partition(), new IdSet()), ranks, gone));
+    }
     for (Calls.Sampled object : objects) {
       LongStream lower =
           Arrays.stream(object.referrers())
@@ -87,8 +90,13 @@ final class RankCheck {
   private boolean lookUp(Witness copy, IdSet ids, Map<Long, Rank> ranks, IdSet gone) {
     while (!ids.isEmpty()) {
       long[] some = ids.take(REQUEST_IDS).toArray();
-      Calls.Ranks found =
-          copy.ask(new Calls.GetRanks(copy.partition(), auditCopies.marker(), some));
+      Calls.Ranks found;
+      try {
+        found = copy.ask(new Calls.GetRanks(copy.partition(), auditCopies.marker(), some));
+      } catch (Unavailable e) {
+        ids.addAll(IdSet.of(some));
+        throw e;
+      }
       gone.addAll(found.gone());
       for (int i = 0; i < some.length; i++) {
         ranks.put(some[i], found.ranks().get(i));

@@ -3,6 +3,7 @@ package winnow.audit;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -32,36 +33,40 @@ public final class StoreWitness {
   private static final int OFFERS_AT_ONCE = 32;
   private static final String MARK_BYTES = "audit_mark_bytes";
 
-  /** One audit's marks in this partition. */
-  private static final class Marking {
-    final Calls.Run run;
-    final SeenIds seen = new SeenIds();
-    final IdSet todo = new IdSet();
+  private static final long OFFER_AGAIN_MS = 200;
 
-    /** These wait for the next step, since one under way uses the other sets off the loop. */
-    final IdSet offered = new IdSet();
+  /** By then the auditor would have given a recipient up, if it could not reach it either. */
+  private static final int TIMEOUTS_UNTIL_CUT_OFF = 8;
+
+  /** One audit's mark in this partition, and its dealings with the others. */
+  private static final class Session {
+    final Calls.Run run;
+    final Marking marking;
+
+    /** These wait for the next step, since one under way uses the marking off the loop. */
+    IdSet offered = new IdSet();
 
     final Outbound outbound;
+
+    /** For each recipient whose last offer failed, since when they have. */
+    final Map<Calls.Recipient, Long> failingSinceMs = new HashMap<>();
+
     final long memory;
     long step = -1;
-    long walkBytes;
+    long markingBytes;
     Promise<Calls.Marked> reply = new Promise<>();
 
-    Marking(Calls.Run run, Outbound outbound, long memory) {
-      this.memory = memory;
+    Session(Calls.Run run, Replica replica, AuditTuning tuning) {
       this.run = run;
-      this.outbound = outbound;
-    }
-
-    /** Only between steps. */
-    void measure() {
-      walkBytes = seen.bytes() + todo.bytes();
+      marking = new Marking(replica.partition(), replica.partitions());
+      outbound = new Outbound(replica.partitions(), tuning);
+      memory = replica.loop().random().nextLong();
     }
   }
 
   private final Replica replica;
   private final Function<Replica.Checkpoint, StoreView> view;
-  private final Map<Long, Marking> markings = new TreeMap<>();
+  private final Map<Long, Session> sessions = new TreeMap<>();
   private final Gauge markBytes;
   private final Gauge lacksMemory;
 
@@ -95,23 +100,23 @@ public final class StoreWitness {
 
   /** Drops the marks of an audit that is over. */
   public void forget(long marker) {
-    markings.remove(marker);
+    sessions.remove(marker);
     lacksMemory.show(0);
     showBytes();
   }
 
   private void showBytes() {
     markBytes.show(
-        markings.values().stream().mapToLong(it -> it.walkBytes + it.offered.bytes()).sum());
+        sessions.values().stream().mapToLong(it -> it.markingBytes + it.offered.bytes()).sum());
   }
 
   /** Gives the mark up if the node's marks have outgrown their memory. */
-  private void requireRoom(Marking marking) {
+  private void requireRoom(Session session) {
     showBytes();
     if (replica.counters().get(MARK_BYTES).sum() > tuning().markBytes()) {
-      tooLarge = marking.run;
+      tooLarge = session.run;
       lacksMemory.show(1);
-      markings.remove(marking.run.marker(), marking);
+      sessions.remove(session.run.marker(), session);
       showBytes();
       throw lackOfMemory();
     }
@@ -128,16 +133,19 @@ public final class StoreWitness {
           long contents;
           long rows;
         };
-    long[] edges = new long[replica.partitions()];
+    long[] edges = new long[request.onlyContents() ? 0 : replica.partitions()];
     long next =
         slices(request.marker())
             .scan(
                 request.marker(),
                 request.from(),
                 header -> {
-                  long[] referents = header.referents();
                   sums.objects++;
                   sums.contents += Hashes.contents(header);
+                  if (request.onlyContents()) {
+                    return;
+                  }
+                  long[] referents = header.referents();
                   sums.rows += Hashes.row(header.id(), header.size(), referents);
                   for (long referent : referents) {
                     edges[Ids.partition(referent, edges.length)] +=
@@ -156,29 +164,23 @@ public final class StoreWitness {
     replica.checkpoint(
         run.marker()); // A late request must not bring back marks that are forgotten.
     if (request.step() == 0) {
-      markings.merge(
-          run.marker(),
-          new Marking(
-              run,
-              new Outbound(replica.partitions(), tuning()),
-              replica.loop().random().nextLong()),
-          StoreWitness::winner);
+      sessions.merge(run.marker(), new Session(run, replica, tuning()), StoreWitness::winner);
     }
-    Marking marking = marking(run);
-    if (request.step() == marking.step + 1) {
-      marking.step++;
-      marking.reply = replica.loop().fork(() -> markSlice(marking, request));
-    } else if (request.step() != marking.step) {
+    Session session = session(run);
+    if (request.step() == session.step + 1) {
+      session.step++;
+      session.reply = replica.loop().fork(() -> markSlice(session, request));
+    } else if (request.step() != session.step) {
       throw new Unavailable("step " + request.step() + " of the mark is out of turn");
     }
     // During a build, a step can wait for minutes for the memory that the slices take.
-    return marking.reply.doneWithin(tuning().callTimeoutMs() / 2)
-        ? marking.reply.await()
+    return session.reply.doneWithin(tuning().callTimeoutMs() / 2)
+        ? session.reply.await()
         : Calls.Marked.pending();
   }
 
   /** A build's coordinator may go on for a while after another has taken over. */
-  private static Marking winner(Marking old, Marking next) {
+  private static Session winner(Session old, Session next) {
     return old.run.equals(next.run) || old.run.takeovers() > next.run.takeovers() ? old : next;
   }
 
@@ -187,113 +189,91 @@ public final class StoreWitness {
   }
 
   private Request.Done accept(Calls.Offer offer) {
-    Marking marking = marking(offer.run());
-    marking.offered.addAll(offer.referenced());
-    requireRoom(marking);
+    Session session = session(offer.run());
+    session.offered.addAll(offer.referenced());
+    requireRoom(session);
     return new Request.Done();
   }
 
-  private void deliver(Marking marking, List<Calls.Recipient> recipients) {
+  private void deliver(Session session, List<Calls.Recipient> recipients) {
     for (List<Calls.Recipient> some : Lists.partition(recipients, OFFERS_AT_ONCE)) {
       Promise.awaitAll(
-          some.stream().map(to -> replica.loop().fork(() -> offer(marking, to))).toList());
+          some.stream().map(to -> replica.loop().fork(() -> offer(session, to))).toList());
     }
   }
 
-  private boolean offer(Marking marking, Calls.Recipient to) {
-    for (IdSet rest = marking.outbound.take(to.partition()); !rest.isEmpty(); ) {
-      var offer =
-          new Calls.Offer(to.partition(), marking.run, Mark.takePiece(rest, Integer.MAX_VALUE));
-      Witness.retries(tuning().callTimeoutMs()).ask(replica.network(), to.address(), offer);
+  /** What cannot be delivered is kept, since the auditor may yet name another copy. */
+  private boolean offer(Session session, Calls.Recipient to) {
+    IdSet rest = session.outbound.take(to.partition());
+    IdSet piece = new IdSet();
+    try {
+      while (!rest.isEmpty()) {
+        piece = Mark.takePiece(rest, Integer.MAX_VALUE);
+        Witness.retries(tuning().callTimeoutMs())
+            .ask(
+                replica.network(),
+                to.address(),
+                new Calls.Offer(to.partition(), session.run, piece));
+      }
+      session.failingSinceMs.remove(to);
+    } catch (Unavailable e) {
+      long nowMs = replica.loop().millis();
+      long sinceMs = session.failingSinceMs.computeIfAbsent(to, _ -> nowMs);
+      if (nowMs - sinceMs >= TIMEOUTS_UNTIL_CUT_OFF * tuning().callTimeoutMs()) {
+        throw e;
+      }
+      rest.addAll(piece);
+      session.outbound.addAll(rest);
+      replica.loop().sleep(OFFER_AGAIN_MS);
     }
     return true;
   }
 
-  private Calls.Marked markSlice(Marking marking, Calls.Mark request) {
-    deliver(marking, request.recipients());
-    long marker = marking.run.marker();
-    var slices = slices(marking.run.asOf());
-    IdBits elsewhere = new IdBits();
-    IdSet missing = new IdSet();
-    marking.offered.take(Integer.MAX_VALUE).forEach(id -> reach(marking, id));
-    request.referenced().forEach(id -> reach(marking, id));
-    IdSet seeds = marking.seen.unseenAmong(IdBits.of(request.seeds()));
+  private Calls.Marked markSlice(Session session, Calls.Mark request) {
+    deliver(session, request.recipients());
+    long marker = session.run.marker();
+    var slices = slices(session.run.asOf());
+    Marking marking = session.marking;
+    Marking.Found found = new Marking.Found();
+    if (request.forgetful().length > 0) {
+      marking.repeatFor(request.forgetful());
+    }
+    marking.reach(session.offered);
+    session.offered = new IdSet();
+    marking.reach(request.referenced());
+    IdSet seeds = marking.unseenAmong(request.seeds());
     if (!seeds.isEmpty()) {
-      slices.step(
-          marker,
-          view -> {
-            view.read(seeds, header -> reach(marking, header.id()));
-            return true;
-          });
+      marking.reach(slices.step(marker, view -> view.follow(seeds, _ -> {})));
     }
-    IdSet objects = new IdSet();
     int rows = Math.ceilDiv(slices.stepRows(), GLANCES_A_STEP);
-    if (!marking.todo.isEmpty() && marking.todo.size() <= rows) {
-      objects.addAll(
-          slices.glance(marker, view -> follow(view, rows, marking, elsewhere, missing)));
+    if (marking.unread() > 0 && marking.unread() <= rows) {
+      slices.glance(marker, view -> marking.advance(view, rows, found));
     }
-    if (!marking.todo.isEmpty()) {
-      slices.slice(
-          marker,
-          view -> {
-            objects.addAll(follow(view, slices.stepRows(), marking, elsewhere, missing));
-            return !marking.todo.isEmpty();
-          });
+    if (marking.unread() > 0) {
+      slices.slice(marker, view -> marking.advance(view, slices.stepRows(), found));
     }
-    marking.measure();
-    requireRoom(marking);
-    marking.outbound.addAll(elsewhere.toSet());
+    session.markingBytes = marking.bytes();
+    requireRoom(session);
+    session.outbound.addAll(found.elsewhere.toSet());
     // While there is more to do, small shares may yet grow.
     List<Calls.Frontier> frontiers =
-        marking.todo.isEmpty() ? marking.outbound.takeSmall() : List.of();
+        marking.unread() == 0 ? session.outbound.takeSmall() : List.of();
     return new Calls.Marked(
-        marking.memory,
-        objects.size(),
-        request.listed() ? objects : new IdSet(),
-        missing,
+        session.memory,
+        found.objects.size(),
+        request.listed() ? found.objects : new IdSet(),
+        found.missing,
         frontiers,
-        marking.outbound.large(),
-        !marking.todo.isEmpty() || !marking.outbound.isEmpty());
-  }
-
-  /** Reads so many of the objects that are still to do, and returns those that existed. */
-  private IdSet follow(StoreView view, int rows, Marking marking, IdBits elsewhere, IdSet missing) {
-    IdSet objects = new IdSet();
-    for (int left = rows; left > 0 && !marking.todo.isEmpty(); ) {
-      IdSet ids = marking.todo.take(left);
-      IdBits found = new IdBits();
-      view.read(
-          ids,
-          header -> {
-            found.add(header.id());
-            for (long ref : header.refs()) {
-              if (Ids.partition(ref, replica.partitions()) == replica.partition()) {
-                reach(marking, ref);
-              } else {
-                elsewhere.add(ref);
-              }
-            }
-          });
-      IdSet existing = found.toSet();
-      missing.addAll(ids.without(existing));
-      objects.addAll(existing);
-      left -= (int) ids.size();
-    }
-    return objects;
-  }
-
-  private static void reach(Marking marking, long id) {
-    if (marking.seen.add(id)) {
-      marking.todo.add(id);
-    }
+        session.outbound.large(),
+        marking.unread() > 0 || !session.outbound.isEmpty());
   }
 
   private Calls.Unmarked unmarked(Calls.GetUnmarked request) {
     Calls.Run run = request.run();
-    IdBits all = new IdBits();
+    IdSet all = new IdSet();
     long next =
         slices(run.asOf()).scan(run.marker(), request.from(), header -> all.add(header.id()));
-    return new Calls.Unmarked(next, marking(run).seen.unseenAmong(all));
+    return new Calls.Unmarked(next, session(run).marking.unseenAmong(all));
   }
 
   private Calls.Referents referents(Calls.GetReferents request) {
@@ -313,7 +293,7 @@ public final class StoreWitness {
 
   private Shortcuts.Samples samples(Calls.GetSamples request) {
     Calls.Run run = request.run();
-    IdBits samples = new IdBits();
+    IdSet samples = new IdSet();
     long next =
         slices(run.asOf())
             .scan(
@@ -324,14 +304,14 @@ public final class StoreWitness {
                     samples.add(header.id());
                   }
                 });
-    return new Shortcuts.Samples(marking(run).seen.unseenAmong(samples), next);
+    return new Shortcuts.Samples(session(run).marking.unseenAmong(samples), next);
   }
 
   private Shortcuts.Links refs(Calls.GetRefs request) {
     Calls.Run run = request.run();
     var slices = slices(run.asOf());
     List<Shortcuts.Linked> objects = new ArrayList<>();
-    for (IdSet rest = marking(run).seen.unseenAmong(IdBits.of(request.ids())); !rest.isEmpty(); ) {
+    for (IdSet rest = session(run).marking.unseenAmong(request.ids()); !rest.isEmpty(); ) {
       IdSet ids = rest.take(slices.stepRows());
       Function<StoreView, List<Shortcuts.Linked>> read = view -> referrers(view, ids);
       unpacedRows += ids.size();
@@ -358,14 +338,14 @@ public final class StoreWitness {
     return objects;
   }
 
-  private Marking marking(Calls.Run run) {
+  private Session session(Calls.Run run) {
     if (run.equals(tooLarge)) {
       throw lackOfMemory();
     }
-    Marking marking = markings.get(run.marker());
-    if (marking == null || !marking.run.equals(run)) {
+    Session session = sessions.get(run.marker());
+    if (session == null || !session.run.equals(run)) {
       throw new Unavailable("this copy has lost the marks of the audit at " + run.marker());
     }
-    return marking;
+    return session;
   }
 }

@@ -205,7 +205,7 @@ final class Scene {
           assertThat(row.referents())
               .isEqualTo(ReferenceDiff.referents(row.id(), graph.refs(row.id())));
           IdSet listed = new IdSet();
-          row.referrers().forEach(listed::add);
+          row.forEachReferrer(listed::add);
           assertThat(listed).as("referrers of %d", row.id()).isEqualTo(referrers.get(row.id()));
           rows.add(row.id());
         }

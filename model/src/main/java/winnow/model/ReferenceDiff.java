@@ -35,8 +35,11 @@ public record ReferenceDiff(long[] added, long[] dropped) {
     return tail;
   }
 
-  /** The other objects that {@code refs} names: ascending, each once. */
+  /** The other objects that {@code refs} names: ascending, each once. It may be that array. */
   public static long[] referents(long self, long[] refs) {
+    if (refs.length == 0 || (refs.length == 1 && refs[0] != self)) {
+      return refs;
+    }
     long[] ids = SortedIds.of(refs);
     return Arrays.binarySearch(ids, self) < 0 ? ids : SortedIds.minus(ids, new long[] {self});
   }

@@ -1,6 +1,5 @@
 package winnow.replica;
 
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -102,11 +101,8 @@ public final class Slices<V extends View<R>, R extends View.Item> {
     slice(
         marker,
         frozen -> {
-          List<R> rows = frozen.scan(next.get(), tuning.stepRows());
-          rows.forEach(visitor);
-          boolean ended = rows.isEmpty() || rows.getLast().id() == Long.MAX_VALUE;
-          next.set(ended ? END : rows.getLast().id() + 1);
-          return !ended && hasRoom.getAsBoolean();
+          next.set(Math.max(END, frozen.scan(next.get(), tuning.stepRows(), visitor)));
+          return next.get() != END && hasRoom.getAsBoolean();
         });
     return next.get();
   }

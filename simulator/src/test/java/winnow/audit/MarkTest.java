@@ -47,7 +47,8 @@ class MarkTest {
         loop,
         () -> {
           Witness witness = new Witness(auditor.network(loop), store, 0, 20_000);
-          return new Mark(loop, new Calls.Run(1, 1, 0, 1), List.of(witness), AuditTuning.STANDARD)
+          return new Mark(
+                  loop, new Calls.Run(1, 1, 0, 1), List.of(List.of(witness)), AuditTuning.STANDARD)
               .from(IdSet.of(0));
         });
 

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import winnow.model.IdSet;
@@ -12,6 +11,7 @@ import winnow.model.ReferenceDiff;
 import winnow.model.view.StoreView;
 import winnow.replica.Reclaimed;
 import winnow.replica.Replica;
+import winnow.runtime.AscendingLookups;
 import winnow.runtime.KeyValueReader;
 import winnow.store.objects.Body;
 import winnow.store.objects.HeaderPage;
@@ -46,10 +46,9 @@ final class CheckpointView implements StoreView {
   }
 
   @Override
-  public List<StoreView.Header> scan(long from, int limit) {
-    List<StoreView.Header> found = new ArrayList<>();
-    LongAdder refs = new LongAdder();
-    HeaderPage.walk(
+  public long scan(long from, int limit, Consumer<StoreView.Header> visitor) {
+    long[] rowsAndRefs = {0, 0};
+    return HeaderPage.walk(
         rows,
         from,
         _ -> true,
@@ -57,25 +56,28 @@ final class CheckpointView implements StoreView {
         newest -> {
           StoreView.Header header = reclaimed.contains(newest.id()) ? null : at(snapshot, newest);
           if (header != null) {
-            found.add(header);
-            refs.add(header.refs().length);
+            visitor.accept(header);
+            rowsAndRefs[0]++;
+            rowsAndRefs[1] += header.refs().length;
           }
-          return found.size() < limit && refs.sum() < SCAN_REFS;
+          return rowsAndRefs[0] < limit && rowsAndRefs[1] < SCAN_REFS;
         });
-    return found;
   }
 
   @Override
   public void read(IdSet ids, Consumer<StoreView.Header> visitor) {
-    HeaderPage page = null;
-    for (long id : ids.without(reclaimed.among(ids)).toArray()) {
-      if (page == null || page.number() != HeaderPage.numberOf(id)) {
-        page = HeaderPage.read(rows, HeaderPage.numberOf(id));
-      }
-      var newest = page.get(id);
-      StoreView.Header header = newest == null ? null : at(snapshot, newest);
-      if (header != null) {
-        visitor.accept(header);
+    try (var pages = new AscendingLookups(rows, Kinds.HEADERS)) {
+      HeaderPage page = null;
+      for (long id : ids.without(reclaimed.among(ids)).toArray()) {
+        long number = HeaderPage.numberOf(id);
+        if (page == null || page.number() != number) {
+          page = HeaderPage.of(number, pages.get(number));
+        }
+        var newest = page.get(id);
+        StoreView.Header header = newest == null ? null : at(snapshot, newest);
+        if (header != null) {
+          visitor.accept(header);
+        }
       }
     }
   }

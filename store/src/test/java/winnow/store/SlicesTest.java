@@ -20,7 +20,11 @@ class SlicesTest {
   private final Loop loop = host.newLoop("main");
   private final ScriptedReplica replica =
       world.call(loop, () -> new ScriptedReplica(host, loop, new ScriptedLog(), null));
-  private final View<Row> oneRowAStep = (from, _) -> List.of(new Row(from));
+  private final View<Row> oneRowAStep =
+      (from, _, visitor) -> {
+        visitor.accept(new Row(from));
+        return from + 1;
+      };
   private final Slices<View<Row>, Row> slices = new Slices<>(replica, _ -> oneRowAStep);
   private final List<Row> visited = new ArrayList<>();
 

@@ -1,7 +1,5 @@
 package winnow.collector.index;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.Consumer;
 import winnow.collector.index.dead.ParkedReleases;
 import winnow.collector.index.trash.Trash;
@@ -17,6 +15,8 @@ import winnow.runtime.KeyValueReader;
 
 /** An index partition as a checkpoint holds it. */
 public final class FrozenIndex implements IndexView {
+  private static final Referrers NO_REFERRERS = _ -> {};
+
   private final KeyValueReader stored;
   private final Reclaimed reclaimed;
   private final LinkChunks referents;
@@ -35,32 +35,48 @@ public final class FrozenIndex implements IndexView {
   }
 
   @Override
-  public List<IndexView.Row> scan(long from, int limit) {
-    List<IndexView.Row> found = new ArrayList<>();
-    long refs = 0;
-    for (var row : RowTable.scan(stored, from, limit)) {
-      long id = row.id();
-      Referrers in = visitor -> referrers.forEach(id, row.referrers(), visitor);
-      long[] out = referents.list(id, row.referents(), 0, Integer.MAX_VALUE);
-      boolean dead = reclaimed.contains(id);
-      Rank rank = dead || id == Ids.ROOT ? Rank.BOTTOM : row.rank();
-      found.add(
-          new IndexView.Row(
-              id,
-              dead,
-              row.size(),
-              rank,
-              row.used(),
-              row.mark().commit(),
-              row.hints().support(),
-              out,
-              in));
-      refs += out.length;
-      if (refs >= SCAN_REFS) {
-        break;
-      }
-    }
-    return found;
+  public long scan(long from, int limit, Consumer<IndexView.Row> visitor) {
+    var step =
+        new Object() {
+          long rows;
+          long refs;
+          long next = -1;
+        };
+    RowTable.scan(
+        stored,
+        from,
+        row -> {
+          IndexView.Row shown = show(row);
+          visitor.accept(shown);
+          step.refs += shown.referents().length;
+          if (++step.rows == limit || step.refs >= SCAN_REFS) {
+            step.next = row.id() + 1;
+            return false;
+          }
+          return true;
+        });
+    return step.next;
+  }
+
+  private IndexView.Row show(winnow.collector.index.Row row) {
+    long id = row.id();
+    Links in = row.referrers();
+    Links out = row.referents();
+    boolean dead = reclaimed.contains(id);
+    return new IndexView.Row(
+        id,
+        dead,
+        row.size(),
+        dead || id == Ids.ROOT ? Rank.BOTTOM : row.rank(),
+        row.used(),
+        row.mark().commit(),
+        row.hints().support(),
+        out.isWhole() ? out.inline() : referents.list(id, out, 0, Integer.MAX_VALUE),
+        in.inline(),
+        in.isWhole()
+            ? NO_REFERRERS
+            : visitor ->
+                referrers.forEach(id, new Links(Links.NONE.inline(), in.spilled()), visitor));
   }
 
   @Override

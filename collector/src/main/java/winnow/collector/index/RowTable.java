@@ -3,7 +3,6 @@ package winnow.collector.index;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -11,6 +10,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import winnow.collector.index.block.BlockStore;
 import winnow.collector.index.block.PackedRows;
@@ -71,22 +71,20 @@ public final class RowTable {
     mostAhead = Math.min(MOST_READ_AHEAD, cacheBytes / BYTES_A_ROW_AHEAD / this.limits.blockRows());
   }
 
-  /** Up to {@code limit} flushed rows, ascending from {@code from}. */
-  static List<Row> scan(KeyValueReader stored, long from, int limit) {
-    List<Row> found = new ArrayList<>();
+  /** Visits the flushed rows, ascending from {@code from}, while the visitor returns true. */
+  static void scan(KeyValueReader stored, long from, Predicate<Row> visitor) {
     BlockStore.scan(
         stored,
         from,
         rows -> {
-          for (boolean more = rows.first(); more && found.size() < limit; more = rows.next()) {
+          for (boolean more = rows.first(); more; more = rows.next()) {
             Row row = rows.id() < from ? null : Block.current(rows);
-            if (row != null) {
-              found.add(row);
+            if (row != null && !visitor.test(row)) {
+              return false;
             }
           }
-          return found.size() < limit;
+          return true;
         });
-    return found;
   }
 
   public @Nullable Row get(long id) {

@@ -2,6 +2,7 @@ package winnow.collector.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -143,7 +144,8 @@ class RowTableTest {
 
   private NavigableMap<Long, Long> flushed(long from) {
     NavigableMap<Long, Long> uses = new TreeMap<>();
-    List<Row> rows = RowTable.scan(stored, from, Integer.MAX_VALUE);
+    List<Row> rows = new ArrayList<>();
+    RowTable.scan(stored, from, rows::add);
     rows.forEach(row -> uses.put(row.id(), row.used()));
     assertThat(uses).hasSize(rows.size());
     return uses;

@@ -1,5 +1,6 @@
 package winnow.model.view;
 
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import winnow.model.IdSet;
@@ -17,7 +18,7 @@ public interface IndexView extends View<IndexView.Row> {
    * @param mark the commit whose mark the row itself holds, or 0. See also {@link #largeDetaches}
    * @param support negative if none is known
    * @param referents ascending. For a reclaimed object: those that it may not have released yet
-   * @param referrers reclaimed ones included, until they are released
+   * @param someReferrers with the {@code otherReferrers}: see {@link #forEachReferrer}
    */
   record Row(
       long id,
@@ -28,12 +29,25 @@ public interface IndexView extends View<IndexView.Row> {
       long mark,
       long support,
       long[] referents,
-      Referrers referrers)
-      implements Item {}
+      long[] someReferrers,
+      Referrers otherReferrers)
+      implements Item {
+    /** Reclaimed ones are included, until they are released. */
+    public void forEachReferrer(LongConsumer visitor) {
+      for (long referrer : someReferrers) {
+        visitor.accept(referrer);
+      }
+      otherReferrers.forEach(visitor);
+    }
+  }
 
   /** An object's referrers, which may be too many to hold. */
   interface Referrers {
     void forEach(LongConsumer visitor);
+  }
+
+  default Optional<Row> find(long id) {
+    return scan(id, 1).stream().filter(row -> row.id() == id).findAny();
   }
 
   /** Every id with a queue entry that no saved cursor has passed, due or not. */

@@ -1,7 +1,9 @@
 package winnow.model.view;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import winnow.model.IdSet;
 import winnow.model.ReferenceDiff;
 
@@ -35,6 +37,20 @@ public interface StoreView extends View<StoreView.Header> {
    * {@code limit} objects and versions.
    */
   Edits edits(long base, Place from, int limit);
+
+  /** Visits the references of those of {@code ids} that exist, and returns those. */
+  default IdSet follow(IdSet ids, LongConsumer reference) {
+    LongArrayList found = new LongArrayList();
+    read(
+        ids,
+        header -> {
+          found.add(header.id());
+          for (long ref : header.refs()) {
+            reference.accept(ref);
+          }
+        });
+    return found.size() == ids.size() ? ids : IdSet.of(found.toLongArray());
+  }
 
   /** Visits those of {@code ids} that exist and are not reclaimed, ascending. */
   void read(IdSet ids, Consumer<Header> visitor);

@@ -1,6 +1,8 @@
 package winnow.model.view;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** One partition, frozen at a marker. For one thread at a time. */
 public interface View<R extends View.Item> {
@@ -12,6 +14,16 @@ public interface View<R extends View.Item> {
     long id();
   }
 
-  /** Up to {@code limit} rows, ascending from {@code from}. Only an empty list means the end. */
-  List<R> scan(long from, int limit);
+  /**
+   * Visits up to {@code limit} rows, ascending from {@code from}. Returns where to go on, which is
+   * negative at the end.
+   */
+  long scan(long from, int limit, Consumer<R> visitor);
+
+  /** The same rows as a list, which is empty only at the end. */
+  default List<R> scan(long from, int limit) {
+    List<R> rows = new ArrayList<>();
+    scan(from, limit, rows::add);
+    return rows;
+  }
 }

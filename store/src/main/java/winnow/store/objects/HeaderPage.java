@@ -135,7 +135,7 @@ public final class HeaderPage {
     return of(number, rows.get(key(number)));
   }
 
-  static HeaderPage of(long number, byte @Nullable [] row) {
+  public static HeaderPage of(long number, byte @Nullable [] row) {
     return new HeaderPage(number, row == null ? NO_ROW : row);
   }
 

@@ -58,6 +58,17 @@ class AuditMemoryStoriesTest {
     assertThat(story.status().blockers()).noneMatch(it -> it.contains("memory-mib"));
   }
 
+  @Test
+  void theAuditorOfANewIndexHoldsNoLivingObjectsId() {
+    story.order(new Order.SetGrace(Story.GRACE_MS));
+    giveMarks(22L * OBJECTS);
+
+    story.order(new Order.Rebuild());
+    story.world.runFor(60_000);
+
+    assertThat(story.status().blockers()).isEmpty();
+  }
+
   private void giveMarks(long bytes) {
     AuditTuning usual = AuditTuning.STANDARD;
     story.world.tune(

@@ -1,0 +1,67 @@
+package winnow.simulator.story.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static winnow.simulator.story.Story.ROOT;
+
+import java.util.HashSet;
+import java.util.Set;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import winnow.model.message.AuditCalls;
+import winnow.model.message.Order;
+import winnow.replica.Checkpoints;
+import winnow.simulator.cluster.Node;
+import winnow.simulator.story.Story;
+import winnow.world.RequestNames;
+
+/** A node that restarts loses its checkpoints, and the audit goes on with the other copies. */
+class AuditFaultStoriesTest {
+  private final Story story = new Story();
+  private final Set<Long> markers = new HashSet<>();
+  private int asked;
+
+  @ParameterizedTest
+  @CsvSource({
+    "store-1, SumStore, 1",
+    "store-2, SumStore, 3",
+    "collector-2, SumIndex, 3",
+    "collector-2, GetRanks, 1",
+    "store-1, Mark, 1",
+    "store-1, Mark, 4",
+    "store-2, Mark, 3",
+    "store-3, Mark, 5",
+    "store-2, Offer, 1",
+  })
+  void aRestartCostsOnlyThatNodesPiece(String name, String call, int nth) {
+    story.treeWithParentPointers(30_000, 30);
+    long[] orphans = story.treeWithParentPointers(100, 3);
+    story.order(new Order.Pause("to keep the orphans"));
+    story.runUntilFloorPasses(story.unlink(ROOT, orphans[0]));
+    story.fleet.dismissOracle();
+    Node node = story.fleet.node(name);
+    story
+        .world
+        .wires()
+        .watch(
+            message -> {
+              if (message.request() instanceof Checkpoints.Keep keep) {
+                markers.add(keep.marker());
+              }
+              if (message.reply() == null
+                  && message.to().equals(name)
+                  && RequestNames.is("Calls$" + call, message.request())
+                  && ++asked == nth) {
+                node.machine().kill();
+                node.start();
+              }
+            });
+
+    AuditCalls.Findings findings = story.ask(story.client::unjudgedAudit);
+
+    assertThat(asked).isGreaterThanOrEqualTo(nth);
+    assertThat(markers).containsExactly(findings.tid());
+    assertThat(findings.examples()).isEmpty();
+    assertThat(findings.reachable()).isEqualTo(30_001);
+    assertThat(findings.objects()).isEqualTo(30_101);
+  }
+}
