@@ -124,6 +124,7 @@ class ReleaseTest {
         .containsPattern("killing ledger-192.0.2.[123]")
         .containsPattern("killing collector-192.0.2.[678]")
         .containsPattern("killing store-192.0.2.[678]")
+        .containsPattern("starting store-192.0.2.[678]-1 again")
         .contains("clean audit", "check=passed");
   }
 

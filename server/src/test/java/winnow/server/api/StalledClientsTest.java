@@ -166,7 +166,10 @@ class StalledClientsTest {
     }
     opened.addAll(flood);
 
-    assertThat(flood.getFirst().getInputStream().read()).isEqualTo(-1);
+    // Each connection is closed by its own thread, so one alone does not show that the rest are.
+    for (Socket surplus : flood.subList(0, 80)) {
+      assertThat(surplus.getInputStream().read()).isEqualTo(-1);
+    }
     String last = "GET /healthz HTTP/1.1\r\nHost: x\r\nConnection: close\r\n\r\n";
     slow.getOutputStream().write(last.getBytes(StandardCharsets.UTF_8));
     return new String(slow.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
