@@ -69,7 +69,7 @@ final class ForceRecoveryCommand implements Callable<Integer>, Reading {
   private int recover(Loop loop, Network network, List<String> members) {
     ForcedRecovery recovery = ForcedRecovery.prepare(network, members);
     Losses losses = Losses.survey(network, recovery.source());
-    members.forEach(member -> describe(member, recovery.standings().get(member)));
+    recovery.members().forEach(member -> describe(member, recovery.standings().get(member)));
     System.out.printf(
         "%nThe log of %s would be kept. It ends at TID %d.%n"
             + "EVERY COMMIT AFTER THAT WOULD BE LOST, even if it was acknowledged.%n"

@@ -1,6 +1,7 @@
 package winnow.consensus;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -14,11 +15,13 @@ import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import winnow.model.LedgerMembers;
 import winnow.runtime.Consensus.Place;
 
 /**
@@ -60,6 +63,31 @@ final class Appends implements AutoCloseable {
   /** Appends an entry of the protocol's own. The result never comes if it does not commit. */
   void appendOwn(long term, Consumer<Place> committed) {
     thread.execute(() -> submit(term, EntryChunks.own(), committed));
+  }
+
+  /** Has Ratis catch a newcomer up, and commit the list together with the old and then alone. */
+  CompletableFuture<RaftClientReply> reconfigure(LedgerMembers from, LedgerMembers to) {
+    var arguments =
+        SetConfigurationRequest.Arguments.newBuilder()
+            .setMode(SetConfigurationRequest.Mode.COMPARE_AND_SET)
+            .setServersInCurrentConf(RaftPeers.peers(from.seats(), from.version()))
+            .setListenersInCurrentConf(List.of())
+            .setServersInNewConf(RaftPeers.peers(to.seats(), to.version()))
+            .build();
+    RaftServer.Division server = division.get();
+    try {
+      return server
+          .getRaftServer()
+          .setConfigurationAsync(
+              new SetConfigurationRequest(
+                  ClientId.randomId(),
+                  server.getId(),
+                  server.getMemberId().getGroupId(),
+                  0,
+                  arguments));
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
   }
 
   /** Ratis asks this, under its lock, from within {@link #submit}. */

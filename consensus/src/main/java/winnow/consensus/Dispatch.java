@@ -6,6 +6,7 @@ import java.util.function.LongPredicate;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.jspecify.annotations.Nullable;
 import winnow.consensus.pace.LeaderPace;
+import winnow.model.LedgerMembers;
 import winnow.runtime.Consensus;
 import winnow.runtime.Consensus.Place;
 import winnow.runtime.Loop;
@@ -86,6 +87,16 @@ final class Dispatch implements Events {
             listener.committed(place, entry);
           }
           done.run();
+        });
+  }
+
+  @Override
+  public void listed(long index, LedgerMembers members) {
+    loop.execute(
+        () -> {
+          if (!ended.isDone() && index > delivered) {
+            listener.listed(members);
+          }
         });
   }
 

@@ -4,6 +4,7 @@ import com.google.common.reflect.Reflection;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Collection;
+import java.util.List;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.grpc.GrpcFactory;
@@ -29,6 +30,7 @@ import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.thirdparty.io.grpc.Status;
 import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
+import winnow.consensus.restart.KnownMembers;
 
 /**
  * Ratis's gRPC transport, with everything that comes in, and every candidacy, put through a gate.
@@ -49,6 +51,7 @@ final class GatedTransport implements RaftServerRpc {
 
   record Factory(
       RatisConsensus.Settings settings,
+      KnownMembers members,
       RaftMessageFilter gate,
       Intake intake,
       Events events,
@@ -76,8 +79,7 @@ final class GatedTransport implements RaftServerRpc {
           parameters, (port, _) -> RaftPortLimit.install(port));
       GrpcServicesImpl grpc =
           (GrpcServicesImpl) new GrpcFactory(parameters).newRaftServerRpc(asSeenByPeers(server));
-      grpc.addRaftPeers(settings.peers());
-      return new GatedTransport(grpc, gate);
+      return new GatedTransport(grpc, members, gate);
     }
 
     /** Ratis's client and admin services share the port. They are refused with all the rest. */
@@ -86,7 +88,7 @@ final class GatedTransport implements RaftServerRpc {
           RaftServer.class,
           (_, method, arguments) ->
               switch (method.getName()) {
-                case "getId" -> settings.peerId(settings.self());
+                case "getId" -> server.getId();
                 case "getProperties" -> server.getProperties();
                 case "appendEntriesAsync" ->
                     intake.append((AppendEntriesRequestProto) arguments[0]);
@@ -101,15 +103,18 @@ final class GatedTransport implements RaftServerRpc {
     public LogAppender newLogAppender(
         RaftServer.Division server, LeaderState leader, FollowerInfo follower) {
       retention.follow(follower);
+      ((GatedTransport) server.getRaftServer().getServerRpc()).introduce(follower.getId());
       return new Appender(server, leader, follower, gate, events);
     }
   }
 
   private final GrpcServicesImpl grpc;
+  private final KnownMembers members;
   private final RaftMessageFilter gate;
   private final Redial redial;
 
-  private GatedTransport(GrpcServicesImpl grpc, RaftMessageFilter gate) {
+  private GatedTransport(GrpcServicesImpl grpc, KnownMembers members, RaftMessageFilter gate) {
+    this.members = members;
     this.grpc = grpc;
     this.gate = gate;
     this.redial = new Redial(grpc);
@@ -149,6 +154,7 @@ final class GatedTransport implements RaftServerRpc {
 
   private RequestVoteReplyProto askVoter(RaftPeerId voter, RequestVoteRequestProto request)
       throws IOException {
+    introduce(voter);
     try {
       return grpc.requestVote(request);
     } catch (StatusRuntimeException e) {
@@ -161,7 +167,15 @@ final class GatedTransport implements RaftServerRpc {
     }
   }
 
-  /** Addresses come from the settings, never from the log, so that a member can move. */
+  /** gRPC keeps a peer's first address, so it is told only once this member knows the list. */
+  private void introduce(RaftPeerId peer) {
+    int seat = RaftPeers.seatOf(peer);
+    grpc.addRaftPeers(List.of(RaftPeers.peer(seat, members.addressOf(seat), 0)));
+  }
+
+  /**
+   * The founders' addresses come from the settings, and not from the log, so that they can move.
+   */
   @Override
   public void addRaftPeers(Collection<RaftPeer> peers) {}
 

@@ -20,6 +20,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.consensus.disk.SetAside;
 import winnow.consensus.restart.Condition;
+import winnow.model.LedgerMembers;
 import winnow.platform.Folders;
 import winnow.runtime.Consensus.Place;
 import winnow.runtime.Damaged;
@@ -54,9 +55,10 @@ final class LogFolder {
    * Leaves only an unbroken run of entries that carries on from the saved state. Ratis must be
    * closed.
    *
+   * @param members the list in the saved state, or a later one that has committed
    * @return whether entries after {@code saved} were lost to damage
    */
-  boolean reconcile(Place saved) throws IOException {
+  boolean reconcile(Place saved, LedgerMembers members) throws IOException {
     member.load();
     requireSameNumberOfMembers();
     Files.createDirectories(current);
@@ -66,7 +68,7 @@ final class LogFolder {
     List<Segment> kept = termLost ? List.of() : runFrom(saved, all);
     boolean damaged = termLost || losesEntries(saved, all, kept);
     if (damaged) {
-      recordDamage();
+      recordDamage(members.isChanged() ? members.everyone() : settings.members());
     }
     firstIndex = kept.isEmpty() ? saved.index() + 1 : kept.getFirst().first();
     Files.deleteIfExists(current.resolve(Segment.FRESH_COPY));
@@ -77,16 +79,32 @@ final class LogFolder {
         segment.drop(aside);
       }
     }
-    // The members come from the settings, and this file may name an entry that is gone.
-    Files.deleteIfExists(current.resolve("raft-meta.conf"));
     if (!hasTerm) {
       MoreFiles.deleteDirectoryContents(current);
     }
+    setMembers(saved, members);
     for (Path folder : List.of(current, current.resolve(".."), settings.folder())) {
       Folders.sync(folder);
     }
     Folders.sync(settings.folder().resolve(".."));
     return damaged;
+  }
+
+  /**
+   * Ratis starts from the list in these files, unless the log has a later one. What it wrote there
+   * may name an entry that is gone, or the members of another start.
+   */
+  private void setMembers(Place saved, LedgerMembers members) throws IOException {
+    Path file = current.resolve("raft-meta.conf");
+    Files.deleteIfExists(file);
+    Files.deleteIfExists(current.resolve("raft-meta.bootstrap"));
+    if (members.isChanged() && !saved.equals(Place.START)) {
+      if (!hasReadableTerm()) {
+        // Ratis would begin with this itself, but only in an empty folder.
+        Files.writeString(current.resolve("raft-meta"), "term=0\nvotedFor=\n");
+      }
+      Files.write(file, RaftPeers.entryAt(saved, members).toByteArray());
+    }
   }
 
   /** Where the log began after the last {@link #reconcile}. */
@@ -154,8 +172,8 @@ final class LogFolder {
                 each -> !each.isEmpty() && each.last() > saved.index() && !kept.contains(each));
   }
 
-  private void recordDamage() throws IOException {
-    if (settings.members().size() == 1) {
+  private void recordDamage(List<String> members) throws IOException {
+    if (members.size() == 1) {
       throw new Damaged(
           "the ledger's log in "
               + current

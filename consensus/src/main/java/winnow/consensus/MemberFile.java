@@ -20,7 +20,8 @@ final class MemberFile {
 
   private final Path file;
   private final String clusterId;
-  private final Seat seat;
+  private final Seat given;
+  private volatile Seat seat;
   private volatile boolean knowsItsSeat;
   private volatile Condition condition = Condition.EMPTY;
   private volatile long epochAbove;
@@ -28,7 +29,8 @@ final class MemberFile {
   MemberFile(RatisConsensus.Settings settings) {
     this.file = settings.folder().resolve("member");
     this.clusterId = settings.clusterId();
-    this.seat = Seat.of(settings.self(), settings.members());
+    given = Seat.of(settings.self(), settings.members());
+    seat = given;
   }
 
   synchronized void load() throws IOException {
@@ -38,7 +40,7 @@ final class MemberFile {
     String text = Files.readString(file, StandardCharsets.ISO_8859_1);
     Matcher fields =
         Pattern.compile(
-                "format (\\d{1,9})\n(?:(.*)\n(EMPTY|DAMAGED|WHOLE)\n(\\d{1,18})\n(member \\d+ of \\d+\n)?)?")
+                "format (\\d{1,9})\n(?:(.*)\n(EMPTY|DAMAGED|WHOLE)\n(\\d{1,18})\n(?:member (\\d{1,9}) of (\\d{1,9})\n)?)?")
             .matcher(text);
     boolean readable = fields.lookingAt();
     if (readable && Integer.parseInt(fields.group(1)) > FORMAT) {
@@ -56,8 +58,8 @@ final class MemberFile {
               .formatted(file.getParent(), fields.group(2), clusterId));
     }
     knowsItsSeat = fields.group(5) != null;
-    if (knowsItsSeat && !fields.group(5).strip().equals(seat.toString())) {
-      throw wrongSeat(fields.group(5).strip());
+    if (knowsItsSeat) {
+      seat = new Seat(Integer.parseInt(fields.group(5)), Integer.parseInt(fields.group(6)));
     }
     condition = Condition.valueOf(fields.group(3));
     epochAbove = Long.parseLong(fields.group(4));
@@ -74,9 +76,9 @@ final class MemberFile {
 
   IllegalStateException wrongSeat(String was) {
     return new IllegalStateException(
-        ("%s is the folder of %s, but --ledgers makes this node %s. Addresses may change, but not"
-                + " the number of members or their order: give the list that the other members have")
-            .formatted(file.getParent(), was, seat));
+        ("%s is the folder of %s, but --ledgers makes this node %s. Give the list that the other"
+                + " members have, in their order. To change the members, use 'winnow ledger'")
+            .formatted(file.getParent(), was, given));
   }
 
   Condition condition() {
@@ -91,6 +93,11 @@ final class MemberFile {
     if (next != condition || !knowsItsSeat) {
       write(next, epochAbove);
     }
+  }
+
+  synchronized void setSeat(Seat next) throws IOException {
+    seat = next;
+    write(condition, epochAbove);
   }
 
   synchronized void raiseEpoch(long above) throws IOException {

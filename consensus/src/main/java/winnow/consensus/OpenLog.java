@@ -2,7 +2,6 @@ package winnow.consensus;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.lang.reflect.Method;
 import java.net.BindException;
 import java.util.Objects;
 import java.util.Optional;
@@ -24,7 +23,9 @@ import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.util.ExitUtils;
 import org.jspecify.annotations.Nullable;
 import winnow.consensus.pace.WorkQueue;
+import winnow.consensus.restart.KnownMembers;
 import winnow.consensus.restart.RejoinTerms;
+import winnow.model.LedgerMembers;
 import winnow.runtime.Consensus.Place;
 import winnow.runtime.Unavailable;
 
@@ -33,12 +34,6 @@ import winnow.runtime.Unavailable;
  * by Ratis after an error, its methods throw {@link Unavailable}.
  */
 final class OpenLog implements Closeable {
-  private static final Method CHANGE_TO_CANDIDATE =
-      Internals.method(
-          Internals.type("org.apache.ratis.server.impl.RaftServerImpl"),
-          "changeToCandidate",
-          boolean.class);
-
   private final Events events;
   private final Appends appends;
   private final RaftStateMachine delivery;
@@ -50,12 +45,14 @@ final class OpenLog implements Closeable {
   private final RaftServer.Division division;
   private final AtomicBoolean closed = new AtomicBoolean();
   private final Pruner pruner;
+  private final Candidacy candidacy;
   private final SegmentRoller roller = new SegmentRoller();
   private volatile long firstHeld;
 
   /** Blocks. */
   OpenLog(
       RatisConsensus.Settings settings,
+      KnownMembers members,
       LogFolder folder,
       Place saved,
       Supplier<@Nullable RejoinTerms> admission,
@@ -71,17 +68,18 @@ final class OpenLog implements Closeable {
     gate = new RaftMessageFilter(this::division, admission, database, delivery, folder, events);
     server =
         RaftServer.newBuilder()
-            .setServerId(settings.peerId(settings.self()))
-            .setGroup(RaftGroup.valueOf(settings.groupId(), settings.peers()))
+            .setServerId(RaftPeers.id(members.seat().place()))
+            .setGroup(RaftGroup.valueOf(settings.groupId(), RaftPeers.atFirst(members)))
             .setOption(RaftStorage.StartupOption.RECOVER)
             .setStateMachine(delivery)
             .setProperties(RatisTuning.properties(settings))
             .setParameters(
                 new GatedTransport.Factory(
-                        settings, gate, new Intake(gate, saves), events, retention)
+                        settings, members, gate, new Intake(gate, saves), events, retention)
                     .asParameters())
             .build();
     division = server.getDivision(settings.groupId());
+    candidacy = new Candidacy(division);
     try {
       server.start();
     } catch (ExitUtils.ExitException e) {
@@ -93,6 +91,7 @@ final class OpenLog implements Closeable {
       taken.initCause(e);
       throw taken;
     }
+    candidacy.beginAsFollower();
     VoteFile.install(division);
     Eviction.install(division.getRaftLog());
     gate.setRunning(true);
@@ -235,19 +234,27 @@ final class OpenLog implements Closeable {
     return true;
   }
 
-  /** Blocks. Does what a follower does when its leader has been silent, with the pre-vote. */
-  boolean stand() {
-    synchronized (division) {
-      if (!isAlive() || !division.getInfo().isFollower()) {
-        return false;
-      }
-      try {
-        CHANGE_TO_CANDIDATE.invoke(division, false);
-        return true;
-      } catch (ReflectiveOperationException e) {
-        throw new Unavailable("this member cannot stand for election: " + e);
-      }
+  Candidacy candidacy() {
+    return candidacy;
+  }
+
+  /** The newest list in the log, committed or not. None if the log knows of no change. */
+  LedgerMembers members() {
+    return RaftPeers.listIn(division.getRaftConf());
+  }
+
+  /** Blocks. Reads what no append can change meanwhile. */
+  <T> T atRest(Supplier<T> read) {
+    synchronized (gate) {
+      return read.get();
     }
+  }
+
+  /** Blocks. A follower that is shut promises nothing more, but a candidate might still win. */
+  boolean withdraw() {
+    candidacy.allow(false);
+    fence(division.getInfo().isFollower() ? 0 : term() + 1);
+    return true;
   }
 
   /** Blocks. */

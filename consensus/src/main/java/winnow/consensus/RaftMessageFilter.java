@@ -18,6 +18,7 @@ import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.RaftGroupMemberId;
+import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.exceptions.RaftException;
 import org.apache.ratis.server.RaftServer;
@@ -121,13 +122,35 @@ final class RaftMessageFilter {
     if (!terms.allows(Terms.place(request.getCandidateLastEntry()))) {
       throw new IOException("this member restarted, and gives no vote below " + terms);
     }
-    RequestVoteReplyProto reply = askRatis(request);
+    RequestVoteReplyProto reply = askRatis(asRatisWouldHear(request));
     if (request.getPreVote() && reply.getServerReply().getSuccess()) {
       // So no candidate is more than one term ahead of a majority, which a fence relies on.
       fence(request.getCandidateTerm());
     }
     // A candidate ignores a vote that comes with an empty log; the admission has made it safe.
     return reply.toBuilder().clearLastEntry().build();
+  }
+
+  /**
+   * Ratis refuses a candidate that its own log does not list, so a member with an old list could
+   * keep the only whole log from winning. Such a vote is given in this member's own name. It must
+   * be the term's first, since Ratis would give that name another.
+   */
+  private RequestVoteRequestProto asRatisWouldHear(RequestVoteRequestProto request) {
+    RaftPeerId candidate = RaftPeerId.valueOf(request.getServerRequest().getRequestorId());
+    if (lists(candidate) || (!request.getPreVote() && request.getCandidateTerm() <= term())) {
+      return request;
+    }
+    ByteString self = division.get().getId().toByteString();
+    return request.toBuilder()
+        .setServerRequest(request.getServerRequest().toBuilder().setRequestorId(self))
+        .build();
+  }
+
+  private boolean lists(RaftPeerId member) {
+    return division.get().getRaftConf().getCurrentPeers().stream()
+        .map(RaftPeer::getId)
+        .anyMatch(member::equals);
   }
 
   /** Throws unless this member may ask for that vote: it votes for itself on the same terms. */
@@ -154,14 +177,18 @@ final class RaftMessageFilter {
       throw new IOException("the log is not open");
     }
     if (term > term()) {
-      // Ratis takes a new term only from a message, so it gets a candidacy in its own name.
-      ByteString self = division.get().getId().toByteString();
+      // Ratis takes a new term only from a message, so it gets a candidacy in a name that it knows.
+      RaftPeerId self = division.get().getId();
+      RaftPeerId candidate =
+          lists(self)
+              ? self
+              : division.get().getRaftConf().getCurrentPeers().iterator().next().getId();
       askRatis(
           RequestVoteRequestProto.newBuilder()
               .setServerRequest(
                   RaftRpcRequestProto.newBuilder()
-                      .setRequestorId(self)
-                      .setReplyId(self)
+                      .setRequestorId(candidate.toByteString())
+                      .setReplyId(self.toByteString())
                       .setRaftGroupId(
                           RaftProtos.RaftGroupIdProto.newBuilder()
                               .setId(division.get().getMemberId().getGroupId().toByteString())))

@@ -102,8 +102,9 @@ final class RaftStateMachine extends BaseStateMachine {
 
   /** Each term opens with a configuration entry, whose commit makes its leader ready. */
   @Override
-  public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto unused) {
+  public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto peers) {
     newestTerm = term;
+    events.listed(index, RaftPeers.listIn(peers));
   }
 
   @Override

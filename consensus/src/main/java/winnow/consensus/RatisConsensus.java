@@ -7,26 +7,31 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.TrustManager;
 import org.apache.ratis.protocol.RaftGroupId;
-import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.consensus.pace.LeaderPace;
+import winnow.consensus.restart.KnownMembers;
 import winnow.consensus.restart.LeaderExitWatch;
 import winnow.consensus.restart.LeaderHandover;
 import winnow.consensus.restart.Losses;
 import winnow.consensus.restart.MemberCalls;
+import winnow.consensus.restart.MemberChange;
 import winnow.consensus.restart.Participant;
 import winnow.consensus.restart.RestartRule;
+import winnow.consensus.restart.Seat;
+import winnow.model.LedgerMembers;
 import winnow.model.log.LedgerRecord;
 import winnow.model.message.Heartbeat;
 import winnow.model.message.Request;
@@ -50,13 +55,17 @@ public final class RatisConsensus implements Consensus, Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(RatisConsensus.class);
   private static final long UPKEEP_MS = 100;
 
+  /** The cluster version from which members can change, and leave farewells. */
+  static final int CHANGES_SINCE = 6;
+
   /** Members authenticate each other with these. */
   public record Tls(KeyManager keys, TrustManager trust) {}
 
   /**
    * Addresses are those of the nodes; Ratis listens on the port after.
    *
-   * @param members in the same order on every node: a member is known by its position
+   * @param members in the same order on every node, since a founder is known by its position. Once
+   *     the members have changed, they only say whom to ask
    */
   public record Settings(
       Path folder, String clusterId, String self, List<String> members, @Nullable Tls tls) {
@@ -66,34 +75,14 @@ public final class RatisConsensus implements Consensus, Closeable {
         throw new IllegalArgumentException(
             self + " is not one of the ledger's members, " + members + "; correct either");
       }
-      if (members.size() % 2 == 0 || new HashSet<>(members).size() != members.size()) {
-        throw new IllegalArgumentException(
-            "the ledger needs an odd number of different members, such as 3 or 5, not " + members);
+      if (new HashSet<>(members).size() != members.size()) {
+        throw new IllegalArgumentException("the ledger's members must differ, unlike " + members);
       }
     }
 
     RaftGroupId groupId() {
       return RaftGroupId.valueOf(
           UUID.nameUUIDFromBytes(clusterId.getBytes(StandardCharsets.UTF_8)));
-    }
-
-    RaftPeerId peerId(String member) {
-      return RaftPeerId.valueOf("member-" + (members.indexOf(member) + 1));
-    }
-
-    String address(RaftPeerId id) {
-      return members.stream().filter(member -> peerId(member).equals(id)).findAny().orElseThrow();
-    }
-
-    List<RaftPeer> peers() {
-      return members.stream()
-          .map(
-              member ->
-                  RaftPeer.newBuilder()
-                      .setId(peerId(member))
-                      .setAddress(raftAddress(member).toString())
-                      .build())
-          .toList();
     }
 
     static HostAndPort raftAddress(String member) {
@@ -109,10 +98,12 @@ public final class RatisConsensus implements Consensus, Closeable {
   private final MemberFile member;
   private final LogFolder folder;
   private final RestartRule rule;
+  private final KnownMembers members;
   private final LeaderPace pace;
 
   private volatile @Nullable OpenLog log;
   private volatile boolean closed;
+  private volatile LedgerMembers listAtOpening = LedgerMembers.NONE;
   private volatile ToLongFunction<byte[]> databaseOf = _ -> 0;
   private @Nullable Dispatch dispatch;
   private Place saved = Place.START;
@@ -123,17 +114,25 @@ public final class RatisConsensus implements Consensus, Closeable {
 
   public RatisConsensus(Host host, Loop loop, Network network, Settings settings) {
     this.addressing = host.addressing();
+    addressing.ignoreMemberCount(true);
     this.loop = loop;
     this.network = network;
     this.settings = settings;
     member = new MemberFile(settings);
     folder = new LogFolder(settings, member);
+    members = new KnownMembers(settings.self(), settings.members(), member::seat, this::logged);
     Participant participant =
         new RatisParticipant(
-            loop, this::log, member, addressing, entry -> databaseOf.applyAsLong(entry));
-    rule = new RestartRule(loop, network, settings.self(), settings.members(), participant);
+            loop,
+            this::log,
+            member,
+            addressing,
+            entry -> databaseOf.applyAsLong(entry),
+            () -> Objects.requireNonNull(dispatch).end());
+    rule = new RestartRule(loop, network, members, participant);
     var seat = new RatisSeat(this, new Gauge(host.counters(), Heartbeat.SLOW_PREDECESSOR));
-    pace = new LeaderPace(loop, network, settings.self(), settings.members(), seat);
+    pace =
+        new LeaderPace(loop, network, settings.self(), () -> members.current().addresses(), seat);
   }
 
   @Override
@@ -146,13 +145,13 @@ public final class RatisConsensus implements Consensus, Closeable {
             loop,
             network,
             settings.self(),
-            settings.members(),
-            new RatisVoter(loop, this::log, settings))
+            members::current,
+            new RatisVoter(loop, this::log, members, rule::proven))
         .start();
     network.serve(
         MemberCalls.Stand.class,
         _ -> {
-          Blocking.await(loop, log()::stand);
+          Blocking.await(loop, log().candidacy()::stand);
           return new Request.Done();
         });
     network.serve(MemberCalls.GetNewestEntry.class, _ -> newest(Optional::of).orElse(new byte[0]));
@@ -168,8 +167,8 @@ public final class RatisConsensus implements Consensus, Closeable {
             }
             Dispatch run = new Dispatch(loop, listener, pace, delivered, room);
             dispatch = run;
-            runLog(run);
-            delivered = closed ? delivered : recover(run, listener);
+            Seat seat = runLog(run, listener.members());
+            delivered = closed ? delivered : recover(run, listener, seat);
             Blocking.await(loop, this::closeLog);
             lacksRoom = !closed && run.ranOutOfSpace();
           }
@@ -192,17 +191,30 @@ public final class RatisConsensus implements Consensus, Closeable {
     return loop.offload(() -> open.newest(find)).await();
   }
 
-  private void runLog(Dispatch run) {
+  private LedgerMembers logged() {
+    OpenLog open = log;
+    return open == null ? listAtOpening : open.members();
+  }
+
+  /** Returns the seat in which it ran. */
+  private Seat runLog(Dispatch run, LedgerMembers committed) {
     Place from = saved;
-    if (Blocking.await(loop, () -> folder.reconcile(from))) {
+    listAtOpening = committed;
+    if (Blocking.await(loop, () -> folder.reconcile(from, committed))) {
       rule.forget();
     }
+    Seat seat = member.seat();
     Blocking.await(loop, () -> openLog(from, run))
         .ifPresent(
             open -> {
               run.attach(open);
               boolean tidied = false;
               while (!run.endsWithin(UPKEEP_MS) && open.isAlive() && !run.ranOutOfSpace()) {
+                boolean mayStand = rule.proven() && members.isMember();
+                addressing.ignoreMemberCount(!mayStand || members.current().isChanged());
+                if (mayStand != open.candidacy().isAllowed()) {
+                  Blocking.await(loop, () -> open.candidacy().allow(mayStand));
+                }
                 open.redialSilentFollowers();
                 if (!tidied && proven()) {
                   tidied = Blocking.await(loop, folder::deleteSetAside);
@@ -211,6 +223,7 @@ public final class RatisConsensus implements Consensus, Closeable {
               }
             });
     run.end();
+    return seat;
   }
 
   private void purge(OpenLog open, Place durable, long upTo) {
@@ -228,7 +241,11 @@ public final class RatisConsensus implements Consensus, Closeable {
   }
 
   /** Does what the end of the run calls for, and returns the index that the listener is then at. */
-  private long recover(Dispatch run, Listener listener) {
+  private long recover(Dispatch run, Listener listener, Seat seat) {
+    if (!seat.equals(member.seat())) {
+      rule.forget();
+      return run.delivered();
+    }
     RaftPeerId source = run.copySource();
     if (source == null || run.ranOutOfSpace()) {
       LOG.error(
@@ -242,7 +259,7 @@ public final class RatisConsensus implements Consensus, Closeable {
     }
     try {
       // The old server stays up meanwhile, so the leader sees this member and holds its cut.
-      saved = listener.copyState(settings.address(source)).await();
+      saved = listener.copyState(members.addressOf(RaftPeers.seatOf(source))).await();
       cut = Place.START.index();
       firstNeeded = saved.index() + 1;
       return saved.index();
@@ -255,7 +272,9 @@ public final class RatisConsensus implements Consensus, Closeable {
 
   private synchronized Optional<OpenLog> openLog(Place from, Events events) throws IOException {
     if (!closed) {
-      log = new OpenLog(settings, folder, from, rule::admission, addressing::database, events);
+      log =
+          new OpenLog(
+              settings, members, folder, from, rule::admission, addressing::database, events);
       notifyAll();
     }
     return Optional.ofNullable(log);
@@ -328,24 +347,71 @@ public final class RatisConsensus implements Consensus, Closeable {
 
   @Override
   public void handOver() {
-    Blocking.await(loop, log()::handOver);
+    handOver(Set.of());
   }
 
-  /** Passes the lead on, if this member has it, and then runs {@code done}. Any thread may call. */
+  /** In a fiber. Its calls to the others may fail for the same reason that makes it give up. */
+  void handOver(Set<String> preferred) {
+    OpenLog open = log();
+    long term = open.term();
+    if (passOnTheLead(preferred) && open.leads(term)) {
+      Blocking.await(loop, open::handOver);
+    }
+  }
+
+  @Override
+  public void checkMembers(List<String> wanted) {
+    var _ = new MemberChange(network, members).check(wanted);
+  }
+
+  @Override
+  public void changeMembers(List<String> wanted) {
+    LedgerMembers from = members.current();
+    new MemberChange(network, members).carryOut(wanted, to -> reconfigure(from, to));
+  }
+
+  /** In a fiber. */
+  private void reconfigure(LedgerMembers from, LedgerMembers to) {
+    OpenLog open = log();
+    var reply = Blocking.await(loop, () -> open.appends().reconfigure(from, to));
+    while (!reply.isDone() && open.isAlive()) {
+      loop.sleep(UPKEEP_MS);
+    }
+    if (reply.state() != Future.State.SUCCESS || !reply.resultNow().isSuccess()) {
+      throw new Unavailable(
+          "a new member has not yet caught up, or the leader changed. It must be able to reach every member, and the members the port after its own");
+    }
+  }
+
+  /**
+   * Passes the lead on, if this member has it, takes no further part, and then runs {@code done}.
+   * Any thread may call.
+   */
   public void retire(Runnable done) {
-    loop.execute(() -> loop.fork(() -> passOnTheLead(Set.of())).whenDone(done));
+    loop.execute(
+        () ->
+            loop.fork(() -> passOnTheLead(Set.of()))
+                .whenDone(() -> loop.fork(this::sayFarewell).whenDone(done)));
+  }
+
+  /** In a fiber. An older leader would admit this member again without ending its farewell. */
+  private boolean sayFarewell() {
+    if (addressing.clusterVersion().current() >= CHANGES_SINCE) {
+      rule.stop();
+    }
+    return true;
   }
 
   /** In a fiber. Returns whether this member led. */
-  boolean passOnTheLead(Set<String> preferred) {
+  private boolean passOnTheLead(Set<String> preferred) {
     OpenLog open = log();
     boolean leads = open.leads(open.term());
     if (leads) {
-      new LeaderHandover(loop, network, settings.self(), settings.members())
+      new LeaderHandover(loop, network, settings.self(), members.current())
           .passOn(
               preferred,
               () -> {
-                handOver();
+                Blocking.await(loop, open::handOver);
                 return open.term();
               });
     }

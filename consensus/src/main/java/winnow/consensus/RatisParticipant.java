@@ -5,6 +5,8 @@ import java.util.function.ToLongFunction;
 import winnow.consensus.restart.Condition;
 import winnow.consensus.restart.MemberStatus;
 import winnow.consensus.restart.Participant;
+import winnow.consensus.restart.Seat;
+import winnow.model.LedgerMembers;
 import winnow.runtime.Addressing;
 import winnow.runtime.Consensus.Place;
 import winnow.runtime.Loop;
@@ -17,7 +19,8 @@ record RatisParticipant(
     Supplier<OpenLog> log,
     MemberFile member,
     Addressing addressing,
-    ToLongFunction<byte[]> databaseOf)
+    ToLongFunction<byte[]> databaseOf,
+    Runnable reopen)
     implements Participant {
   private static final long COMMIT_TIMEOUT_MS = 3000;
 
@@ -28,19 +31,33 @@ record RatisParticipant(
     return Blocking.await(
         loop,
         () -> {
-          long term = open.term();
           long database = addressing.database();
-          return new MemberStatus(
-              member.seat(),
-              database,
-              database != 0 ? database : open.firstEntry().map(databaseOf::applyAsLong).orElse(0L),
-              term,
-              open.last(),
-              member.condition(),
-              proven,
-              open.leads(term),
-              member.epochAbove());
+          long claimed =
+              database != 0 ? database : open.firstEntry().map(databaseOf::applyAsLong).orElse(0L);
+          return open.atRest(
+              () -> {
+                long term = open.term();
+                return new MemberStatus(
+                    member.seat(),
+                    database,
+                    claimed,
+                    term,
+                    open.last(),
+                    member.condition(),
+                    proven,
+                    open.leads(term),
+                    member.epochAbove(),
+                    sendable(open.members()));
+              });
         });
+  }
+
+  /** Blocks. A changed list shows that the cluster has the version that can carry one. */
+  private LedgerMembers sendable(LedgerMembers list) {
+    if (list.isChanged()) {
+      addressing.clusterVersion().learn(RatisConsensus.CHANGES_SINCE);
+    }
+    return list;
   }
 
   @Override
@@ -88,5 +105,27 @@ record RatisParticipant(
           member.setCondition(Condition.WHOLE);
           return true;
         });
+  }
+
+  @Override
+  public void takeSeat(Seat seat) {
+    var _ = log.get();
+    Blocking.await(
+        loop,
+        () -> {
+          member.setSeat(seat);
+          return true;
+        });
+    reopen.run();
+  }
+
+  @Override
+  public void refuseSettings() {
+    throw member.wrongSeat(member.seat().toString());
+  }
+
+  @Override
+  public void withdraw() {
+    Blocking.await(loop, log.get()::withdraw);
   }
 }

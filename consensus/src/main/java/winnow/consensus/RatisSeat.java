@@ -34,14 +34,9 @@ record RatisSeat(RatisConsensus consensus, Gauge blamed) implements LeaderPace.S
     return consensus.log().saves();
   }
 
-  /** Its calls to the others may fail for the same reason that makes it slow. */
   @Override
   public void handOver(Set<String> quick) {
-    long term = leadsInTerm();
-    consensus.passOnTheLead(quick);
-    if (term != 0 && leadsInTerm() == term) {
-      consensus.handOver();
-    }
+    consensus.handOver(quick);
   }
 
   @Override

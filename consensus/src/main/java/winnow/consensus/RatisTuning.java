@@ -32,6 +32,8 @@ final class RatisTuning {
     transport(properties, RatisConsensus.Settings.raftAddress(settings.self()));
     elections(properties);
     log(properties);
+    // A newcomer counts from here on, and in a ledger of two no commit can overtake it.
+    RaftServerConfigKeys.setStagingCatchupGap(properties, 32);
     // The ledger bounds what it has in flight, and never sends a request twice.
     RaftServerConfigKeys.Write.setByteLimit(properties, SizeInBytes.valueOf("1GB"));
     RaftServerConfigKeys.Write.setElementLimit(properties, 65_536);

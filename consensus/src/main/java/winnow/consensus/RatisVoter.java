@@ -1,14 +1,17 @@
 package winnow.consensus;
 
 import java.lang.reflect.Method;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
+import winnow.consensus.restart.KnownMembers;
 import winnow.consensus.restart.LeaderExitWatch;
 import winnow.runtime.Loop;
+import winnow.runtime.Unavailable;
 
 /** The open log, as the {@link LeaderExitWatch} sees it. */
-record RatisVoter(Loop loop, Supplier<OpenLog> log, RatisConsensus.Settings settings)
+record RatisVoter(Loop loop, Supplier<OpenLog> log, KnownMembers members, BooleanSupplier proven)
     implements LeaderExitWatch.Voter {
   private static final Method GET_STATE =
       Internals.method(Internals.type("org.apache.ratis.server.impl.RaftServerImpl"), "getState");
@@ -17,7 +20,7 @@ record RatisVoter(Loop loop, Supplier<OpenLog> log, RatisConsensus.Settings sett
 
   @Override
   public boolean follows(String member) {
-    return settings.peerId(member).equals(log.get().division().getInfo().getLeaderId());
+    return idOf(member).equals(log.get().division().getInfo().getLeaderId());
   }
 
   @Override
@@ -36,12 +39,20 @@ record RatisVoter(Loop loop, Supplier<OpenLog> log, RatisConsensus.Settings sett
   @Override
   public void greet(String member) {
     OpenLog open = log.get();
-    var _ = loop.startOffloaded(() -> open.greet(settings.peerId(member)));
+    if (proven.getAsBoolean()) {
+      RaftPeerId voter = idOf(member);
+      var _ = loop.startOffloaded(() -> open.greet(voter));
+    }
   }
 
   @Override
   public void stand() {
-    Blocking.await(loop, log.get()::stand);
+    Blocking.await(loop, log.get().candidacy()::stand);
+  }
+
+  private RaftPeerId idOf(String member) {
+    return RaftPeers.id(
+        members.current().seatOf(member).orElseThrow(() -> new Unavailable(member + " has left")));
   }
 
   /** As Ratis does when it begins a pre-vote. It has no public way to do this. */

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.io.TempDirFactory;
 import org.junit.jupiter.api.parallel.Isolated;
+import winnow.model.LedgerMembers;
 import winnow.platform.Folders;
 import winnow.runtime.Consensus.Place;
 import winnow.world.real.Strace;
@@ -43,14 +44,18 @@ class DiskTroubleTest {
           new RatisConsensus.Settings(
               members.folder(0), "cluster", members.addresses.getFirst(), members.addresses, null);
       LogFolder folder = new LogFolder(settings, new MemberFile(settings));
-      folder.reconcile(Place.START);
+      folder.reconcile(Place.START, LedgerMembers.NONE);
       Path segment = members.segments(0).getFirst();
       Path term = segment.resolveSibling("raft-meta");
       Path member = members.folder(0).resolve("member");
       for (Path file : List.of(segment, term, member, segment.getParent())) {
         for (String calls : List.of("%%stat,access", "openat", "read,getdents64")) {
           try (var _ = Strace.inject(calls, "error=EIO", List.of(file))) {
-            assertThatThrownBy(() -> folder.reconcile(Place.START), "%s of %s", calls, file)
+            assertThatThrownBy(
+                    () -> folder.reconcile(Place.START, LedgerMembers.NONE),
+                    "%s of %s",
+                    calls,
+                    file)
                 .isInstanceOfAny(IOException.class, UncheckedIOException.class);
           }
           assertThat(members.segments(0)).containsExactly(segment);

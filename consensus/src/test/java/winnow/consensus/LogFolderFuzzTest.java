@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import winnow.model.LedgerMembers;
 import winnow.runtime.Consensus.Place;
 
 /** Whatever happens to the bytes of a member's files, it starts, with a prefix of its log. */
@@ -52,7 +53,9 @@ class LogFolderFuzzTest {
       Path target = targets.get(random.nextInt(targets.size()));
       Files.write(target, garble(sound.get(target), random));
 
-      boolean damaged = new LogFolder(settings, new MemberFile(settings)).reconcile(Place.START);
+      boolean damaged =
+          new LogFolder(settings, new MemberFile(settings))
+              .reconcile(Place.START, LedgerMembers.NONE);
 
       List<Segment> left = Segment.readAll(current);
       long last = left.isEmpty() ? -1 : left.getLast().last();

@@ -18,6 +18,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -121,6 +124,82 @@ final class Members implements Closeable {
     Node node = running.remove(member);
     node.close();
     saved.put(member, node.saved);
+  }
+
+  /** As a node stops when it is asked to. */
+  void retire(int member) throws IOException {
+    CompletableFuture<Boolean> done = new CompletableFuture<>();
+    node(member).consensus.retire(() -> done.complete(true));
+    done.join();
+    stop(member);
+  }
+
+  /** Starts a further node, and makes it a member. */
+  void add() {
+    List<String> wanted = new ArrayList<>(listed());
+    addresses.add(freeAddress());
+    wanted.add(addresses.getLast());
+    start(addresses.size() - 1);
+    changeUntil(wanted);
+  }
+
+  void rejoin(int member) {
+    List<String> wanted = new ArrayList<>(listed());
+    wanted.add(addresses.get(member));
+    changeUntil(wanted);
+  }
+
+  /** Removes the member, and then stops it. */
+  void remove(int member) throws IOException {
+    List<String> wanted = new ArrayList<>(listed());
+    wanted.remove(addresses.get(member));
+    changeUntil(wanted);
+    if (node(member) != null) {
+      stop(member);
+    }
+  }
+
+  private List<String> listed() {
+    var list = node(leader()).members();
+    return list.isChanged() ? list.addresses() : List.copyOf(addresses);
+  }
+
+  private void changeUntil(List<String> wanted) {
+    await(
+        "the members " + wanted,
+        () -> {
+          int leader = leader();
+          var list = node(leader).members();
+          if (Set.copyOf(list.addresses()).equals(Set.copyOf(wanted))) {
+            return !list.isChanging();
+          }
+          try {
+            change(leader, wanted);
+          } catch (CompletionException e) {
+            assertThat(e).hasCauseInstanceOf(Unavailable.class);
+          }
+          return false;
+        });
+  }
+
+  /** One attempt. A leader that is not wanted only hands over. */
+  void change(int leader, List<String> wanted) {
+    Node node = node(leader);
+    CompletableFuture<Boolean> done = new CompletableFuture<>();
+    node.loop.spawn(
+        () -> {
+          try {
+            if (wanted.contains(addresses.get(leader))) {
+              node.consensus.changeMembers(wanted);
+            } else {
+              node.consensus.handOver();
+            }
+            done.complete(true);
+          } catch (Unavailable e) {
+            done.completeExceptionally(e);
+          }
+        });
+    done.join();
   }
 
   void wipe(int member) throws IOException {

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import winnow.model.LedgerMembers;
 import winnow.platform.RealHost;
 import winnow.platform.net.Address;
 import winnow.platform.net.Transport;
@@ -27,8 +28,8 @@ import winnow.runtime.Promise;
 /** One run of a member: real Ratis under a ledger that only lists what it is told. */
 final class Node implements Consensus.Listener, Closeable {
   /** A ledger's state: a digest of each entry, and the place of the last. */
-  record State(List<String> entries, Place place) {
-    static final State NEW = new State(List.of(), Place.START);
+  record State(List<String> entries, Place place, LedgerMembers members) {
+    static final State NEW = new State(List.of(), Place.START, LedgerMembers.NONE);
   }
 
   final RatisConsensus consensus;
@@ -40,6 +41,7 @@ final class Node implements Consensus.Listener, Closeable {
   private final List<String> entries;
   private final Map<String, Place> places = new ConcurrentHashMap<>();
   private Place place;
+  private volatile LedgerMembers members;
   volatile State saved;
   volatile long leadingTerm;
   volatile boolean copied;
@@ -51,6 +53,7 @@ final class Node implements Consensus.Listener, Closeable {
     this.peers = peers;
     entries = new ArrayList<>(saved.entries());
     place = saved.place();
+    members = saved.members();
     var transport =
         new Transport.Settings(
             Address.parse(settings.self()), secret, Optional.empty(), Transport.TICK_MS);
@@ -59,6 +62,7 @@ final class Node implements Consensus.Listener, Closeable {
         new RealHost(
             new RealHost.Settings(unused, transport, 1, 1 << 20, (_, e) -> failure.complete(e)));
     loop = host.newLoop("ledger");
+    host.addressing().clusterVersion().learn(RatisConsensus.CHANGES_SINCE);
     network = host.network(loop);
     consensus = new RatisConsensus(host, loop, network, settings);
     if (!entries.isEmpty()) {
@@ -78,7 +82,7 @@ final class Node implements Consensus.Listener, Closeable {
   }
 
   synchronized State state() {
-    return new State(List.copyOf(entries), place);
+    return new State(List.copyOf(entries), place, members);
   }
 
   List<String> entries() {
@@ -117,6 +121,16 @@ final class Node implements Consensus.Listener, Closeable {
   }
 
   @Override
+  public void listed(LedgerMembers list) {
+    members = list;
+  }
+
+  @Override
+  public LedgerMembers members() {
+    return members;
+  }
+
+  @Override
   public long databaseOf(byte[] firstEntry) {
     return 1;
   }
@@ -146,6 +160,7 @@ final class Node implements Consensus.Listener, Closeable {
     entries.clear();
     entries.addAll(copy.entries());
     place = copy.place();
+    members = copy.members();
     copied = true;
   }
 

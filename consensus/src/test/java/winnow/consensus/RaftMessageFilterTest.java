@@ -16,6 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import winnow.consensus.restart.RejoinTerms;
+import winnow.model.LedgerMembers;
 import winnow.runtime.Consensus.Place;
 
 /** A candidate makes its term durable before it asks for votes. */
@@ -33,7 +34,7 @@ class RaftMessageFilterTest {
     var settings =
         new RatisConsensus.Settings(root.resolve("raft"), "c", self, List.of(self), null);
     LogFolder folder = new LogFolder(settings, new MemberFile(settings));
-    folder.reconcile(Place.START);
+    folder.reconcile(Place.START, LedgerMembers.NONE);
     Events owner = Reflection.newProxy(Events.class, (_, event, _) -> events.add(event.getName()));
     RaftStateMachine delivery = new RaftStateMachine(Place.START, owner, folder, () -> true);
     gate =

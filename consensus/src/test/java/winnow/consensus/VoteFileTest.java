@@ -17,6 +17,9 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import winnow.consensus.restart.KnownMembers;
+import winnow.consensus.restart.Seat;
+import winnow.model.LedgerMembers;
 import winnow.runtime.Consensus.Place;
 
 /** Saves terms as Ratis's election and its answers to peers do, in a member that never stands. */
@@ -30,9 +33,15 @@ class VoteFileTest {
     String self = members.getFirst();
     var settings = new RatisConsensus.Settings(root.resolve("raft"), "c", self, members, null);
     LogFolder folder = new LogFolder(settings, new MemberFile(settings));
-    folder.reconcile(Place.START);
+    folder.reconcile(Place.START, LedgerMembers.NONE);
     Events owner = Reflection.newProxy(Events.class, (_, _, _) -> null);
-    log = new OpenLog(settings, folder, Place.START, () -> null, () -> 0, owner);
+    var known =
+        new KnownMembers(
+            settings.self(),
+            settings.members(),
+            () -> new Seat(1, settings.members().size()),
+            () -> LedgerMembers.NONE);
+    log = new OpenLog(settings, known, folder, Place.START, () -> null, () -> 0, owner);
   }
 
   @AfterEach

@@ -13,6 +13,7 @@ import winnow.ledger.leader.window.MemberClocks;
 import winnow.ledger.state.LedgerFolder;
 import winnow.ledger.state.LedgerState;
 import winnow.ledger.state.LedgerTable;
+import winnow.model.LedgerMembers;
 import winnow.model.log.Batch;
 import winnow.model.log.LedgerRecord;
 import winnow.model.log.Notice;
@@ -66,7 +67,9 @@ public final class LedgerMember implements Consensus.Listener {
             host.disk(),
             consensus,
             host.tuning(FeedTuning.STANDARD),
-            () -> LeadershipCheck.othersAreProven(network, peers));
+            state ->
+                LeadershipCheck.othersAreProven(
+                    network, peers.others(state.ledgers(peers.ledgers()))));
     LedgerMember member =
         new LedgerMember(host, loop, consensus, peers, founding, folder, feed.apply(folder));
     Leader.serve(network, host.addressing(), member::leader);
@@ -79,10 +82,8 @@ public final class LedgerMember implements Consensus.Listener {
     MemberClocks.serve(loop, network);
     UndoAnswers.serve(host, loop, member::leader, folder::table);
     LeadershipCheck.serve(network, peers, consensus);
-    if (peers.ledgers().size() > 1) {
-      CutOffWatch watch = new CutOffWatch(consensus);
-      loop.repeat(Heartbeat.INTERVAL_MS, () -> member.checkReach(watch));
-    }
+    CutOffWatch watch = new CutOffWatch(consensus);
+    loop.repeat(Heartbeat.INTERVAL_MS, () -> member.checkReach(watch));
     member.restartStream();
     consensus.start(folder.table().place(), member);
     return member;
@@ -137,7 +138,7 @@ public final class LedgerMember implements Consensus.Listener {
     if (!batch.entries().isEmpty()) {
       stream.append(batch);
     }
-    if (!sawLogGrow && peers.ledgers().size() > 1 && consensus.proven()) {
+    if (!sawLogGrow && hasFellows() && consensus.proven()) {
       // Members that are proven without a leader move past every term that is in their logs.
       sawLogGrow = place.term() >= consensus.term();
     }
@@ -150,6 +151,16 @@ public final class LedgerMember implements Consensus.Listener {
   }
 
   @Override
+  public void listed(LedgerMembers members) {
+    folder.table().state().listed(members);
+  }
+
+  @Override
+  public LedgerMembers members() {
+    return folder.table().state().members();
+  }
+
+  @Override
   public void leading(long term) {
     following();
     LOG.info("leading the ledger in term {}", term);
@@ -158,6 +169,7 @@ public final class LedgerMember implements Consensus.Listener {
         new Leader(
             host,
             loop,
+            consensus,
             new Sequencer(loop, consensus, term, state.position()),
             state,
             peers,
@@ -219,8 +231,12 @@ public final class LedgerMember implements Consensus.Listener {
         : FeedCalls.Finding.UNKNOWN;
   }
 
+  private boolean hasFellows() {
+    return folder.table().state().ledgers(peers.ledgers()).size() > 1;
+  }
+
   private void checkReach(CutOffWatch watch) {
-    if (leader != null) {
+    if (leader != null && hasFellows()) {
       watch.check(leader.sequencer().term(), leader.seemsCutOff(), loop.millis());
     }
   }

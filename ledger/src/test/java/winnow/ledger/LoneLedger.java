@@ -20,6 +20,7 @@ import winnow.runtime.Host;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
 import winnow.runtime.Promise;
+import winnow.runtime.Unavailable;
 import winnow.world.World;
 
 /** A ledger of one member, whose log is a list that outlives its crashes. */
@@ -186,6 +187,16 @@ final class LoneLedger {
     @Override
     public long term() {
       return ownTerm;
+    }
+
+    @Override
+    public void checkMembers(List<String> wanted) {
+      throw new Unavailable("this ledger stays alone");
+    }
+
+    @Override
+    public void changeMembers(List<String> wanted) {
+      checkMembers(wanted);
     }
 
     @Override

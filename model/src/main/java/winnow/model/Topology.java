@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 import winnow.model.codec.Codec;
 import winnow.model.codec.Since;
 
@@ -23,6 +24,7 @@ import winnow.model.codec.Since;
  * @param outages those of the {@code gaps} in which no node is known to have seen a TID
  * @param clusterVersion the schema version that nodes write, to each other and to their disks
  * @param bodiesHoldIds repeats the declaration, so that stores can note it for a salvage
+ * @param ledger the ledger's members, once an operator has changed them
  */
 public record Topology(
     long founded,
@@ -37,7 +39,9 @@ public record Topology(
     @Since(3) List<UnheardDrain> unheardDrains,
     @Since(4) List<Gap> outages,
     @Since(4) int clusterVersion,
-    @Since(5) boolean bodiesHoldIds) {
+    @Since(5) boolean bodiesHoldIds,
+    @Since(6) Ledger ledger,
+    @Since(6) Repairs repairs) {
   private static final int MOST_UNFORCED_GAPS = 32;
 
   /**
@@ -59,6 +63,20 @@ public record Topology(
   public record UnheardDrain(String name, Role role, long after) {
     public boolean isOf(Member member) {
       return name.equals(member.name()) && role == member.role();
+    }
+  }
+
+  /**
+   * Addresses of the ledger's members.
+   *
+   * @param members empty while they are those that the database was founded with
+   * @param wanted empty, unless the leader is to add or remove one
+   */
+  public record Ledger(List<String> members, List<String> wanted) {
+    public static final Ledger FOUNDERS = new Ledger(List.of(), List.of());
+
+    public boolean areFounders() {
+      return members.isEmpty() && wanted.isEmpty();
     }
   }
 
@@ -87,7 +105,9 @@ public record Topology(
         List.of(),
         List.of(),
         Codec.BASE_SCHEMA,
-        false);
+        false,
+        Ledger.FOUNDERS,
+        Repairs.STANDARD);
   }
 
   /** A member and what the ledger last decided about it. */
@@ -117,62 +137,37 @@ public record Topology(
   }
 
   public Topology withVersion(long tid) {
-    return new Topology(
-        founded,
-        tid,
-        partitions,
-        nodes,
-        stores,
-        collectors,
-        gaps,
-        lineage,
-        ambiguousBelow,
-        unheardDrains,
-        outages,
-        clusterVersion,
-        bodiesHoldIds);
+    return edited(draft -> draft.version = tid);
   }
 
   public Topology withClusterVersion(int raised) {
-    return with(raised, bodiesHoldIds);
+    return edited(draft -> draft.clusterVersion = raised);
   }
 
   public Topology withBodiesHoldingIds() {
-    return with(clusterVersion, true);
+    return edited(draft -> draft.bodiesHoldIds = true);
   }
 
-  private Topology with(int schema, boolean declared) {
-    return new Topology(
-        founded,
-        version,
-        partitions,
-        nodes,
-        stores,
-        collectors,
-        gaps,
-        lineage,
-        ambiguousBelow,
-        unheardDrains,
-        outages,
-        schema,
-        declared);
+  public Topology withLedger(Ledger next) {
+    return edited(draft -> draft.ledger = next);
   }
 
-  Topology withPlacement(List<Node> members, List<int[]> ofStores, List<int[]> ofCollectors) {
-    return new Topology(
-        founded,
-        version,
-        partitions,
-        members,
-        ofStores,
-        ofCollectors,
-        gaps,
-        lineage,
-        ambiguousBelow,
-        unheardDrains,
-        outages,
-        clusterVersion,
-        bodiesHoldIds);
+  public Topology withRepairs(Repairs next) {
+    return edited(draft -> draft.repairs = next);
+  }
+
+  public Topology withUnheardDrains(List<UnheardDrain> drains) {
+    return edited(draft -> draft.unheardDrains = drains);
+  }
+
+  public Topology withPlacement(
+      List<Node> members, List<int[]> ofStores, List<int[]> ofCollectors) {
+    return edited(
+        draft -> {
+          draft.nodes = members;
+          draft.stores = ofStores;
+          draft.collectors = ofCollectors;
+        });
   }
 
   public Topology withTerm(Lineage.Term term) {
@@ -204,20 +199,51 @@ public record Topology(
   }
 
   private Topology withHistory(List<Gap> allGaps, List<Gap> quiet, Lineage terms, long ambiguity) {
+    return edited(
+        draft -> {
+          draft.gaps = allGaps;
+          draft.outages = quiet;
+          draft.lineage = terms;
+          draft.ambiguousBelow = ambiguity;
+        });
+  }
+
+  /** The components that can change. */
+  private final class Draft {
+    long version = version();
+    List<Node> nodes = nodes();
+    List<int[]> stores = stores();
+    List<int[]> collectors = collectors();
+    List<Gap> gaps = gaps();
+    Lineage lineage = lineage();
+    long ambiguousBelow = ambiguousBelow();
+    List<UnheardDrain> unheardDrains = unheardDrains();
+    List<Gap> outages = outages();
+    int clusterVersion = clusterVersion();
+    boolean bodiesHoldIds = bodiesHoldIds();
+    Ledger ledger = ledger();
+    Repairs repairs = repairs();
+  }
+
+  private Topology edited(Consumer<Draft> edit) {
+    Draft draft = new Draft();
+    edit.accept(draft);
     return new Topology(
         founded,
-        version,
+        draft.version,
         partitions,
-        nodes,
-        stores,
-        collectors,
-        allGaps,
-        terms,
-        ambiguity,
-        unheardDrains,
-        quiet,
-        clusterVersion,
-        bodiesHoldIds);
+        draft.nodes,
+        draft.stores,
+        draft.collectors,
+        draft.gaps,
+        draft.lineage,
+        draft.ambiguousBelow,
+        draft.unheardDrains,
+        draft.outages,
+        draft.clusterVersion,
+        draft.bodiesHoldIds,
+        draft.ledger,
+        draft.repairs);
   }
 
   /** The id of the newest term. */

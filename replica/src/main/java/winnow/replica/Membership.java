@@ -93,7 +93,7 @@ public final class Membership {
     return view.topology();
   }
 
-  /** The ledger's members: those that this node was started with, and those that joined since. */
+  /** The ledger's members. Until they change, also all that this node was started with. */
   public List<String> ledgers() {
     return view.ledgers();
   }
@@ -236,7 +236,7 @@ public final class Membership {
         answers.add(answer);
         List<Topology> alike =
             answers.stream().filter(other -> other.founded() == answer.founded()).toList();
-        if (2 * alike.size() > peers.ledgers().size()) {
+        if (2 * alike.size() > peers.others(peers.ledgers()).size()) {
           alike.forEach(this::learn);
         }
       }
@@ -248,7 +248,7 @@ public final class Membership {
     View known = view;
     int poll = polls++;
     boolean direct = known.relays().isEmpty() || poll % LEDGER_POLL_EVERY == 0;
-    List<String> sources = direct ? known.ledgers() : known.relays();
+    List<String> sources = direct ? withSeeds(known.ledgers(), poll) : known.relays();
     Topology base = known.topology();
     learn(
         network
@@ -260,11 +260,22 @@ public final class Membership {
             .applyTo(base));
   }
 
+  /** Every member that this node knows of may have been replaced, while it was cut off. */
+  private List<String> withSeeds(List<String> ledgers, int poll) {
+    return Math.floorMod(poll, LEDGER_POLL_EVERY) == 0
+        ? Stream.concat(ledgers.stream(), peers.ledgers().stream()).distinct().toList()
+        : ledgers;
+  }
+
   private boolean servesStream() {
     return peers.self().role() == Role.LEDGER || peers.self().role() == Role.RELAY;
   }
 
   private List<String> ledgersIn(Topology topology) {
+    Topology.Ledger ledger = topology.ledger();
+    if (!ledger.members().isEmpty()) {
+      return Stream.concat(ledger.members().stream(), ledger.wanted().stream()).distinct().toList();
+    }
     Stream<String> joined =
         topology.nodes(Role.LEDGER).stream().map(node -> node.member().address());
     return Stream.concat(peers.ledgers().stream(), joined).distinct().toList();

@@ -6,6 +6,10 @@ import winnow.model.Member;
 /**
  * Who a node is and where it finds the cluster.
  *
- * @param ledgers the addresses of the ledger's members
+ * @param ledgers the ledger's members as this node was told them. They may have changed since
  */
-public record Peers(Member self, List<String> ledgers) {}
+public record Peers(Member self, List<String> ledgers) {
+  public List<String> others(List<String> addresses) {
+    return addresses.stream().filter(address -> !address.equals(self.address())).toList();
+  }
+}

@@ -22,7 +22,7 @@ public final class Addressing {
    *
    * @param database the TID at which the caller's database was founded
    * @param epoch the first TID after the newest forced recovery that the caller knows of
-   * @param ledgerMembers how many members the caller was told that the ledger has
+   * @param ledgerMembers how many members the caller believes that the ledger has
    * @param node the name that the caller's topology gives to the address
    * @param term the newest in the caller's topology
    * @param version of that topology
@@ -41,12 +41,35 @@ public final class Addressing {
   private volatile @Nullable Topology known;
   private volatile String name = "";
   private volatile int ledgerMembers;
+  private volatile boolean ignoresCount;
   private volatile long database;
   private volatile Map<String, String> namesByAddress = Map.of();
 
   public void introduce(String ownName, int members) {
     name = ownName;
     ledgerMembers = members;
+  }
+
+  /**
+   * A ledger node that is not a proven founder must be able to ask and be asked under any list, so
+   * it neither states a number of members nor checks one.
+   */
+  public void ignoreMemberCount(boolean ignore) {
+    ignoresCount = ignore;
+  }
+
+  /** The number that this node was started with holds only until the members begin to change. */
+  private int countOfFounders() {
+    Topology topology = known;
+    return ignoresCount || (topology != null && !topology.ledger().areFounders())
+        ? 0
+        : ledgerMembers;
+  }
+
+  /** So a founder that leads by itself on an old disk refuses all who know better. */
+  private int statedCount(Topology topology) {
+    Topology.Ledger ledger = topology.ledger();
+    return ignoresCount || ledger.members().isEmpty() ? countOfFounders() : ledger.members().size();
   }
 
   public void join(long founded) {
@@ -99,11 +122,11 @@ public final class Addressing {
         request.partition() == Request.NODE ? "" : namesByAddress.getOrDefault(address, "");
     Topology topology = known;
     return topology == null
-        ? new Envelope(database, 0, ledgerMembers, node, Lineage.Term.NONE, 0)
+        ? new Envelope(database, 0, countOfFounders(), node, Lineage.Term.NONE, 0)
         : new Envelope(
             database,
             topology.epoch(),
-            ledgerMembers,
+            statedCount(topology),
             node,
             topology.lineage().newest(),
             topology.version());
@@ -128,7 +151,7 @@ public final class Addressing {
                   + " ledger's members were started with empty folders, put their own folders back")
               .formatted(name, database, envelope.database()));
     }
-    if (differ(envelope.ledgerMembers(), ledgerMembers)) {
+    if (differ(envelope.ledgerMembers(), countOfFounders())) {
       throw new Unavailable(
           "%s was given a list of %d ledger members, and its caller one of %d; correct --ledgers"
               .formatted(name, ledgerMembers, envelope.ledgerMembers()));

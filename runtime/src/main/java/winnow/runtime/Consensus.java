@@ -1,6 +1,8 @@
 package winnow.runtime;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import winnow.model.LedgerMembers;
 
 /**
  * A replicated list of byte strings. Its methods are called, and it calls its listener, on the
@@ -17,6 +19,15 @@ public interface Consensus {
   interface Listener {
     /** Each entry that a quorum has fsynced, in order, once. */
     void committed(Place place, byte[] entry);
+
+    /**
+     * A list of members has committed, after all entries so far. It is part of the listener's
+     * state, to be saved and copied with the rest. It may be told again.
+     */
+    void listed(LedgerMembers members);
+
+    /** The last list that it was told of, or none if the members have never changed. */
+    LedgerMembers members();
 
     /** This member leads, and has been told of every entry of earlier terms. */
     void leading(long term);
@@ -60,6 +71,15 @@ public interface Consensus {
 
   /** In a fiber: ends this member's term, and leaves the next to another if one can win it. */
   void handOver();
+
+  /**
+   * In a fiber, as leader: throws {@link Unavailable} with the reason, unless the ledger could be
+   * given these members now. They differ from the present ones by one.
+   */
+  void checkMembers(List<String> wanted);
+
+  /** In a fiber: the same, and then makes the change. The leader must be among those wanted. */
+  void changeMembers(List<String> wanted);
 
   /** Whether this member has been proven since it started, and has every entry after the cut. */
   boolean proven();

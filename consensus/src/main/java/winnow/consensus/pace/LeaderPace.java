@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -95,9 +96,8 @@ public final class LeaderPace {
 
   private final Loop loop;
   private final Network network;
-  private final List<String> members;
-  private final int ownPosition;
-  private final List<String> others;
+  private final Supplier<List<String>> members;
+  private final String self;
   private final Seat seat;
   private final Rehearsal rehearsal;
 
@@ -113,19 +113,20 @@ public final class LeaderPace {
   private @Nullable Complaint complaint;
   private long complaintAtMs;
 
-  public LeaderPace(Loop loop, Network network, String self, List<String> members, Seat seat) {
+  public LeaderPace(
+      Loop loop, Network network, String self, Supplier<List<String>> members, Seat seat) {
     this.loop = loop;
     this.network = network;
     this.members = members;
-    ownPosition = members.indexOf(self);
+    this.self = self;
     this.seat = seat;
     pulses = new WorkQueue(loop::millis);
-    others = members.stream().filter(member -> !member.equals(self)).toList();
+
     rehearsal =
         new Rehearsal(
             loop,
             network,
-            members.size(),
+            () -> members.get().size(),
             seat::mayVote,
             () -> savingMs.stream().reduce(0L, Math::max));
   }
@@ -172,13 +173,22 @@ public final class LeaderPace {
   }
 
   private Estimate rehearse(Complaint heard) {
-    if (heard.leader() >= members.size()) {
+    List<String> all = members.get();
+    if (heard.leader() >= all.size() || !all.contains(self)) {
       throw new Unavailable("the caller has another list of members");
     }
     remember(heard);
-    String leader = members.get(heard.leader());
+    String leader = all.get(heard.leader());
     return rehearsal.run(
-        others.stream().filter(member -> !member.equals(leader)).toList(), heard.bytes());
+        others().stream().filter(member -> !member.equals(leader)).toList(), heard.bytes());
+  }
+
+  private List<String> others() {
+    return members.get().stream().filter(member -> !member.equals(self)).toList();
+  }
+
+  private int ownPosition() {
+    return members.get().indexOf(self);
   }
 
   private void remember(Complaint newest) {
@@ -222,7 +232,7 @@ public final class LeaderPace {
     seat.blame(
         Stream.ofNullable(led.predecessor)
             .mapToInt(Complaint::leader)
-            .filter(position -> led.provedQuick && position != ownPosition)
+            .filter(position -> led.provedQuick && position != ownPosition())
             .findAny());
   }
 
@@ -234,11 +244,11 @@ public final class LeaderPace {
 
   /** In a fiber. The complaint and its answers are small, so they pass where entries may not. */
   private void compareWithFollowers(Term led, long bytes) {
-    Complaint own = new Complaint(ownPosition, led.slowness.usualMs(), bytes);
+    Complaint own = new Complaint(ownPosition(), led.slowness.usualMs(), bytes);
     long beganMs = loop.millis();
     Map<String, Estimate> quick =
         Maps.filterValues(
-            network.canvass(others, own, Rehearsal.TIMEOUT_MS + PERIOD_MS),
+            network.canvass(others(), own, Rehearsal.TIMEOUT_MS + PERIOD_MS),
             estimate -> led.slowness.isFarSlowerThan(estimate.millis()));
     led.restsUntilMs = loop.millis() + REST_PER_REHEARSAL * (loop.millis() - beganMs);
     if (!quick.isEmpty() && seat.leadsInTerm() == led.number) {

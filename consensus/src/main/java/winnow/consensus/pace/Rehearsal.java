@@ -3,6 +3,7 @@ package winnow.consensus.pace;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import winnow.model.message.Dispensable;
 import winnow.model.message.Request;
@@ -36,12 +37,16 @@ final class Rehearsal {
 
   private final Loop loop;
   private final Network network;
-  private final int members;
+  private final IntSupplier members;
   private final BooleanSupplier mayVote;
   private final LongSupplier savingMs;
 
   Rehearsal(
-      Loop loop, Network network, int members, BooleanSupplier mayVote, LongSupplier savingMs) {
+      Loop loop,
+      Network network,
+      IntSupplier members,
+      BooleanSupplier mayVote,
+      LongSupplier savingMs) {
     this.loop = loop;
     this.network = network;
     this.members = members;
@@ -63,7 +68,7 @@ final class Rehearsal {
             .filter(Promise::succeeded)
             .map(Promise::await)
             .sorted()
-            .skip(members / 2 - 1)
+            .skip(members.getAsInt() / 2 - 1)
             .findFirst()
             .orElseThrow(() -> new Unavailable("too few other followers answer this one"));
     return new Estimate(Math.max(majorityMs, ownSavingMs()));

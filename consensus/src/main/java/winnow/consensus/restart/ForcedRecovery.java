@@ -2,6 +2,7 @@ package winnow.consensus.restart;
 
 import java.util.List;
 import java.util.Map;
+import winnow.model.LedgerMembers;
 import winnow.runtime.Consensus.Place;
 import winnow.runtime.Network;
 import winnow.runtime.Promise;
@@ -15,11 +16,10 @@ public final class ForcedRecovery {
   private static final long TIMEOUT_MS = 5000;
 
   private final Network network;
-  private final List<String> members;
+
   private final MemberPoll survey;
 
-  private ForcedRecovery(Network network, List<String> members, MemberPoll survey) {
-    this.members = members;
+  private ForcedRecovery(Network network, MemberPoll survey) {
     this.network = network;
     this.survey = survey;
   }
@@ -29,15 +29,16 @@ public final class ForcedRecovery {
    *
    * @throws IllegalStateException if force is not needed, or cannot help
    */
-  public static ForcedRecovery prepare(Network network, List<String> members) {
+  public static ForcedRecovery prepare(Network network, List<String> seeds) {
     MemberPoll survey =
-        MemberPoll.take(network, members, members, new MemberCalls.Ask(), TIMEOUT_MS);
+        MemberPoll.follow(network, LedgerMembers.founding(seeds), seeds, TIMEOUT_MS);
+    List<String> members = survey.list().everyone();
     if (survey.leader().isPresent() || survey.hasProvenMajority() || survey.isConclusive()) {
       throw new IllegalStateException(
           "the ledger needs no force: its members have a leader, or can safely elect one."
               + " Nothing was changed.");
     }
-    if (survey.answers().size() < survey.majority()) {
+    if (!survey.hasMajority()) {
       throw new IllegalStateException(
           "only %s of %s answer, and a majority must. Start the others first, with empty folders if"
                   .formatted(survey.answers().keySet(), members)
@@ -54,7 +55,11 @@ public final class ForcedRecovery {
           "no member holds any of the log. Bring back one that does, or restore a"
               + " backup into a new cluster. Nothing was changed.");
     }
-    return new ForcedRecovery(network, members, survey);
+    return new ForcedRecovery(network, survey);
+  }
+
+  public List<String> members() {
+    return survey.list().everyone();
   }
 
   /** By address, for those that answered. */
@@ -85,7 +90,8 @@ public final class ForcedRecovery {
     long above = Math.max(aboveTid, survey.epochAbove() + 1);
     long term = Math.max(survey.fenceTerm(), above);
     MemberPoll fenced =
-        MemberPoll.take(network, members, present, new MemberCalls.Fence(term, above), TIMEOUT_MS);
+        MemberPoll.take(
+            network, survey.list(), present, new MemberCalls.Fence(term, above), TIMEOUT_MS);
     if (fenced.answers().size() < present.size()) {
       throw new Unavailable("a ledger member stopped answering; run the command again");
     }

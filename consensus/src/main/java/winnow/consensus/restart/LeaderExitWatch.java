@@ -1,8 +1,11 @@
 package winnow.consensus.restart;
 
-import java.util.List;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import winnow.model.LedgerMembers;
 import winnow.model.message.Request;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
@@ -16,7 +19,7 @@ import winnow.runtime.Promise;
  * election with its pre-vote, which passes only if a majority have lost the leader too.
  */
 public record LeaderExitWatch(
-    Loop loop, Network network, String self, List<String> members, Voter voter) {
+    Loop loop, Network network, String self, Supplier<LedgerMembers> members, Voter voter) {
   private static final long LINGER_MS = 5_000;
 
   private static final long CALL_MS = 500;
@@ -46,13 +49,19 @@ public record LeaderExitWatch(
           loop.sleep(LINGER_MS);
           return new Request.Done();
         });
-    members.stream()
-        .filter(member -> !member.equals(self))
-        .forEach(member -> loop.repeat(CALL_MS, () -> watch(member)));
+    Set<String> watched = new HashSet<>(Set.of(self));
+    loop.repeat(
+        CALL_MS,
+        () ->
+            members.get().addresses().stream()
+                .filter(watched::add)
+                .forEach(
+                    member ->
+                        loop.fork(() -> watch(member)).whenDone(() -> watched.remove(member))));
   }
 
   /** Only a member that has answered can be seen to end. */
-  private void watch(String member) {
+  private boolean watch(String member) {
     network.call(member, new MemberCalls.Ask(), LINGER_MS).await();
     Promise<Request.Done> call;
     do {
@@ -63,6 +72,7 @@ public record LeaderExitWatch(
 
       replace(member);
     }
+    return true;
   }
 
   /**
@@ -72,7 +82,9 @@ public record LeaderExitWatch(
     for (long deadline = loop.millis() + PATIENCE_MS;
         loop.millis() < deadline;
         loop.sleep(ROUND_MS)) {
-      MemberPoll poll = MemberPoll.take(network, members, members, new MemberCalls.Ask(), CALL_MS);
+      LedgerMembers list = members.get();
+      MemberPoll poll =
+          MemberPoll.take(network, list, list.addresses(), new MemberCalls.Ask(), CALL_MS);
       if (poll.leader().isPresent()) {
         return;
       }

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import winnow.model.LedgerMembers;
 import winnow.model.message.Request;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
@@ -20,7 +21,7 @@ import winnow.runtime.Network;
  * and starts an ordinary election early. Both may happen at any time, so a failure here costs
  * nothing but the usual wait.
  */
-public record LeaderHandover(Loop loop, Network network, String self, List<String> members) {
+public record LeaderHandover(Loop loop, Network network, String self, LedgerMembers members) {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderHandover.class);
   private static final long CALL_MS = 500;
   private static final long PATIENCE_MS = 3_000;
@@ -33,7 +34,8 @@ public record LeaderHandover(Loop loop, Network network, String self, List<Strin
    * @param stepDown ends this member's term, and gives the next
    */
   public void passOn(Set<String> preferred, LongSupplier stepDown) {
-    List<String> others = members.stream().filter(member -> !member.equals(self)).toList();
+    List<String> others =
+        members.addresses().stream().filter(member -> !member.equals(self)).toList();
     List<String> heirs =
         List.copyOf(
             Maps.filterValues(ask(others, new MemberCalls.Ask()), MemberStatus::proven).keySet());
@@ -62,7 +64,7 @@ public record LeaderHandover(Loop loop, Network network, String self, List<Strin
     long leastToWin =
         lastIndexes.values().stream()
             .sorted()
-            .skip(members.size() / 2)
+            .skip(members.seats().size() / 2)
             .findFirst()
             .orElse(Long.MAX_VALUE);
     return lastIndexes.entrySet().stream()

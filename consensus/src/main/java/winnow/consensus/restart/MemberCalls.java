@@ -1,5 +1,7 @@
 package winnow.consensus.restart;
 
+import winnow.model.LedgerMembers;
+import winnow.model.codec.Since;
 import winnow.model.log.LedgerRecord;
 import winnow.model.message.Request;
 import winnow.model.message.RequestId;
@@ -12,9 +14,14 @@ public final class MemberCalls {
   @RequestId(0xd7a671fb13f0c2d1L)
   public record Ask() implements Request<MemberStatus> {}
 
-  /** Durably refuse every older term from now on, and remember the epoch; then answer. */
+  /** Durably refuse every older term from now on, remember the epoch, and forget all farewells. */
   @RequestId(0x555b1585c91e2e10L)
   public record Fence(long term, long epochAbove) implements Request<MemberStatus> {}
+
+  /** Tells a node the caller's list. One that lacks the node invites it to join. */
+  @Since(6)
+  @RequestId(0x9d4b27e6c1a0835fL)
+  public record Announce(String to, LedgerMembers list) implements Request<Request.Done> {}
 
   /** Asks a follower to stand for election now, since the leader has stepped down. */
   @RequestId(0x6c1e93b7a40fd258L)

@@ -1,5 +1,7 @@
 package winnow.consensus.restart;
 
+import winnow.model.LedgerMembers;
+import winnow.model.codec.Since;
 import winnow.runtime.Consensus.Place;
 
 /**
@@ -9,6 +11,7 @@ import winnow.runtime.Consensus.Place;
  * @param claimed the same, or else the database that its log would found if it were committed, or 0
  * @param last the end of its log, or of its saved state if the log is empty
  * @param epochAbove the TID named by the newest forced recovery that it knows of, or 0
+ * @param list the newest in its log, or none if the log knows of no change
  */
 public record MemberStatus(
     Seat seat,
@@ -19,4 +22,5 @@ public record MemberStatus(
     Condition condition,
     boolean proven,
     boolean leading,
-    long epochAbove) {}
+    long epochAbove,
+    @Since(6) LedgerMembers list) {}

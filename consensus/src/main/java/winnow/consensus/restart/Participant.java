@@ -24,4 +24,13 @@ public interface Participant {
 
   /** Durably sets its condition to {@link Condition#WHOLE}. */
   void markWhole();
+
+  /** Durably takes another seat, and begins to open its log anew. */
+  void takeSeat(Seat seat);
+
+  /** Stops the node, whose settings contradict its folder. */
+  void refuseSettings();
+
+  /** It has been shut. Returns once it can promise nothing more, even as a candidate or leader. */
+  void withdraw();
 }

@@ -10,6 +10,7 @@ import winnow.model.message.Request;
 import winnow.runtime.Consensus.Place;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
+import winnow.runtime.Unavailable;
 
 /**
  * Keeps a member that may have lost its disk, or got an old one back, from undoing a commit.
@@ -22,10 +23,12 @@ import winnow.runtime.Network;
  *   <li><b>Admitted</b>, on terms that cover all it may have promised. These come from a leader
  *       that commits a fresh entry without it or, if no leader can be elected, from comparing logs
  *       with enough members, after fencing them so that no old promise can still complete a quorum.
+ *       Failing both, they come from its own {@link Farewells}.
  *   <li><b>Proven</b>, once its own log reaches the admission's bar.
  * </ol>
  *
- * <p>journal/restart-rule.md has the argument.
+ * <p>An old disk may also hold an old list of members, so it goes by the newest that {@link
+ * Seating} finds. journal/restart-rule.md has the argument.
  */
 public final class RestartRule {
   private static final Logger LOG = LoggerFactory.getLogger(RestartRule.class);
@@ -39,7 +42,9 @@ public final class RestartRule {
   private final Loop loop;
   private final Network network;
   private final String self;
-  private final List<String> members;
+  private final KnownMembers members;
+  private final Seating seating;
+  private final Farewells farewells;
   private final Participant participant;
 
   private volatile @Nullable RejoinTerms admission;
@@ -47,26 +52,32 @@ public final class RestartRule {
   private long complainAt;
   private long leaderlessSince;
 
-  /** Counts {@link #forget}, since evidence gathered before a loss says nothing about it. */
-  private int life;
+  /** Changes at {@link #forget}, since evidence gathered before a loss says nothing about it. */
+  private long life;
 
-  public RestartRule(
-      Loop loop, Network network, String self, List<String> members, Participant participant) {
+  private boolean stopping;
+
+  public RestartRule(Loop loop, Network network, KnownMembers members, Participant participant) {
     this.loop = loop;
     this.network = network;
-    this.self = self;
+    this.self = members.self();
     this.members = members;
     this.participant = participant;
+    seating = new Seating(loop, network, members, participant);
+    farewells = new Farewells(network, members, this::proven);
   }
 
   public void start() {
     complainAt = loop.millis() + COMPLAIN_MS;
-    leaderlessSince = loop.millis();
+    forget();
+    seating.start(this);
+    farewells.serve();
     network.serve(MemberCalls.Ask.class, _ -> participant.standing(proven));
-    network.serve(MemberCalls.Vouch.class, _ -> participant.commitFresh());
+    network.serve(MemberCalls.Vouch.class, _ -> vouch());
     network.serve(
         MemberCalls.Fence.class,
         fence -> {
+          farewells.forgetAll();
           participant.fence(fence.term(), fence.epochAbove());
           return participant.standing(proven);
         });
@@ -94,27 +105,65 @@ public final class RestartRule {
 
   /** The running member has lost part of its log: it is shut again. */
   public void forget() {
-    life++;
+    life = loop.random().nextLong();
+    farewells.forgetAll();
     leaderlessSince = loop.millis();
     admission = null;
     proven = false;
   }
 
+  /** In a fiber: shuts this member for good, and leaves word of all that it has promised. */
+  public void stop() {
+    boolean knowsItsPromises = proven;
+    stopping = true;
+    forget();
+    if (knowsItsPromises) {
+      participant.withdraw();
+      MemberStatus last = participant.standing(false);
+      farewells.leave(life, new RejoinTerms(last.term() + 1, last.last()));
+    }
+  }
+
+  /** The fence raises no term. It ends any farewell of the member that is about to be admitted. */
+  private Place vouch() {
+    Place fresh = participant.commitFresh();
+    if (!MemberPoll.take(network, members.current(), new MemberCalls.Fence(0, 0))
+        .hasProvenMajority()) {
+      throw new Unavailable("too few members are proven");
+    }
+    return fresh;
+  }
+
   private void turn() {
-    if (proven) {
+    seating.invitedTo().ifPresent(this::moveTo);
+    if (proven || stopping) {
       return;
     }
-    int began = life;
-    if (members.size() == 1) {
-      admit(new RejoinTerms(0, Place.START), 0, began);
-      return;
-    }
+    long began = life;
     RejoinTerms held = admission;
     if (held != null && Places.reaches(participant.durable(), held.bar())) {
       admit(held, 0, began);
       return;
     }
-    MemberPoll survey = MemberPoll.take(network, members, new MemberCalls.Ask());
+    MemberPoll survey = seating.poll();
+    seating.listedIn(survey.list()).ifPresent(this::moveTo);
+    if (seating.isAlone(survey)) {
+      admit(new RejoinTerms(0, Place.START), 0, began);
+    } else if (survey.answers().containsKey(self) || members.isInvited()) {
+      rejoin(survey, held, began);
+    } else {
+      complain(survey);
+    }
+  }
+
+  /** Ends the turn. */
+  private void moveTo(Seat seat) {
+    forget();
+    participant.takeSeat(seat);
+    throw new Unavailable("this member's log opens anew");
+  }
+
+  private void rejoin(MemberPoll survey, @Nullable RejoinTerms held, long began) {
     survey.agreedDatabase().ifPresent(participant::join);
     Optional<String> leader = survey.trustedLeader();
     if (leader.isPresent()) {
@@ -125,6 +174,11 @@ public final class RestartRule {
       admit(new RejoinTerms(fresh.term(), fresh), survey.epochAbove(), began);
     } else if (needsComparison(survey, held) && suffices(survey)) {
       compare(survey, began);
+    } else if (held == null && needsComparison(survey, null)) {
+      farewells
+          .claim(List.copyOf(survey.answers().keySet()), began)
+          .ifPresentOrElse(
+              terms -> admit(terms, survey.epochAbove(), began), () -> complain(survey));
     } else {
       complain(survey);
     }
@@ -140,22 +194,22 @@ public final class RestartRule {
     return survey.isConclusive() && survey.answers().containsKey(self);
   }
 
-  private void compare(MemberPoll first, int began) {
+  private void compare(MemberPoll first, long began) {
     long term = first.fenceTerm();
     MemberPoll fenced =
-        MemberPoll.take(network, members, new MemberCalls.Fence(term, first.epochAbove()));
+        MemberPoll.take(network, first.list(), new MemberCalls.Fence(term, first.epochAbove()));
     if (suffices(fenced)) {
       admit(new RejoinTerms(term, fenced.newest()), fenced.epochAbove(), began);
     }
   }
 
-  private void admit(RejoinTerms terms, long epochAbove, int began) {
+  private void admit(RejoinTerms terms, long epochAbove, long began) {
     participant.fence(terms.term(), epochAbove);
     boolean reached = life == began && Places.reaches(participant.durable(), terms.bar());
     if (reached) {
       participant.markWhole();
     }
-    if (life == began && !proven) {
+    if (life == began && !proven && !stopping) {
       proven = reached;
       admission = reached ? new RejoinTerms(terms.term(), Place.START) : terms;
       LOG.info("this member is {} at {}", reached ? "proven" : "admitted, and catching up", terms);
@@ -163,14 +217,30 @@ public final class RestartRule {
   }
 
   private void complain(MemberPoll survey) {
-    if (survey.trustedLeader().isEmpty() && loop.millis() >= complainAt) {
-      complainAt = loop.millis() + COMPLAIN_MS;
+    if (loop.millis() < complainAt) {
+      return;
+    }
+    complainAt = loop.millis() + COMPLAIN_MS;
+    List<String> listed = survey.list().everyone();
+    if (!listed.contains(self)) {
+      LOG.warn(
+          "this node is not one of the ledger's members. Stop it and delete its folder, or run"
+              + " `winnow ledger add {}`",
+          self);
+    } else if (listed.size() == 1) {
+      LOG.warn(
+          "this member's log says that it is the only one, but its disk may be an old copy, and of {}"
+              + " only {} answer. Start the others or, if they were removed, take them out of --ledgers",
+          members.named(),
+          survey.heardFrom());
+    } else if (survey.trustedLeader().isEmpty()) {
       LOG.warn(
           "the ledger has no leader, and this member cannot prove that its log is complete. Of {},"
               + " these answer: {}. A member answers once it has read its log. Start those that are"
               + " not running, with empty folders if theirs are gone; if too many disks are lost,"
-              + " see `winnow force-recovery --help`",
-          members,
+              + " see `winnow force-recovery --help`. A node that is to be a further member waits for"
+              + " `winnow ledger add`",
+          listed,
           survey.answers());
     }
   }

@@ -199,7 +199,7 @@ class LeaderPaceTest {
       this.name = name;
       Host host = world.host(name);
       Loop loop = host.newLoop("ledger");
-      pace = new LeaderPace(loop, host.network(loop), name, MEMBERS, this);
+      pace = new LeaderPace(loop, host.network(loop), name, () -> MEMBERS, this);
       loop.execute(pace::start);
     }
 

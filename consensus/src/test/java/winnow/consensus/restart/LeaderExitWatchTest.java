@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import winnow.model.LedgerMembers;
 import winnow.model.message.Request;
 import winnow.runtime.Consensus;
 import winnow.runtime.Loop;
@@ -125,7 +126,8 @@ class LeaderExitWatchTest {
               Condition.WHOLE,
               !member.equals(unproven),
               member.equals("a"),
-              0);
+              0,
+              LedgerMembers.NONE);
         });
     return network;
   }
@@ -153,6 +155,13 @@ class LeaderExitWatchTest {
         };
     Loop loop = world.host(self).newLoop("ledger");
     loop.execute(
-        () -> new LeaderExitWatch(loop, answerPolls(self, loop), self, MEMBERS, voter).start());
+        () ->
+            new LeaderExitWatch(
+                    loop,
+                    answerPolls(self, loop),
+                    self,
+                    () -> LedgerMembers.founding(MEMBERS),
+                    voter)
+                .start());
   }
 }

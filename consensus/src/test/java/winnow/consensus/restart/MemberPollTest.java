@@ -2,18 +2,31 @@ package winnow.consensus.restart;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import winnow.model.LedgerMembers;
 import winnow.runtime.Consensus.Place;
 
 /** An empty member hears a leader, which may be another database's. */
 class MemberPollTest {
+  private static final LedgerMembers THREE = LedgerMembers.founding(List.of("a", "b", "c"));
   private static final MemberStatus EMPTY =
-      new MemberStatus(new Seat(1, 3), 0, 0, 0, Place.START, Condition.EMPTY, false, false, 0);
+      new MemberStatus(
+          new Seat(1, 3),
+          0,
+          0,
+          0,
+          Place.START,
+          Condition.EMPTY,
+          false,
+          false,
+          0,
+          LedgerMembers.NONE);
 
   @Test
   void aLeaderThatKnowsNoDatabaseYetIsNotTrusted() {
-    assertThat(new MemberPoll(3, Map.of("a", EMPTY, "b", member(2, 0, true))).trustedLeader())
+    assertThat(new MemberPoll(THREE, Map.of("a", EMPTY, "b", member(2, 0, true))).trustedLeader())
         .isEmpty();
   }
 
@@ -21,14 +34,14 @@ class MemberPollTest {
   void theLeaderOfAMajoritysDatabaseIs() {
     var answers = Map.of("a", EMPTY, "b", member(2, 7, true), "c", member(3, 7, false));
 
-    assertThat(new MemberPoll(3, answers).trustedLeader()).contains("b");
+    assertThat(new MemberPoll(THREE, answers).trustedLeader()).contains("b");
   }
 
   @Test
   void aLogThatNamesNoDatabaseIsNoEvidenceForAnEmptyMember() {
     var answers = Map.of("a", EMPTY, "b", member(2, 7, false), "c", member(3, 0, false));
 
-    assertThat(new MemberPoll(3, answers).isConclusive()).isFalse();
+    assertThat(new MemberPoll(THREE, answers).isConclusive()).isFalse();
   }
 
   @Test
@@ -36,11 +49,11 @@ class MemberPollTest {
     MemberStatus b = member(2, 7, false);
 
     assertThat(
-            new MemberPoll(3, Map.of("a", EMPTY, "b", b, "c", member(3, 0, 7, false)))
+            new MemberPoll(THREE, Map.of("a", EMPTY, "b", b, "c", member(3, 0, 7, false)))
                 .isConclusive())
         .isTrue();
     assertThat(
-            new MemberPoll(3, Map.of("a", EMPTY, "b", b, "c", member(3, 0, 8, false)))
+            new MemberPoll(THREE, Map.of("a", EMPTY, "b", b, "c", member(3, 0, 8, false)))
                 .isConclusive())
         .isFalse();
   }
@@ -59,6 +72,7 @@ class MemberPollTest {
         Condition.WHOLE,
         true,
         leading,
-        0);
+        0,
+        LedgerMembers.NONE);
   }
 }

@@ -16,13 +16,19 @@ class RestartRuleTest {
   @ParameterizedTest
   @ValueSource(ints = {3, 5})
   void noHistoryLosesACommitOrStaysStuck(int size) {
-    assertThat(failures(size, true)).isEmpty();
+    assertThat(failures(size, true, false)).isEmpty();
   }
 
   @ParameterizedTest
   @ValueSource(ints = {3, 5})
   void withoutTheRuleCommitsAreLost(int size) {
-    assertThat(failures(size, false)).anyMatch(failure -> failure.contains("is lost"));
+    assertThat(failures(size, false, false)).anyMatch(failure -> failure.contains("is lost"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void norDoesOneInWhichTheMembersChange(int founders) {
+    assertThat(failures(founders, true, true)).isEmpty();
   }
 
   @Test
@@ -38,22 +44,23 @@ class RestartRuleTest {
     history.awaitCommit();
   }
 
-  private static List<String> failures(int size, boolean withRule) {
+  private static List<String> failures(int size, boolean withRule, boolean changes) {
+    long seeds = changes ? Math.ceilDiv(SEEDS, 2) : SEEDS;
     List<String> failures =
-        LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
+        LongStream.range(FIRST_SEED, FIRST_SEED + seeds)
             .parallel()
-            .mapToObj(seed -> failure(seed, size, withRule))
+            .mapToObj(seed -> failure(seed, new History(seed, size, withRule), changes))
             .flatMap(Optional::stream)
             .toList();
     System.out.printf(
         "%d members, %s the rule: %d of %d histories fail%n",
-        size, withRule ? "with" : "without", failures.size(), SEEDS);
+        size, withRule ? "with" : "without", failures.size(), seeds);
     return failures;
   }
 
-  private static Optional<String> failure(long seed, int size, boolean withRule) {
+  private static Optional<String> failure(long seed, History history, boolean changes) {
     try {
-      new History(seed, size, withRule).play();
+      (changes ? history.changingMembers() : history).play();
       return Optional.empty();
     } catch (AssertionError e) {
       return Optional.of(

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import winnow.model.LedgerMembers;
 import winnow.model.message.Request;
 import winnow.runtime.Consensus.Place;
 import winnow.runtime.Host;
@@ -67,7 +68,8 @@ class SlowMemberTest {
     Network network = host.network(loop);
     Condition condition = last.equals(Place.START) ? Condition.EMPTY : Condition.WHOLE;
     var standing =
-        new MemberStatus(Seat.of(name, MEMBERS), 0, 0, 1, last, condition, false, false, 0);
+        new MemberStatus(
+            Seat.of(name, MEMBERS), 0, 0, 1, last, condition, false, false, 0, LedgerMembers.NONE);
     network.serve(MemberCalls.Ask.class, _ -> after(loop, delayMs, standing));
     network.serve(MemberCalls.Fence.class, _ -> after(loop, delayMs, standing));
     network.serve(

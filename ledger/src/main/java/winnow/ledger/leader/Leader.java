@@ -55,6 +55,7 @@ import winnow.model.message.SweepStep;
 import winnow.model.message.UndoCalls;
 import winnow.replica.Peers;
 import winnow.runtime.Addressing;
+import winnow.runtime.Consensus;
 import winnow.runtime.Host;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
@@ -87,6 +88,7 @@ public final class Leader {
   private final AwaitedApprovals approvals;
   private final DetachWatch detaches;
   private final Orders orders;
+  private final MemberChanges members;
   private final Submissions submissions;
   private final TimeAnswers times;
   private final Imports imports;
@@ -175,6 +177,7 @@ public final class Leader {
   public Leader(
       Host host,
       Loop loop,
+      Consensus consensus,
       Sequencer sequencer,
       LedgerState state,
       Peers peers,
@@ -229,7 +232,10 @@ public final class Leader {
     WrongIndexWatch wrongIndex = new WrongIndexWatch(sequencer, state, sweeps);
 
     relinks = new RelinkWatch(state, roster, backpressure);
-    var clocks = new MemberClocks(loop, host.network(loop), LeadershipCheck.othersThanSelf(peers));
+    LeadershipCheck leadership =
+        new LeadershipCheck(
+            loop, host.network(loop), sequencer, peers, () -> state.ledgers(peers.ledgers()));
+    var clocks = new MemberClocks(loop, host.network(loop), leadership::followers);
     timekeeper = new Timekeeper(loop, sequencer, state, relinks, clocks, unledMs);
     Throttle throttle =
         new Throttle(
@@ -264,7 +270,7 @@ public final class Leader {
     staging =
         new Staging(
             loop, sequencer, state, admission, backpressure, timekeeper::nowMs, host.counters());
-    LeadershipCheck leadership = new LeadershipCheck(loop, host.network(loop), sequencer, peers);
+
     reads = new ReadAnswers(sequencer, state, recent, admission, leadership);
     lags = new Lags(state, roster);
     controller =
@@ -278,7 +284,8 @@ public final class Leader {
 
     approvals = new AwaitedApprovals(state, sweeps, leadership);
     detaches = new DetachWatch(sequencer, state);
-    orders = new Orders(sequencer, state, timekeeper, sweeps, approvals, controller);
+    members = new MemberChanges(consensus, state, peers, controller);
+    orders = new Orders(sequencer, state, timekeeper, sweeps, approvals, controller, members);
 
     ConfiguredSettings settings = new ConfiguredSettings(sweeps, state, roster);
     settings.hear(host.counters().read());
@@ -305,6 +312,7 @@ public final class Leader {
           recent.ageIfLarge(sequencer.newest(), state.position(), backpressure.heapBytes());
         });
     every(Heartbeat.INTERVAL_MS, controller::place);
+    every(Heartbeat.INTERVAL_MS, members::step);
     every(CUT_EVERY_MS, controller::cut);
     every(CUT_EVERY_MS, admission.horizon()::advanceIfStuck);
     every(Throttle.STEP_MS, throttle::step);
@@ -383,9 +391,7 @@ public final class Leader {
     Status heard = status(asked, List.of());
     return heard.healthy()
         ? status(
-            asked,
-            incarnationCheck.unconfirmed(
-                () -> StatusReport.holders(state.topology(), roster, peers)))
+            asked, incarnationCheck.unconfirmed(() -> StatusReport.holders(state, roster, peers)))
         : heard;
   }
 
@@ -394,6 +400,6 @@ public final class Leader {
     controller.recordAnalysis();
     return new StatusReport(
             state, roster, peers, asked, sweeps.describe(), holders.describe(state.clockMs()))
-        .build(unconfirmed, lags, relinks.obstacle(), backups.describe());
+        .build(unconfirmed, lags, relinks.obstacle(), backups.describe(), members.obstacle());
   }
 }

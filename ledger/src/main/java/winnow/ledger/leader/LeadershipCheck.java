@@ -1,6 +1,7 @@
 package winnow.ledger.leader;
 
 import java.util.List;
+import java.util.function.Supplier;
 import winnow.ledger.CoalescedCall;
 import winnow.model.message.Request;
 import winnow.model.message.RequestId;
@@ -16,7 +17,8 @@ import winnow.runtime.Unavailable;
  *
  * <p>A successor needs the votes of a majority, and a vote raises the voter's term. So if a
  * majority is asked after some moment and none has a later term, no successor had been elected by
- * then.
+ * then. A successor's list of members differs from this one's by one at most, so their majorities
+ * meet.
  */
 public final class LeadershipCheck {
   private static final long PATIENCE_MS = 100;
@@ -30,6 +32,7 @@ public final class LeadershipCheck {
   private final Network network;
   private final Sequencer sequencer;
   private final Peers peers;
+  private final Supplier<List<String>> members;
   private final CoalescedCall<Boolean> rounds;
 
   /** Every member answers, whether or not it leads. */
@@ -45,9 +48,9 @@ public final class LeadershipCheck {
   }
 
   /** In a fiber: whether the ledger has other members, and all of them answer as proven. */
-  public static boolean othersAreProven(Network network, Peers peers) {
+  public static boolean othersAreProven(Network network, List<String> others) {
     List<Promise<Term>> answers =
-        othersThanSelf(peers).stream()
+        others.stream()
             .map(member -> network.call(member, new GetTerm(member), 5 * PATIENCE_MS))
             .toList();
     try {
@@ -57,7 +60,13 @@ public final class LeadershipCheck {
     }
   }
 
-  LeadershipCheck(Loop loop, Network network, Sequencer sequencer, Peers peers) {
+  LeadershipCheck(
+      Loop loop,
+      Network network,
+      Sequencer sequencer,
+      Peers peers,
+      Supplier<List<String>> members) {
+    this.members = members;
     this.network = network;
     this.sequencer = sequencer;
     this.peers = peers;
@@ -77,11 +86,7 @@ public final class LeadershipCheck {
   }
 
   List<String> followers() {
-    return othersThanSelf(peers);
-  }
-
-  static List<String> othersThanSelf(Peers peers) {
-    return peers.ledgers().stream().filter(it -> !it.equals(peers.self().address())).toList();
+    return peers.others(members.get());
   }
 
   private boolean prove() {
@@ -94,10 +99,11 @@ public final class LeadershipCheck {
 
   private final class Poll {
     final Promise<Boolean> won = new Promise<>();
+    private final List<String> asked = members.get();
     private int agreed;
 
     Poll() {
-      for (String member : peers.ledgers()) {
+      for (String member : asked) {
         Promise<Term> answer = network.call(member, new GetTerm(member), PATIENCE_MS);
         answer.whenDone(() -> count(answer));
       }
@@ -107,7 +113,7 @@ public final class LeadershipCheck {
       if (answer.succeeded() && answer.await().term() <= sequencer.term()) {
         agreed++;
       }
-      if (2 * agreed > peers.ledgers().size()) {
+      if (2 * agreed > asked.size()) {
         won.complete(true);
       }
     }

@@ -74,6 +74,7 @@ final class Orders {
   private final OpenSweeps sweeps;
   private final AwaitedApprovals approvals;
   private final ClusterController controller;
+  private final MemberChanges members;
 
   Orders(
       Sequencer sequencer,
@@ -81,7 +82,9 @@ final class Orders {
       Timekeeper timekeeper,
       OpenSweeps sweeps,
       AwaitedApprovals approvals,
-      ClusterController controller) {
+      ClusterController controller,
+      MemberChanges members) {
+    this.members = members;
     this.sequencer = sequencer;
     this.state = state;
     this.timekeeper = timekeeper;
@@ -92,19 +95,20 @@ final class Orders {
 
   /** In a fiber. */
   Answer carryOut(Order.Give request) {
+    Optional<String> foreseen = members.foresee(request.order());
     sequencer.confirm();
     do {
       controller.awaitPlaced();
       timekeeper.awaitTurn();
     } while (controller.isPlacing());
     try {
-      return carryOutOnce(request);
+      return carryOutOnce(request, foreseen);
     } catch (Objection e) {
       return e.answer;
     }
   }
 
-  private Answer carryOutOnce(Order.Give request) {
+  private Answer carryOutOnce(Order.Give request, Optional<String> foreseen) {
     Order.Ticket ticket = request.ticket();
     require(ticket.position() <= state.position(), "the order's ticket is not of this database");
     long content = Hashing.murmur3_128().hashBytes(encode(request.order())).asLong();
@@ -129,6 +133,7 @@ final class Orders {
     Change change;
     try {
       change = checkAgainst(carriedOut, request);
+      requireNone(foreseen.orElse(""));
     } catch (Objection e) {
       if (!since.contains(refusal)) {
         timekeeper.endTurn(sequencer.append(refusal));
@@ -209,11 +214,18 @@ final class Orders {
       case Order.ForgetBackups _ ->
           Change.ofSetting(
               "forgot the backups", () -> sequencer.append(new LedgerRecord.ForgetBackups()));
+      case Order.AddLedgerMember(String address) -> changeMembers(members.with(address));
+      case Order.RemoveLedgerMember(String address) -> changeMembers(members.without(address));
       case Order.Drain(String node) -> {
         requireNone(Planner.objectionToDraining(state.topology(), node));
         yield Change.ofSetting("drained " + node, () -> controller.drain(node));
       }
     };
+  }
+
+  private Change changeMembers(List<String> wanted) {
+    requireNone(members.objectionTo(wanted).orElse(""));
+    return Change.ofSetting("changed the ledger's members", () -> members.want(wanted));
   }
 
   private Change pause(String given) {

@@ -134,20 +134,8 @@ public final class Planner {
     movesCalledOff.keySet().retainAll(positions.keySet());
     replacements.keySet().retainAll(positions.keySet());
     Topology next =
-        new Topology(
-            last.founded(),
-            last.version(),
-            last.partitions(),
-            kept,
-            positions(stores, positions),
-            positions(collectors, positions),
-            last.gaps(),
-            last.lineage(),
-            last.ambiguousBelow(),
-            unheardDrains(last, nodes, positions.keySet()),
-            last.outages(),
-            last.clusterVersion(),
-            last.bodiesHoldIds());
+        last.withPlacement(kept, positions(stores, positions), positions(collectors, positions))
+            .withUnheardDrains(unheardDrains(last, nodes, positions.keySet()));
     Codec<Topology> codec = Codec.of(Topology.class);
     if (!Arrays.equals(codec.encodeVersioned(next), codec.encodeVersioned(last))) {
       return next;

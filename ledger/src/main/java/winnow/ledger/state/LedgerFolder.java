@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,7 +43,7 @@ public final class LedgerFolder implements History {
   private final Consensus consensus;
   private final FeedTuning feedTuning;
   private final StateCopy copies;
-  private final BooleanSupplier othersAreSound;
+  private final Predicate<LedgerState> othersAreSound;
   private final List<String> leftOver = new ArrayList<>();
   private volatile LedgerTable table;
   private String path = "";
@@ -56,7 +56,7 @@ public final class LedgerFolder implements History {
       Disk disk,
       Consensus consensus,
       FeedTuning feedTuning,
-      BooleanSupplier othersAreSound) {
+      Predicate<LedgerState> othersAreSound) {
     this.othersAreSound = othersAreSound;
     this.feedTuning = feedTuning;
     this.loop = loop;
@@ -132,7 +132,7 @@ public final class LedgerFolder implements History {
       throw giveUp(saving, e);
     }
     Optional<Damaged> damage = saving.damage().first();
-    if (damage.isPresent() && othersAreSound.getAsBoolean() && saving.equals(table)) {
+    if (damage.isPresent() && othersAreSound.test(table.state()) && saving.equals(table)) {
       throw giveUp(saving, damage.get());
     }
     if (!leftOver.isEmpty() && consensus.proven() && table.state().position() > 0) {

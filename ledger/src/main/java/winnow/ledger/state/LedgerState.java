@@ -9,6 +9,7 @@ import winnow.gate.OpenSet;
 import winnow.gate.OpenSets;
 import winnow.ledger.feed.MarkHistory;
 import winnow.model.IdLine;
+import winnow.model.LedgerMembers;
 import winnow.model.Topology;
 import winnow.model.codec.Since;
 import winnow.model.log.Batch;
@@ -31,7 +32,7 @@ import winnow.model.message.RequestIds;
 import winnow.model.message.Safeguards;
 import winnow.model.message.Status;
 
-/** What every ledger member derives from the committed log. Only {@link #apply} changes it. */
+/** What every ledger member derives from the committed log. Only the log changes it. */
 public final class LedgerState {
 
   /** Counts over the database's life. */
@@ -76,6 +77,7 @@ public final class LedgerState {
   private long floorAtLastSweep;
 
   private UnsweptCommits unswept;
+  private LedgerMembers members;
   private LedgerRecord.RescueRefused refusedRescue;
   private RefusedLinks refusedLinks;
   private Import lastImport;
@@ -117,6 +119,7 @@ public final class LedgerState {
     totals = saved.totals();
     floorAtLastSweep = saved.floorAtLastSweep();
     unswept = saved.unswept();
+    members = saved.members();
     refusedRescue = saved.refusedRescue();
     refusedLinks = saved.refusedLinks();
     lastImport = saved.lastImport();
@@ -162,6 +165,7 @@ public final class LedgerState {
         floorAtLastSweep,
         unswept,
         refusedRescue,
+        members,
         refusedLinks());
   }
 
@@ -542,6 +546,20 @@ public final class LedgerState {
 
   public Import lastImport() {
     return lastImport;
+  }
+
+  /** Consensus keeps these lists in entries of its own. */
+  public void listed(LedgerMembers committed) {
+    members = committed;
+  }
+
+  public LedgerMembers members() {
+    return members;
+  }
+
+  /** The addresses of the ledger's members. {@code founders} count until the first change. */
+  public List<String> ledgers(List<String> founders) {
+    return members.isChanged() ? members.addresses() : founders;
   }
 
   public Topology topology() {

@@ -5,6 +5,7 @@ import winnow.ledger.state.LedgerState.Import;
 import winnow.ledger.state.LedgerState.LastAudit;
 import winnow.ledger.state.LedgerState.Totals;
 import winnow.model.Ids;
+import winnow.model.LedgerMembers;
 import winnow.model.Topology;
 import winnow.model.codec.Since;
 import winnow.model.log.JudgeRecord.Judged;
@@ -54,6 +55,7 @@ record SavedState(
     @Since(5) long floorAtLastSweep,
     @Since(5) UnsweptCommits unswept,
     @Since(5) LedgerRecord.RescueRefused refusedRescue,
+    @Since(6) LedgerMembers members,
     @Since(6) RefusedLinks refusedLinks) {
   static final SavedState START =
       new SavedState(
@@ -89,5 +91,6 @@ record SavedState(
           0,
           UnsweptCommits.NONE,
           LedgerRecord.RescueRefused.NONE,
+          LedgerMembers.NONE,
           RefusedLinks.NONE);
 }

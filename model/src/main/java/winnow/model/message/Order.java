@@ -119,4 +119,14 @@ public sealed interface Order {
   @Tag(121)
   @Since(5)
   record ApproveIfNext(long sweep) implements Order, IfNext {}
+
+  /** Has the leader add the ledger node at this address to the members, once it has caught up. */
+  @Tag(160)
+  @Since(6)
+  record AddLedgerMember(String address) implements Order {}
+
+  /** Has the leader remove this member, or give up adding it. */
+  @Tag(161)
+  @Since(6)
+  record RemoveLedgerMember(String address) implements Order {}
 }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import winnow.model.Member;
 import winnow.model.SweepLimit;
+import winnow.model.codec.Since;
 
 /**
  * The cluster, as the ledger's leader sees it.
@@ -59,7 +60,16 @@ public record Status(
     Backup backup,
     Transactions prepared,
     Slowed slowed,
-    int clusterVersion) {
+    int clusterVersion,
+    @Since(6) Resilience resilience) {
+
+  /**
+   * @param ledgers the addresses of the ledger's members
+   */
+  public record Resilience(List<String> ledgers) {
+    /** Until an upgrade from 0.4.0 is finalized. */
+    public static final Resilience UNKNOWN = new Resilience(List.of());
+  }
 
   /** The reasons of all pauses. Empty unless reclaiming is paused. */
   public String pauseReason() {

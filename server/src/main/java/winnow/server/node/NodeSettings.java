@@ -63,7 +63,9 @@ public record NodeSettings(
         .put("role", "ledger, relay, store, collector or gateway.")
         .put("dir", "The node's own folder.")
         .put("address", "HOST:PORT for other nodes. A ledger member also takes the next port.")
-        .put("ledgers", "The ledger members' addresses, with commas, in the same order everywhere.")
+        .put(
+            "ledgers",
+            "The ledger members' addresses, with commas, in the same order everywhere. A new member adds its own.")
         .put("secret", "The file that 'winnow credentials' made.")
         .put("name", "How the status names it (its role and address).")
         .put("rack", "Copies go to different racks (its host).")
@@ -165,12 +167,6 @@ public record NodeSettings(
   private void checkLedgers() {
     if (ledgers.isEmpty() || Set.copyOf(ledgers).size() < ledgers.size()) {
       throw new SetupFailure("ledgers must give the address of each ledger member once.");
-    }
-    if (ledgers.size() % 2 == 0) {
-      throw new SetupFailure(
-          "the ledger needs an odd number of members, such as 3 or 5, and not "
-              + ledgers.size()
-              + ".");
     }
     if (ledgers.size() > 1) {
       ledgers.forEach(NodeSettings::checkRaftHost);

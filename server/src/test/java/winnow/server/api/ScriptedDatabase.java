@@ -161,7 +161,8 @@ public final class ScriptedDatabase implements Database, Loop, AutoCloseable {
         Status.Backup.NONE,
         Status.Transactions.NONE,
         Status.Slowed.NONE,
-        4);
+        4,
+        Status.Resilience.UNKNOWN);
   }
 
   /** Calls wait, until {@link #release}. */

@@ -45,7 +45,6 @@ class NodeSettingsTest {
           ledgers    | [a:1]:7001,b:7001,c:7001      | HOST:PORT
           address    | 127.0.0.1:70000               | HOST:PORT
           address    | 127.0.0.4:7001                | among the ledgers
-          ledgers    | 127.0.0.1:7001,127.0.0.2:7001 | odd number
           ledgers    | 127.0.0.1:7001,127.0.0.1:7001 | each ledger member once
           grace      | 99ms                          | between 100 ms and 30 days
           grace      | 31d                           | between 100 ms and 30 days

@@ -1,5 +1,6 @@
 package winnow.simulator.quorum;
 
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import winnow.runtime.Consensus;
@@ -61,6 +62,16 @@ final class Session implements Consensus {
   @Override
   public void handOver() {
     quorum.handOver(this);
+  }
+
+  @Override
+  public void checkMembers(List<String> wanted) {
+    throw new Unavailable("the simulated ledger keeps its members");
+  }
+
+  @Override
+  public void changeMembers(List<String> wanted) {
+    checkMembers(wanted);
   }
 
   @Override

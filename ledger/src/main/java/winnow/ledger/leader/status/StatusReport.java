@@ -45,6 +45,7 @@ public final class StatusReport {
   private final Topology topology;
   private final NodeReports roster;
   private final Peers peers;
+  private final List<String> ledgers;
   private final List<Status.Sweep> asked;
   private final List<Status.Sweep> sweeps;
   private final Status.Transactions prepared;
@@ -61,17 +62,19 @@ public final class StatusReport {
     this.state = state;
     this.roster = roster;
     this.peers = peers;
+    ledgers = state.ledgers(peers.ledgers());
     this.asked = asked;
     this.sweeps = sweeps;
     topology = state.topology();
   }
 
   /** The nodes on which health depends: the ledger's members, and those with partitions. */
-  public static List<Member> holders(Topology topology, NodeReports roster, Peers peers) {
+  public static List<Member> holders(LedgerState state, NodeReports roster, Peers peers) {
+    Topology topology = state.topology();
     Stream<Member> members =
         roster.up().stream()
             .map(Heartbeat::member)
-            .filter(node -> peers.ledgers().contains(node.address()));
+            .filter(node -> state.ledgers(peers.ledgers()).contains(node.address()));
 
     Stream<Topology.Node> placed =
         Stream.of(Role.STORE, Role.COLLECTOR)
@@ -84,8 +87,13 @@ public final class StatusReport {
 
   /** {@code unconfirmed} is what a {@link IncarnationCheck} found. */
   public Status build(
-      List<String> unconfirmed, Lags lags, Optional<String> windowStopped, Status.Backup backup) {
+      List<String> unconfirmed,
+      Lags lags,
+      Optional<String> windowStopped,
+      Status.Backup backup,
+      Optional<String> memberChange) {
     findUnhealthy();
+    memberChange.ifPresent(blockers::add);
     Shortfalls shortfalls = Shortfalls.find(topology, roster);
     note(
         "some partitions lack a third copy or a third rack, until these stores have taken them",
@@ -169,7 +177,14 @@ public final class StatusReport {
         backup,
         prepared,
         slowed,
-        state.topology().clusterVersion());
+        topology.clusterVersion(),
+        resilience());
+  }
+
+  private Status.Resilience resilience() {
+    return topology.clusterVersion() < 6
+        ? Status.Resilience.UNKNOWN
+        : new Status.Resilience(ledgers);
   }
 
   private void findSettingsThatDiffer() {
@@ -195,7 +210,7 @@ public final class StatusReport {
     List<Heartbeat> up = roster.up();
     note(
         "ledger members that are down, behind or not yet proven",
-        peers.ledgers().stream()
+        ledgers.stream()
             .filter(
                 address ->
                     up.stream()
@@ -230,8 +245,8 @@ public final class StatusReport {
   private Stream<String> slowPredecessor() {
     return Stream.ofNullable(roster.last(peers.self().name()))
         .map(own -> (int) own.counter(Heartbeat.SLOW_PREDECESSOR))
-        .filter(position -> position > 0)
-        .map(position -> nameOfLedgerMember(peers.ledgers().get(position - 1)));
+        .filter(position -> position > 0 && position <= ledgers.size())
+        .map(position -> nameOfLedgerMember(ledgers.get(position - 1)));
   }
 
   private String nameOfLedgerMember(String address) {

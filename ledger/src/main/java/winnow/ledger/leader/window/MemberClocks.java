@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.model.message.Dispensable;
@@ -57,7 +58,7 @@ public final class MemberClocks {
 
   private final Loop loop;
   private final Network network;
-  private final List<String> others;
+  private final Supplier<List<String>> others;
   private final Map<String, Comparison> comparisons = new HashMap<>();
   private long comparedAtMs;
   private long gainedMs;
@@ -69,7 +70,7 @@ public final class MemberClocks {
     network.serve(Read.class, _ -> new Reading(origin, loop.millis()));
   }
 
-  public MemberClocks(Loop loop, Network network, List<String> others) {
+  public MemberClocks(Loop loop, Network network, Supplier<List<String>> others) {
     this.loop = loop;
     this.network = network;
     this.others = others;
@@ -79,7 +80,7 @@ public final class MemberClocks {
   /** In a fiber. Of two members in the middle, the slower one counts. */
   public void compare() {
     List<Promise<OptionalLong>> answers =
-        others.stream().map(member -> loop.fork(() -> gainOn(member))).toList();
+        others.get().stream().map(member -> loop.fork(() -> gainOn(member))).toList();
     List<Long> gains = new ArrayList<>(List.of(0L));
     Promise.awaitAll(answers).forEach(gain -> gain.ifPresent(gains::add));
     if (gains.size() > 1) {

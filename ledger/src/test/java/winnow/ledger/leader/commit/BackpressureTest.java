@@ -50,7 +50,7 @@ class BackpressureTest {
         loop,
         () ->
             new LedgerFolder(
-                    loop, host.network(loop), host.disk(), null, FeedTuning.STANDARD, () -> false)
+                    loop, host.network(loop), host.disk(), null, FeedTuning.STANDARD, _ -> false)
                 .table()
                 .state());
   }

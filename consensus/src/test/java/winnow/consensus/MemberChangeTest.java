@@ -1,0 +1,123 @@
+package winnow.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The members change under real Ratis servers, and disks come back with old lists or none. */
+class MemberChangeTest {
+  @TempDir Path root;
+
+  @Test
+  void oneMemberBecomesFiveAndThenAnotherOne() throws IOException {
+    try (Members members = Members.started(root, 1)) {
+      members.add();
+      members.commitMuch();
+      members.cutEverywhere();
+      for (int size = 3; size <= 5; size++) {
+        members.add();
+        members.commit("with " + size);
+      }
+      members.cutEverywhere();
+      assertThat(members.node(4).copied).isTrue();
+      members.stopAll();
+      members.wipe(3);
+      members.startAll();
+      members.commit("after a restart of all");
+      members.awaitAgreement();
+
+      for (int member = 0; member < 4; member++) {
+        members.remove(member);
+        members.commit("without " + member);
+      }
+      members.stop(4);
+      members.start(4, List.of(members.addresses.get(4)));
+      members.commit("alone");
+      members.awaitAgreement();
+    }
+  }
+
+  @Test
+  void aDiskFromWhenItsMemberWasAloneNeverLeads() throws IOException {
+    try (Members members = Members.started(root, 1)) {
+      members.stop(0);
+      Members.Backup alone = members.backUp(0);
+      members.start(0);
+      members.add();
+      members.add();
+      members.commit("among three");
+      members.awaitAgreement();
+      members.stopAll();
+      members.rollBack(alone);
+
+      members.start(0);
+      members.start(1);
+      members.assertNoLeader();
+
+      members.start(2);
+      members.commit("after the rollback");
+      members.awaitAgreement();
+    }
+  }
+
+  @Test
+  void aMemberWithAnOldListVotesForOneThatItDoesNotList() throws IOException {
+    try (Members members = Members.started(root, 1)) {
+      members.stop(0);
+      Members.Backup alone = members.backUp(0);
+      members.start(0);
+      members.add();
+      members.commit("among two");
+      members.awaitAgreement();
+      members.stopAll();
+      members.rollBack(alone);
+
+      members.startAll();
+
+      members.commit("after the rollback");
+      members.awaitAgreement();
+    }
+  }
+
+  @Test
+  void aDeadMemberIsRemovedButNotOneThatAMajorityNeeds() throws IOException {
+    try (Members members = Members.started(root, 3)) {
+      members.stop(0);
+      int leader = members.leader();
+      List<String> withTheDead = List.of(members.addresses.get(0), members.addresses.get(leader));
+
+      assertThatThrownBy(() -> members.change(leader, withTheDead)).hasMessageContaining("too few");
+
+      members.remove(0);
+      members.start(0);
+      members.rejoin(0);
+      members.commit("with the first again");
+      members.stop(1);
+      members.commit("by the first and the third");
+      members.awaitAgreement();
+    }
+  }
+
+  @Test
+  void aBareMajorityOutlivesCleanRestarts() throws IOException {
+    try (Members members = Members.started(root, 5)) {
+      members.stop(3);
+      members.stop(4);
+
+      for (int member = 0; member < 3; member++) {
+        members.commit("before the restart of " + member);
+        members.awaitAgreement();
+        members.retire(member);
+        members.start(member);
+      }
+
+      members.commit("after all");
+      members.awaitAgreement();
+    }
+  }
+}

@@ -1,0 +1,136 @@
+package winnow.consensus.restart;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import winnow.consensus.restart.ModelRaft.Disk;
+
+/** Old lists and old farewells, lined up as random histories seldom do. */
+class RareHistoriesTest {
+  private History history;
+
+  @Test
+  void aDiskFromWhenItsMemberWasAloneHearsOfTheOthersThoughItsSettingsAreAsOld() {
+    boot(1);
+    Disk alone = history.run("m0").disk();
+    toggle("m1");
+    toggle("m2");
+
+    history.restart("m0", alone, List.of("m0"));
+
+    history.recover();
+    assertThat(history.run("m0").list().addresses()).hasSize(3);
+  }
+
+  @Test
+  void theSameDiskWaitsWhileThoseThatItsSettingsNameAreSilent() {
+    boot(1);
+    toggle("m1");
+    toggle("m1");
+    Disk alone = history.run("m0").disk();
+    toggle("m1");
+    toggle("m2");
+    history.world.wires().partition(List.of("m0"), List.of("m1", "m2"));
+
+    history.restart("m0", alone);
+
+    assertStaysShut("m0");
+    history.recover();
+  }
+
+  @Test
+  void threeFoundersAreNoQuorumOnceTheLedgerHasFive() {
+    boot(3);
+    Disk ofThree = history.run("m0").disk();
+    toggle("m3");
+    toggle("m4");
+    List<String> behind = List.of("m1", "m2");
+    history.world.wires().partition(behind, List.of("m0", "m3", "m4"));
+    history.world.runFor(10_000);
+    history.awaitCommit();
+    history.world.wires().heal();
+    history.world.wires().partition(List.of("m0", "m1", "m2"), List.of("m3", "m4"));
+
+    history.restart("m0", ofThree, history.members);
+
+    assertStaysShut("m0");
+    history.recover();
+  }
+
+  @Test
+  void aCleanRestartRejoinsABareMajorityEvenWithAnEmptyDisk() {
+    boot(5);
+    history.world.wires().partition(List.of("m0", "m1", "m2"), List.of("m3", "m4"));
+    history.world.runFor(10_000);
+    history.awaitCommit();
+
+    history.stop("m0");
+    history.restart("m0", Disk.EMPTY);
+
+    assertThat(history.world.runUntil(history.run("m0")::proven, 30_000)).isTrue();
+    history.awaitCommit();
+  }
+
+  @Test
+  void aFarewellThatWasClaimedCannotBeClaimedAgain() {
+    Disk atFarewell = sayFarewellToTwoOfFour();
+    history.restart("m0", atFarewell);
+    history.world.runUntil(history.run("m0")::proven);
+
+    forgetCommitsThatTheKeepersMissed(atFarewell);
+  }
+
+  @Test
+  void nobodyCanClaimOneAfterALeaderHasVouched() {
+    Disk atFarewell = sayFarewellToTwoOfFour();
+    history.world.wires().heal();
+    history.world.runFor(10_000);
+    history.restart("m0", atFarewell);
+    history.world.runUntil(history.run("m0")::proven);
+
+    forgetCommitsThatTheKeepersMissed(atFarewell);
+  }
+
+  private Disk sayFarewellToTwoOfFour() {
+    boot(5);
+    history.world.wires().partition(List.of("m0", "m1", "m2"), List.of("m3", "m4"));
+    history.world.runFor(10_000);
+    history.stop("m0");
+    return history.run("m0").disk();
+  }
+
+  private void forgetCommitsThatTheKeepersMissed(Disk atFarewell) {
+    history.world.wires().heal();
+    history.world.wires().partition(List.of("m0", "m3", "m4"), List.of("m1", "m2"));
+    history.world.runFor(10_000);
+    history.awaitCommit();
+    history.world.wires().heal();
+    history.world.wires().partition(List.of("m0", "m1", "m2"), List.of("m3", "m4"));
+
+    history.restart("m0", atFarewell);
+
+    assertStaysShut("m0");
+    history.recover();
+  }
+
+  private void boot(int founders) {
+    history = new History(1, founders, true).changingMembers();
+    history.boot();
+    history.recover();
+  }
+
+  private void toggle(String node) {
+    long version = history.inForce().version();
+    while (history.inForce().version() == version) {
+      history.toggle(node);
+      history.world.runFor(1_000);
+    }
+    history.recover();
+    history.world.runFor(1_000);
+  }
+
+  private void assertStaysShut(String member) {
+    assertThat(history.world.runUntil(history.run(member)::isAdmitted, 30_000)).isFalse();
+  }
+}

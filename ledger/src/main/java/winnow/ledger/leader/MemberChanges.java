@@ -1,0 +1,143 @@
+package winnow.ledger.leader;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import winnow.ledger.state.LedgerState;
+import winnow.model.LedgerMembers;
+import winnow.model.Topology;
+import winnow.model.message.Order;
+import winnow.replica.Peers;
+import winnow.runtime.Consensus;
+import winnow.runtime.Unavailable;
+
+/**
+ * Adds and removes the ledger's members. An order only puts the wanted list into the topology.
+ * Whoever leads then has consensus change to it, and publishes the result for the other nodes.
+ */
+final class MemberChanges {
+  private static final Logger LOG = LoggerFactory.getLogger(MemberChanges.class);
+  private static final int MOST_MEMBERS = 7;
+
+  private final Consensus consensus;
+  private final LedgerState state;
+  private final Peers peers;
+  private final ClusterController controller;
+  private String lastFailure = "";
+
+  MemberChanges(Consensus consensus, LedgerState state, Peers peers, ClusterController controller) {
+    this.consensus = consensus;
+    this.state = state;
+    this.peers = peers;
+    this.controller = controller;
+  }
+
+  List<String> with(String address) {
+    return Stream.concat(present().stream(), Stream.of(address)).distinct().toList();
+  }
+
+  List<String> without(String address) {
+    return present().stream().filter(member -> !member.equals(address)).toList();
+  }
+
+  /** In a fiber: asks the members whether the order could be carried out, if it concerns them. */
+  Optional<String> foresee(Order order) {
+    return switch (order) {
+      case Order.AddLedgerMember(String address) -> foresee(with(address));
+      case Order.RemoveLedgerMember(String address) ->
+          Stream.concat(present().stream(), wanted().stream()).anyMatch(address::equals)
+              ? foresee(without(address))
+              : Optional.of(address + " is not one of the ledger's members, " + present());
+      default -> Optional.empty();
+    };
+  }
+
+  /** Asking for the present members gives up a change, if that has not been made yet. */
+  Optional<String> objectionTo(List<String> list) {
+    if (list.isEmpty() || list.size() > MOST_MEMBERS) {
+      return Optional.of("the ledger can have from 1 to " + MOST_MEMBERS + " members");
+    }
+    return wanted().isEmpty() || areSame(list, wanted()) || areSame(list, present())
+        ? Optional.empty()
+        : obstacle();
+  }
+
+  /** No other topology may be on its way. */
+  void want(List<String> list) {
+    Topology topology = state.topology();
+    lastFailure = "";
+    controller.append(topology.withLedger(new Topology.Ledger(topology.ledger().members(), list)));
+  }
+
+  /** In words, the change that is under way. */
+  Optional<String> obstacle() {
+    return wanted().isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "the ledger's members are changing to "
+                + wanted()
+                + (lastFailure.isEmpty() ? "" : ", but " + lastFailure));
+  }
+
+  /** In a fiber. Each list is in the state before the next change begins, as reads require. */
+  void step() {
+    controller.awaitPlaced();
+    LedgerMembers members = state.members();
+    Topology topology = state.topology();
+    List<String> wanted = wanted();
+    List<String> published = members.addresses();
+    if (members.isChanging()) {
+      return;
+    }
+    if (!published.equals(topology.ledger().members()) || areSame(wanted, present())) {
+      List<String> left = areSame(wanted, present()) ? List.of() : wanted;
+      controller.append(topology.withLedger(new Topology.Ledger(published, left)));
+    } else if (!wanted.isEmpty()) {
+      changeTo(wanted);
+    }
+  }
+
+  private void changeTo(List<String> wanted) {
+    try {
+      if (wanted.contains(peers.self().address())) {
+        consensus.changeMembers(wanted);
+        LOG.info("the ledger's members are now {}", wanted);
+      } else {
+        consensus.checkMembers(wanted);
+        consensus.handOver();
+      }
+    } catch (Unavailable e) {
+      String failure = String.valueOf(e.getMessage());
+      if (!failure.equals(lastFailure)) {
+        LOG.warn("the ledger's members cannot change to {} yet: {}", wanted, failure);
+      }
+      lastFailure = failure;
+    }
+  }
+
+  private Optional<String> foresee(List<String> list) {
+    try {
+      if (wanted().isEmpty() && !areSame(list, present()) && objectionTo(list).isEmpty()) {
+        consensus.checkMembers(list);
+      }
+      return Optional.empty();
+    } catch (Unavailable e) {
+      return Optional.of(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private List<String> present() {
+    return state.ledgers(peers.ledgers());
+  }
+
+  private List<String> wanted() {
+    return state.topology().ledger().wanted();
+  }
+
+  private static boolean areSame(List<String> some, List<String> others) {
+    return Set.copyOf(some).equals(Set.copyOf(others));
+  }
+}
