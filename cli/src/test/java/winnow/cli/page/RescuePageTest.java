@@ -27,13 +27,19 @@ class RescuePageTest extends OperatorsPage {
     long inner = detach(parent, subfolder);
     long outer = detach(0, parent);
     client.operator().setGrace(Duration.ofSeconds(1));
+    // A dialog in which the window ends asks again, and approves nothing.
+    SharedCluster.await(
+        "both windows have ended",
+        () ->
+            client.status().getSweepsList().stream().filter(it -> it.getDueInMs() == 0).count()
+                == 2);
 
     ask("approve", outer);
-    page.awaitText("effects", "can then be reclaimed");
+    page.awaitText("effects", "can then be reclaimed at once");
     assertThat(page.textOf("effects"))
         .startsWith("101 objects")
         .contains("approved too: " + inner, "cut from objects that go: " + inner);
-    confirm("approved");
+    confirm("The sweep is approved");
     page.click("#close");
     page.awaitText("trash", "with sweep " + inner);
     assertThat(client.status().getObjectsReclaimed()).isEqualTo(101);
