@@ -7,7 +7,6 @@ import java.util.Arrays;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.collector.index.CollectorTuning;
 import winnow.model.log.Notice;
 
@@ -117,7 +116,7 @@ class BacklogCostTest {
     assertThat(small.graph.reclaimed().size()).isEqualTo(documents.length - 1);
   }
 
-  /** Its rehearsal takes the note for reachable, and so links the whole folder again. */
+  /** Judged without the commit before it, it would link the whole folder again. */
   @Test
   void aCommitThatOnlySeemsLargeStaysInItsBatch() {
     scene.ledger.append(new Notice.Pause("the folder must stay in the trash"));
@@ -135,10 +134,7 @@ class BacklogCostTest {
     assertThat(scene.counter("commits_judged_alone")).isOne();
   }
 
-  /**
-   * Each document hangs from two folders, which two commits drop. Neither's rehearsal orphans it,
-   * so the real pass would read what lies below each, one after another.
-   */
+  /** Each document hangs from two folders, which two commits drop. Neither orphans it by itself. */
   @Test
   void commitsThatDependOnEachOtherShareTheirRoundTripsToo() {
     long[] folders = scene.plant(ROOT, 201, 200, false);
@@ -155,9 +151,9 @@ class BacklogCostTest {
     assertThat(scene.counter("judge_rounds")).isLessThan(folders.length / 4);
   }
 
-  /** Many guesses are wrong here, and the oracle checks each verdict. */
+  /** The oracle checks each verdict. */
   @Test
-  void aTangleThatIsRehearsedAgainIsJudgedExactly() {
+  void aTangleIsJudgedExactly() {
     RandomTangle tangle = new RandomTangle(scene, 1, 1_000);
     tangle.change(1_000);
     scene.settle();
@@ -165,15 +161,10 @@ class BacklogCostTest {
     tangle.change(2_000);
     scene.settle();
 
-    assertThat(scene.counter("commits_rehearsed_again")).isPositive();
     scene.assertIndexIsTheGraph();
   }
 
-  /** A tangle of a fifth of this size takes one round for 60 commits. */
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/tangle-outruns-the-judge.md",
-      withExceptions = AssertionError.class)
   void theCommitsOfALargerTangleShareTheirRoundTripsAsWell() {
     int commits = 5_000;
     RandomTangle tangle = new RandomTangle(scene, 2, 5_000);
@@ -187,12 +178,13 @@ class BacklogCostTest {
     assertThat(scene.counter("judge_rounds") - before).isLessThan(commits / 50);
   }
 
-  /** Its rows fit a batch, where the walks cost only processor time. */
+  /** Its rows fit a pass, which ranks it only as it is at the end. */
   @Test
-  void aSmallRingIsPinnedToo() {
+  void aSmallRingNeedsNoPin() {
     jumpAboutARing(400, 500);
 
-    assertThat(scene.counter("pins_proven")).isPositive();
+    assertThat(scene.counter("commits_judged_alone")).isZero();
+    assertThat(scene.counter("index_rows_read")).isLessThan(10L * 400);
   }
 
   private void jumpAboutARing(int size, int jumps) {

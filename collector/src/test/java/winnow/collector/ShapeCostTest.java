@@ -93,6 +93,7 @@ class ShapeCostTest {
     Scene.Edit moveIn = scene.edit();
     Arrays.stream(scene.plant(folder, 100, 100, false)).forEach(id -> moveIn.link(id, folder));
     moveIn.commit();
+    scene.settle();
     detach(folder);
     scene.settle();
     long searched = scene.counter("index_rows_read");

@@ -102,6 +102,19 @@ public record CollectorTuning(
     return Math.min(sweepCandidates, early.objects() - 1);
   }
 
+  /**
+   * So is one that takes more looks at rows. A row is looked at going up, going down, and to find
+   * its top, each time from a few others.
+   */
+  public long commitLooks() {
+    return 8L * probeRows();
+  }
+
+  /** And one that takes more round trips, though by itself it costs several records. */
+  public int commitRounds() {
+    return 4 * searching.quickRoundTrips();
+  }
+
   /** Memory for the changes of the next commits to be judged, which bounds a verdict's commits. */
   public long epochBytes() {
     return cacheBytes;

@@ -46,6 +46,10 @@ final class SuspectApplier {
     IdSet unsupported = new IdSet();
     for (CollectorRecord.Lowered line : reranks.lines()) {
       Row row = queue.mayTake(line.id()) ? rows.get(line.id()) : null;
+      if (row != null && marks.of(row).commit() > reranks.horizon()) {
+        // A pass ranks nothing that it leaves detached, and the sweep has relied on this line.
+        unsupported.add(line.id());
+      }
       if (row == null
           || row.rank().isBelow(line.rank())
           || !marks.of(row).isSetBy(reranks.horizon())) {

@@ -10,9 +10,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import winnow.collector.reading.HedgedRound;
 import winnow.collector.reading.Viewpoint;
-import winnow.collector.search.SearchContext;
 import winnow.model.message.Request;
 import winnow.replica.Replica;
 
@@ -29,38 +27,33 @@ final class Agenda {
   /** Some partition's epoch may end here, so that no row can be read as of a later commit. */
   private long readable = Long.MAX_VALUE;
 
-  private long everListed;
   private boolean orphansInUse;
 
-  Agenda(long through) {
+  private Agenda(long through) {
     this.through = through;
   }
 
   /**
-   * In a fiber: asks the partitions what there is to look at in the commits after one, and through
-   * that of the context's lens.
+   * In a fiber: asks the partitions what there is to look at.
    *
    * @param keep gets the rows that come along
    */
   static Agenda list(
-      SearchContext context,
-      long after,
-      boolean everyDrop,
-      Consumer<List<JudgeCalls.DatedRow>> keep) {
-    Replica replica = context.replica();
-    Viewpoint view = context.view();
+      RowSource source, boolean everyDrop, Consumer<List<JudgeCalls.DatedRow>> keep) {
+    Replica replica = source.replica();
+    Viewpoint view = source.view();
+    long after = source.after();
     int enough =
         Math.ceilDiv(
-            context.limits().sweeping().judgedEvents(),
+            source.limits().sweeping().judgedEvents(),
             Math.min(replica.partitions(), BUSY_PARTITIONS));
     List<Request<JudgeCalls.Events>> requests = new ArrayList<>();
     int[] partitions = partitionsToAsk(replica, after, view.lens().asOf());
     for (int to : partitions) {
-      long mostChanges = context.limits().batchChanges() / partitions.length;
-      requests.add(new JudgeCalls.GetEvents(to, view, after, enough, everyDrop, mostChanges));
+      requests.add(new JudgeCalls.GetEvents(to, view, after, enough, everyDrop));
     }
     Agenda agenda = new Agenda(view.lens().asOf());
-    for (JudgeCalls.Events events : HedgedRound.ask(replica, context.copies(), view, requests)) {
+    for (JudgeCalls.Events events : source.ask(requests)) {
       agenda.add(events);
       keep.accept(events.rows());
     }
@@ -83,7 +76,6 @@ final class Agenda {
     return large == through + 1 && large <= readable ? large : 0;
   }
 
-  /** A view, from which commits may be removed. */
   NavigableMap<Long, LongSet> commitsThrough(long tid) {
     return objects.headMap(tid, true);
   }
@@ -108,14 +100,7 @@ final class Agenda {
   }
 
   void lookAt(long tid, long id) {
-    if (objects.computeIfAbsent(tid, _ -> new LongLinkedOpenHashSet(1)).add(id)) {
-      everListed++;
-    }
-  }
-
-  /** How many objects it has been told to look at, counting each once for a commit. */
-  long everListed() {
-    return everListed;
+    objects.computeIfAbsent(tid, _ -> new LongLinkedOpenHashSet(1)).add(id);
   }
 
   void endAt(long tid) {

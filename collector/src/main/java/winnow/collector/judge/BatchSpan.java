@@ -15,6 +15,7 @@ final class BatchSpan {
   /** A TID is about a microsecond. */
   private static final double SHORT_GUESS = 500_000;
 
+  private static final double LEAST = 10_000;
   private static final double LONG_GUESS = 3_000_000;
   private static final double GROWTH_AFTER_FAILURE = 2;
   private static final double LEAST_AFTER_FAILURE = 50_000;
@@ -39,7 +40,7 @@ final class BatchSpan {
   /** It grows ever faster while batches fit, so that a quiet night takes only a few. */
   void took(long span, boolean wasTooLong, double fullness) {
     double factor = Math.min(wasTooLong ? AFTER_TOO_LONG : growth, BEST_FULLNESS / fullness);
-    tids = span * factor;
+    tids = Math.max(LEAST, span * factor);
     growth = factor < growth ? GROWTH : growth * GROWTH;
   }
 

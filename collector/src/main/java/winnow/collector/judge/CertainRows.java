@@ -7,10 +7,6 @@ import java.util.ArrayList;
 import java.util.List;
 import winnow.collector.index.past.PastLinks;
 import winnow.collector.judge.JudgeCalls.Referred;
-import winnow.collector.reading.HedgedRound;
-import winnow.collector.reading.Lens;
-import winnow.collector.reading.Viewpoint;
-import winnow.collector.search.SearchContext;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.message.Request;
@@ -20,18 +16,17 @@ import winnow.model.message.Request;
  * lie any distance beyond the epoch. Many fibers share the rows, and the rounds that fetch them.
  */
 final class CertainRows {
-  private final SearchContext context;
-  private final Viewpoint view;
-  private final long first;
+  private final RowSource source;
   private final SharedRounds rounds;
   private final Long2ObjectMap<Referred> rows = new Long2ObjectOpenHashMap<>();
 
-  /** For the TIDs from one through that of the context's lens. */
-  CertainRows(SearchContext context, long first) {
-    this.context = context;
-    this.first = first;
-    view = context.view();
-    rounds = new SharedRounds(context.replica().loop(), this::has, this::fetchRound);
+  CertainRows(RowSource source) {
+    this.source = source;
+    rounds = new SharedRounds(source.replica().loop(), this::has, this::fetchRound);
+  }
+
+  int size() {
+    return rows.size();
   }
 
   boolean has(long id) {
@@ -50,20 +45,18 @@ final class CertainRows {
 
   /** In a fiber: the first referents of a wide row, as of a TID after its last use. */
   PastLinks.Page referents(long id, int limit, long tid) {
-    Viewpoint then = view.through(new Lens(Lens.Side.PAST, tid, 0));
-    int partition = Ids.partition(id, context.replica().partitions());
-    return context
-        .copies()
-        .ask(new JudgeCalls.GetLinks(partition, then, id, false, 0, limit), view)
-        .await();
+    return source.ask(List.of(source.forPage(id, false, tid, 0, limit))).getFirst();
   }
 
   private void fetchRound(IdSet ids) {
     while (!ids.isEmpty()) {
       List<Request<JudgeCalls.Spans>> requests = new ArrayList<>();
-      ids.byPartition(context.replica().partitions())
-          .forEach((to, share) -> requests.add(new JudgeCalls.GetSpans(to, view, first, share, 0)));
-      for (var reply : HedgedRound.ask(context.replica(), context.copies(), view, requests)) {
+      ids.byPartition(source.replica().partitions())
+          .forEach(
+              (to, share) ->
+                  requests.add(
+                      new JudgeCalls.GetSpans(to, source.view(), source.after(), share, 0)));
+      for (var reply : source.ask(requests)) {
         for (Referred row : reply.rows()) {
           rows.put(row.id(), row);
           ids.remove(row.id());

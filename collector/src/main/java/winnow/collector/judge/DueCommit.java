@@ -27,6 +27,9 @@ final class DueCommit {
   /** Of one object's referrers. */
   private static final int MOST_TRIED = 128;
 
+  /** A brief search has this part of a commit's round trips, since the others wait for it. */
+  private static final int BRIEF_PARTS = 8;
+
   /** An object that a climb has come to from another. */
   private record Step(long id, @Nullable Step below) {}
 
@@ -42,14 +45,24 @@ final class DueCommit {
   private long looksLeft;
   private int waitsLeft;
 
-  DueCommit(long tid, CertainRows rows, CollectorTuning limits, SearchMemory.Share memory) {
+  DueCommit(
+      long tid,
+      CertainRows rows,
+      CollectorTuning limits,
+      SearchMemory.Share memory,
+      boolean briefly) {
     this.tid = tid;
     this.rows = rows;
     this.memory = memory;
     after = new Proofs(tid);
     mostRows = limits.probeRows();
-    looksLeft = (long) GraphAt.LOOKS_A_ROW * mostRows;
-    waitsLeft = GraphAt.WAITS_A_QUICK_SEARCH * limits.searching().quickRoundTrips();
+    looksLeft = limits.commitLooks();
+    waitsLeft = limits.commitRounds() / (briefly ? BRIEF_PARTS : 1);
+  }
+
+  /** After {@link TooLarge}: whether it lacked only shared memory or round trips. */
+  boolean mayEndWithMore() {
+    return memory.isSpent() || waitsLeft < 0;
   }
 
   /**

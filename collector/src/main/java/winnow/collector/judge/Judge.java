@@ -3,7 +3,6 @@ package winnow.collector.judge;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,6 +20,7 @@ import winnow.model.Rank;
 import winnow.model.log.JudgeRecord;
 import winnow.model.message.DetachCalls;
 import winnow.model.message.LedgerCalls;
+import winnow.model.message.LimitCalls;
 import winnow.replica.Replica;
 import winnow.runtime.Unavailable;
 
@@ -46,20 +46,17 @@ public final class Judge {
 
   /** Reclaims the orphans of commits that overtake the judge. Each call waits. */
   public interface Reclaimer {
-    /**
-     * Empty if nothing may be reclaimed now. Otherwise it tells whether the sweep limit lets a
-     * commit's orphans go unasked.
-     */
-    Optional<Predicate<JudgeRecord.Size>> allowance();
+    /** What the sweep limit lets go unasked. It is empty if nothing may be reclaimed now. */
+    Optional<LimitCalls.Allowance> allowance();
 
     /** Returns false if the objects must be offered again. */
-    boolean reclaim(IdSet ids, long due, long horizon, IndexClient searched);
+    boolean reclaim(
+        IdSet ids, long due, long horizon, IndexClient searched, LimitCalls.Allowance foundUnder);
   }
 
   private final Replica replica;
   private final Index index;
   private final IndexClient copies;
-  private final Reclaimer reclaimer;
   private final OrdinaryCommits ordinary;
   private final FailureLog failures;
   private final BatchSpan batchSpan;
@@ -72,14 +69,10 @@ public final class Judge {
 
   private long awaitedSinceMs;
 
-  /** The due commits through this TID have been offered to the reclaimer. */
-  private long overtaken;
-
-  private Judge(Replica replica, Index index, IndexClient copies, Reclaimer reclaimer) {
+  private Judge(Replica replica, Index index, IndexClient copies) {
     this.replica = replica;
     this.index = index;
     this.copies = copies;
-    this.reclaimer = reclaimer;
     failures = new FailureLog(replica, "judging");
     batchSpan = new BatchSpan(replica.partitions());
     ordinary =
@@ -88,10 +81,14 @@ public final class Judge {
 
   /** Runs for as long as the copy lives. */
   public static Judge start(Replica replica, Index index, IndexClient copies, Reclaimer reclaimer) {
-    Judge judge = new Judge(replica, index, copies, reclaimer);
+    Judge judge = new Judge(replica, index, copies);
+    Overtaker overtaker = new Overtaker(replica, index, copies, reclaimer);
+    replica.network().serve(JudgeCalls.Overtake.class, replica.partition(), overtaker::take);
     if (replica.partition() == partition(replica.partitions())) {
       replica.loop().repeat(Records.gatherMs(replica) / 2, judge.failures.watching(judge::catchUp));
-      replica.loop().repeat(Records.gatherMs(replica), judge::overtake);
+      var overtaking =
+          new Overtaking(replica, index, () -> judge.failures.lastingCause().isPresent());
+      replica.loop().repeat(Records.gatherMs(replica), overtaking::turn);
     }
     return judge;
   }
@@ -166,62 +163,28 @@ public final class Judge {
     }
   }
 
-  /**
-   * Rows come with all their changes through the lens's commit, so that must be the batch's end.
-   */
   private void judgeNext(Verdicts verdicts, long lastCommit) {
     verdicts.endMoves();
     long after = verdicts.last().through();
     long end = batchSpan.end(after, lastCommit);
-    CommitBatch batch = new CommitBatch(context(verdicts, end, false, 0), verdicts.last());
-    boolean wasTooLong = batch.end() < end;
-    if (wasTooLong) {
-      end = batch.end();
-      batch = new CommitBatch(context(verdicts, end, false, 0), verdicts.last());
-    }
-    if (batch.isTooFullToRehearse()) {
-      batchSpan.took(end - after, true, batch.fullness());
-      return;
-    }
-    JudgeRecord.Verdict verdict = batch.judge(verdicts.newName());
-    if (verdict.result().through() > after) {
+    SearchContext context = context(verdicts, end, false, 0);
+    var source = new RowSource(replica, context.copies(), index.limits(), context.view(), after);
+    Pass pass = new Pass(source, verdicts.last());
+    JudgeRecord.Verdict verdict = pass.judge(verdicts.newName());
+    long through = verdict.result().through();
+    if (through > after) {
       verdicts.add(verdict);
-      ordinary.note(after, verdict, batch.orphansInUse());
+      ordinary.note(after, verdict, pass.orphansInUse());
     }
-    if (batch.large() != 0) {
-      batchSpan.metLarge(batch.large() - after);
-      lookahead.noteNewRanks(batch.overturned());
-      if (!pinAhead(verdicts, batch.large(), lastCommit)) {
-        judgeLarge(verdicts, batch.large());
+    if (pass.large() != 0) {
+      batchSpan.metLarge(pass.large() - after);
+      if (!pinAhead(verdicts, pass.large(), lastCommit)) {
+        judgeLarge(verdicts, pass.large());
       }
-    } else if (verdict.result().through() == lastCommit) {
-      batchSpan.caughtUp(end - after, batch.fullness());
+    } else if (through == lastCommit) {
+      batchSpan.caughtUp(end - after, pass.fullness());
     } else {
-      batchSpan.took(end - after, wasTooLong, batch.fullness());
-    }
-  }
-
-  private void overtake() {
-    for (LargeCommit commit;
-        (commit = large) != null && replica.time().floor() > Math.max(overtaken, commit.tid()); ) {
-      long floor = replica.time().floor();
-      Optional<Predicate<JudgeRecord.Size>> allowance = reclaimer.allowance();
-      if (allowance.isEmpty()) {
-        return;
-      }
-      SearchContext context =
-          context(new Verdicts(replica, index.marks(), failures), floor, false, 0);
-      Overtaker.Found found =
-          new Overtaker(context, Math.max(overtaken, commit.tid()), allowance.get()).find();
-      if (!found.ids().isEmpty()
-          && !reclaimer.reclaim(found.ids(), found.due(), found.horizon(), context.copies())) {
-        return;
-      }
-      replica.counters().get("objects_overtaking").add(found.ids().size());
-      overtaken = found.through();
-      if (overtaken >= floor) {
-        return;
-      }
+      batchSpan.took(through - after, through < end, pass.fullness());
     }
   }
 
@@ -246,7 +209,6 @@ public final class Judge {
     return !pins.isEmpty();
   }
 
-  /** From here on, small commits may overtake. */
   private LargeCommit begin(Verdicts verdicts, long tid, long dueMs) {
     LargeCommit commit = new LargeCommit(context(verdicts, tid, true, dueMs), verdicts);
     large = commit;

@@ -1,10 +1,8 @@
 package winnow.collector.judge;
 
 import java.util.List;
-import winnow.collector.index.Hints;
 import winnow.collector.index.Links;
 import winnow.collector.index.Row;
-import winnow.collector.index.past.Dates;
 import winnow.collector.index.past.PastLinks;
 import winnow.collector.reading.Viewpoint;
 import winnow.model.IdSet;
@@ -23,11 +21,9 @@ final class JudgeCalls {
    * @param enough it stops after the commit at which it has so many
    * @param everyDrop to list all that lost a reference or was created without one, whatever the
    *     marks. Only then does it go beyond the epoch, and it sends no rows
-   * @param mostChanges as in {@link GetRows}. It leaves out the rows that would be abridged
    */
   @RequestId(0x3d91c6f70be24a58L)
-  record GetEvents(
-      int partition, Viewpoint view, long after, int enough, boolean everyDrop, long mostChanges)
+  record GetEvents(int partition, Viewpoint view, long after, int enough, boolean everyDrop)
       implements Request<Events> {}
 
   /**
@@ -37,7 +33,7 @@ final class JudgeCalls {
    * @param large the next commit, if that has too many objects for a batch; otherwise 0
    * @param ids an object to look at, for each of {@code tids}
    * @param created how many objects were created here, for each of {@code creators}
-   * @param rows of those of the objects that are in this partition; none if it ends early
+   * @param rows of the objects; none if it ends early
    * @param orphansInUse whether a commit has lately used an orphan here whose window was over
    */
   record Events(
@@ -53,46 +49,53 @@ final class JudgeCalls {
   /**
    * Rows of reclaimed objects that have been purged are left out.
    *
-   * @param chains those of the ids beyond which it may send more of its rows
-   * @param mostChanges how many changed references the reply may list, beyond a few for each row
+   * @param chains those of the ids below which it may send more of its rows
+   * @param extended those that get up to {@code mostChanges} of their changes. Others get a few
    */
   @RequestId(0x86e0b3d42f7c195aL)
   record GetRows(
-      int partition, Viewpoint view, long after, IdSet ids, List<Chain> chains, long mostChanges)
+      int partition,
+      Viewpoint view,
+      long after,
+      IdSet ids,
+      IdSet chains,
+      IdSet extended,
+      int mostChanges)
       implements Request<DatedRows> {}
 
-  /** A search has come to this object along a chain, and is likely to go on the same way. */
-  record Chain(long id, boolean upward) {}
-
-  /** The abridged rows list no changes, only because the reply had no room for them. */
-  record DatedRows(List<DatedRow> rows, IdSet abridged) {
-    List<DatedRow> unabridged() {
-      return rows.stream().filter(row -> !abridged.contains(row.id())).toList();
-    }
-  }
+  record DatedRows(List<DatedRow> rows) {}
 
   /**
-   * A row from which the object's references at any commit of a batch can be told.
-   *
-   * @param hints as of the batch's last commit, and so are the references
-   * @param marked as of the last verdict
-   * @param allReferrers false if they must be read in pages. The same goes for the referents
-   * @param changes those in the batch that concern references, oldest first
-   * @param allChanges false if those are too many, and none is listed
+   * A row from which the object's references can be told, at any TID after the last verdict and
+   * through {@code knownThrough}. Its rank, support and mark are as of that verdict.
    */
   record DatedRow(
       long id,
-      long used,
-      boolean reclaimed,
       Rank rank,
-      Hints hints,
+      long support,
+      long likely,
       boolean marked,
-      long[] referrers,
-      boolean allReferrers,
-      long[] referents,
-      boolean allReferents,
-      List<Dates.Change> changes,
-      boolean allChanges) {}
+      long knownThrough,
+      Side referrers,
+      Side referents) {}
+
+  /**
+   * An object's referrers or referents.
+   *
+   * @param ids ascending, as of the row's last known TID
+   * @param whole false if they must be read in pages. The ids are then only its hints
+   * @param changed the other end of each change, oldest first
+   * @param changedAt for each, twice its TID's distance from the verdict, plus 1 if it is a drop
+   */
+  record Side(long[] ids, boolean whole, long[] changed, long[] changedAt) {
+    long tidAt(int change) {
+      return changedAt[change] / 2;
+    }
+
+    boolean isDropAt(int change) {
+      return changedAt[change] % 2 == 1;
+    }
+  }
 
   @RequestId(0x4fa8ff8a0e98d806L)
   record GetLinks(int partition, Viewpoint view, long id, boolean ofReferrers, long from, int limit)
@@ -139,6 +142,18 @@ final class JudgeCalls {
       return from <= tid && tid < until;
     }
   }
+
+  /**
+   * Has the leading copy reclaim what it can of the orphans of some due commits.
+   *
+   * @param position of the log, at which they are due
+   */
+  @RequestId(0x9a47c2e15b0d63f8L)
+  record Overtake(int partition, long position, long after, long through)
+      implements Request<Overtaken> {}
+
+  /** It has dealt with the commits through this TID, of which so many dropped something. */
+  record Overtaken(long through, int commits) {}
 
   /** Asks what one large commit did. */
   @RequestId(0x5f3edd61a542fe21L)

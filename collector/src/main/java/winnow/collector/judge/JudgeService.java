@@ -2,14 +2,12 @@ package winnow.collector.judge;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectRBTreeMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import winnow.collector.index.Hints;
@@ -19,7 +17,6 @@ import winnow.collector.index.past.Dates;
 import winnow.collector.index.past.PastLinks;
 import winnow.collector.reading.Lens;
 import winnow.collector.reading.Reading;
-import winnow.collector.reading.Viewpoint;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.Rank;
@@ -31,12 +28,6 @@ import winnow.runtime.Unavailable;
 public final class JudgeService {
   /** A scan also ends after so many pages for each event that would be enough. */
   private static final int PAGES_AN_EVENT = 4;
-
-  /** How many rows are sent ahead along a chain. */
-  private static final int ROWS_AHEAD = 256;
-
-  /** A row may list so many changed references, however full its reply is. */
-  private static final int FEW_CHANGES = 4;
 
   private final Replica replica;
   private final Index index;
@@ -53,7 +44,7 @@ public final class JudgeService {
     Network network = replica.network();
     int partition = replica.partition();
     network.serve(JudgeCalls.GetEvents.class, partition, ask -> service.new EventScan(ask).run());
-    network.serve(JudgeCalls.GetRows.class, partition, service::rowsAndChains);
+    network.serve(JudgeCalls.GetRows.class, partition, service::rows);
     network.serve(JudgeCalls.GetLinks.class, partition, service::links);
     network.serve(
         JudgeCalls.GetSpans.class, partition, ask -> new ReferrerSpans(replica, index, ask).read());
@@ -134,8 +125,10 @@ public final class JudgeService {
           read.containsKey(change.id()) ? read.get(change.id()) : stored(change.id(), reading);
       read.put(row.id(), row);
       if (reading.isMarked(row)) {
-        change.forEachLinked(id -> add(change.tid(), id));
-        walked.add(change.id());
+        if (change.referrers().added().length + change.referents().added().length > 0) {
+          add(change.tid(), change.id());
+          walked.add(change.id());
+        }
       } else if (change.dropsSupport(row.hints().support())) {
         add(change.tid(), change.id());
         if (change.referrers().added().length == 0) {
@@ -150,15 +143,10 @@ public final class JudgeService {
     }
 
     private JudgeCalls.Events reply(long through, long large) {
-      IdSet own = new IdSet();
-      // A batch that ends early may be listed again as of its own end, where rows cost less.
+      // If it ends early, other partitions may end earlier still.
       boolean isWhole =
           !request.everyDrop() && Math.max(through, large) == request.view().lens().asOf();
-      for (long id : isWhole ? ids.toLongArray() : LongArrays.EMPTY_ARRAY) {
-        if (id != Ids.ROOT && Ids.partition(id, replica.partitions()) == replica.partition()) {
-          own.add(id);
-        }
-      }
+      IdSet own = isWhole ? IdSet.of(ids.toLongArray()) : new IdSet();
       return new JudgeCalls.Events(
           through,
           large,
@@ -172,96 +160,34 @@ public final class JudgeService {
 
     /** With many partitions, each round that this saves would have asked most of them. */
     private List<JudgeCalls.DatedRow> withNeighbours(IdSet own) {
-      var reader = new RowReader(request.view(), request.after(), read, request.mostChanges());
-      List<JudgeCalls.DatedRow> rows = new ArrayList<>(reader.read(own).unabridged());
+      var reader = new DatedRowReader(replica, index, request.view(), request.after(), read);
+      List<JudgeCalls.DatedRow> rows = reader.read(own);
       if (replica.partitions() <= replica.tuning(JudgeTuning.STANDARD).askAllUpTo()) {
         return rows;
       }
       IdSet near = new IdSet();
       for (JudgeCalls.DatedRow row : rows) {
         if (walked.contains(row.id()) && near.size() < (long) PAGES_AN_EVENT * request.enough()) {
-          LongStream.concat(Arrays.stream(row.referrers()), Arrays.stream(row.referents()))
+          LongStream.concat(
+                  Arrays.stream(row.referrers().ids()), Arrays.stream(row.referents().ids()))
               .filter(id -> id != Ids.ROOT && Ids.block(id) == Ids.block(row.id()))
               .forEach(near::add);
         }
       }
-      rows.addAll(reader.read(near.without(own)).unabridged());
+      rows.addAll(reader.read(near.without(own)));
       return rows;
     }
   }
 
-  private JudgeCalls.DatedRows rowsAndChains(JudgeCalls.GetRows request) {
-    Reading reading = new Reading(replica, index, request.view());
+  private JudgeCalls.DatedRows rows(JudgeCalls.GetRows request) {
     index.past().extendTo(request.view().lens().asOf());
-    IdSet ids = request.ids().copy();
-    Long2ObjectMap<Row> read = new Long2ObjectOpenHashMap<>();
-    request.chains().forEach(chain -> ids.addAll(along(chain, request, reading, read)));
-    return new RowReader(request.view(), request.after(), read, request.mostChanges()).read(ids);
-  }
-
-  /** The next objects along a chain, as far as it stays in this partition. It reads their rows. */
-  private IdSet along(
-      JudgeCalls.Chain chain,
-      JudgeCalls.GetRows request,
-      Reading reading,
-      Long2ObjectMap<Row> read) {
-    IdSet found = new IdSet();
-    LongArrayList ids = LongArrayList.of(chain.id());
-    for (int at = 0; at < ids.size() && found.size() < ROWS_AHEAD; at++) {
-      long id = ids.getLong(at);
-      boolean isLocal =
-          id != Ids.ROOT && Ids.partition(id, replica.partitions()) == replica.partition();
-      Row stored = isLocal && !found.contains(id) ? reading.since(id, request.after()) : null;
-      // A busy hub has many changes, and is no link of a chain.
-      if (stored != null && (stored.used() <= request.after() || stored.referrers().isWhole())) {
-        found.add(id);
-        read.put(id, stored);
-        Row row = reading.throughLens(stored);
-        ids.addElements(ids.size(), (chain.upward() ? row.referrers() : row.referents()).inline());
-      }
-    }
-    return found;
-  }
-
-  /** Reads the rows of one reply, which has room for only so many changes. */
-  private final class RowReader {
-    private final Viewpoint view;
-    private final long after;
-    private final Long2ObjectMap<Row> known;
-    private long room;
-
-    RowReader(Viewpoint view, long after, Long2ObjectMap<Row> known, long room) {
-      this.view = view;
-      this.after = after;
-      this.known = known;
-      this.room = room;
-    }
-
-    JudgeCalls.DatedRows read(IdSet ids) {
-      Reading reading = new Reading(replica, index, view).expecting(ids);
-      var reply = new JudgeCalls.DatedRows(new ArrayList<>(), new IdSet());
-      ids.forEach(
-          id -> {
-            boolean isKnown = known.containsKey(id) && known.get(id).used() <= view.lens().asOf();
-            Row row = isKnown ? reading.throughLens(known.get(id)) : reading.living(id);
-            if (row != null) {
-              add(row, reply);
-            }
-          });
-      requireUnjudged(index, after);
-      return reply;
-    }
-
-    private void add(Row row, JudgeCalls.DatedRows reply) {
-      int mostOfARow = index.limits().paging().linkIds();
-      room += FEW_CHANGES;
-      JudgeCalls.DatedRow dated = dated(row, after, view.lens().asOf(), Math.min(room, mostOfARow));
-      if (!dated.allChanges() && room < mostOfARow) {
-        reply.abridged().add(row.id());
-      }
-      room -= dated.changes().stream().mapToLong(Dates.Change::references).sum();
-      reply.rows().add(dated);
-    }
+    var reader =
+        new DatedRowReader(
+            replica, index, request.view(), request.after(), Long2ObjectMaps.emptyMap());
+    List<JudgeCalls.DatedRow> rows = reader.read(request.ids().without(request.extended()));
+    rows.addAll(reader.below(request.chains(), rows));
+    rows.addAll(reader.read(request.extended(), request.mostChanges()));
+    return new JudgeCalls.DatedRows(rows);
   }
 
   /** A verdict removes the dates of its commits, so what was read since may lack some. */
@@ -269,29 +195,6 @@ public final class JudgeService {
     if (index.marks().judged().through() > after) {
       throw new Unavailable("the commits after " + after + " have been judged meanwhile");
     }
-  }
-
-  private JudgeCalls.DatedRow dated(Row row, long after, long through, long most) {
-    if (row.used() > after) {
-      index.awaitPast(row.used());
-    }
-    Optional<List<Dates.Change>> changes = index.past().changes(row, after, through, most);
-    boolean all = changes.isPresent();
-    boolean allReferrers = all && row.referrers().isWhole();
-    boolean allReferents = all && row.referents().isWhole();
-    return new JudgeCalls.DatedRow(
-        row.id(),
-        row.used(),
-        replica.reclaimed().contains(row.id()),
-        row.rank(),
-        row.hints(),
-        !row.mark().isNone(),
-        allReferrers ? row.referrers().inline() : LongArrays.EMPTY_ARRAY,
-        allReferrers,
-        allReferents ? row.referents().inline() : LongArrays.EMPTY_ARRAY,
-        allReferents,
-        changes.orElse(List.of()),
-        all);
   }
 
   private PastLinks.Page links(JudgeCalls.GetLinks request) {

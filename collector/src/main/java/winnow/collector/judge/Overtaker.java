@@ -8,140 +8,173 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
-import winnow.collector.search.SearchContext;
+import winnow.collector.index.Index;
+import winnow.collector.reading.IndexClient;
+import winnow.collector.reading.Lens;
+import winnow.collector.reading.Viewpoint;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.log.JudgeRecord;
+import winnow.model.message.LimitCalls;
+import winnow.replica.Replica;
 import winnow.runtime.Promise;
 import winnow.runtime.Unavailable;
 
 /**
- * Finds the orphans of small due commits that the judge has not reached, so that they need not wait
- * for a long walk. It logs nothing, and the judge will still come to those commits.
+ * Reclaims the orphans of small due commits that the judge has not reached, a stretch at a time. It
+ * logs no verdict, and the judge will still come to those commits.
  *
- * <p>Each is a {@link DueCommit} of its own. One that takes more than a bounded search is left to
- * the judge.
+ * <p>Each is a {@link DueCommit} of its own, and first gets a brief search. Those that need more
+ * are searched afterwards, if this partition has time to spare, and are otherwise left to the
+ * judge.
  */
 final class Overtaker {
-  /**
-   * Objects that may be reclaimed, if no commit after {@code horizon} has used them.
-   *
-   * @param due the first of their commits
-   * @param horizon the last of their commits
-   * @param through it has looked at every commit through this TID
-   */
-  record Found(IdSet ids, long due, long horizon, long through) {}
-
-  /** Of the searches that ran out of shared memory, so many begin again at a time. */
+  /** Of the commits that need more than a brief search, so many are searched at a time. */
   private static final int DEAR_AT_ONCE = 8;
 
-  private final SearchContext context;
-  private final Predicate<JudgeRecord.Size> mayGo;
-  private final long after;
-  private final CertainRows rows;
-  private final IdSet found = new IdSet();
-  private final LongSummaryStatistics tids = new LongSummaryStatistics();
+  private final Replica replica;
+  private final Index index;
+  private final IndexClient copies;
+  private final Judge.Reclaimer reclaimer;
+  private boolean isOnDearCommits;
 
-  /**
-   * @param context its lens is at the last commit to take, which must be due
-   * @param mayGo whether the sweep limit lets the orphans of such a commit go unasked
-   */
-  Overtaker(SearchContext context, long after, Predicate<JudgeRecord.Size> mayGo) {
-    this.context = context;
-    this.mayGo = mayGo;
-    this.after = after;
-    rows = new CertainRows(context, after);
+  Overtaker(Replica replica, Index index, IndexClient copies, Judge.Reclaimer reclaimer) {
+    this.replica = replica;
+    this.index = index;
+    this.copies = copies;
+    this.reclaimer = reclaimer;
   }
 
-  /** In a fiber. It may stop at an earlier commit than the lens's. */
-  Found find() {
-    Agenda agenda = Agenda.list(context, after, true, _ -> {});
-    List<Long> commits = List.copyOf(agenda.commitsThrough(agenda.through()).keySet());
-    SearchMemory memory = new SearchMemory(context.limits().quickRows(), commits.size());
-    searchAgain(search(commits, agenda, memory::share), agenda);
-    leaveOutWhatOthersReferTo(found);
-    return new Found(
-        found, tids.getMin(), tids.getMax(), Math.max(agenda.through(), agenda.large()));
+  /** In a fiber. */
+  JudgeCalls.Overtaken take(JudgeCalls.Overtake request) {
+    replica.awaitPosition(request.position());
+    return reclaimer
+        .allowance()
+        .map(allowance -> new Stretch(request, allowance).take())
+        .orElse(new JudgeCalls.Overtaken(request.after(), 0));
   }
 
-  /**
-   * Ends the agenda before the first commit that it leaves out. A round must be short, and keep
-   * what it has found, since its reads fail once the judge passes the commit where it began.
-   */
-  private void searchAgain(List<Long> dear, Agenda agenda) {
-    SearchMemory.Share memory = SearchMemory.unshared();
-    for (List<Long> few : Lists.partition(dear, DEAR_AT_ONCE)) {
+  private final class Stretch {
+    private final LimitCalls.Allowance allowance;
+    private final IndexClient searched = copies.forOneSweep();
+    private final Agenda agenda;
+    private final CertainRows rows;
+    private IdSet found = new IdSet();
+    private LongSummaryStatistics tids = new LongSummaryStatistics();
+
+    Stretch(JudgeCalls.Overtake request, LimitCalls.Allowance allowance) {
+      this.allowance = allowance;
+      Lens lens = new Lens(Lens.Side.PAST, request.through(), 0);
+      var view = new Viewpoint(replica.position(), replica.position(), false, 0, lens);
+      var source = new RowSource(replica, searched, index.limits(), view, request.after());
+      agenda = Agenda.list(source, true, _ -> {});
+      rows = new CertainRows(source);
+    }
+
+    JudgeCalls.Overtaken take() {
+      List<Long> commits = List.copyOf(agenda.commitsThrough(agenda.through()).keySet());
+      SearchMemory memory = new SearchMemory(index.limits().quickRows(), commits.size());
+      List<Long> dear = search(commits, memory::share, true);
+      reclaim();
+      if (!dear.isEmpty() && !isOnDearCommits) {
+        isOnDearCommits = true;
+        replica.loop().spawn(() -> takeDear(dear));
+      }
+      return new JudgeCalls.Overtaken(Math.max(agenda.through(), agenda.large()), commits.size());
+    }
+
+    /**
+     * In a tangle these searches find little, and the judge needs the time. So after those that
+     * found nothing it rests, for so long that only one partition is at such work on average.
+     */
+    private void takeDear(List<Long> dear) {
+      long beganMs = replica.loop().millis();
+      boolean wasOfUse = false;
       try {
-        search(few, agenda, () -> memory);
+        for (List<Long> few : Lists.partition(dear, DEAR_AT_ONCE)) {
+          if (rows.size() <= index.limits().quickRows()) {
+            search(few, SearchMemory::unshared, false);
+            replica.pace(0);
+          }
+        }
+        wasOfUse = reclaim();
       } catch (Unavailable e) {
-        agenda.endAt(few.getFirst() - 1);
-        return;
+        // They are left to the judge, which has most likely come to them.
       }
-      if (memory.used() > 2L * context.limits().quickRows()) {
-        agenda.endAt(few.getLast());
-        return;
+      if (!wasOfUse) {
+        replica.loop().sleep((replica.loop().millis() - beganMs) * replica.partitions());
+      }
+      isOnDearCommits = false;
+    }
+
+    /** Searches the commits side by side, and returns those that need more than their share. */
+    private List<Long> search(
+        List<Long> commits, Supplier<SearchMemory.Share> shares, boolean briefly) {
+      List<Long> unfinished = new ArrayList<>();
+      List<Promise<Boolean>> searches = new ArrayList<>();
+      for (long tid : commits) {
+        var commit = new DueCommit(tid, rows, index.limits(), shares.get(), briefly);
+        searches.add(replica.loop().fork(() -> finishes(commit, tid) || unfinished.add(tid)));
+      }
+      Promise.awaitAll(searches);
+      return unfinished;
+    }
+
+    /** Notes what it seems to have orphaned, as far as the referrers of that are known. */
+    private boolean finishes(DueCommit commit, long tid) {
+      try {
+        LongSet touched = agenda.commitsThrough(tid).lastEntry().getValue();
+        // An unjudged commit may have left nothing reachable.
+        var size = new JudgeRecord.Size(tid, commit.flood(touched) + agenda.createdBy(tid), 0);
+        if (allowance.limit().isPassedBy(size.objects(), size.reachable())
+            || allowance.waits(size)) {
+          return true;
+        }
+        for (long id : commit.own(touched).toLongArray()) {
+          if (!rows.get(id).reclaimed() && rows.get(id).referrers().isWhole()) {
+            found.add(id);
+            tids.accept(tid);
+          }
+        }
+        return true;
+      } catch (TooLarge e) {
+        return !commit.mayEndWithMore();
       }
     }
-  }
 
-  /** Searches the commits side by side, and returns those that ran out of memory. */
-  private List<Long> search(
-      List<Long> commits, Agenda agenda, Supplier<SearchMemory.Share> shares) {
-    List<SearchMemory.Share> paying = new ArrayList<>();
-    List<Promise<LongSet>> searches = new ArrayList<>();
-    for (long tid : commits) {
-      SearchMemory.Share memory = shares.get();
-      paying.add(memory);
-      searches.add(context.replica().loop().fork(() -> orphansOf(tid, agenda, memory)));
+    /** Returns whether it had found anything. */
+    private boolean reclaim() {
+      IdSet ids = found;
+      LongSummaryStatistics commits = tids;
+      found = new IdSet();
+      tids = new LongSummaryStatistics();
+      leaveOutWhatOthersReferTo(ids);
+      if (ids.isEmpty()) {
+        return false;
+      }
+      if (!reclaimer.reclaim(ids, commits.getMin(), commits.getMax(), searched, allowance)) {
+        throw new Unavailable("another sweep holds orphans of commits that overtake the judge");
+      }
+      replica.counters().get("objects_overtaking").add(ids.size());
+      return true;
     }
-    List<LongSet> orphans = Promise.awaitAll(searches);
-    List<Long> unfinished = new ArrayList<>();
-    for (int i = 0; i < commits.size(); i++) {
-      if (paying.get(i).isSpent()) {
-        unfinished.add(commits.get(i));
-      } else if (!orphans.get(i).isEmpty()) {
-        orphans.get(i).forEach((long id) -> found.add(id));
-        tids.accept(commits.get(i));
+
+    /** The safety rule lets an object go only with all of its referrers. */
+    private void leaveOutWhatOthersReferTo(IdSet ids) {
+      for (LongList kept = new LongArrayList(ids.toArray()); !kept.isEmpty(); ) {
+        kept.removeIf(id -> !hasOutsider(id, ids));
+        kept.forEach((long id) -> ids.remove(id));
+        kept = kept.isEmpty() ? kept : new LongArrayList(ids.toArray());
       }
     }
-    return unfinished;
-  }
 
-  /** What it seems to have orphaned, as far as the referrers of that are known. */
-  private LongSet orphansOf(long tid, Agenda agenda, SearchMemory.Share memory) {
-    try {
-      LongSet touched = agenda.commitsThrough(tid).lastEntry().getValue();
-      DueCommit commit = new DueCommit(tid, rows, context.limits(), memory);
-      long most = commit.flood(touched) + agenda.createdBy(tid);
-      // The commit that is being walked may have left nothing reachable.
-      if (!mayGo.test(new JudgeRecord.Size(tid, most, 0))) {
-        return LongSet.of();
-      }
-      LongSet orphans = commit.own(touched);
-      orphans.removeIf(
-          (long id) -> rows.get(id).reclaimed() || !rows.get(id).referrers().isWhole());
-      return orphans;
-    } catch (TooLarge e) {
-      return LongSet.of();
+    private boolean hasOutsider(long id, IdSet members) {
+      return Arrays.stream(rows.get(id).referrers().inline())
+          .anyMatch(
+              above ->
+                  !members.contains(above)
+                      && (above == Ids.ROOT || !rows.has(above) || !rows.get(above).reclaimed()));
     }
-  }
-
-  /** The safety rule lets an object go only with all of its referrers. */
-  private void leaveOutWhatOthersReferTo(IdSet ids) {
-    for (LongList kept = new LongArrayList(ids.toArray()); !kept.isEmpty(); ) {
-      kept.removeIf(id -> !ids.contains(id) || !hasOutsider(id, ids));
-      kept.forEach((long id) -> ids.remove(id));
-      kept = kept.isEmpty() ? kept : new LongArrayList(ids.toArray());
-    }
-  }
-
-  private boolean hasOutsider(long id, IdSet members) {
-    return Arrays.stream(rows.get(id).referrers().inline())
-        .anyMatch(
-            above ->
-                !members.contains(above)
-                    && (above == Ids.ROOT || !rows.has(above) || !rows.get(above).reclaimed()));
   }
 }

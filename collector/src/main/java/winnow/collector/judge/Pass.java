@@ -1,106 +1,164 @@
 package winnow.collector.judge;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import com.google.common.collect.Iterables;
+import it.unimi.dsi.fastutil.longs.Long2ObjectRBTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import winnow.collector.index.past.Dates;
-import winnow.collector.search.SearchContext;
-import winnow.model.log.JudgeRecord.Pin;
+import winnow.model.IdSet;
+import winnow.model.log.JudgeRecord;
+import winnow.model.log.JudgeRecord.Judged;
 
-/** Goes through an agenda in order, and keeps what it has decided. */
+/**
+ * Judges the next small commits all at once, for one verdict. It works out the TIDs at which each
+ * object was unreachable, by {@link Doubt} and then {@link Rescue}. Each such gap counts for the
+ * commit at which it begins, and one that lasts to the end gives the mark.
+ *
+ * <p>So commits that depend on each other still share their rounds of reading, and an object that
+ * they move about is ranked only once. The {@link Budget} decides where the pass ends.
+ */
 final class Pass {
-  /** What a pass takes the commits outside its agenda to have done. */
-  interface Premise {
-    Premise NOTHING = (_, _) -> null;
-
-    /** Null if no commit of the batch before this one has changed the object. */
-    @Nullable Standing before(long tid, long id);
-  }
-
-  private static final int BRIEF_PARTS = 16;
-
-  private final SearchContext context;
-  private final BatchRows rows;
+  private final RowSource source;
+  private final Judged before;
   private final Agenda agenda;
-  private final Premise premise;
-  private final List<Pin> pins;
-  private final SearchMemory.Share memory;
-  private final Long2ObjectMap<Standing> changed = new Long2ObjectLinkedOpenHashMap<>(4);
-  private long changedAgain;
+  private final Budget budget;
+  private final Cells cells;
+  private final Doubt doubt;
+  private final Rescue rescue;
 
-  Pass(
-      SearchContext context,
-      BatchRows rows,
-      Agenda agenda,
-      Premise premise,
-      List<Pin> pins,
-      SearchMemory.Share memory) {
-    this.context = context;
-    this.rows = rows;
-    this.agenda = agenda;
-    this.premise = premise;
-    this.pins = pins;
-    this.memory = memory;
+  /** The listed objects that have a mark. */
+  private final List<Cell> marked = new ArrayList<>();
+
+  /** In a fiber. The source's lens is at the last commit that the pass may take. */
+  Pass(RowSource source, Judged before) {
+    this.source = source;
+    this.before = before;
+    List<JudgeCalls.DatedRow> rows = new ArrayList<>();
+    agenda = Agenda.list(source, false, rows::addAll);
+    for (JudgeRecord.Pin pin : before.standingPins()) {
+      // Its object is in no queue, so it must get a real support before it can be orphaned.
+      agenda.endAt(pin.paste());
+      agenda.lookAt(pin.paste(), pin.id());
+    }
+    budget = new Budget(source, agenda);
+    cells = new Cells(source, budget, before.standingPins());
+    cells.hold(rows);
+    doubt = new Doubt(cells, budget, source.limits().searching().confirmRounds());
+    rescue = new Rescue(cells, budget);
   }
 
-  Long2ObjectMap<Standing> changed() {
-    return changed;
+  /** The commit after the pass if that must be judged by itself, or 0. */
+  long large() {
+    return agenda.large();
   }
 
-  /** How often a commit has changed an object that an earlier one of this pass had changed. */
-  long changedAgain() {
-    return changedAgain;
+  double fullness() {
+    return budget.fullness();
   }
 
-  /** The next commit, if it is at or before a TID; otherwise 0. */
-  long next(long through) {
-    var commits = agenda.commitsThrough(through);
-    return commits.isEmpty() ? 0 : commits.firstKey();
+  boolean orphansInUse() {
+    return agenda.orphansInUse();
   }
 
-  /** In a fiber. If it throws {@link TooLarge}, nothing of the commit has been decided. */
-  SmallCommit judgeNext() {
-    return judgeNext(1);
-  }
-
-  /** The same, for a commit whose rehearsal has used up its share of rows and round trips. */
-  SmallCommit judgeNextBriefly() {
-    return judgeNext(BRIEF_PARTS);
-  }
-
-  private SmallCommit judgeNext(int parts) {
-    Map.Entry<Long, LongSet> next = agenda.commitsThrough(Long.MAX_VALUE).pollFirstEntry();
-    long tid = next.getKey();
-    GraphAt graph = new GraphAt(tid, rows, id -> before(tid, id), pins, context.limits(), memory);
-    graph.divideShare(parts);
-    SmallCommit commit = new SmallCommit(graph, context.replica().loop());
-    commit.judge(new LongArrayList(next.getValue()));
-    changedAgain += graph.changed().keySet().longStream().filter(changed::containsKey).count();
-    changed.putAll(graph.changed());
-    graph.changed().forEach((id, standing) -> followUp(graph, id, standing));
-    return commit;
-  }
-
-  private @Nullable Standing before(long tid, long id) {
-    Standing own = changed.get(id);
-    return own == null ? premise.before(tid, id) : own;
-  }
-
-  /** The partitions listed the later commits' objects by what they knew before the batch. */
-  private void followUp(GraphAt graph, long id, Standing standing) {
-    for (Dates.Change change : graph.row(id).changes()) {
-      if (change.tid() <= graph.tid()) {
-        continue;
-      }
-      if (standing.isMarked()) {
-        change.forEachLinked(other -> agenda.lookAt(change.tid(), other));
-      } else if (change.dropsSupport(standing.support())) {
-        agenda.lookAt(change.tid(), id);
+  /** In a fiber. */
+  JudgeRecord.Verdict judge(long name) {
+    LongSet listed = new LongOpenHashSet();
+    for (var commit : agenda.commitsThrough(agenda.through()).entrySet()) {
+      long[] onward = Times.from(commit.getKey());
+      for (long id : commit.getValue().toLongArray()) {
+        if (listed.add(id)) {
+          cells.with(id, onward, (cell, times) -> cells.withReferences(cell, times, this::seed));
+        }
       }
     }
+    doubt.settle();
+    for (Cell cell : doubt.fallen()) {
+      rescue.askReferrers(cell);
+      budget.pause();
+    }
+    marked.forEach(this::askNewReferrers);
+    rescue.settle();
+    return verdict(name);
+  }
+
+  /** What a marked object gains may have been created under it. */
+  private void seed(Cell cell, long[] times) {
+    if (Times.isEmpty(times)) {
+      return;
+    }
+    if (!cell.isMarked) {
+      doubt.check(cell, times);
+      return;
+    }
+    marked.add(cell);
+    withGained(cell.referents(), (referent, at) -> doubt.spread(cell, referent, at));
+  }
+
+  /** Its older referrers are marked too, and will tell it if they are rescued. */
+  private void askNewReferrers(Cell cell) {
+    withGained(cell.referrers(), (referrer, at) -> rescue.offer(cell, referrer, at));
+  }
+
+  private void withGained(References list, Cells.Task task) {
+    list.forEachGained((other, times) -> cells.with(other, times, task));
+  }
+
+  /** By commit. A commit with many orphans ends the pass, since it is swept early. */
+  private Long2ObjectSortedMap<Tally> count() {
+    Long2ObjectSortedMap<Tally> tallies = new Long2ObjectRBTreeMap<>();
+    long first = source.after() + 1;
+    long end = budget.end();
+    for (Cell cell : Iterables.concat(doubt.fallen(), rescue.revived())) {
+      long[] gaps = Times.minus(cell.doubt, cell.rescued);
+      if (cell.isMarked && !Times.has(gaps, first)) {
+        tallies.computeIfAbsent(first, Tally::new).addReturned();
+      }
+      for (int i = 0; i < gaps.length && gaps[i] <= end; i += 2) {
+        if (!cell.isMarked || gaps[i] > first) {
+          tallies.computeIfAbsent(gaps[i], Tally::new).addOrphan(cell, gaps[i + 1] > end);
+        }
+        if (gaps[i + 1] <= end) {
+          tallies.computeIfAbsent(gaps[i + 1], Tally::new).addReturned();
+        }
+      }
+    }
+    for (var commit : tallies.long2ObjectEntrySet()) {
+      if (commit.getValue().orphans() > source.limits().probeRows()) {
+        agenda.endBeforeLarge(commit.getLongKey());
+        return count();
+      }
+    }
+    return tallies.headMap(end + 1);
+  }
+
+  private JudgeRecord.Verdict verdict(long name) {
+    List<JudgeRecord.Size> sizes = new ArrayList<>();
+    List<JudgeRecord.Orphans> orphans = new ArrayList<>();
+    long reachable = before.reachable();
+    for (var commit : count().long2ObjectEntrySet()) {
+      Tally tally = commit.getValue();
+      reachable += agenda.takeCreatedThrough(commit.getLongKey() - 1);
+      if (tally.orphans() > 0) {
+        sizes.add(new JudgeRecord.Size(commit.getLongKey(), tally.orphans(), reachable));
+      }
+      reachable += tally.returned() - tally.orphans();
+      orphans.addAll(tally.byTop());
+    }
+    long end = budget.end();
+    reachable += agenda.takeCreatedThrough(end);
+    IdSet revived = new IdSet();
+    rescue.revived().stream()
+        .filter(cell -> cell.rescued[0] <= end)
+        .forEach(cell -> revived.add(cell.id));
+    return new JudgeRecord.Verdict(
+        before.name(),
+        new Judged(name, end, reachable, before.standingPins()),
+        0,
+        sizes,
+        orphans,
+        revived,
+        new Ranking(end, doubt.seats(), rescue.steps()).lines());
   }
 }

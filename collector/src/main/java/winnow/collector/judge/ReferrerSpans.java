@@ -32,6 +32,8 @@ import winnow.replica.Replica;
 final class ReferrerSpans {
   private static final int OF_A_WIDE_ROW = 16;
 
+  private record Change(long tid, long referrer, boolean added) {}
+
   private final Replica replica;
   private final Index index;
   private final JudgeCalls.GetSpans request;
@@ -95,9 +97,15 @@ final class ReferrerSpans {
 
   /** Begins with the referrers at a TID, and goes back through their changes. */
   private List<Span> spansThrough(Row row, long tid, List<Span> later) {
-    Optional<List<Dates.Change>> changes =
-        index.past().changes(row, first, tid, index.limits().followLinks());
-    if (changes.isEmpty()) {
+    List<Change> changes = new ArrayList<>();
+    Dates.ReferenceVisitor collect =
+        (at, ofReferrers, other, added) -> {
+          if (ofReferrers) {
+            changes.add(new Change(at, other, added));
+          }
+        };
+    int most = (int) index.limits().followLinks();
+    if (index.past().forEachChange(row, first, tid, most, collect) < tid) {
       return later;
     }
     List<Span> spans = new ArrayList<>();
@@ -111,13 +119,12 @@ final class ReferrerSpans {
         spans.add(span);
       }
     }
-    changesRead += changes.get().size();
-    for (Dates.Change change : changes.get().reversed()) {
-      for (long referrer : change.referrers().added()) {
-        spans.add(new Span(referrer, change.tid(), ends.remove(referrer)));
-      }
-      for (long referrer : change.referrers().dropped()) {
-        ends.put(referrer, change.tid());
+    changesRead += changes.size();
+    for (Change change : changes.reversed()) {
+      if (change.added()) {
+        spans.add(new Span(change.referrer(), change.tid(), ends.remove(change.referrer())));
+      } else {
+        ends.put(change.referrer(), change.tid());
       }
     }
     ends.forEach((referrer, end) -> spans.add(new Span(referrer, 0, end)));

@@ -2,13 +2,11 @@ package winnow.collector.sweep;
 
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
 import winnow.collector.judge.Judge;
 import winnow.collector.limit.Approvals;
 import winnow.collector.reading.IndexClient;
 import winnow.collector.search.SearchContext;
 import winnow.model.IdSet;
-import winnow.model.log.JudgeRecord;
 import winnow.model.log.SweepRecord;
 import winnow.model.message.LimitCalls;
 
@@ -18,9 +16,6 @@ final class OvertakingSets implements Judge.Reclaimer {
   private final Approvals approvals;
   private final SearchContexts contexts;
   private final Reclamations reclamations;
-
-  /** The terms under which the last set was found. */
-  private LimitCalls.Allowance allowance = LimitCalls.Allowance.UNUSED;
 
   OvertakingSets(
       BooleanSupplier maySweep,
@@ -34,18 +29,13 @@ final class OvertakingSets implements Judge.Reclaimer {
   }
 
   @Override
-  public Optional<Predicate<JudgeRecord.Size>> allowance() {
-    if (!maySweep.getAsBoolean()) {
-      return Optional.empty();
-    }
-    LimitCalls.Allowance now = approvals.allowance();
-    allowance = now;
-    return Optional.of(
-        size -> !now.limit().isPassedBy(size.objects(), size.reachable()) && !now.waits(size));
+  public Optional<LimitCalls.Allowance> allowance() {
+    return maySweep.getAsBoolean() ? Optional.of(approvals.allowance()) : Optional.empty();
   }
 
   @Override
-  public boolean reclaim(IdSet ids, long due, long horizon, IndexClient searched) {
+  public boolean reclaim(
+      IdSet ids, long due, long horizon, IndexClient searched, LimitCalls.Allowance allowance) {
     SearchContext context = contexts.forFound(horizon, searched, allowance);
     var handover =
         new SweepRecord.Handover(

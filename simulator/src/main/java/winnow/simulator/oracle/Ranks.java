@@ -52,6 +52,9 @@ final class Ranks {
     List<Long> unsupported = new ArrayList<>();
     for (CollectorRecord.Lowered line : record.lines()) {
       long mark = verdicts.markOf(line.id());
+      if (record.position() >= builtAt && mark > record.horizon()) {
+        unsupported.add(line.id());
+      }
       if (record.position() < builtAt
           || mark == 0
           || mark > record.horizon()

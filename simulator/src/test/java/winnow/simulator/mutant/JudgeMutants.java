@@ -15,12 +15,8 @@ import winnow.simulator.mutant.ToldMutants.Told;
 
 /** The rules of the judge, its marks and the sweep limit. */
 final class JudgeMutants {
-  private static final String SMALL = "collector/judge/SmallCommit";
   private static final String LARGE = "collector/judge/LargeCommit";
-  private static final String GRAPH = "collector/judge/GraphAt";
-  private static final String PASS = "collector/judge/Pass";
   private static final String SERVICE = "collector/judge/JudgeService";
-  private static final String WAY_DOWN = "collector/judge/WayDown";
   private static final String OVERTAKER = "collector/judge/Overtaker";
   private static final String DUE_COMMIT = "collector/judge/DueCommit";
   private static final String READING = "collector/reading/Reading";
@@ -33,9 +29,6 @@ final class JudgeMutants {
   static final List<Mutant> SEEDED =
       List.of(
           new Mutant(
-              "as_of",
-              swap(GRAPH, "change.tid() > tid) { ReferenceDiff", "false) { ReferenceDiff")),
-          new Mutant(
               "as_of_rows", swap(READING, "(row.used() > view.lens().asOf() ||", "(false ||")),
           new Mutant(
               "as_of_wide_rows",
@@ -43,7 +36,6 @@ final class JudgeMutants {
                   "collector/index/past/PastLinks",
                   "inOne(Page.through(now, other.last()).ids(), other.ids())",
                   "Page.through(now, other.last()).ids()")),
-          new Mutant("as_of_support", swap(GRAPH, "return !added;", "held = added;")),
           new Mutant(
               "harmless_until_changed", never(MARKS, "changedSinceUse.containsKey(change.id())")),
           new Mutant("harmless_until_large", drop(MARKS, "allInDoubtThrough = tid;")),
@@ -51,46 +43,6 @@ final class JudgeMutants {
           new Mutant(
               "pieces_saved",
               drop("collector/index/trash/Drafts", "stored.put(key, CODEC.encode(piece));")));
-
-  private static final List<Mutant> IN_BATCHES =
-      List.of(
-          new Mutant(
-              "follow_marked",
-              drop(PASS, "change.forEachLinked(other -> agenda.lookAt(change.tid(), other));")),
-          new Mutant("follow_support", drop(PASS, "agenda.lookAt(change.tid(), id);")),
-          new Mutant(
-              "ignore_marked",
-              swap(
-                  SMALL,
-                  "graph, id, graph.of(id).rank(), graph::isMarked)",
-                  "graph, id, graph.of(id).rank(), above -> graph.of(above).rank().equals(winnow.model.Rank.TOP) || graph.wasOrphanedNow(above))")),
-          new Mutant("judge_lowers", never("collector/judge/WayUp", "rank.isBelow(own)")),
-          new Mutant(
-              "ask_again",
-              swap(
-                  SMALL,
-                  "doubtful = graph.restingOn(fallen);",
-                  "doubtful = graph.restingOn(fallen); doubtful.removeIf(graph.changed()::containsKey);")),
-          new Mutant("born_adrift", swap(SERVICE, "change.adrift() || (request", "(request")),
-          new Mutant(
-              "born_in_trash",
-              drop(
-                  "collector/index/past/Dates",
-                  "Arrays.stream(referents.added()).forEach(visitor);")),
-          new Mutant(
-              "revive_below", swap(SMALL, "graph.referentsOf(front);", "new LongArrayList();")),
-          new Mutant(
-              "live_source",
-              never(
-                  SMALL,
-                  "LongList.of(graph.referrerChange(id).added()).longStream().allMatch(graph::isMarked)")),
-          new Mutant("seat_the_revived", drop(SMALL, "settle(revived);")),
-          new Mutant(
-              "doubt_below", swap(WAY_DOWN, "graph.restingOn(front);", "new LongArrayList();")),
-          new Mutant("rescue_below", drop(WAY_DOWN, "rescueBelow(id);")),
-          new Mutant(
-              "raise_the_rescued",
-              swap(WAY_DOWN, "above.isBelow(own) ? own : above.plus(Rank.GAP)", "own")));
 
   private static final List<Mutant> BETWEEN_BATCHES =
       List.of(
@@ -114,13 +66,6 @@ final class JudgeMutants {
   private static final List<Told> SCRIPTED =
       List.of(
           new Told(
-              new Mutant(
-                  "no_support",
-                  swap(GRAPH, "pairs.getLong(i) || support == Hints.ABSENT", "pairs.getLong(i)")),
-              STORIES,
-              "anObjectWithNoKnownSupportFallsWithItsReferrers",
-              "WRONG_VERDICT"),
-          new Told(
               new Mutant("stale_support", drop(COMMIT_APPLIER, "hints = hints.withoutSupport();")),
               STORIES,
               "aFormerSupportThatHasMovedUpKeepsNoCycle",
@@ -130,13 +75,6 @@ final class JudgeMutants {
                   "stale_support_unjudged", drop(MARKS, "forgetLostSupport(change, orphans);")),
               STORIES,
               "norDoesOneThatIsBackBeforeTheJudgeHasLooked",
-              "COVERAGE"),
-          new Told(
-              new Mutant(
-                  "support_ranks_lower",
-                  drop(SMALL, "&& support.rank().maySupport(graph.of(id).rank())")),
-              STORIES,
-              "whatAFormerSupportLinksAgainMovesUpWithIt",
               "COVERAGE"),
           new Told(
               new Mutant(
@@ -274,19 +212,6 @@ final class JudgeMutants {
               "WRONG_VERDICT"),
           new Told(
               new Mutant(
-                  "overtake",
-                  drop(
-                      JUDGE, "replica.loop().repeat(Records.gatherMs(replica), judge::overtake);")),
-              STORIES,
-              "aSmallDeleteOvertakesALongWalkAndIsCountedLater",
-              "left behind"),
-          new Told(
-              new Mutant("overtake_own_horizon", swap(JUDGE, "found.horizon()", "floor")),
-              STORIES,
-              "aSmallDeleteOvertakesALongWalkAndIsCountedLater",
-              "STUCK"),
-          new Told(
-              new Mutant(
                   "rows_until_judged",
                   swap("collector/purge/Purger", "batch.horizon() <= judged", "true")),
               STORIES,
@@ -295,14 +220,17 @@ final class JudgeMutants {
           new Told(
               new Mutant(
                   "overtake_within_limit",
-                  never(OVERTAKER, "!mayGo.test(new JudgeRecord.Size(tid, most, 0))")),
+                  swap(
+                      OVERTAKER,
+                      "commit.flood(touched) + agenda.createdBy(tid)",
+                      "0 * commit.flood(touched)")),
               STORIES,
               "aCommitThatIsPastTheLimitDoesNotOvertake",
               "PAST_THE_LIMIT"),
           new Told(
               new Mutant(
                   "overtake_share",
-                  swap(OVERTAKER, "Size(tid, most, 0)", "Size(tid, most, 2_105)")),
+                  swap(OVERTAKER, "agenda.createdBy(tid), 0)", "agenda.createdBy(tid), 2_105)")),
               STORIES,
               "norDoesOneThatIsPastAShareOfWhatTheWalkedCommitLeft",
               "PAST_THE_LIMIT"),
@@ -334,7 +262,6 @@ final class JudgeMutants {
 
   static final List<Told> TOLD =
       Stream.of(
-              byHistories(IN_BATCHES, "inBatches"),
               byHistories(BETWEEN_BATCHES, "inBatchesAndAlone"),
               byHistories(ALONE, "mostlyAlone"),
               SCRIPTED)

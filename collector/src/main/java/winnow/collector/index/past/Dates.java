@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import winnow.collector.index.Hints;
 import winnow.model.ReferenceDiff;
@@ -34,7 +33,7 @@ public final class Dates {
   private static final int BYTES_A_READ = 1 << 16;
 
   /** Hears that a commit added or dropped one of an object's referrers or referents. */
-  interface ReferenceVisitor {
+  public interface ReferenceVisitor {
     void visit(long tid, boolean ofReferrers, long other, boolean added);
   }
 
@@ -68,14 +67,6 @@ public final class Dates {
       return support == Hints.ABSENT
           ? dropped.length > 0
           : Arrays.binarySearch(dropped, support) >= 0;
-    }
-
-    /** Visits the object if it gained a referrer, and each referent that it gained. */
-    public void forEachLinked(LongConsumer visitor) {
-      if (referrers.added().length > 0) {
-        visitor.accept(id);
-      }
-      Arrays.stream(referents.added()).forEach(visitor);
     }
 
     /** Referents come before referrers, and then what it added before what it dropped. */

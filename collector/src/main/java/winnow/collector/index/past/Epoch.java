@@ -3,12 +3,7 @@ package winnow.collector.index.past;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
 import java.util.Optional;
-import winnow.model.ReferenceDiff;
 
 /**
  * The references that the first unjudged commits changed, by object and in memory. It takes whole
@@ -109,8 +104,11 @@ final class Epoch {
    */
   int forEachHeld(long id, long after, Dates.ReferenceVisitor visitor) {
     LongArrayList own = flipsOf(id);
-    int first = indexAfter(own, after);
-    for (int at = first; at < own.size(); at += 2) {
+    return visit(own, indexAfter(own, after), own.size(), visitor);
+  }
+
+  private static int visit(LongArrayList own, int first, int end, Dates.ReferenceVisitor visitor) {
+    for (int at = first; at < end; at += 2) {
       long head = own.getLong(at);
       visitor.visit(
           head >>> FLAG_BITS,
@@ -118,7 +116,7 @@ final class Epoch {
           own.getLong(at + 1),
           (head & DROPPED) == 0);
     }
-    return (own.size() - first) / 2;
+    return (end - first) / 2;
   }
 
   /** What a large last commit did to the object, if that commit is after one TID and by another. */
@@ -128,40 +126,22 @@ final class Epoch {
         : Optional.empty();
   }
 
-  /** Oldest first. It is empty if they name more than so many references. */
-  Optional<List<Dates.Change>> changes(long id, long after, long through, long most) {
+  /**
+   * Visits, oldest first, what the commits after one TID and through another did to the object. It
+   * stops before a commit that would take it past so many references, and returns how far it came.
+   */
+  long forEachChange(long id, long after, long through, int most, Dates.ReferenceVisitor visitor) {
     LongArrayList own = flipsOf(id);
     int first = indexAfter(own, after);
-    int end = indexAfter(own, through);
-    Optional<Dates.Change> unheld = unheldChange(id, after, through);
-    if ((end - first) / 2 + unheld.map(Dates.Change::references).orElse(0) > most) {
-      return Optional.empty();
+    boolean fits = (indexAfter(own, through) - first) / 2 <= most;
+    long last = fits ? through : (own.getLong(first + 2 * most) >>> FLAG_BITS) - 1;
+    int visited = visit(own, first, indexAfter(own, last), visitor);
+    Optional<Dates.Change> unheld = unheldChange(id, after, last);
+    if (unheld.isPresent() && visited + unheld.get().references() > most) {
+      return lastTid - 1;
     }
-    List<Dates.Change> changes = new ArrayList<>();
-    for (int at = first; at < end; ) {
-      long tid = own.getLong(at) >>> FLAG_BITS;
-      long[][] lists = new long[1 << FLAG_BITS][];
-      for (int flags = 0; flags < lists.length; flags++) {
-        lists[flags] = othersFrom(own, at, tid << FLAG_BITS | flags);
-        at += 2 * lists[flags].length;
-      }
-      var referents = new ReferenceDiff(lists[0], lists[DROPPED]);
-      var referrers = new ReferenceDiff(lists[OF_REFERRERS], lists[OF_REFERRERS | DROPPED]);
-      changes.add(new Dates.Change(tid, id, 0, false, referents, referrers));
-    }
-    unheld.ifPresent(changes::add);
-    return Optional.of(changes);
-  }
-
-  /** The other ends of a run of flips that have this head. */
-  private static long[] othersFrom(LongArrayList own, int first, long head) {
-    int end = first;
-    while (end < own.size() && own.getLong(end) == head) {
-      end += 2;
-    }
-    long[] others = end == first ? LongArrays.EMPTY_ARRAY : new long[(end - first) / 2];
-    Arrays.setAll(others, i -> own.getLong(first + 2 * i + 1));
-    return others;
+    unheld.ifPresent(change -> change.forEachReference(visitor));
+    return last;
   }
 
   private LongArrayList flipsOf(long id) {

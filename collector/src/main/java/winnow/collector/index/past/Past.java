@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -169,17 +168,25 @@ public final class Past {
   }
 
   /**
-   * The object's changes of references after one TID and through another, oldest first. It is empty
-   * if they name more than so many references.
+   * Visits, oldest first, what the commits after one TID and through another did to the object's
+   * references. It stops before a commit that would take it past so many, and returns the TID
+   * through which it has come.
    */
-  public Optional<List<Dates.Change>> changes(Row row, long after, long through, long most) {
+  public long forEachChange(
+      Row row, long after, long through, int most, Dates.ReferenceVisitor visitor) {
     if (row.used() <= after) {
-      return Optional.of(List.of());
+      return through;
     }
     require(row, through);
-    Optional<List<Dates.Change>> changes = epoch.changes(row.id(), after, through, most);
-    undone.add(changes.map(List::size).orElse(0));
-    return changes;
+    return epoch.forEachChange(
+        row.id(),
+        after,
+        through,
+        most,
+        (tid, ofReferrers, other, added) -> {
+          undone.increment();
+          visitor.visit(tid, ofReferrers, other, added);
+        });
   }
 
   /** Up to so many of the entries of one of the object's directions, from an id on. */

@@ -273,19 +273,25 @@ class PastTest {
     }
 
     private void checkChanges(Row row, Side side, int through) {
-      List<Dates.Change> changes = past.changes(row, judged, through, Long.MAX_VALUE).orElseThrow();
-      assertThat(changes).map(Dates.Change::tid).isSorted().doesNotHaveDuplicates();
-      for (int tid = judged + 1; tid <= through; tid++) {
-        long commit = tid;
-        ReferenceDiff diff =
-            changes.stream()
-                .filter(change -> change.tid() == commit)
-                .map(change -> side.ofReferrers() ? change.referrers() : change.referents())
-                .findAny()
-                .orElse(ReferenceDiff.NONE);
-        Set<Long> before = at(tid - 1, side);
-        assertThat(diff.added()).isEqualTo(sorted(Sets.difference(at(tid, side), before)));
-        assertThat(diff.dropped()).isEqualTo(sorted(Sets.difference(before, at(tid, side))));
+      Set<Long> linked = new TreeSet<>(at(judged, side));
+      int most = through % 2 == 0 ? Integer.MAX_VALUE : through % 7;
+      List<long[]> changes = new ArrayList<>();
+      Dates.ReferenceVisitor collect =
+          (tid, ofReferrers, other, added) ->
+              changes.add(
+                  new long[] {tid, ofReferrers == side.ofReferrers() ? other : -1, added ? 1 : 0});
+      long known = past.forEachChange(row, judged, through, most, collect);
+      assertThat(changes).hasSizeLessThanOrEqualTo(most).map(change -> change[0]).isSorted();
+      assertThat(changes).allMatch(change -> change[0] <= known);
+      assertThat(known)
+          .isBetween(most == Integer.MAX_VALUE ? through : (long) judged, (long) through);
+      for (int tid = judged + 1; tid <= known; tid++) {
+        for (long[] change : changes) {
+          if (change[0] == tid && change[1] >= 0) {
+            assertThat(change[2] == 1 ? linked.add(change[1]) : linked.remove(change[1])).isTrue();
+          }
+        }
+        assertThat(linked).isEqualTo(at(tid, side));
       }
     }
 

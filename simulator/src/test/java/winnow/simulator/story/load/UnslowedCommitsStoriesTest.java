@@ -98,6 +98,8 @@ class UnslowedCommitsStoriesTest {
     long drop = load.empty(folder);
     story.world.runFor(OUTAGE_MS);
     load.order(new Order.Approve(drop));
+    // The set may be released in one round or in many, and only many would make a lag.
+    story.world.wires().delay(message -> 3 * Bottleneck.RELEASES.applyAsLong(message));
     assertALagAndNoSlowing();
   }
 

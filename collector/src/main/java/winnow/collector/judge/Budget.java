@@ -1,0 +1,141 @@
+package winnow.collector.judge;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Arrays;
+import winnow.collector.index.CollectorTuning;
+import winnow.runtime.Loop;
+
+/**
+ * What a pass may spend, and so where it ends. What holds at a TID never depends on later ones, so
+ * the end can move back at any moment, and the work on earlier commits stays good.
+ *
+ * <p>Work on a set of TIDs is charged to the first. A commit that overruns its share is judged by
+ * itself, after the pass. If all of them overrun together, the pass gives up the later half.
+ */
+final class Budget {
+  private static final int STEPS_A_ROW = 32;
+  private static final int STEPS_A_TURN = 4_096;
+  private static final int DEEP_ROUNDS = 12;
+  private static final int NARROW_ROUND = 8;
+  private static final int CHAINS_A_COMMIT = 24;
+  private static final double FIRST_HALVING = 2;
+  private static final double BETWEEN_HALVINGS = 0.5;
+
+  private static final class Spent {
+    int rows;
+    long looks;
+    int rounds;
+    int chains;
+    int lastRound = -1;
+  }
+
+  private final Agenda agenda;
+  private final CollectorTuning limits;
+  private final Loop loop;
+  private final long after;
+  private final double mostRows;
+  private final Long2ObjectOpenHashMap<Spent> byCommit = new Long2ObjectOpenHashMap<>();
+  private double nextHalving = FIRST_HALVING;
+  private long rows;
+  private long steps;
+  private long turnBegan;
+  private int rounds;
+
+  Budget(RowSource source, Agenda agenda) {
+    this.agenda = agenda;
+    limits = source.limits();
+    loop = source.replica().loop();
+    after = source.after();
+    // With many partitions, most of the time is for the calls, however few rows each brings.
+    boolean many = source.replica().partitions() > BatchSpan.FEW_PARTITIONS;
+    mostRows = (many ? 2.0 : 1.0) * limits.quickRows();
+  }
+
+  long end() {
+    return agenda.through();
+  }
+
+  /** What it has spent, as a share of what a pass should. */
+  double fullness() {
+    return Math.max(
+        Math.max(rows, steps / STEPS_A_ROW) / mostRows, rounds / (double) limits.commitRounds());
+  }
+
+  /** The TIDs, or none if they all lie beyond the end. */
+  long[] within(long[] times) {
+    return Times.isEmpty(times) || times[0] > end() ? Times.NONE : times;
+  }
+
+  /** Charges a look at an object, and returns the TIDs that are still in the pass. */
+  long[] look(long[] times, boolean isAtANewRow) {
+    step(1 + times.length / Long.BYTES);
+    if (!Times.isEmpty(within(times))) {
+      Spent spent = spentBy(times[0]);
+      spent.rows += isAtANewRow ? 1 : 0;
+      if (++spent.looks > limits.commitLooks() || spent.rows > limits.probeRows()) {
+        agenda.endBeforeLarge(times[0]);
+      }
+    }
+    return within(times);
+  }
+
+  /** Charges the next round to a commit that waits for it. */
+  void waits(long tid) {
+    Spent spent = spentBy(tid);
+    spent.rounds += spent.lastRound == rounds ? 0 : 1;
+    spent.lastRound = rounds;
+    if (spent.rounds > limits.commitRounds()) {
+      agenda.endBeforeLarge(tid);
+    }
+  }
+
+  /**
+   * Whether a commit that goes down should get the rows further below too. A long run of rounds is
+   * likely to be a chain: its own, or one that a few commits hand on, as in a queue.
+   */
+  boolean readsAhead(long tid, int waiting) {
+    Spent spent = spentBy(tid);
+    return (waiting <= NARROW_ROUND ? rounds : spent.rounds) > DEEP_ROUNDS
+        && spent.chains++ < CHAINS_A_COMMIT;
+  }
+
+  void step(long count) {
+    steps += count;
+  }
+
+  void hold(long moreRows) {
+    rows += moreRows;
+  }
+
+  void endRound() {
+    rounds++;
+  }
+
+  /** For work from a TID on, with a row that is known only through another. */
+  void endWith(long knownThrough, long first) {
+    long last = Math.max(knownThrough, first - 1);
+    if (last > after) {
+      agenda.endAt(last);
+    } else {
+      agenda.endBeforeLarge(after + 1);
+    }
+  }
+
+  /** In a fiber, between two tasks. */
+  void pause() {
+    if (fullness() > nextHalving) {
+      nextHalving = fullness() + BETWEEN_HALVINGS;
+      long[] commits = byCommit.keySet().longStream().filter(tid -> tid <= end()).toArray();
+      Arrays.sort(commits);
+      agenda.endAt(commits.length == 0 ? end() : commits[(commits.length - 1) / 2]);
+    }
+    if (steps - turnBegan > STEPS_A_TURN) {
+      turnBegan = steps;
+      loop.giveWay();
+    }
+  }
+
+  private Spent spentBy(long tid) {
+    return byCommit.computeIfAbsent(tid, _ -> new Spent());
+  }
+}

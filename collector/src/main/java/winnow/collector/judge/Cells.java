@@ -1,0 +1,277 @@
+package winnow.collector.judge;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.function.BiConsumer;
+import winnow.collector.index.past.PastLinks;
+import winnow.collector.judge.JudgeCalls.DatedRow;
+import winnow.model.IdSet;
+import winnow.model.Ids;
+import winnow.model.Rank;
+import winnow.model.log.JudgeRecord;
+import winnow.model.message.Request;
+import winnow.runtime.Promise;
+import winnow.runtime.Unavailable;
+
+/**
+ * The objects that a pass has read, and the tasks that wait for more. A task runs at once if its
+ * row is there. All that the others lack is fetched in one round, when nothing else is left to do.
+ *
+ * <p>A task whose TIDs have left the pass is still run, with none.
+ */
+final class Cells {
+  /** Work on one object, for a set of {@link Times}. */
+  interface Task extends BiConsumer<Cell, long[]> {}
+
+  private static final int MOST_CHAINS = 32;
+  private static final int LINKS_AS_A_ROW = 16;
+  private static final int CHANGES_AS_A_ROW = 4;
+
+  private record Waiter(long id, long[] times, boolean isDownward, Task task) {}
+
+  private record PageWaiter(References list, long[] times, Runnable task) {}
+
+  private final RowSource source;
+  private final Budget budget;
+  private final Cell purged;
+  private final Long2ObjectMap<long[]> pinned = new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectOpenHashMap<Cell> cells = new Long2ObjectOpenHashMap<>();
+  private final Queue<Cell> queue = new PriorityQueue<>(Comparator.comparing(cell -> cell.rank));
+  private final LongSet lacking = new LongOpenHashSet();
+  private List<Waiter> waiters = new ArrayList<>();
+  private List<PageWaiter> pageWaiters = new ArrayList<>();
+  private long changesHeld;
+
+  Cells(RowSource source, Budget budget, List<JudgeRecord.Pin> pins) {
+    this.source = source;
+    this.budget = budget;
+    for (JudgeRecord.Pin pin : pins) {
+      pinned.merge(pin.id(), Times.span(source.after() + 1, pin.paste()), Times::or);
+    }
+    purged = new Cell(Cell.emptyRow(-1, Rank.TOP, true), source.after(), Times.NONE);
+    purged.isPaidFor = true;
+    Cell root = new Cell(Cell.emptyRow(Ids.ROOT, Rank.BOTTOM, false), source.after(), Times.NONE);
+    root.isPaidFor = true;
+    cells.put(Ids.ROOT, root);
+  }
+
+  /** A row that it has already stays as it is, since the pass may have relied on it. */
+  void hold(List<DatedRow> rows) {
+    for (DatedRow row : rows) {
+      if (!cells.containsKey(row.id())) {
+        long[] pin = pinned.getOrDefault(row.id(), Times.NONE);
+        cells.put(row.id(), new Cell(row, source.after(), pin));
+        weigh(row);
+      }
+    }
+  }
+
+  private void weigh(DatedRow row) {
+    int changes = row.referrers().changed().length + row.referents().changed().length;
+    int links = row.referrers().ids().length + row.referents().ids().length;
+    changesHeld += changes;
+    budget.hold(1 + changes / CHANGES_AS_A_ROW + links / LINKS_AS_A_ROW);
+  }
+
+  /** When the object is in doubt, as far as is known without a wait. */
+  long[] doubtOf(long id) {
+    Cell cell = cells.get(id);
+    return cell == null ? Times.NONE : cell.doubt;
+  }
+
+  /** The task may use all but the object's references. */
+  void with(long id, long[] times, Task task) {
+    with(id, times, false, task);
+  }
+
+  private void with(long id, long[] times, boolean isDownward, Task task) {
+    Cell cell = cells.get(id);
+    if (cell == null) {
+      // So that a folder's commit is found to be large before its documents are fetched.
+      long[] wanted = budget.look(times, !lacking.contains(id));
+      if (Times.isEmpty(wanted)) {
+        task.accept(purged, wanted);
+      } else {
+        lacking.add(id);
+        waiters.add(new Waiter(id, wanted, isDownward, task));
+      }
+      return;
+    }
+    boolean isNew = !cell.isPaidFor;
+    cell.isPaidFor = true;
+    task.accept(cell, budget.look(times, isNew));
+  }
+
+  /** The task may use the object's references, at its TIDs and at the one after. */
+  void withReferences(Cell cell, long[] times, Task task) {
+    if (!Times.isEmpty(budget.within(times))) {
+      if (cell.mayBeExtendedTo(budget.end())) {
+        waiters.add(new Waiter(cell.id, times, false, (it, at) -> withReferences(it, at, task)));
+        return;
+      }
+      if (cell.knownThrough() < times[times.length - 1]) {
+        budget.endWith(cell.knownThrough(), times[0]);
+      }
+    }
+    task.accept(cell, budget.within(times));
+  }
+
+  /** Runs the task once the list has its next page. */
+  void withMore(References list, long[] times, Runnable task) {
+    pageWaiters.add(new PageWaiter(list, times, task));
+  }
+
+  /** Runs the task for each referent, with those of the TIDs at which the object referred to it. */
+  void withReferents(Cell cell, long[] times, Task task) {
+    withReferences(cell, times, (_, at) -> withReferentsFrom(0, cell, at, task));
+  }
+
+  private void withReferentsFrom(int first, Cell cell, long[] times, Task task) {
+    if (Times.isEmpty(budget.within(times))) {
+      return;
+    }
+    References referents = cell.referents();
+    int end = referents.size();
+    budget.step(end - first);
+    for (int i = first; i < end; i++) {
+      long[] part = budget.within(Times.and(times, referents.timesAt(i)));
+      if (!Times.isEmpty(part) && referents.at(i) != Ids.ROOT) {
+        with(referents.at(i), part, true, task);
+      }
+    }
+    if (!referents.isComplete()) {
+      withMore(referents, times, () -> withReferentsFrom(end, cell, times, task));
+    }
+  }
+
+  /** Queues TIDs for the phase's task. Lower objects go first, so that those of others gather. */
+  void queue(Cell cell, long[] times) {
+    if (Times.isEmpty(cell.pending) && !Times.isEmpty(times)) {
+      queue.add(cell);
+    }
+    cell.pending = Times.or(cell.pending, times);
+  }
+
+  /** In a fiber: runs one phase, until nothing is queued and no task waits. */
+  void run(Task onQueued) {
+    while (true) {
+      for (Cell cell; (cell = queue.poll()) != null; budget.pause()) {
+        long[] times = cell.pending;
+        cell.pending = Times.NONE;
+        onQueued.accept(cell, times);
+      }
+      if (waiters.isEmpty() && pageWaiters.isEmpty()) {
+        return;
+      }
+      runRound();
+    }
+  }
+
+  private void runRound() {
+    List<Waiter> forRows = waiters;
+    List<PageWaiter> forPages = pageWaiters;
+    waiters = new ArrayList<>();
+    pageWaiters = new ArrayList<>();
+    lacking.clear();
+    Promise<Boolean> paged = fetchPages(forPages);
+    fetchRows(forRows);
+    paged.await();
+    budget.endRound();
+    source.replica().counters().get("judge_rounds").increment();
+    for (Waiter waiter : forRows) {
+      budget.pause();
+      waiter.task().accept(cells.getOrDefault(waiter.id(), purged), budget.within(waiter.times()));
+    }
+    for (PageWaiter waiter : forPages) {
+      budget.pause();
+      waiter.task().run();
+    }
+  }
+
+  private void fetchRows(List<Waiter> all) {
+    IdSet ids = new IdSet();
+    IdSet abridged = new IdSet();
+    IdSet chains = new IdSet();
+    for (Waiter waiter : all) {
+      long tid = waiter.times()[0];
+      budget.waits(tid);
+      if (tid <= budget.end()) {
+        (cells.containsKey(waiter.id()) ? abridged : ids).add(waiter.id());
+        if (waiter.isDownward()
+            && chains.size() < MOST_CHAINS
+            && budget.readsAhead(tid, all.size())) {
+          chains.add(waiter.id());
+        }
+      }
+    }
+    long share = (source.limits().batchChanges() - changesHeld) / Math.max(1, abridged.size());
+    int changes = Math.clamp(share, 0, source.limits().paging().linkIds());
+    IdSet wanted = ids.copy();
+    wanted.addAll(abridged);
+    List<Request<JudgeCalls.DatedRows>> requests = new ArrayList<>();
+    wanted
+        .byPartition(source.replica().partitions())
+        .forEach(
+            (to, own) ->
+                requests.add(
+                    new JudgeCalls.GetRows(
+                        to,
+                        source.asOf(budget.end()),
+                        source.after(),
+                        own,
+                        own.and(chains),
+                        own.and(abridged),
+                        changes)));
+    for (JudgeCalls.DatedRows reply : source.ask(requests)) {
+      hold(reply.rows());
+      for (DatedRow row : reply.rows()) {
+        if (abridged.remove(row.id())) {
+          cells.get(row.id()).extend(row);
+          weigh(row);
+        }
+      }
+    }
+    if (!abridged.isEmpty()) {
+      throw new Unavailable("object " + abridged.next(0) + " was purged while it was read");
+    }
+    ids.forEach(id -> cells.computeIfAbsent(id, _ -> purged).isPaidFor = true);
+  }
+
+  /** A list that does not fit the round's replies stays as it is, and its tasks ask again. */
+  private Promise<Boolean> fetchPages(List<PageWaiter> all) {
+    Map<References, Request<PastLinks.Page>> requests = new LinkedHashMap<>();
+    long room = LINKS_AS_A_ROW * (long) source.limits().quickRows();
+    for (PageWaiter waiter : all) {
+      References list = waiter.list();
+      budget.waits(waiter.times()[0]);
+      boolean isWanted = waiter.times()[0] <= budget.end() && !list.isComplete();
+      if (isWanted && room > 0 && !requests.containsKey(list)) {
+        int size = list.pageSize(source.limits());
+        long tid = Math.min(budget.end(), cells.get(list.owner).knownThrough());
+        requests.put(
+            list, source.forPage(list.owner, list.ofReferrers, tid, list.pageFrom(), size));
+        room -= size;
+      }
+    }
+    return source.replica().loop().fork(() -> addPages(requests));
+  }
+
+  private boolean addPages(Map<References, Request<PastLinks.Page>> requests) {
+    var pages = source.ask(List.copyOf(requests.values())).iterator();
+    for (References list : requests.keySet()) {
+      PastLinks.Page page = pages.next();
+      budget.hold(1 + page.ids().length / LINKS_AS_A_ROW);
+      list.add(page);
+    }
+    return true;
+  }
+}

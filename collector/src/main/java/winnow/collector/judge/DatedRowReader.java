@@ -1,0 +1,159 @@
+package winnow.collector.judge;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import winnow.collector.index.Hints;
+import winnow.collector.index.Index;
+import winnow.collector.index.Links;
+import winnow.collector.index.Row;
+import winnow.collector.index.past.PastLinks;
+import winnow.collector.judge.JudgeCalls.DatedRow;
+import winnow.collector.reading.Reading;
+import winnow.collector.reading.Viewpoint;
+import winnow.model.IdSet;
+import winnow.model.Ids;
+import winnow.replica.Replica;
+
+/**
+ * Reads the rows of one reply to a pass, in a fiber. A row gets only a few of its changes unless
+ * more are asked for, since most hubs are read only for their rank and support.
+ */
+final class DatedRowReader {
+  /** How many rows are sent ahead for each chain. */
+  private static final int ROWS_AHEAD = 256;
+
+  private final Replica replica;
+  private final Index index;
+  private final Reading reading;
+  private final long after;
+  private final long through;
+  private final int fewChanges;
+  private final Long2ObjectMap<Row> known;
+
+  /**
+   * @param known rows that the same request has read already
+   */
+  DatedRowReader(
+      Replica replica, Index index, Viewpoint view, long after, Long2ObjectMap<Row> known) {
+    this.replica = replica;
+    this.index = index;
+    this.after = after;
+    this.known = known;
+    reading = new Reading(replica, index, view);
+    through = view.lens().asOf();
+    fewChanges = index.limits().inlineLinks() / 2;
+  }
+
+  List<DatedRow> read(IdSet ids) {
+    return read(ids, 0);
+  }
+
+  /** It leaves out those that have been purged. */
+  List<DatedRow> read(IdSet ids, int mostChanges) {
+    List<DatedRow> rows = new ArrayList<>();
+    reading.expecting(ids);
+    ids.forEach(id -> add(id, Math.max(fewChanges, mostChanges), rows));
+    JudgeService.requireUnjudged(index, after);
+    return rows;
+  }
+
+  /** The next rows below some of those that it has read, as far as they are in this partition. */
+  List<DatedRow> below(IdSet tops, List<DatedRow> read) {
+    List<DatedRow> all = new ArrayList<>();
+    IdSet seen = tops.copy();
+    for (DatedRow top : tops.isEmpty() ? List.<DatedRow>of() : read) {
+      List<DatedRow> chain = new ArrayList<>(tops.contains(top.id()) ? List.of(top) : List.of());
+      for (int at = 0; at < chain.size() && chain.size() < ROWS_AHEAD; at++) {
+        for (long id : chain.get(at).referents().ids()) {
+          boolean isLocal = Ids.partition(id, replica.partitions()) == replica.partition();
+          if (isLocal && id != Ids.ROOT && seen.add(id)) {
+            add(id, fewChanges, chain);
+          }
+        }
+      }
+      all.addAll(chain.subList(Math.min(1, chain.size()), chain.size()));
+    }
+    JudgeService.requireUnjudged(index, after);
+    return all;
+  }
+
+  private void add(long id, int mostChanges, List<DatedRow> rows) {
+    Row old = known.get(id);
+    DatedRow row = null;
+    if (old != null && old.used() <= through) {
+      index.awaitPast(old.used());
+      row = dated(old, mostChanges, false);
+    }
+    if (row == null) {
+      Row present = reading.since(id, after);
+      // A row that is missing without having been purged raises the alarm.
+      present = present == null ? reading.living(id) : present;
+      row = present == null ? null : dated(present, mostChanges, true);
+    }
+    if (row != null) {
+      rows.add(row);
+    }
+  }
+
+  /** Null if changes would have to be undone in a row that may have been written since. */
+  private @Nullable DatedRow dated(Row stored, int mostChanges, boolean isFresh) {
+    JudgeService.requireUnjudged(index, after);
+    Changes in = new Changes();
+    Changes out = new Changes();
+    long last =
+        index
+            .past()
+            .forEachChange(
+                stored,
+                after,
+                through,
+                mostChanges,
+                (tid, ofReferrers, other, added) ->
+                    (ofReferrers ? in : out).add(other, 2 * (tid - after) + (added ? 0 : 1)));
+    if (stored.used() > last && !isFresh) {
+      return null;
+    }
+    Row row = stored.used() > last ? new PastLinks(index, stored, last, false).row() : stored;
+    Hints hints = row.hints();
+    return new DatedRow(
+        row.id(),
+        row.rank(),
+        hints.support(),
+        hints.likely(),
+        !index.marks().of(row).isNone(),
+        last,
+        in.of(row.referrers(), row.referrers().isWhole() ? LongArrays.EMPTY_ARRAY : held(hints)),
+        out.of(row.referents(), LongArrays.EMPTY_ARRAY));
+  }
+
+  private static long[] held(Hints hints) {
+    return LongStream.of(hints.holds() ? hints.support() : Hints.ABSENT, hints.likely())
+        .filter(id -> id != Hints.ABSENT)
+        .sorted()
+        .distinct()
+        .toArray();
+  }
+
+  private static final class Changes {
+    private final LongArrayList others = new LongArrayList();
+    private final LongArrayList times = new LongArrayList();
+
+    void add(long other, long time) {
+      others.add(other);
+      times.add(time);
+    }
+
+    JudgeCalls.Side of(Links links, long[] ifWide) {
+      return new JudgeCalls.Side(
+          links.isWhole() ? links.inline() : ifWide,
+          links.isWhole(),
+          others.toLongArray(),
+          times.toLongArray());
+    }
+  }
+}

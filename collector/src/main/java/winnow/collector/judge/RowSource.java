@@ -1,0 +1,30 @@
+package winnow.collector.judge;
+
+import java.util.List;
+import winnow.collector.index.CollectorTuning;
+import winnow.collector.reading.HedgedRound;
+import winnow.collector.reading.IndexClient;
+import winnow.collector.reading.Lens;
+import winnow.collector.reading.Viewpoint;
+import winnow.model.Ids;
+import winnow.model.message.Request;
+import winnow.replica.Replica;
+
+/** Where to read about the commits after one TID, and through that of the view's lens. */
+record RowSource(
+    Replica replica, IndexClient copies, CollectorTuning limits, Viewpoint view, long after) {
+  /** In a fiber: one round of calls. The replies are in the requests' order. */
+  <R> List<R> ask(List<Request<R>> requests) {
+    return HedgedRound.ask(replica, copies, view, requests);
+  }
+
+  Viewpoint asOf(long tid) {
+    return view.through(new Lens(Lens.Side.PAST, tid, 0));
+  }
+
+  /** For about so many of a wide row's references at a TID, from an id on. */
+  JudgeCalls.GetLinks forPage(long id, boolean ofReferrers, long tid, long from, int limit) {
+    int partition = Ids.partition(id, replica.partitions());
+    return new JudgeCalls.GetLinks(partition, asOf(tid), id, ofReferrers, from, limit);
+  }
+}

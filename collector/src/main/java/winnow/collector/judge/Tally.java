@@ -1,0 +1,93 @@
+package winnow.collector.judge;
+
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import winnow.model.IdSet;
+import winnow.model.log.JudgeRecord;
+
+/** What one commit of a pass orphaned, and how many objects it linked again. */
+final class Tally {
+  private final long tid;
+  private final List<Cell> orphans = new ArrayList<>();
+  private final List<Cell> lasting = new ArrayList<>();
+  private long returned;
+
+  Tally(long tid) {
+    this.tid = tid;
+  }
+
+  /**
+   * @param lasts whether it is still detached by this commit at the pass's end
+   */
+  void addOrphan(Cell cell, boolean lasts) {
+    orphans.add(cell);
+    if (lasts) {
+      lasting.add(cell);
+    }
+  }
+
+  void addReturned() {
+    returned++;
+  }
+
+  int orphans() {
+    return orphans.size();
+  }
+
+  long returned() {
+    return returned;
+  }
+
+  /** The orphans that last. Each counts for the nearest top that reaches it. */
+  List<JudgeRecord.Orphans> byTop() {
+    if (lasting.isEmpty()) {
+      return List.of();
+    }
+    Long2ObjectMap<Cell> all = new Long2ObjectOpenHashMap<>(orphans.size());
+    orphans.forEach(cell -> all.put(cell.id, cell));
+    List<Cell> tops = new ArrayList<>(orphans);
+    tops.removeIf(cell -> !isTop(cell, all));
+    tops.sort(Comparator.comparingLong(cell -> cell.id));
+    Long2LongMap topOf = new Long2LongOpenHashMap(orphans.size());
+    spread(tops, all, topOf);
+    Map<Long, IdSet> groups = new TreeMap<>();
+    for (Cell cell : lasting) {
+      // An interrupted search of this commit may have hidden that one was created as a top.
+      if (!topOf.containsKey(cell.id)) {
+        spread(new ArrayList<>(List.of(cell)), all, topOf);
+      }
+      groups.computeIfAbsent(topOf.get(cell.id), _ -> new IdSet()).add(cell.id);
+    }
+    List<JudgeRecord.Orphans> found = new ArrayList<>(groups.size());
+    groups.forEach((top, ids) -> found.add(new JudgeRecord.Orphans(tid, top, ids)));
+    return found;
+  }
+
+  /** The commit dropped a reference to it, or created it outside its other orphans. */
+  private boolean isTop(Cell cell, Long2ObjectMap<Cell> all) {
+    return cell.referrers().lostOneAt(tid)
+        || (cell.rank.major() == tid && !all.containsKey(cell.support));
+  }
+
+  /** Breadth first. The list of tops becomes the queue. */
+  private void spread(List<Cell> queue, Long2ObjectMap<Cell> all, Long2LongMap topOf) {
+    queue.forEach(top -> topOf.put(top.id, top.id));
+    for (int at = 0; at < queue.size() && topOf.size() < all.size(); at++) {
+      References referents = queue.get(at).referents();
+      for (int i = 0; i < referents.size(); i++) {
+        Cell below = all.get(referents.at(i));
+        if (below != null && !topOf.containsKey(below.id) && Times.has(referents.timesAt(i), tid)) {
+          topOf.put(below.id, topOf.get(referents.owner));
+          queue.add(below);
+        }
+      }
+    }
+  }
+}
