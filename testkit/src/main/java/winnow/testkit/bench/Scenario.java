@@ -34,6 +34,8 @@ public final class Scenario {
           new Scenario("rescue", Contention::rescue, 50_000_000, 0, 600),
           new Scenario("failover", Failures::failover, 0, 20, 30),
           new Scenario("outage", Failures::outage, 0, 600, 30),
+          new Scenario("backlog", JudgeRuns::backlog, 0, 300, 600),
+          new Scenario("hard-commits", JudgeRuns::hardCommits, 3_000_000, 60, 5),
           new Scenario("upkeep", Upkeep::exportAndRepair, 250_000, 30, 10),
           new Scenario("backup", Upkeep::backup, 250_000, 30, 10),
           new Scenario("erasure", Upkeep::erasure, 0, 0, 10),
@@ -100,7 +102,7 @@ public final class Scenario {
   public Layout layout() {
     return switch (name) {
       case "scattered-chain", "dead-chain" -> Layout.YOUNG;
-      case "list", "versions", "queue" -> Layout.SHUFFLED;
+      case "list", "versions", "queue", "hard-commits" -> Layout.SHUFFLED;
       default -> Layout.AGED;
     };
   }

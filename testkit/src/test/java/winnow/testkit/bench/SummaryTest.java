@@ -65,6 +65,12 @@ class SummaryTest {
         .containsEntry("cuts", "6");
   }
 
+  @Test
+  void rangesAreDeletedFromABTree() {
+    assertThat(run("hard-commits", graph(6_000, Layout.SHUFFLED), 20, SECOND))
+        .containsEntry("hard_commits", "2");
+  }
+
   private static Settings.Graph graph(long size, Layout layout) {
     return new Settings.Graph(size, layout, 3, true, Bodies.Sizes.SMALL, true);
   }
