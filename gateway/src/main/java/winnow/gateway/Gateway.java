@@ -1,5 +1,6 @@
 package winnow.gateway;
 
+import winnow.gateway.commit.KnownHeads;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
@@ -50,18 +51,19 @@ public final class Gateway implements Database {
       Network network,
       Cluster cluster,
       RecentReadCache sightings,
+ ObjectCache cache,
       ReplacedRefs replacedRefs,
       GatewayTuning tuning,
       FeedTuning feedTuning) {
     this.loop = loop;
     this.cluster = cluster;
     NewestPosition newestPosition =
-        new NewestPosition(loop, new TermPoll(loop, network, cluster), tuning);
-    reads = new SnapshotReads(loop, cluster, newestPosition, sightings, tuning);
+        new NewestPosition(loop, new TermPoll(loop, network, cluster, cache), tuning);
+    reads = new SnapshotReads(loop, cluster, newestPosition, sightings, cache, tuning);
     fetches = new Fetches(loop, cluster, newestPosition, reads);
     StallWatch stalls = new StallWatch(loop);
     commits =
-        new Commits(loop, cluster, newestPosition, sightings, replacedRefs, stalls, reads, tuning);
+        new Commits(loop, cluster, newestPosition, new KnownHeads(cluster, newestPosition, sightings, cache, tuning), replacedRefs, stalls, reads, tuning);
 
     parts = new Parts(cluster, commits);
     feed = new ChangeFeed(loop, cluster, newestPosition::ask, feedTuning);

@@ -1,5 +1,6 @@
 package winnow.gateway;
 
+import winnow.model.Position;
 import java.util.List;
 import java.util.stream.IntStream;
 import winnow.ledger.CommitCalls;
@@ -27,13 +28,15 @@ final class TermPoll {
   private final Loop loop;
   private final Network network;
   private final Cluster cluster;
+  private final ObjectCache cache;
   private List<String> followers = List.of();
   private int firstAsked;
 
-  TermPoll(Loop loop, Network network, Cluster cluster) {
+  TermPoll(Loop loop, Network network, Cluster cluster, ObjectCache cache) {
     this.loop = loop;
     this.network = network;
     this.cluster = cluster;
+ this.cache = cache;
   }
 
   /** In a fiber: the answer of a member that had no successor when this call began. */
@@ -44,7 +47,7 @@ final class TermPoll {
             .toList();
     List<Promise<Term>> terms =
         asked.stream().map(it -> network.call(it, new GetTerm(it), TIMEOUT_MS)).toList();
-    CommitCalls.Unproven answer = cluster.askLedger(new CommitCalls.GetUnproven(ids));
+    CommitCalls.Unproven answer = askLeader(ids);
     followers = answer.followers();
     // A new leader may be among those asked, and must not count twice.
     if (asked.size() < needed(followers) || !followers.containsAll(asked)) {
@@ -67,6 +70,16 @@ final class TermPoll {
       }
     }
     return proven.await();
+  }
+
+  /** What has committed is true whoever tells of it, so the news need no proof. */
+  private CommitCalls.Unproven askLeader(long[] ids) {
+    Position heard = cache.position();
+    boolean getsNews = cluster.topology().clusterVersion() >= 6;
+    CommitCalls.Unproven answer =
+        cluster.askLedger(new CommitCalls.GetUnproven(ids, getsNews ? heard : Position.START));
+    cache.hear(heard, answer.changes(), answer.news());
+    return answer;
   }
 
   private void askAgain(long[] ids, Promise<Changes> proven) {

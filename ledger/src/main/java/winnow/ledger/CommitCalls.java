@@ -1,5 +1,6 @@
 package winnow.ledger;
 
+import winnow.model.Position;
 import java.util.List;
 import winnow.ledger.state.LedgerState;
 import winnow.model.IdSet;
@@ -256,15 +257,19 @@ public final class CommitCalls {
   @RequestId(0x9bf9175567dcf6d0L)
   public record GetChanges(long[] ids) implements Request<Changes> {}
 
-  /** The same, for a caller that proves for itself that the member which answers still leads. */
+  /**
+   * The same, for a caller that proves for itself that the member which answers still leads.
+   *
+   * @param heard where the caller's {@link News} end
+   */
   @RequestId(0x0a314dad37f32d49L)
-  public record GetUnproven(long[] ids) implements Request<Unproven> {}
+  public record GetUnproven(long[] ids, @Since(6) Position heard) implements Request<Unproven> {}
 
   /**
    * An answer that counts once enough {@code followers} to make a majority with its sender have
    * told of no later term of the consensus than {@code term}.
    */
-  public record Unproven(Changes changes, long term, List<String> followers) {}
+  public record Unproven(Changes changes, long term, List<String> followers, @Since(6) News news) {}
 
   /**
    * The end of the log.

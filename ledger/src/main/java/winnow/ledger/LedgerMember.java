@@ -125,9 +125,8 @@ public final class LedgerMember implements Consensus.Listener {
 
   @Override
   public void committed(Place place, byte[] entry) {
-    Sequencer own =
-        leader != null && leader.sequencer().term() == place.term() ? leader.sequencer() : null;
-    Batch batch = own != null ? own.oldestInFlight() : Batch.decode(entry);
+    Leader own = leader != null && leader.sequencer().term() == place.term() ? leader : null;
+    Batch batch = own != null ? own.sequencer().oldestInFlight() : Batch.decode(entry);
     LedgerState state = folder.table().state();
     long topology = state.topology().version();
     Notice.Tick time = state.clock().time();

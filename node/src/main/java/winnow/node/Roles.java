@@ -1,5 +1,6 @@
 package winnow.node;
 
+import winnow.gateway.ObjectCache;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
@@ -120,6 +121,7 @@ public final class Roles {
     ReachCheck.start(host, membership);
     GatewayTuning tuning = host.tuning(GatewayTuning.STANDARD);
     RecentReadCache sightings = new RecentReadCache(tuning.cache());
+    ObjectCache cache = ObjectCache.start(host);
     ReplacedRefs replacedRefs = new ReplacedRefs(host.heap());
 
     return IntStream.range(0, host.lanes())
@@ -131,6 +133,7 @@ public final class Roles {
                   host.network(loop),
                   membership.cluster(loop),
                   sightings,
+ cache,
                   replacedRefs,
                   tuning,
                   host.tuning(FeedTuning.STANDARD));

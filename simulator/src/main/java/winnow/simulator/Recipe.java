@@ -45,6 +45,8 @@ record Recipe(
             Tunings.feed(dice),
             Tunings.patience(dice),
             Tunings.lists(dice),
+            Tunings.objectCache(dice),
+            Tunings.news(dice),
             // No catching up takes long here, so erasure races with all of them.
             new ErasurePatience(0, 0));
     long heapBytes = dice.chance(0.7) ? Long.MAX_VALUE : dice.oneOf(16L << 10, 256L << 10);

@@ -1,5 +1,7 @@
 package winnow.simulator;
 
+import winnow.gateway.ObjectCache;
+import winnow.ledger.News;
 import winnow.audit.AuditTuning;
 import winnow.collector.index.CollectorTuning;
 import winnow.gateway.GatewayTuning;
@@ -157,6 +159,25 @@ final class Tunings {
             dice.below(5),
             dice.oneOf(200L, 20_000L),
             either(dice, GatewayTuning.STANDARD.cache(), cache)));
+  }
+
+  static ObjectCache.Tuning objectCache(Dice dice) {
+    return either(
+        dice,
+        ObjectCache.Tuning.STANDARD,
+        new ObjectCache.Tuning(dice.oneOf(1_000L, 8_000L, 1L << 20), dice.oneOf(300L, 5_000L)));
+  }
+
+  static News.Tuning news(Dice dice) {
+    return either(
+        dice,
+        News.Tuning.STANDARD,
+        new News.Tuning(
+            dice.oneOf(0, 1, 4, 4),
+            dice.oneOf(200L, 2_000L, 1L << 20),
+            dice.oneOf(300L, 1L << 16),
+            dice.oneOf(16, 1 << 16),
+            dice.oneOf(1L, 1L << 16)));
   }
 
   private static <T> T either(Dice dice, T standard, T drawn) {

@@ -1,5 +1,8 @@
 package winnow.gateway.commit;
 
+import winnow.model.Position;
+import java.util.function.LongFunction;
+import winnow.gateway.RecentReadCache.Sighting;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -47,7 +50,7 @@ public final class Commits {
   private final Loop loop;
   private final Cluster cluster;
   private final NewestPosition newestPosition;
-  private final RecentReadCache sightings;
+  private final KnownHeads known;
   private final ReplacedRefs replacedRefs;
   private final GatewayTuning tuning;
   private final StallWatch stalls;
@@ -61,7 +64,7 @@ public final class Commits {
       Loop loop,
       Cluster cluster,
       NewestPosition newestPosition,
-      RecentReadCache sightings,
+      KnownHeads known,
       ReplacedRefs replacedRefs,
       StallWatch stalls,
       SnapshotReads reads,
@@ -70,7 +73,7 @@ public final class Commits {
     this.loop = loop;
     this.cluster = cluster;
     this.newestPosition = newestPosition;
-    this.sightings = sightings;
+    this.known = known;
     this.tuning = tuning;
     this.stalls = stalls;
     lateCopies = new LateCopyCheck(cluster, newestPosition, reads);
@@ -228,7 +231,7 @@ public final class Commits {
       switch (verdict) {
         case CommitCalls.Committed committed -> {
           newestPosition.heardOf(committed.tid());
-          noteWritten(transaction.writes(), committed.tid(), term);
+          known.noteWritten(transaction.writes(), new Position(committed.tid(), term));
           return new Api.Finished(committed.tid());
         }
         case CommitCalls.Leased leased -> {
@@ -425,13 +428,13 @@ public final class Commits {
         new HeadLookup(
             loop,
             cluster,
-            sightings,
+            known.sightings(),
             maxRefs,
             tuning,
             version -> Math.min(version, newestPosition.known()),
             id ->
                 edited.sightingOr(
-                    id, sightings.find(id, newestPosition.known(), cluster.topology().term())),
+                    id, known.recent(id)),
             whileSlow);
     boolean presumesCreates =
         transaction.writes().size() <= MAX_WRITES_PRESUMED
@@ -446,28 +449,18 @@ public final class Commits {
       Newest fresh,
       long maxRefs,
       Runnable whileSlow) {
+    LongFunction<@Nullable Sighting> current = known.since(fresh, transaction);
     HeadLookup inspector =
         new HeadLookup(
             loop,
             cluster,
-            sightings,
+            known.sightings(),
             maxRefs,
             tuning,
             _ -> fresh.position(),
-            id -> edited.sightingOr(id, null),
+            id -> edited.sightingOr(id, current.apply(id)),
             whileSlow);
     return new Validation(inspector, transaction, fresh.nextId(), false, tuning);
-  }
-
-  /** A client often links or rewrites at once what it has written, before any store has it. */
-  private void noteWritten(List<Api.Put> puts, long tid, long term) {
-    if (puts.size() <= tuning.writesNoted()) {
-      for (Api.Put put : puts) {
-        var head =
-            new StoreCalls.Head(StoreCalls.State.PRESENT, tid, put.body().length, put.refs());
-        sightings.note(new RecentReadCache.Sighting(put.id(), tid, term, head, true));
-      }
-    }
   }
 
   /** For a question about the request id, whatever its content. */

@@ -76,7 +76,7 @@ final class HeadLookup {
 
   /**
    * In a fiber. The first {@code withRefs} heads come with their references, if they have the
-   * expected version. A sighting is used only if it has the version given here, where one is. With
+   * expected version. A sighting is used only if it has at least the version given here. With
    * {@code presumesCreates}, those of the first that expect no version are taken to be absent.
    */
   Head[] inspect(long[] ids, long[] versions, int withRefs, boolean presumesCreates) {
@@ -87,9 +87,7 @@ final class HeadLookup {
       Sighting seen = recent.apply(ids[i]);
       if (presumesCreates && i < withRefs && versions[i] == 0) {
         heads[i] = ABSENT;
-      } else if (seen != null
-          && (i >= withRefs || seen.withRefs())
-          && (i >= versions.length || seen.head().version() == versions[i])) {
+      } else if (seen != null && (i >= versions.length || decides(seen, versions[i], i < withRefs))) {
         heads[i] = seen.head();
         position = Math.min(position, seen.position());
       } else {
@@ -106,6 +104,12 @@ final class HeadLookup {
       heads[unseen.getInt(i)] = answers.get(i);
     }
     return heads;
+  }
+
+  /** Versions only grow, so a later one than the expected is a conflict at any store too. */
+  private static boolean decides(Sighting seen, long expected, boolean needsRefs) {
+    long version = seen.head().version();
+    return version == expected ? seen.withRefs() || !needsRefs : version > expected;
   }
 
   private List<Head> askStores(long[] ids, IntToLongFunction expected, int withRefs) {

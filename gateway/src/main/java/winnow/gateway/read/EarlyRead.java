@@ -1,5 +1,8 @@
 package winnow.gateway.read;
 
+import java.util.Arrays;
+import java.util.Iterator;
+import winnow.model.log.Write;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -26,15 +29,16 @@ final class EarlyRead {
 
   private final Cluster cluster;
   private final long term;
-  private final int count;
+  private final int[] which;
   private final Promise<List<Optional<Seen>>> answers;
 
-  /** In a fiber. Sends the questions, for at least one id. */
-  EarlyRead(Loop loop, Cluster cluster, long[] ids, long maxBytes, boolean whole) {
+  /** In a fiber. Sends the questions, for the ids at these indexes. There is at least one. */
+  EarlyRead(Loop loop, Cluster cluster, long[] all, int[] which, long maxBytes, boolean whole) {
     this.cluster = cluster;
     term = cluster.topology().term();
-    count = ids.length;
-    long bytesEach = Math.min(maxBytes, MAX_BYTES) / count;
+    this.which = which;
+ long[] ids = Arrays.stream(which).mapToLong(i -> all[i]).toArray();
+    long bytesEach = Math.min(maxBytes, MAX_BYTES) / ids.length;
     Scatter.Question<Optional<Seen>> question =
         (partition, own, _) ->
             ask(
@@ -50,23 +54,30 @@ final class EarlyRead {
         : Collections.nCopies(read.ids().length, Optional.empty());
   }
 
-  /** In a fiber: the objects in the newest snapshot, with null for each that must be read again. */
-  @Nullable Stored[] confirmedBy(NewestPosition.Located located) {
-    @Nullable Stored[] kept = new Stored[count];
+  /**
+   * In a fiber: fills the gaps in {@code known} with those answers that are of the newest snapshot,
+   * as far as they fit in {@code maxBytes}.
+   */
+  void addConfirmed(NewestPosition.Located located, @Nullable Stored[] known, long maxBytes) {
     Newest newest = located.newest();
     // What was asked in another term may have been answered from a history that is now lost.
     if (newest.term() != term || located.lastImport().open()) {
-      return kept;
+      return;
     }
-    List<Optional<Seen>> all = answers.await();
-    for (int i = 0; i < count; i++) {
-      Seen seen = all.get(i).orElse(null);
+    if (Arrays.stream(which).allMatch(i -> known[i] != null)) {
+      return;
+    }
+
+    Iterator<Optional<Seen>> all = answers.await().iterator();
+    for (int i : which) {
+      Seen seen = all.next().orElse(null);
       if (seen != null
+          && known[i] == null
           && seen.position() >= located.settled().applyAsLong(i)
           && seen.object().version() <= newest.lastCommit()) {
-        kept[i] = seen.object();
+        maxBytes -= Write.bytes(seen.object().refs(), seen.object().body().length);
+        known[i] = maxBytes < 0 ? null : seen.object();
       }
     }
-    return kept;
   }
 }

@@ -1,5 +1,7 @@
 package winnow.gateway.read;
 
+import winnow.gateway.ObjectCache;
+import winnow.model.Position;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -36,6 +38,7 @@ public final class SnapshotReads {
   private final Cluster cluster;
   private final NewestPosition newestPosition;
   private final RecentReadCache sightings;
+  private final ObjectCache cache;
   private final GatewayTuning tuning;
 
   public SnapshotReads(
@@ -43,11 +46,13 @@ public final class SnapshotReads {
       Cluster cluster,
       NewestPosition newestPosition,
       RecentReadCache sightings,
+ ObjectCache cache,
       GatewayTuning tuning) {
     this.loop = loop;
     this.cluster = cluster;
     this.newestPosition = newestPosition;
     this.sightings = sightings;
+ this.cache = cache;
     this.tuning = tuning;
   }
 
@@ -65,9 +70,13 @@ public final class SnapshotReads {
   }
 
   private Api.Snapshot read(long[] ids, long at, HistoryId history, long maxBytes, boolean whole) {
+    boolean isSmall = ids.length > 0 && ids.length <= tuning.locatedIds();
+    boolean mayCache = isSmall && whole;
+    int[] lacking = mayCache ? cache.expect(ids) : IntStream.range(0, ids.length).toArray();
     EarlyRead early =
-        at == 0 && ids.length > 0 && ids.length <= tuning.locatedIds()
-            ? new EarlyRead(loop, cluster, ids, Math.min(maxBytes, tuning.pieceBytes()), whole)
+        at == 0 && isSmall && lacking.length > 0
+            ? new EarlyRead(
+                loop, cluster, ids, lacking, Math.min(maxBytes, tuning.pieceBytes()), whole)
             : null;
     NewestPosition.Located located = newestPosition.locate(ids);
     Newest newest = located.newest();
@@ -87,50 +96,74 @@ public final class SnapshotReads {
           Refusal.Code.INVALID,
           "at " + at + " is in the future: the newest TID is " + newest.lastCommit());
     }
-    if (at != 0) {
-      if (at < newest.oldestSnapshot()) {
-        throw tooOld(at, newest.oldestSnapshot());
-      }
-      return snapshotOf(ids, at, located, askStores(ids, at, located.settled(), maxBytes, whole));
+    if (at != 0 && at < newest.oldestSnapshot()) {
+      throw tooOld(at, newest.oldestSnapshot());
     }
+
+    long tid = at == 0 ? newest.lastCommit() : at;
     try {
-      @Nullable Stored[] known =
-          early == null ? new Stored[ids.length] : early.confirmedBy(located);
+      @Nullable Stored[] known = new Stored[ids.length];
+      if (mayCache) {
+        cache.supply(ids, tid, located, known, maxBytes);
+      }
+      boolean[] cached = new boolean[ids.length];
+      for (int i = 0; i < ids.length; i++) {
+        cached[i] = known[i] != null;
+      }
+      if (early != null) {
+        early.addConfirmed(located, known, maxBytes - bytesIn(known));
+      }
+
       Api.Snapshot snapshot =
-          snapshotOf(
-              ids, newest.lastCommit(), located, readTheRest(ids, known, located, maxBytes, whole));
-      if (whole) {
-        snapshot
-            .objects()
-            .forEach(object -> sightings.note(RecentReadCache.Sighting.of(object, newest.end())));
+          snapshotOf(ids, tid, located, readTheRest(ids, tid, known, located, maxBytes, whole));
+      for (int i = 0; whole && i < ids.length; i++) {
+        if (!cached[i] && (at == 0 || located.settled().applyAsLong(i) <= at)) {
+          noteCurrent(snapshot.objects().get(i), located, mayCache);
+        }
       }
       return snapshot;
     } catch (Refusal refusal) {
-      if (refusal.code() == Refusal.Code.SNAPSHOT_TOO_OLD) {
+      if (at == 0 && refusal.code() == Refusal.Code.SNAPSHOT_TOO_OLD) {
         throw outlastedTheWindow();
       }
       throw refusal;
     }
   }
 
-  /** The objects in the newest snapshot. Stores are asked for those that are not yet known. */
+  private void noteCurrent(Stored object, NewestPosition.Located located, boolean mayCache) {
+    Position end = located.newest().end();
+    if (!mayCache || located.lastImport().open() || !cache.note(object, end)) {
+      sightings.note(RecentReadCache.Sighting.of(object, end));
+    }
+  }
+
+  private static long bytesIn(@Nullable Stored[] objects) {
+    long bytes = 0;
+    for (Stored object : objects) {
+      bytes += object == null ? 0 : Write.bytes(object.refs(), object.body().length);
+    }
+    return bytes;
+  }
+
+  /** The objects in the snapshot {@code at}. Stores are asked for those that are not yet known. */
   private List<Stored> readTheRest(
       long[] ids,
+      long at,
       @Nullable Stored[] known,
       NewestPosition.Located located,
       long maxBytes,
       boolean whole) {
-    int[] missing = IntStream.range(0, ids.length).filter(i -> known[i] == null).toArray();
-    long left = maxBytes;
-    for (Stored object : known) {
-      left -= object == null ? 0 : Write.bytes(object.refs(), object.body().length);
+    if (!Arrays.asList(known).contains(null)) {
+      return Arrays.asList(known);
     }
+
+    int[] missing = IntStream.range(0, ids.length).filter(i -> known[i] == null).toArray();
     Iterator<Stored> rest =
         askStores(
                 Arrays.stream(missing).mapToLong(i -> ids[i]).toArray(),
-                located.newest().lastCommit(),
+at,
                 i -> located.settled().applyAsLong(missing[i]),
-                left,
+maxBytes - bytesIn(known),
                 whole)
             .iterator();
     List<Stored> objects = new ArrayList<>(ids.length);

@@ -1,5 +1,6 @@
 package winnow.ledger.leader;
 
+import winnow.ledger.News;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
@@ -80,6 +81,7 @@ public final class Leader {
   private final LockHolders holders;
   private final PreparedOutcomes prepared;
   private final Staging staging;
+  private final NewsRing news;
   private final ReadAnswers reads;
   private final ClusterController controller;
   private final Lags lags;
@@ -116,7 +118,7 @@ public final class Leader {
     router.serve(PartCalls.Stage.class, (it, call) -> it.staging.stage(call));
     router.serve(PartCalls.Gather.class, (it, call) -> it.staging.gather(call));
     router.serve(CommitCalls.GetChanges.class, (it, request) -> it.reads.changes(request.ids()));
-    router.serve(CommitCalls.GetUnproven.class, (it, request) -> it.reads.unproven(request.ids()));
+    router.serve(CommitCalls.GetUnproven.class, (it, request) -> it.reads.unproven(request));
     router.serve(CommitCalls.GetReclaimed.class, (it, request) -> it.reads.reclaimed(request));
     router.serve(LedgerCalls.CountKeepers.class, (it, call) -> it.holders.keepersOf(call.sweep()));
     router.serve(LedgerCalls.GetNewest.class, (it, _) -> it.reads.newest());
@@ -192,6 +194,7 @@ public final class Leader {
     firstRecord = start.firstRecord();
     RecentChanges recent = new RecentChanges(firstRecord.tid());
 
+    news = new NewsRing(loop, state, host.tuning(News.Tuning.STANDARD));
     roster = new NodeReports(loop);
     statusTurns = new StatusTurns<>(loop);
     incarnationCheck = new IncarnationCheck(loop, host.network(loop), roster);
@@ -205,6 +208,7 @@ public final class Leader {
             state,
             ids -> {
               recent.reclaimed(ids);
+ news.reclaims(sequencer.newest(), ids);
               backups.reclaimed(ids);
             },
             new SealWaits(host.counters()),
@@ -271,7 +275,7 @@ public final class Leader {
         new Staging(
             loop, sequencer, state, admission, backpressure, timekeeper::nowMs, host.counters());
 
-    reads = new ReadAnswers(sequencer, state, recent, admission, leadership);
+    reads = new ReadAnswers(sequencer, state, recent, admission, leadership, news);
     lags = new Lags(state, roster);
     controller =
         new ClusterController(
@@ -323,6 +327,12 @@ public final class Leader {
 
   public Sequencer sequencer() {
     return sequencer;
+  }
+
+  /** The oldest batch in flight has committed, and the state has applied it. */
+  public void committed() {
+    news.committed(sequencer.oldestInFlight());
+    sequencer.committed();
   }
 
   /** In a fiber. The supplier reads the history of dropped references. */

@@ -15,13 +15,16 @@ final class ReadAnswers {
   private final RecentChanges recent;
   private final Admission admission;
   private final LeadershipCheck leadership;
+  private final NewsRing news;
 
   ReadAnswers(
       Sequencer sequencer,
       LedgerState state,
       RecentChanges recent,
       Admission admission,
-      LeadershipCheck leadership) {
+      LeadershipCheck leadership,
+ NewsRing news) {
+ this.news = news;
     this.sequencer = sequencer;
     this.state = state;
     this.recent = recent;
@@ -37,9 +40,9 @@ final class ReadAnswers {
     return confirmed(lookUp(ids));
   }
 
-  CommitCalls.Unproven unproven(long[] ids) {
+  CommitCalls.Unproven unproven(CommitCalls.GetUnproven request) {
     leadership.confirmOwnVote();
-    return new CommitCalls.Unproven(lookUp(ids), sequencer.term(), leadership.followers());
+    return new CommitCalls.Unproven(lookUp(request.ids()), sequencer.term(), leadership.followers(), news.after(request.heard()));
   }
 
   private CommitCalls.Changes lookUp(long[] ids) {
