@@ -1,5 +1,6 @@
 package winnow.consensus;
 
+import java.util.function.Supplier;
 import java.lang.reflect.Field;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -16,7 +17,10 @@ import org.apache.ratis.thirdparty.io.grpc.stub.CallStreamObserver;
 import org.apache.ratis.util.AwaitForSignal;
 import org.jspecify.annotations.Nullable;
 
-/** Sends the log to one follower. Each override mends something in the class that it extends. */
+/**
+ * Sends the log to one follower on a gRPC stream, except while {@link DirectAppends} does. Each
+ * override either leaves room for that, or mends something in the class that it extends.
+ */
 final class Appender extends GrpcLogAppender {
   /** Ratis's signal is lost if nobody is waiting, and the entry then waits for a heartbeat. */
   private static final class KeptSignal extends AwaitForSignal {
@@ -50,17 +54,24 @@ final class Appender extends GrpcLogAppender {
   private final KeptSignal signal = new KeptSignal();
   private final RaftMessageFilter gate;
   private final Events events;
+  private final DirectAppends direct;
   private volatile @Nullable Sent sent;
+
+  /** Whether the stream is being given entries that {@link #sent} does not show yet. */
+  private volatile boolean isReading;
 
   Appender(
       RaftServer.Division server,
       LeaderState leader,
       FollowerInfo follower,
       RaftMessageFilter gate,
-      Events events) {
+      Events events,
+ DirectCalls calls,
+ Supplier<String> address) {
     super(server, leader, follower);
     this.gate = gate;
     this.events = events;
+    direct = new DirectAppends(this, calls, address);
     // Otherwise an appender that Ratis has restarted orders a copy that nobody needs.
     follower.setAttemptedToInstallSnapshot();
   }
@@ -75,10 +86,36 @@ final class Appender extends GrpcLogAppender {
     return signal;
   }
 
+  @Override
+  public void notifyLogAppender() {
+    direct.wake();
+    if (!direct.holdsTheStream() || getHeartbeatWaitTimeMs() <= 0) {
+      signal.signal();
+    }
+  }
+
+  @Override
+  public boolean hasAppendEntries() {
+    return !direct.holdsTheStream() && super.hasAppendEntries();
+  }
+
+  /** Whether the follower has acknowledged all that it was sent. */
+  boolean isInStep() {
+    if (isReading) {
+      return false;
+    }
+    long match = getFollower().getMatchIndex();
+    Sent last = sent;
+    return match >= 0
+        && getFollower().getNextIndex() == match + 1
+        && (last == null || last.index() <= match);
+  }
+
   /** Ratis never sends what a follower once acknowledged, so it would not refill a lost log. */
   @Override
-  protected long getNextIndexForInconsistency(long requestFirstIndex, long replyNextIndex) {
+  protected synchronized long getNextIndexForInconsistency(long requestFirstIndex, long replyNextIndex) {
     sent = null;
+    direct.stop();
     if (replyNextIndex > getFollower().getMatchIndex()) {
       // After a forced recovery it may be ahead of this log. Only an entry of ours shows it that.
       return Math.min(
@@ -86,10 +123,8 @@ final class Appender extends GrpcLogAppender {
           getRaftLog().getNextIndex());
     }
     // The one way to lower the match. Nothing is known to match until the next acknowledgement.
-    synchronized (this) {
-      getFollower().setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
-      getFollower().setNextIndex(replyNextIndex);
-    }
+    getFollower().setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
+    getFollower().setNextIndex(replyNextIndex);
     return replyNextIndex;
   }
 
@@ -106,6 +141,7 @@ final class Appender extends GrpcLogAppender {
   public boolean hasPendingDataRequests() {
     Sent last = sent;
     return super.hasPendingDataRequests()
+        || (direct.holdsTheStream() && !isInStep())
         || (last != null
             && last.index() > getFollower().getMatchIndex()
             && last.stream().equals(streamForEntries()));
@@ -137,17 +173,37 @@ final class Appender extends GrpcLogAppender {
   public @Nullable AppendEntriesRequestProto newAppendEntriesRequest(long callId, boolean heartbeat)
       throws RaftLogIOException {
     CallStreamObserver<?> stream = streamForEntries();
-    if (heartbeat || stream == null || getHeartbeatWaitTimeMs() <= 0) {
-      return stampedRequest(callId, true);
+    synchronized (this) {
+      if (heartbeat || stream == null || getHeartbeatWaitTimeMs() <= 0) {
+        return stampedRequest(callId, true);
+      }
+      if (!stream.isReady() || direct.holdsTheStream()) {
+        return null;
+      }
+      isReading = true;
     }
-    AppendEntriesRequestProto request = stream.isReady() ? stampedRequest(callId, false) : null;
-    if (request != null && request.getEntriesCount() > 0) {
-      sent = new Sent(stream, request.getEntriesList().getLast().getIndex());
+
+    // It may read the disk, and the loop that takes the monitor serves the other followers too.
+    try {
+      AppendEntriesRequestProto request = stampedRequest(callId, false);
+      if (request != null && request.getEntriesCount() > 0) {
+        noteSent(stream, request);
+      }
+      return request;
+    } finally {
+      isReading = false;
     }
-    return request;
   }
 
-  private @Nullable AppendEntriesRequestProto stampedRequest(long callId, boolean heartbeat)
+  private synchronized void noteSent(
+      CallStreamObserver<?> stream, AppendEntriesRequestProto request) {
+    sent = new Sent(stream, request.getEntriesList().getLast().getIndex());
+    if (request.getSerializedSize() > DirectAppends.LONGEST_BYTES) {
+      direct.stop();
+    }
+  }
+
+  @Nullable AppendEntriesRequestProto stampedRequest(long callId, boolean heartbeat)
       throws RaftLogIOException {
     long next = getFollower().getNextIndex();
     AppendEntriesRequestProto request;

@@ -1,5 +1,6 @@
 package winnow.consensus;
 
+import java.util.concurrent.Executor;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -32,26 +33,19 @@ import winnow.runtime.Consensus.Place;
 final class Appends implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Appends.class);
 
-  private final ExecutorService thread =
-      new ThreadPoolExecutor(
-          1,
-          1,
-          0,
-          TimeUnit.SECONDS,
-          new LinkedBlockingQueue<>(),
-          Thread.ofPlatform().name("raft-append").daemon().factory(),
-          new ThreadPoolExecutor.DiscardPolicy());
+  private final Executor thread;
   private final ClientId client = ClientId.randomId();
   private final Supplier<RaftServer.Division> division;
   private final LongConsumer endTerm;
 
-  // These belong to the thread.
+  // Guarded by this.
   private long calls;
   private long endedTerm;
   private long submittingTerm;
   private boolean accepted;
 
-  Appends(Supplier<RaftServer.Division> division, LongConsumer endTerm) {
+  Appends(Executor thread, Supplier<RaftServer.Division> division, LongConsumer endTerm) {
+    this.thread = thread;
     this.division = division;
     this.endTerm = endTerm;
   }
@@ -96,7 +90,7 @@ final class Appends implements AutoCloseable {
     return accepted;
   }
 
-  private void submit(long term, ByteString piece, @Nullable Consumer<Place> committed) {
+  private synchronized void submit(long term, ByteString piece, @Nullable Consumer<Place> committed) {
     if (term <= endedTerm) {
       return;
     }
@@ -136,8 +130,9 @@ final class Appends implements AutoCloseable {
         .build();
   }
 
+  /** Nothing is submitted once this has returned. */
   @Override
-  public void close() {
-    thread.close();
+  public synchronized void close() {
+    endedTerm = Long.MAX_VALUE;
   }
 }

@@ -55,7 +55,8 @@ final class GatedTransport implements RaftServerRpc {
       RaftMessageFilter gate,
       Intake intake,
       Events events,
-      Retention retention)
+      Retention retention,
+ DirectCalls calls)
       implements ServerFactory {
     Parameters asParameters() {
       Parameters parameters = new Parameters();
@@ -104,7 +105,7 @@ final class GatedTransport implements RaftServerRpc {
         RaftServer.Division server, LeaderState leader, FollowerInfo follower) {
       retention.follow(follower);
       ((GatedTransport) server.getRaftServer().getServerRpc()).introduce(follower.getId());
-      return new Appender(server, leader, follower, gate, events);
+      return new Appender(server, leader, follower, gate, events, calls, () -> members.addressOf(RaftPeers.seatOf(follower.getId())));
     }
   }
 

@@ -32,6 +32,20 @@ record Intake(RaftMessageFilter gate, WorkQueue saves) {
       }
       Uninterruptibles.sleepUninterruptibly(POLL);
     }
+    return save(request);
+  }
+
+  /** For a thread that must not wait. */
+  CompletableFuture<AppendEntriesReplyProto> appendOrRefuse(AppendEntriesRequestProto request)
+      throws IOException {
+    if (saves.openBytes() >= MOST_UNSAVED_BYTES) {
+      throw new IOException("this member's disk is busy");
+    }
+    return save(request);
+  }
+
+  private CompletableFuture<AppendEntriesReplyProto> save(AppendEntriesRequestProto request)
+      throws IOException {
     CompletableFuture<AppendEntriesReplyProto> reply = gate.append(request);
     saves.begin(request.getSerializedSize());
     return reply.whenComplete((_, _) -> saves.end());

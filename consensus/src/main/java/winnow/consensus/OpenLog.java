@@ -57,13 +57,14 @@ final class OpenLog implements Closeable {
       Place saved,
       Supplier<@Nullable RejoinTerms> admission,
       LongSupplier database,
-      Events events)
+      Events events,
+ DirectCalls calls)
       throws IOException {
     // By default Ratis ends the process itself, as on a taken port, with no word of the cause.
     ExitUtils.disableSystemExit();
     this.events = events;
     pruner = new Pruner(folder);
-    appends = new Appends(this::division, this::endTerm);
+    appends = new Appends(calls.loop(), this::division, this::endTerm);
     delivery = new RaftStateMachine(saved, events, folder, appends::accept);
     gate = new RaftMessageFilter(this::division, admission, database, delivery, folder, events);
     server =
@@ -75,7 +76,7 @@ final class OpenLog implements Closeable {
             .setProperties(RatisTuning.properties(settings))
             .setParameters(
                 new GatedTransport.Factory(
-                        settings, members, gate, new Intake(gate, saves), events, retention)
+                        settings, members, gate, intake(), events, retention, calls)
                     .asParameters())
             .build();
     division = server.getDivision(settings.groupId());
@@ -130,6 +131,10 @@ final class OpenLog implements Closeable {
 
   private Place orSaved(@Nullable TermIndex entry) {
     return entry == null ? delivery.saved() : Terms.place(entry);
+  }
+
+  Intake intake() {
+    return new Intake(gate, saves);
   }
 
   Appends appends() {

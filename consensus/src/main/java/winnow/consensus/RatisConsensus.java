@@ -100,6 +100,7 @@ public final class RatisConsensus implements Consensus, Closeable {
   private final RestartRule rule;
   private final KnownMembers members;
   private final LeaderPace pace;
+  private final DirectCalls direct;
 
   private volatile @Nullable OpenLog log;
   private volatile boolean closed;
@@ -118,6 +119,7 @@ public final class RatisConsensus implements Consensus, Closeable {
     this.loop = loop;
     this.network = network;
     this.settings = settings;
+    direct = DirectCalls.start(host);
     member = new MemberFile(settings);
     folder = new LogFolder(settings, member);
     members = new KnownMembers(settings.self(), settings.members(), member::seat, this::logged);
@@ -139,6 +141,7 @@ public final class RatisConsensus implements Consensus, Closeable {
   public void start(Place from, Listener listener) {
     saved = from;
     databaseOf = listener::databaseOf;
+    direct.serve(() -> log().intake());
     rule.start();
     pace.start();
     new LeaderExitWatch(
@@ -274,7 +277,7 @@ public final class RatisConsensus implements Consensus, Closeable {
     if (!closed) {
       log =
           new OpenLog(
-              settings, members, folder, from, rule::admission, addressing::database, events);
+              settings, members, folder, from, rule::admission, addressing::database, events, direct);
       notifyAll();
     }
     return Optional.ofNullable(log);

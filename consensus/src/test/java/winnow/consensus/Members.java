@@ -305,6 +305,18 @@ final class Members implements Closeable {
     return last[0];
   }
 
+  /** Commits short entries until one has gone to every follower as a call. */
+  void commitUntilDirect() {
+    await(
+        "direct appends",
+        () -> {
+          Node leader = node(leader());
+          long before = leader.directAppends();
+          commit("short " + serial++);
+          return leader.directAppends() - before >= running.size() - 1;
+        });
+  }
+
   /** Enough to close three segments. */
   void commitMuch() {
     for (int i = 0; i < 14; i++) {

@@ -1,5 +1,6 @@
 package winnow.consensus;
 
+import winnow.model.codec.Codec;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.hash.Hashing;
@@ -61,6 +62,7 @@ final class Node implements Consensus.Listener, Closeable {
     host =
         new RealHost(
             new RealHost.Settings(unused, transport, 1, 1 << 20, (_, e) -> failure.complete(e)));
+    host.addressing().clusterVersion().learn(Codec.SCHEMA);
     loop = host.newLoop("ledger");
     host.addressing().clusterVersion().learn(RatisConsensus.CHANGES_SINCE);
     network = host.network(loop);
@@ -76,6 +78,10 @@ final class Node implements Consensus.Listener, Closeable {
         ? new String(entry, StandardCharsets.UTF_8)
         : entry.length + " bytes, " + Hashing.crc32c().hashBytes(entry);
   }
+
+  long directAppends() {
+ return host.counters().get("raft_direct_appends").sum();
+ }
 
   void join(long database) {
     host.addressing().join(database);

@@ -42,6 +42,10 @@ final class Relays implements Closeable {
     return relays.stream().filter(relay -> relay.forRaft);
   }
 
+  Stream<Relay> ofCalls() {
+    return relays.stream().filter(relay -> !relay.forRaft);
+  }
+
   Stream<Relay> from(int member) {
     return relays.stream().filter(relay -> relay.caller == member);
   }

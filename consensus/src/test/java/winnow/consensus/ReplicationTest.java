@@ -39,6 +39,34 @@ class ReplicationTest {
   }
 
   @Test
+  void entriesOfAllSizesStayInOrderBetweenTheCallsAndTheStream() throws IOException {
+    try (Members members = Members.started(root, 3)) {
+      for (int longest : new int[] {1_000, 150_000, 1_500_000}) {
+        members.commitUntilDirect();
+        List<byte[]> entries =
+            IntStream.range(0, 40).mapToObj(i -> random(i, i % 9 == 4 ? longest : 100)).toList();
+        members.pipeline(entries, entries.size());
+        entries.forEach(entry -> members.acknowledged.add(Node.digest(entry)));
+      }
+      members.awaitAgreement();
+    }
+  }
+
+  @Test
+  void aFollowerThatLosesItsLogBetweenTwoCallsIsRefilled() throws IOException {
+    try (Members members = Members.started(root, 3)) {
+      members.commitUntilDirect();
+      int follower = members.follower();
+      members.stop(follower);
+      members.wipe(follower);
+      members.start(follower);
+
+      members.commitUntilDirect();
+      members.awaitAgreement();
+    }
+  }
+
+  @Test
   void whatSurvivesALeaderIsAPrefixOfItsAppends() throws IOException {
     // All three must be proven first: one dead member and one unproven elect nobody, by design.
     try (Members members = Members.started(root, 3)) {

@@ -44,6 +44,15 @@ class SilentLinkTest {
     members.awaitAgreement();
   }
 
+  @Test
+  void entriesWhoseCallsAreLostGoOnTheStream() {
+    members.commitUntilDirect();
+    relays.ofCalls().forEach(Relay::silence);
+
+    members.commit("after the fault");
+    members.awaitAgreement();
+  }
+
   /** Heartbeats have a connection of their own. */
   @Test
   void theLeaderReachesAFollowerAgainThatStillAnswersHeartbeats() {

@@ -1,5 +1,8 @@
 package winnow.consensus;
 
+import winnow.runtime.Loop;
+import winnow.runtime.Network;
+import java.util.concurrent.atomic.LongAdder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
@@ -41,7 +44,12 @@ class VoteFileTest {
             settings.members(),
             () -> new Seat(1, settings.members().size()),
             () -> LedgerMembers.NONE);
-    log = new OpenLog(settings, known, folder, Place.START, () -> null, () -> 0, owner);
+    var calls =
+        new DirectCalls(
+            Reflection.newProxy(Loop.class, (_, _, _) -> null),
+            Reflection.newProxy(Network.class, (_, _, _) -> null),
+            new LongAdder());
+    log = new OpenLog(settings, known, folder, Place.START, () -> null, () -> 0, owner, calls);
   }
 
   @AfterEach

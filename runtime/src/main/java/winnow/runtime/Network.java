@@ -11,6 +11,9 @@ public interface Network {
   /** The largest request or reply. */
   int MAX_MESSAGE_BYTES = 256 << 20;
 
+  /** Between processes, a message up to this size is not overtaken on its connection. */
+  int ORDERED_BYTES = 64 << 10;
+
   /** A handler that is in service. */
   interface Binding {
     void close();

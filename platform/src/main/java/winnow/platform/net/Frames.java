@@ -18,7 +18,7 @@ import winnow.runtime.Network;
  * then the next piece of the body. An instance joins one connection's frames into messages.
  */
 final class Frames extends SimpleChannelInboundHandler<ByteBuf> {
-  static final int PIECE_BYTES = 64 << 10;
+  static final int PIECE_BYTES = Network.ORDERED_BYTES;
 
   private static final int HEADER_BYTES = 25;
   private static final List<Message.Kind> KINDS = List.of(Message.Kind.values());
