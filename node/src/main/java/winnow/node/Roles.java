@@ -1,5 +1,6 @@
 package winnow.node;
 
+import java.util.function.IntFunction;
 import winnow.gateway.ObjectCache;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -117,6 +118,11 @@ public final class Roles {
 
   /** Returns one database for each of the host's lanes. */
   public static List<Database> startGateway(Host host, Peers peers) {
+    return startGateway(host, peers, lane -> host.newLoop("gateway-" + lane));
+  }
+
+  /** The same, on loops of that host which the caller makes. */
+  public static List<Database> startGateway(Host host, Peers peers, IntFunction<Loop> newLane) {
     Membership membership = new Membership(host, peers);
     ReachCheck.start(host, membership);
     GatewayTuning tuning = host.tuning(GatewayTuning.STANDARD);
@@ -127,7 +133,7 @@ public final class Roles {
     return IntStream.range(0, host.lanes())
         .<Database>mapToObj(
             lane -> {
-              Loop loop = host.newLoop("gateway-" + lane);
+              Loop loop = newLane.apply(lane);
               return new Gateway(
                   loop,
                   host.network(loop),

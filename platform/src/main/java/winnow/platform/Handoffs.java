@@ -1,5 +1,6 @@
 package winnow.platform;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayDeque;
 
 /**
@@ -11,7 +12,7 @@ public final class Handoffs {
   /** A loop that stays busy wakes them after the task that ends this late. */
   private static final long LONGEST_WAIT_NANOS = 500_000;
 
-  private static final ThreadLocal<Handoffs> OF_THIS_LOOP = new ThreadLocal<>();
+  private static final ThreadLocal<@Nullable Handoffs> OF_THIS_LOOP = new ThreadLocal<>();
 
   private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
   private long sinceNanos;
@@ -33,6 +34,10 @@ public final class Handoffs {
 
   void adoptThisThread() {
     OF_THIS_LOOP.set(this);
+  }
+
+  static void leaveThisThread() {
+    OF_THIS_LOOP.set(null);
   }
 
   void wakeIfOverdue() {

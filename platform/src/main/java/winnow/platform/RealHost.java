@@ -1,5 +1,8 @@
 package winnow.platform;
 
+import java.util.Set;
+import io.netty.channel.EventLoop;
+import io.netty.channel.Channel;
 import com.google.common.base.Suppliers;
 import java.lang.Thread.UncaughtExceptionHandler;
 import java.nio.file.Path;
@@ -108,6 +111,16 @@ public final class RealHost implements Host, AutoCloseable {
     return loop;
   }
 
+  /**
+   * A loop that runs on a socket thread, and has connections of its own there to these few peers.
+   * The thread must outlive the host.
+   */
+  public Loop newLoopOn(EventLoop thread, Class<? extends Channel> socketType, Set<String> peers) {
+    Loop loop = new SocketLoop(thread, blocking, onFatal);
+    networks.put(loop, transport.network(loop, thread, socketType, peers));
+    return loop;
+  }
+
   @Override
   public Network network(Loop loop) {
     return Objects.requireNonNull(networks.get(loop), "this host did not start that loop");
@@ -131,7 +144,7 @@ public final class RealHost implements Host, AutoCloseable {
   /** For a host inside a longer-lived process. A node just ends: it must survive that anyway. */
   @Override
   public void close() {
-    networks.keySet().forEach(loop -> ((ThreadLoop) loop).stop());
+    networks.keySet().forEach(loop -> ((QueuedLoop) loop).stop());
     transport.close();
     if (disk != null) {
       disk.close();

@@ -93,7 +93,7 @@ public final class Hosts implements AutoCloseable {
   }
 
   public void stop(Node node) {
-    running.remove(node);
+    running.removeIf(it -> it.host().equals(node.host()));
     node.host().close();
   }
 

@@ -20,16 +20,20 @@ import winnow.runtime.Promise;
 
 class LoopTest {
   private final List<String> happened = new ArrayList<>();
-  private Hosts hosts;
-  private Hosts.Node node;
+  Hosts hosts;
+  Hosts.Node node;
   private Loop loop;
 
   @BeforeEach
   void start(@TempDir Path folder) {
     hosts = new Hosts(folder);
-    node = hosts.start();
+    node = startNode();
     loop = node.loop();
   }
+
+  Hosts.Node startNode() {
+ return hosts.start();
+ }
 
   @AfterEach
   void stop() {

@@ -1,5 +1,9 @@
 package winnow.platform.net;
 
+import java.util.Set;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import java.util.function.Function;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -72,13 +76,21 @@ public final class Transport implements AutoCloseable {
   private final SocketThreads threads;
   private final MovedHosts movedHosts;
   private final @Nullable InetSocketAddress source;
-  private final Map<String, Caller> callers = new ConcurrentHashMap<>();
+  private final Callers shared;
   private final Addressing addressing = new Addressing();
   private final AtomicLong callNumbers = new AtomicLong();
   private volatile Credentials credentials;
   private volatile @Nullable Path followedSecret;
 
   private record Credentials(Secret secret, Optional<Encryption> encryption) {}
+
+  /** One connection to each peer, on these threads. */
+  private record Callers(
+      EventLoopGroup threads, Class<? extends Channel> socketType, Map<String, Caller> byAddress) {
+    Callers(EventLoopGroup threads, Class<? extends Channel> socketType) {
+      this(threads, socketType, new ConcurrentHashMap<>());
+    }
+  }
 
   /** Starts to listen, or throws {@link SetupFailure}. */
   public Transport(
@@ -97,6 +109,7 @@ public final class Transport implements AutoCloseable {
     credentials = new Credentials(settings.secret, settings.identity.map(Encryption::new));
     source = address == null ? null : source(address.resolve());
     threads = new SocketThreads(threadCount, factory);
+    shared = new Callers(threads.group(), NioSocketChannel.class);
     movedHosts = new MovedHosts(factory, settings.tickMillis);
     if (address != null) {
       listen(new InetSocketAddress(address.resolve(), address.port()));
@@ -105,8 +118,18 @@ public final class Transport implements AutoCloseable {
 
   /** The network as that loop sees it. */
   public Network network(Loop loop) {
-    return new LoopNetwork(
-        loop, handlers, addressing, this::link, callNumbers::incrementAndGet, counters);
+    return network(loop, address -> link(shared, address));
+  }
+
+  /** The same for a loop that calls these peers on connections of its own, from that thread. */
+  public Network network(
+      Loop loop, EventLoop thread, Class<? extends Channel> socketType, Set<String> peers) {
+    Callers own = new Callers(thread, socketType);
+    return network(loop, address -> link(peers.contains(address) ? own : shared, address));
+  }
+
+  private Network network(Loop loop, Function<String, Link> links) {
+    return new LoopNetwork(loop, handlers, addressing, links, callNumbers::incrementAndGet, counters);
   }
 
   /** Reads the file before each connection that it opens, so a visitor outlasts a rotation. */
@@ -170,21 +193,21 @@ public final class Transport implements AutoCloseable {
     threads.own(bound.channel());
   }
 
-  private Link link(String address) {
+  private Link link(Callers callers, String address) {
     if (address.equals(self)) {
       return handlers;
     }
-    Caller known = callers.get(address);
-    return known != null ? known : callers.computeIfAbsent(address, this::dial);
+    Caller known = callers.byAddress.get(address);
+    return known != null ? known : callers.byAddress.computeIfAbsent(address, _ -> dial(callers, address));
   }
 
-  private Caller dial(String address) {
-    Caller caller = new Caller(address, settings.tickMillis, ended -> forgetSoon(address, ended));
+  private Caller dial(Callers callers, String address) {
+    Caller caller = new Caller(address, settings.tickMillis, ended -> forgetSoon(callers.byAddress, address, ended));
     // Looking up a host name may block.
     blocking.execute(
         () -> {
           try {
-            connect(Address.parse(address), caller);
+            connect(callers, Address.parse(address), caller);
           } catch (IllegalArgumentException | SetupFailure e) {
             caller.ended(String.valueOf(e.getMessage()));
           }
@@ -192,12 +215,12 @@ public final class Transport implements AutoCloseable {
     return caller;
   }
 
-  private void connect(Address peer, Caller caller) {
+  private void connect(Callers callers, Address peer, Caller caller) {
     InetAddress found = peer.resolve();
     Credentials shown = newestCredentials();
     new Bootstrap()
-        .group(threads.group())
-        .channel(NioSocketChannel.class)
+        .group(callers.threads)
+        .channel(callers.socketType)
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
         .handler(
             onNewChannel(
@@ -231,7 +254,7 @@ public final class Transport implements AutoCloseable {
         .addLast(Frames.splitter(), new Handshake(secret, end instanceof Caller), end);
   }
 
-  private void forgetSoon(String address, Caller ended) {
+  private static void forgetSoon(Map<String, Caller> callers, String address, Caller ended) {
     if (ended.hasLasted()) {
       callers.remove(address, ended);
       return;

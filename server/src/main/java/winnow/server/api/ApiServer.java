@@ -1,5 +1,6 @@
 package winnow.server.api;
 
+import io.netty.channel.EventLoopGroup;
 import com.google.common.base.Throwables;
 import com.linecorp.armeria.common.SessionProtocol;
 import com.linecorp.armeria.server.Server;
@@ -53,11 +54,11 @@ public final class ApiServer implements AutoCloseable {
   }
 
   /** Returns once the port is open. A taken one is an {@link UncheckedIOException}. */
-  public static ApiServer start(Settings settings, List<Database> databases) {
-    return start(settings, databases, Budget.forThisHeap());
+  public static ApiServer start(Settings settings, List<Database> databases, EventLoopGroup threads) {
+    return start(settings, databases, threads, Budget.forThisHeap());
   }
 
-  static ApiServer start(Settings settings, List<Database> databases, Budget budget) {
+  static ApiServer start(Settings settings, List<Database> databases, EventLoopGroup threads, Budget budget) {
     Tokens tokens = new Tokens(settings.tokens());
     Lanes lanes = new Lanes(databases);
     Bulk bulk = new Bulk();
@@ -75,6 +76,7 @@ public final class ApiServer implements AutoCloseable {
     OtherRequests others = new OtherRequests(Budget.maxOtherRequests());
     ServerBuilder builder =
         transport(settings, budget)
+.workerGroup(threads, false)
             .childChannelPipelineCustomizer(connection -> budget.watch(connection, others));
     new Monitoring(lanes, application::status, tokens, metrics).serveOn(builder, others);
     WebPage.serveOn(builder, others);
@@ -118,7 +120,6 @@ public final class ApiServer implements AutoCloseable {
             .port(
                 new InetSocketAddress(settings.host(), settings.port()),
                 tls == null ? SessionProtocol.HTTP : SessionProtocol.HTTPS)
-            .workerGroup(Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8))
             .errorHandler(new ErrorPages())
             // ErrorPages logs what is unexpected. This report would add every cancelled call.
             .unloggedExceptionsReportInterval(Duration.ZERO)

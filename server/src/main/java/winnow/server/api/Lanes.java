@@ -6,18 +6,30 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import winnow.gateway.Database;
 
-/** Carries calls from the server's threads to the gateway's loops, in turn. */
+/**
+ * Carries calls from the server's threads to the gateway's loops. A call stays on its connection's
+ * thread if a loop runs there, unless that has far more calls than the next in turn.
+ */
 public final class Lanes {
-  private final List<Database> lanes;
+  private static final int SLACK_CALLS = 2;
+
+  private record Lane(Database database, AtomicInteger openCalls) {}
+
+  private final List<Lane> lanes;
+  private final ThreadLocal<Lane> ofThisThread = new ThreadLocal<>();
   private final AtomicInteger turn = new AtomicInteger();
 
-  Lanes(List<Database> lanes) {
-    this.lanes = List.copyOf(lanes);
+  Lanes(List<Database> databases) {
+    lanes = databases.stream().map(it -> new Lane(it, new AtomicInteger())).toList();
+    lanes.forEach(lane -> lane.database.loop().execute(() -> ofThisThread.set(lane)));
   }
 
   /** Runs the work in a fiber. The future completes on the lane's thread. */
   public <T> CompletableFuture<T> run(Function<Database, T> work) {
-    return run(lanes.get(Math.floorMod(turn.getAndIncrement(), lanes.size())), work);
+    Lane own = ofThisThread.get();
+    Lane next = lanes.get(Math.floorMod(turn.getAndIncrement(), lanes.size()));
+    boolean stays = own != null && own.openCalls.get() <= 2 * next.openCalls.get() + SLACK_CALLS;
+    return run(stays ? own : next, work);
   }
 
   /** The same, always on one lane, for calls that share their work. */
@@ -25,15 +37,19 @@ public final class Lanes {
     return run(lanes.getLast(), work);
   }
 
-  private static <T> CompletableFuture<T> run(Database lane, Function<Database, T> work) {
+  private static <T> CompletableFuture<T> run(Lane lane, Function<Database, T> work) {
     CompletableFuture<T> result = new CompletableFuture<>();
-    lane.loop()
+    lane.openCalls.incrementAndGet();
+    lane.database
+        .loop()
         .spawn(
             () -> {
               try {
-                result.complete(work.apply(lane));
+                result.complete(work.apply(lane.database));
               } catch (RuntimeException e) {
                 result.completeExceptionally(e);
+              } finally {
+                lane.openCalls.decrementAndGet();
               }
             });
     return result;

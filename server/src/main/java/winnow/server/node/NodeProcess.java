@@ -1,5 +1,11 @@
 package winnow.server.node;
 
+import java.util.Set;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.Channel;
+import com.linecorp.armeria.common.util.EventLoopGroups;
+import com.linecorp.armeria.common.util.TransportType;
+import winnow.gateway.Database;
 import com.google.common.base.Splitter;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -143,7 +149,7 @@ public final class NodeProcess {
 
   private void startRole() {
     Optional<Identity> identity = secret.identityFor(node.address());
-    Host host =
+    RealHost host =
         new RealHost(
             new RealHost.Settings(
                 node.dir(),
@@ -259,11 +265,17 @@ public final class NodeProcess {
         });
   }
 
-  private void startGateway(Host host, Peers peers) {
+  private void startGateway(RealHost host, Peers peers) {
     Optional<KeyedCertificate> certificate = certificateForClients();
     if (certificate.filter(secret::isRetiring).isPresent()) {
       host.counters().get(Heartbeat.OLD_CERTIFICATE).add(1);
     }
+    // Each lane shares a thread with some of the clients' connections, and its own to the ledger.
+    EventLoopGroup threads = EventLoopGroups.newEventLoopGroup(host.lanes(), "gateway", true);
+    Class<? extends Channel> sockets = TransportType.socketChannelType(threads);
+    List<Database> lanes =
+        Roles.startGateway(
+            host, peers, _ -> host.newLoopOn(threads.next(), sockets, Set.copyOf(peers.ledgers())));
     ApiServer api =
         ApiServer.start(
             new ApiServer.Settings(
@@ -271,7 +283,7 @@ public final class NodeProcess {
                 node.http().port(),
                 secret.tokens(),
                 certificate.map(own -> new ApiServer.Tls(own.keys())).orElse(null)),
-            Roles.startGateway(host, peers));
+            lanes, threads);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> api.drain(LAST_CALLS)));
   }
 

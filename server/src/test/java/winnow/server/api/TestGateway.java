@@ -1,5 +1,6 @@
 package winnow.server.api;
 
+import com.linecorp.armeria.common.CommonPools;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
@@ -55,7 +56,7 @@ final class TestGateway implements AutoCloseable {
                 MONITORING,
                 Access.MONITORING),
             tls);
-    server = ApiServer.start(settings, List.of(database), budget);
+    server = ApiServer.start(settings, List.of(database), CommonPools.workerGroup(), budget);
   }
 
   String url() {
