@@ -1,9 +1,9 @@
 package winnow.consensus;
 
-import java.util.function.Supplier;
 import java.lang.reflect.Field;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.apache.ratis.grpc.server.GrpcLogAppender;
 import org.apache.ratis.grpc.server.GrpcServicesImpl;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -66,8 +66,8 @@ final class Appender extends GrpcLogAppender {
       FollowerInfo follower,
       RaftMessageFilter gate,
       Events events,
- DirectCalls calls,
- Supplier<String> address) {
+      DirectCalls calls,
+      Supplier<String> address) {
     super(server, leader, follower);
     this.gate = gate;
     this.events = events;
@@ -113,7 +113,8 @@ final class Appender extends GrpcLogAppender {
 
   /** Ratis never sends what a follower once acknowledged, so it would not refill a lost log. */
   @Override
-  protected synchronized long getNextIndexForInconsistency(long requestFirstIndex, long replyNextIndex) {
+  protected synchronized long getNextIndexForInconsistency(
+      long requestFirstIndex, long replyNextIndex) {
     sent = null;
     direct.stop();
     if (replyNextIndex > getFollower().getMatchIndex()) {

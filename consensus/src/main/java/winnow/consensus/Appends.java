@@ -1,13 +1,9 @@
 package winnow.consensus;
 
-import java.util.concurrent.Executor;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -90,7 +86,8 @@ final class Appends implements AutoCloseable {
     return accepted;
   }
 
-  private synchronized void submit(long term, ByteString piece, @Nullable Consumer<Place> committed) {
+  private synchronized void submit(
+      long term, ByteString piece, @Nullable Consumer<Place> committed) {
     if (term <= endedTerm) {
       return;
     }

@@ -56,7 +56,7 @@ final class GatedTransport implements RaftServerRpc {
       Intake intake,
       Events events,
       Retention retention,
- DirectCalls calls)
+      DirectCalls calls)
       implements ServerFactory {
     Parameters asParameters() {
       Parameters parameters = new Parameters();

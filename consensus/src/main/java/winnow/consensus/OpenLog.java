@@ -58,7 +58,7 @@ final class OpenLog implements Closeable {
       Supplier<@Nullable RejoinTerms> admission,
       LongSupplier database,
       Events events,
- DirectCalls calls)
+      DirectCalls calls)
       throws IOException {
     // By default Ratis ends the process itself, as on a taken port, with no word of the cause.
     ExitUtils.disableSystemExit();

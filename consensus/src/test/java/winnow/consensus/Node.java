@@ -1,6 +1,5 @@
 package winnow.consensus;
 
-import winnow.model.codec.Codec;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.hash.Hashing;
@@ -16,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import winnow.model.LedgerMembers;
+import winnow.model.codec.Codec;
 import winnow.platform.RealHost;
 import winnow.platform.net.Address;
 import winnow.platform.net.Transport;
@@ -80,8 +80,8 @@ final class Node implements Consensus.Listener, Closeable {
   }
 
   long directAppends() {
- return host.counters().get("raft_direct_appends").sum();
- }
+    return host.counters().get("raft_direct_appends").sum();
+  }
 
   void join(long database) {
     host.addressing().join(database);

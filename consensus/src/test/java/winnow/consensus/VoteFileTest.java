@@ -1,8 +1,5 @@
 package winnow.consensus;
 
-import winnow.runtime.Loop;
-import winnow.runtime.Network;
-import java.util.concurrent.atomic.LongAdder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
@@ -13,6 +10,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.LongStream;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.storage.RaftStorageMetadata;
@@ -24,6 +22,8 @@ import winnow.consensus.restart.KnownMembers;
 import winnow.consensus.restart.Seat;
 import winnow.model.LedgerMembers;
 import winnow.runtime.Consensus.Place;
+import winnow.runtime.Loop;
+import winnow.runtime.Network;
 
 /** Saves terms as Ratis's election and its answers to peers do, in a member that never stands. */
 class VoteFileTest {

@@ -1,11 +1,11 @@
 package winnow.gateway;
 
-import winnow.gateway.commit.KnownHeads;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import winnow.gateway.commit.Commits;
+import winnow.gateway.commit.KnownHeads;
 import winnow.gateway.commit.Parts;
 import winnow.gateway.commit.Purpose;
 import winnow.gateway.commit.ReplacedRefs;
@@ -51,7 +51,7 @@ public final class Gateway implements Database {
       Network network,
       Cluster cluster,
       RecentReadCache sightings,
- ObjectCache cache,
+      ObjectCache cache,
       ReplacedRefs replacedRefs,
       GatewayTuning tuning,
       FeedTuning feedTuning) {
@@ -63,7 +63,15 @@ public final class Gateway implements Database {
     fetches = new Fetches(loop, cluster, newestPosition, reads);
     StallWatch stalls = new StallWatch(loop);
     commits =
-        new Commits(loop, cluster, newestPosition, new KnownHeads(cluster, newestPosition, sightings, cache, tuning), replacedRefs, stalls, reads, tuning);
+        new Commits(
+            loop,
+            cluster,
+            newestPosition,
+            new KnownHeads(cluster, newestPosition, sightings, cache, tuning),
+            replacedRefs,
+            stalls,
+            reads,
+            tuning);
 
     parts = new Parts(cluster, commits);
     feed = new ChangeFeed(loop, cluster, newestPosition::ask, feedTuning);

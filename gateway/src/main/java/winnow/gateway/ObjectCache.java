@@ -1,13 +1,11 @@
 package winnow.gateway;
 
-import winnow.runtime.Host;
-import winnow.runtime.Loop;
-import java.util.concurrent.atomic.LongAdder;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import winnow.gateway.NewestPosition.Located;
 import winnow.gateway.RecentReadCache.Sighting;
@@ -21,6 +19,8 @@ import winnow.model.message.LedgerCalls.Newest;
 import winnow.model.message.StoreCalls.Head;
 import winnow.model.message.StoreCalls.State;
 import winnow.model.message.StoreCalls.Stored;
+import winnow.runtime.Host;
+import winnow.runtime.Loop;
 
 /**
  * Small objects that this gateway has read, kept current by the {@link News} that come with the
@@ -106,7 +106,7 @@ public final class ObjectCache {
   private IdSet created = new IdSet();
 
   ObjectCache(long mostBytes, int largestObject, LongAdder supplied) {
- this.supplied = supplied;
+    this.supplied = supplied;
     this.mostBytes = mostBytes;
     this.largestObject = largestObject;
   }
@@ -118,7 +118,7 @@ public final class ObjectCache {
         new ObjectCache(
             Math.min(tuning.mostBytes(), host.heap().part(PARTS_OF_THE_HEAP)),
             host.tuning(News.Tuning.STANDARD).largestObject(),
- host.counters().get("objects_from_memory"));
+            host.counters().get("objects_from_memory"));
     Loop loop = host.newLoop("cache");
     loop.repeat(tuning.generationMs(), cache::age);
     return cache;
@@ -202,7 +202,9 @@ public final class ObjectCache {
         ids.forEach(id -> remove(generation, id));
       } else {
         new LongArrayList(generation.entries.keySet())
-            .longStream().filter(ids::contains).forEach(id -> remove(generation, id));
+            .longStream()
+            .filter(ids::contains)
+            .forEach(id -> remove(generation, id));
       }
     }
   }
@@ -239,7 +241,8 @@ public final class ObjectCache {
   }
 
   /**
-   * Puts those that it has into {@code known}, as they are in the snapshot {@code at}. Together they take at most {@code maxBytes}.
+   * Puts those that it has into {@code known}, as they are in the snapshot {@code at}. Together
+   * they take at most {@code maxBytes}.
    */
   public synchronized void supply(
       long[] ids, long at, Located located, @Nullable Stored[] known, long maxBytes) {

@@ -1,6 +1,5 @@
 package winnow.gateway;
 
-import winnow.model.Position;
 import java.util.List;
 import java.util.stream.IntStream;
 import winnow.ledger.CommitCalls;
@@ -8,6 +7,7 @@ import winnow.ledger.CommitCalls.Changes;
 import winnow.ledger.leader.LeadershipCheck;
 import winnow.ledger.leader.LeadershipCheck.GetTerm;
 import winnow.ledger.leader.LeadershipCheck.Term;
+import winnow.model.Position;
 import winnow.replica.Cluster;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
@@ -36,7 +36,7 @@ final class TermPoll {
     this.loop = loop;
     this.network = network;
     this.cluster = cluster;
- this.cache = cache;
+    this.cache = cache;
   }
 
   /** In a fiber: the answer of a member that had no successor when this call began. */

@@ -70,7 +70,8 @@ class ObjectCacheTest {
     var commit = new News.Written(15, new long[] {501}, NONE, List.of());
     hear(20, new News(true, List.of(commit), List.of()));
 
-    assertThat(LongStream.of(499, 500, 501).filter(id -> cache.sightingOrAbsence(id, at(20)) != null))
+    assertThat(
+            LongStream.of(499, 500, 501).filter(id -> cache.sightingOrAbsence(id, at(20)) != null))
         .containsExactly(500L);
     assertThat(cache.sightingOrAbsence(500, at(21))).isNull();
   }

@@ -1,9 +1,9 @@
 package winnow.ledger;
 
-import winnow.model.Position;
 import java.util.List;
 import winnow.ledger.state.LedgerState;
 import winnow.model.IdSet;
+import winnow.model.Position;
 import winnow.model.ReferenceSet;
 import winnow.model.codec.Since;
 import winnow.model.codec.Tag;

@@ -1,9 +1,8 @@
 package winnow.node;
 
-import java.util.function.IntFunction;
-import winnow.gateway.ObjectCache;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import winnow.audit.AuditTuning;
 import winnow.audit.Auditor;
@@ -16,6 +15,7 @@ import winnow.collector.rebuild.IndexRebuild;
 import winnow.gateway.Database;
 import winnow.gateway.Gateway;
 import winnow.gateway.GatewayTuning;
+import winnow.gateway.ObjectCache;
 import winnow.gateway.ReachCheck;
 import winnow.gateway.RecentReadCache;
 import winnow.gateway.commit.ReplacedRefs;
@@ -139,7 +139,7 @@ public final class Roles {
                   host.network(loop),
                   membership.cluster(loop),
                   sightings,
- cache,
+                  cache,
                   replacedRefs,
                   tuning,
                   host.tuning(FeedTuning.STANDARD));

@@ -1,7 +1,7 @@
 package winnow.platform;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a loop wake each socket thread once, when it runs out of tasks. Where cores are short, a

@@ -1,6 +1,5 @@
 package winnow.platform;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.security.SecureRandom;
@@ -14,15 +13,14 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import winnow.runtime.Loop;
 import winnow.runtime.Promise;
 
 /**
- * A real loop's tasks and timers, whatever thread runs them. Every fiber's wake-up is a task, so a task from the loop's own
- * thread costs only an append to a plain queue.
+ * A real loop's tasks and timers, whatever thread runs them. Every fiber's wake-up is a task, so a
+ * task from the loop's own thread costs only an append to a plain queue.
  */
 abstract sealed class QueuedLoop implements Loop permits ThreadLoop, SocketLoop {
   /** More blocking work than this waits its turn, so a slow disk cannot breed threads. */
@@ -43,7 +41,7 @@ abstract sealed class QueuedLoop implements Loop permits ThreadLoop, SocketLoop 
   volatile boolean stopped;
   private long alarmsSet;
   private int offloaded;
-  
+
   /** Tasks that have come from other threads. */
   int arrivals;
 
@@ -90,10 +88,10 @@ abstract sealed class QueuedLoop implements Loop permits ThreadLoop, SocketLoop 
       emptyInbox();
       ready.add(task);
     } else {
- inbox.add(task);
- }
- wake();
- }
+      inbox.add(task);
+    }
+    wake();
+  }
 
   @Override
   public Timer after(long millis, Runnable task) {
@@ -137,7 +135,9 @@ abstract sealed class QueuedLoop implements Loop permits ThreadLoop, SocketLoop 
     }
   }
 
-  /** Runs the tasks that wait and the timers that are due. Returns whether those have added more. */
+  /**
+   * Runs the tasks that wait and the timers that are due. Returns whether those have added more.
+   */
   final boolean runTurn() {
     emptyInbox();
     // Tasks that these add wait for the next turn, so busy fibers cannot starve the timers.

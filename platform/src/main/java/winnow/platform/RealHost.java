@@ -1,9 +1,8 @@
 package winnow.platform;
 
-import java.util.Set;
-import io.netty.channel.EventLoop;
-import io.netty.channel.Channel;
 import com.google.common.base.Suppliers;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
 import java.lang.Thread.UncaughtExceptionHandler;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;

@@ -32,8 +32,8 @@ class LoopTest {
   }
 
   Hosts.Node startNode() {
- return hosts.start();
- }
+    return hosts.start();
+  }
 
   @AfterEach
   void stop() {

@@ -1,10 +1,10 @@
 package winnow.simulator;
 
-import winnow.gateway.ObjectCache;
-import winnow.ledger.News;
 import winnow.audit.AuditTuning;
 import winnow.collector.index.CollectorTuning;
 import winnow.gateway.GatewayTuning;
+import winnow.gateway.ObjectCache;
+import winnow.ledger.News;
 import winnow.ledger.feed.FeedTuning;
 import winnow.ledger.placement.LogPatience;
 import winnow.replica.CopySizes;

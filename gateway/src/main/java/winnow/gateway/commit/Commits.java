@@ -1,19 +1,17 @@
 package winnow.gateway.commit;
 
-import winnow.model.Position;
-import java.util.function.LongFunction;
-import winnow.gateway.RecentReadCache.Sighting;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import winnow.gateway.GatewayTuning;
 import winnow.gateway.NewestPosition;
-import winnow.gateway.RecentReadCache;
+import winnow.gateway.RecentReadCache.Sighting;
 import winnow.gateway.Refusal;
 import winnow.gateway.RequestChecks;
 import winnow.gateway.StallWatch;
@@ -22,12 +20,12 @@ import winnow.ledger.CommitCalls;
 import winnow.ledger.CommitCalls.Ground;
 import winnow.ledger.CommitMemory;
 import winnow.ledger.PrepareCalls;
+import winnow.model.Position;
 import winnow.model.log.RequestKey;
 import winnow.model.message.Api;
 import winnow.model.message.LedgerCalls.Newest;
 import winnow.model.message.Request;
 import winnow.model.message.RequestIds;
-import winnow.model.message.StoreCalls;
 import winnow.replica.Cluster;
 import winnow.runtime.Loop;
 import winnow.runtime.Unavailable;
@@ -432,9 +430,7 @@ public final class Commits {
             maxRefs,
             tuning,
             version -> Math.min(version, newestPosition.known()),
-            id ->
-                edited.sightingOr(
-                    id, known.recent(id)),
+            id -> edited.sightingOr(id, known.recent(id)),
             whileSlow);
     boolean presumesCreates =
         transaction.writes().size() <= MAX_WRITES_PRESUMED

@@ -87,7 +87,8 @@ final class HeadLookup {
       Sighting seen = recent.apply(ids[i]);
       if (presumesCreates && i < withRefs && versions[i] == 0) {
         heads[i] = ABSENT;
-      } else if (seen != null && (i >= versions.length || decides(seen, versions[i], i < withRefs))) {
+      } else if (seen != null
+          && (i >= versions.length || decides(seen, versions[i], i < withRefs))) {
         heads[i] = seen.head();
         position = Math.min(position, seen.position());
       } else {

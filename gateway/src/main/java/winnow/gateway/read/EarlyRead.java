@@ -1,15 +1,15 @@
 package winnow.gateway.read;
 
 import java.util.Arrays;
-import java.util.Iterator;
-import winnow.model.log.Write;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import winnow.gateway.NewestPosition;
 import winnow.gateway.Scatter;
 import winnow.model.Role;
+import winnow.model.log.Write;
 import winnow.model.message.LedgerCalls.Newest;
 import winnow.model.message.StoreCalls;
 import winnow.model.message.StoreCalls.Stored;
@@ -37,7 +37,7 @@ final class EarlyRead {
     this.cluster = cluster;
     term = cluster.topology().term();
     this.which = which;
- long[] ids = Arrays.stream(which).mapToLong(i -> all[i]).toArray();
+    long[] ids = Arrays.stream(which).mapToLong(i -> all[i]).toArray();
     long bytesEach = Math.min(maxBytes, MAX_BYTES) / ids.length;
     Scatter.Question<Optional<Seen>> question =
         (partition, own, _) ->

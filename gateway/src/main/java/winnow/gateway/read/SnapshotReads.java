@@ -1,7 +1,5 @@
 package winnow.gateway.read;
 
-import winnow.gateway.ObjectCache;
-import winnow.model.Position;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -13,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import winnow.gateway.Allowance;
 import winnow.gateway.GatewayTuning;
 import winnow.gateway.NewestPosition;
+import winnow.gateway.ObjectCache;
 import winnow.gateway.RecentReadCache;
 import winnow.gateway.Refusal;
 import winnow.gateway.RequestChecks;
@@ -20,6 +19,7 @@ import winnow.gateway.Scatter;
 import winnow.ledger.CommitCalls;
 import winnow.ledger.state.LedgerState;
 import winnow.model.HistoryId;
+import winnow.model.Position;
 import winnow.model.Role;
 import winnow.model.log.Write;
 import winnow.model.message.Api;
@@ -46,13 +46,13 @@ public final class SnapshotReads {
       Cluster cluster,
       NewestPosition newestPosition,
       RecentReadCache sightings,
- ObjectCache cache,
+      ObjectCache cache,
       GatewayTuning tuning) {
     this.loop = loop;
     this.cluster = cluster;
     this.newestPosition = newestPosition;
     this.sightings = sightings;
- this.cache = cache;
+    this.cache = cache;
     this.tuning = tuning;
   }
 
@@ -161,9 +161,9 @@ public final class SnapshotReads {
     Iterator<Stored> rest =
         askStores(
                 Arrays.stream(missing).mapToLong(i -> ids[i]).toArray(),
-at,
+                at,
                 i -> located.settled().applyAsLong(missing[i]),
-maxBytes - bytesIn(known),
+                maxBytes - bytesIn(known),
                 whole)
             .iterator();
     List<Stored> objects = new ArrayList<>(ids.length);

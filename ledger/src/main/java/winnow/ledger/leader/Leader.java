@@ -1,6 +1,5 @@
 package winnow.ledger.leader;
 
-import winnow.ledger.News;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
@@ -8,6 +7,7 @@ import winnow.ledger.BackupCalls;
 import winnow.ledger.CommitCalls;
 import winnow.ledger.Founding;
 import winnow.ledger.ImportCalls;
+import winnow.ledger.News;
 import winnow.ledger.PartCalls;
 import winnow.ledger.PrepareCalls;
 import winnow.ledger.leader.commit.Admission;
@@ -208,7 +208,7 @@ public final class Leader {
             state,
             ids -> {
               recent.reclaimed(ids);
- news.reclaims(sequencer.newest(), ids);
+              news.reclaims(sequencer.newest(), ids);
               backups.reclaimed(ids);
             },
             new SealWaits(host.counters()),

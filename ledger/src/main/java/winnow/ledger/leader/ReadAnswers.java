@@ -23,8 +23,8 @@ final class ReadAnswers {
       RecentChanges recent,
       Admission admission,
       LeadershipCheck leadership,
- NewsRing news) {
- this.news = news;
+      NewsRing news) {
+    this.news = news;
     this.sequencer = sequencer;
     this.state = state;
     this.recent = recent;
@@ -42,7 +42,11 @@ final class ReadAnswers {
 
   CommitCalls.Unproven unproven(CommitCalls.GetUnproven request) {
     leadership.confirmOwnVote();
-    return new CommitCalls.Unproven(lookUp(request.ids()), sequencer.term(), leadership.followers(), news.after(request.heard()));
+    return new CommitCalls.Unproven(
+        lookUp(request.ids()),
+        sequencer.term(),
+        leadership.followers(),
+        news.after(request.heard()));
   }
 
   private CommitCalls.Changes lookUp(long[] ids) {

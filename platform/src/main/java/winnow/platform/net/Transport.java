@@ -1,9 +1,5 @@
 package winnow.platform.net;
 
-import java.util.Set;
-import io.netty.channel.EventLoop;
-import io.netty.channel.EventLoopGroup;
-import java.util.function.Function;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -12,6 +8,8 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
 import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
@@ -22,6 +20,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -29,6 +28,7 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import winnow.platform.SetupFailure;
 import winnow.platform.security.Identity;
@@ -129,7 +129,8 @@ public final class Transport implements AutoCloseable {
   }
 
   private Network network(Loop loop, Function<String, Link> links) {
-    return new LoopNetwork(loop, handlers, addressing, links, callNumbers::incrementAndGet, counters);
+    return new LoopNetwork(
+        loop, handlers, addressing, links, callNumbers::incrementAndGet, counters);
   }
 
   /** Reads the file before each connection that it opens, so a visitor outlasts a rotation. */
@@ -198,11 +199,15 @@ public final class Transport implements AutoCloseable {
       return handlers;
     }
     Caller known = callers.byAddress.get(address);
-    return known != null ? known : callers.byAddress.computeIfAbsent(address, _ -> dial(callers, address));
+    return known != null
+        ? known
+        : callers.byAddress.computeIfAbsent(address, _ -> dial(callers, address));
   }
 
   private Caller dial(Callers callers, String address) {
-    Caller caller = new Caller(address, settings.tickMillis, ended -> forgetSoon(callers.byAddress, address, ended));
+    Caller caller =
+        new Caller(
+            address, settings.tickMillis, ended -> forgetSoon(callers.byAddress, address, ended));
     // Looking up a host name may block.
     blocking.execute(
         () -> {

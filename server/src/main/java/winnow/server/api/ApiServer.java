@@ -1,11 +1,11 @@
 package winnow.server.api;
 
-import io.netty.channel.EventLoopGroup;
 import com.google.common.base.Throwables;
 import com.linecorp.armeria.common.SessionProtocol;
 import com.linecorp.armeria.server.Server;
 import com.linecorp.armeria.server.ServerBuilder;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
 import io.netty.channel.epoll.EpollChannelOption;
 import java.io.UncheckedIOException;
 import java.net.BindException;
@@ -54,11 +54,13 @@ public final class ApiServer implements AutoCloseable {
   }
 
   /** Returns once the port is open. A taken one is an {@link UncheckedIOException}. */
-  public static ApiServer start(Settings settings, List<Database> databases, EventLoopGroup threads) {
+  public static ApiServer start(
+      Settings settings, List<Database> databases, EventLoopGroup threads) {
     return start(settings, databases, threads, Budget.forThisHeap());
   }
 
-  static ApiServer start(Settings settings, List<Database> databases, EventLoopGroup threads, Budget budget) {
+  static ApiServer start(
+      Settings settings, List<Database> databases, EventLoopGroup threads, Budget budget) {
     Tokens tokens = new Tokens(settings.tokens());
     Lanes lanes = new Lanes(databases);
     Bulk bulk = new Bulk();
@@ -76,7 +78,7 @@ public final class ApiServer implements AutoCloseable {
     OtherRequests others = new OtherRequests(Budget.maxOtherRequests());
     ServerBuilder builder =
         transport(settings, budget)
-.workerGroup(threads, false)
+            .workerGroup(threads, false)
             .childChannelPipelineCustomizer(connection -> budget.watch(connection, others));
     new Monitoring(lanes, application::status, tokens, metrics).serveOn(builder, others);
     WebPage.serveOn(builder, others);

@@ -1,14 +1,12 @@
 package winnow.server.node;
 
-import java.util.Set;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.Channel;
-import com.linecorp.armeria.common.util.EventLoopGroups;
-import com.linecorp.armeria.common.util.TransportType;
-import winnow.gateway.Database;
 import com.google.common.base.Splitter;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.linecorp.armeria.common.util.EventLoopGroups;
+import com.linecorp.armeria.common.util.TransportType;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -16,11 +14,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.consensus.RatisConsensus;
+import winnow.gateway.Database;
 import winnow.ledger.Founding;
 import winnow.model.Member;
 import winnow.model.Release;
@@ -283,7 +283,8 @@ public final class NodeProcess {
                 node.http().port(),
                 secret.tokens(),
                 certificate.map(own -> new ApiServer.Tls(own.keys())).orElse(null)),
-            lanes, threads);
+            lanes,
+            threads);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> api.drain(LAST_CALLS)));
   }
 

@@ -1,8 +1,8 @@
 package winnow.server.api;
 
-import com.linecorp.armeria.common.CommonPools;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.linecorp.armeria.common.CommonPools;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;

@@ -107,7 +107,8 @@ class FetchStoriesTest {
           .nodes(Role.STORE)
           .forEach(it -> story.world.wires().cut(member.name(), it.name()));
     }
-    long at = story.commit(draft -> draft.write(folder[1]));
+    // A gateway would have a smaller object in memory, and rightly answer.
+    long at = story.commit(20_000, draft -> draft.write(folder[1]));
 
     for (int i = 0; i < 10; i++) {
       assertThatThrownBy(

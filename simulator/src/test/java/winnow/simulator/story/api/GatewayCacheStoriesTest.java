@@ -58,7 +58,9 @@ class GatewayCacheStoriesTest {
     long tid = read().version();
     on(
         "gateway-2",
-        it -> it.commit(new Api.Transaction("e", List.of(), List.of(edit), List.of(), new byte[0], tid)));
+        it ->
+            it.commit(
+                new Api.Transaction("e", List.of(), List.of(edit), List.of(), new byte[0], tid)));
     assertThat(read().refs()).containsExactly(ROOT);
   }
 
@@ -107,13 +109,16 @@ class GatewayCacheStoriesTest {
   @Test
   void aConflictIsFoundWithNoStoreAndARepeatIsNone() {
     begin();
+    story.fleet.dismissOracle();
     Api.Put put = new Api.Put(id, read().version(), new long[0], new byte[1]);
-    Api.Put create = new Api.Put(on("gateway-2", it -> it.allocate(1)), 0, new long[0], new byte[1]);
+    Api.Put create =
+        new Api.Put(on("gateway-2", it -> it.allocate(1)), 0, new long[0], new byte[1]);
     var stored = new Api.Transaction("stored", List.of(put), List.of());
     long tid = on("gateway-2", it -> it.commit(stored));
     read();
 
-    var late = new Api.Transaction("late", List.of(put, create), List.of()).sentAfter(put.version());
+    var late =
+        new Api.Transaction("late", List.of(put, create), List.of()).sentAfter(put.version());
     assertThatThrownBy(() -> on("gateway-1", it -> it.commit(late)))
         .hasMessageContaining("object " + id + " does not have the version");
     assertThat(storeCalls).isEmpty();
@@ -123,7 +128,6 @@ class GatewayCacheStoriesTest {
 
   private void begin() {
     id = story.child(ROOT);
-    story.fleet.dismissOracle();
     for (int i = 0; i < 3; i++) {
       read();
     }
@@ -144,6 +148,7 @@ class GatewayCacheStoriesTest {
   }
 
   private long rewrite(byte[] body) {
+    story.fleet.dismissOracle();
     return on(
         "gateway-2",
         it -> {

@@ -26,12 +26,16 @@ class OneTripStoriesTest {
   private static final long TRIP_MS = 40;
   private static final long[] THE_ROOT = {ROOT};
 
+  /** No gateway keeps an object this large, so a store is asked for it. */
+  private static final int ROOT_BYTES = 20_000;
+
   private final Story story = new Story();
   private final Wires wires = story.world.wires();
   private final Rewind direct = new Rewind(story);
 
   OneTripStoriesTest() {
     story.order(new Order.SetGrace(600_000));
+    story.commit(ROOT_BYTES, draft -> draft.write(ROOT));
     story.world.runFor(1_000);
     readRoot();
   }
@@ -65,7 +69,7 @@ class OneTripStoriesTest {
   @Test
   void anEarlyAnswerFromBehindTheSnapshotIsNotKept() {
     wires.partition(names(Role.STORE), names(Role.LEDGER));
-    long tid = story.commit(draft -> draft.write(ROOT));
+    long tid = story.commit(ROOT_BYTES, draft -> draft.write(ROOT));
     story.world.after(300, wires::heal);
 
     assertThat(readRoot().objects().getFirst().version()).as("the version read").isEqualTo(tid);
@@ -73,12 +77,12 @@ class OneTripStoriesTest {
 
   @Test
   void anEarlyAnswerFromAheadOfTheSnapshotIsNotKept() {
-    long before = story.commit(draft -> draft.write(ROOT));
+    long before = story.commit(ROOT_BYTES, draft -> draft.write(ROOT));
     wires.delay(
         it -> it.request() instanceof StoreCalls.ReadNewest && it.reply() == null ? 500 : 0);
     var read = direct.begin(gateway -> gateway.read(THE_ROOT, 0));
     story.world.runFor(50);
-    story.commit(draft -> draft.write(ROOT));
+    story.commit(ROOT_BYTES, draft -> draft.write(ROOT));
 
     Api.Snapshot snapshot = direct.finish(read);
     assertThat(snapshot.tid()).isEqualTo(before);
