@@ -66,5 +66,6 @@ Each is for one node, and is in the status and the metrics.
 | `replica_unsaved_bytes`, `replay_bytes_claimed` | the memory of unsaved changes; the disk space that steps of the log have claimed |
 | `replica_saves` | saves of rows and position |
 | `ledger_slow_member` | on the leader, the position from 1 of the member that gave up the lead for being slow, or 0 |
+| `raft_direct_appends` | on a leader, appends that went as calls between nodes, and not on the gRPC stream |
 | `feed_pulls` | pulls that this ledger member or relay served |
 | `hedged_calls` | calls sent to a second copy while the first was still open |

@@ -44,7 +44,9 @@ class ReplicationTest {
       for (int longest : new int[] {1_000, 150_000, 1_500_000}) {
         members.commitUntilDirect();
         List<byte[]> entries =
-            IntStream.range(0, 40).mapToObj(i -> random(i, i % 9 == 4 ? longest : 100)).toList();
+            IntStream.range(0, 40)
+                .mapToObj(i -> random(longest + i, i % 9 == 4 ? longest : 100))
+                .toList();
         members.pipeline(entries, entries.size());
         entries.forEach(entry -> members.acknowledged.add(Node.digest(entry)));
       }

@@ -16,7 +16,10 @@ public final class Lanes {
   private record Lane(Database database, AtomicInteger openCalls) {}
 
   private final List<Lane> lanes;
+
+  @SuppressWarnings("ThreadLocalUsage") // A process has one of these.
   private final ThreadLocal<Lane> ofThisThread = new ThreadLocal<>();
+
   private final AtomicInteger turn = new AtomicInteger();
 
   Lanes(List<Database> databases) {
