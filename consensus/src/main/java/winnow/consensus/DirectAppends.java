@@ -53,7 +53,7 @@ final class DirectAppends {
   private final FollowerInfo follower;
   private final DirectCalls calls;
   private final Loop loop;
-  private final Supplier<String> address;
+  private final Supplier<String> lookUp;
   private final AtomicBoolean stepIsDue = new AtomicBoolean();
   private volatile State state = State.OFF;
   private volatile long pausedUntilMs;
@@ -61,14 +61,15 @@ final class DirectAppends {
   /** Answers to the calls of an earlier turn are ignored. */
   private long turn;
 
+  private String address = "";
   private long turnEndsAtMs;
   private int inFlight;
   private boolean awaitsUnordered;
 
-  DirectAppends(Appender appender, DirectCalls calls, Supplier<String> address) {
+  DirectAppends(Appender appender, DirectCalls calls, Supplier<String> lookUp) {
     this.appender = appender;
     this.calls = calls;
-    this.address = address;
+    this.lookUp = lookUp;
     follower = appender.getFollower();
     loop = calls.loop();
   }
@@ -103,7 +104,8 @@ final class DirectAppends {
         () -> {
           if (state == State.OFF && loop.millis() >= pausedUntilMs) {
             state = State.PROBING;
-            onAnswer(calls.probe(address.get()), _ -> beginEntering());
+            address = lookUp.get();
+            onAnswer(calls.probe(address), _ -> beginEntering());
           }
           if (state == State.ENTERING && appender.isInStep()) {
             state = State.ON;
@@ -151,7 +153,7 @@ final class DirectAppends {
         awaitsUnordered = request.getSerializedSize() > ORDERED_BYTES;
         follower.updateNextIndex(request.getEntriesList().getLast().getIndex() + 1);
         follower.updateLastRpcSendTime(false);
-        onAnswer(calls.send(address.get(), request), answer -> acknowledged(answer.parse()));
+        onAnswer(calls.send(address, request), answer -> acknowledged(answer.parse()));
       }
     }
   }

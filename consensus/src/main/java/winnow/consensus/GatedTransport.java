@@ -105,7 +105,14 @@ final class GatedTransport implements RaftServerRpc {
         RaftServer.Division server, LeaderState leader, FollowerInfo follower) {
       retention.follow(follower);
       ((GatedTransport) server.getRaftServer().getServerRpc()).introduce(follower.getId());
-      return new Appender(server, leader, follower, gate, events, calls, () -> members.addressOf(RaftPeers.seatOf(follower.getId())));
+      return new Appender(
+          server,
+          leader,
+          follower,
+          gate,
+          events,
+          calls,
+          () -> members.addressOf(RaftPeers.seatOf(follower.getId())));
     }
   }
 

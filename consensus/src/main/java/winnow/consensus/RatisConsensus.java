@@ -277,7 +277,14 @@ public final class RatisConsensus implements Consensus, Closeable {
     if (!closed) {
       log =
           new OpenLog(
-              settings, members, folder, from, rule::admission, addressing::database, events, direct);
+              settings,
+              members,
+              folder,
+              from,
+              rule::admission,
+              addressing::database,
+              events,
+              direct);
       notifyAll();
     }
     return Optional.ofNullable(log);
