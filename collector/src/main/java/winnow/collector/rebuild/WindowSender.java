@@ -46,6 +46,9 @@ final class WindowSender {
   private static final int LINKS_AN_EDIT = 4;
   private static final int TRIES_TO_FETCH = 4;
 
+  /** The answers of so many times the usual calls still fit the memory. */
+  private static final int MOST_FANOUTS = 4;
+
   /**
    * The shares of some whole commits.
    *
@@ -73,7 +76,12 @@ final class WindowSender {
       WindowTable table,
       BuildCalls.Build build,
       CollectorTuning limits) {
-    this.fanout = fanout;
+    // Each call has a store look through its objects, and few of those have been written.
+    int stores = cluster.topology().nodes(Role.STORE).size();
+    int calls = fanout.callsAtOnce();
+    this.fanout =
+        new Fanout(
+            fanout.loop(), fanout.network(), Math.clamp(stores, calls, MOST_FANOUTS * calls));
     this.cluster = cluster;
     this.table = table;
     this.build = build;

@@ -15,6 +15,7 @@ import winnow.model.Position;
 import winnow.replica.MemoryUse;
 import winnow.replica.Reclaimed;
 import winnow.replica.Replica;
+import winnow.replica.partition.Siblings;
 import winnow.store.BulkCalls;
 import winnow.store.Contents;
 import winnow.store.Metering.Job;
@@ -54,7 +55,7 @@ public final class ObjectStreamSource {
   public BulkCalls.Objects objects(BulkCalls.GetObjects request) {
     replica.awaitPosition(request.at());
     readAhead(ahead -> ahead.pages(request.from(), tuning.streamObjects() / OBJECTS_A_PAGE));
-    replica.paceIdly();
+    pace();
     return metered(most -> lookUp(request, most));
   }
 
@@ -72,7 +73,7 @@ public final class ObjectStreamSource {
 
   public BulkCalls.OldVersions oldVersions(BulkCalls.GetOldVersions request) {
     replica.awaitPosition(request.need());
-    replica.paceIdly();
+    pace();
     return metered(most -> lookUp(request, most));
   }
 
@@ -86,6 +87,14 @@ public final class ObjectStreamSource {
   public BulkCalls.Gone reclaimed(BulkCalls.GetReclaimed request) {
     Reclaimed reclaimed = replica.checkpoint(request.marker()).reclaimed();
     return new BulkCalls.Gone(reclaimed.from(request.from(), MAX_BLOCKS));
+  }
+
+  private void pace() {
+    if (Siblings.holdsUpTheLog(replica.cluster().topology(), replica.partition())) {
+      replica.pace(0);
+    } else {
+      replica.paceIdly();
+    }
   }
 
   /** Damaged rows are left to {@link #intact}. */

@@ -50,7 +50,11 @@ public final class Backpressure {
   private SmallestHeap anyHeap = SmallestHeap.UNKNOWN;
   private long reportsDueMs = Long.MAX_VALUE;
   private long nextLookMs = Long.MIN_VALUE;
+  private long[] partitionLagsMs = {};
+
+  /** The greatest of those. */
   private long storeLagMs;
+
   private RescueRefused refusedRescue = RescueRefused.NONE;
   private int unservedPartitions;
 
@@ -167,8 +171,8 @@ public final class Backpressure {
     return refusedLinks.unseenSinceMs();
   }
 
-  /** Whether the stores are so far behind that no commit is taken. */
-  public boolean refusesAll() {
+  /** Whether some partition's stores are so far behind that it takes no commit. */
+  public boolean refusesSome() {
     return storeLagMs > REFUSE_AT_LAG_MS;
   }
 
@@ -177,19 +181,30 @@ public final class Backpressure {
     return disks.hasRoomForRescue(lastRefusal().bytesAt(state.clockMs()));
   }
 
-  /** Like {@link #awaitTurn()}, for a request that needs room on the stores. */
+  /** Like {@link #awaitTurn()}, for a commit. It waits only for the stores that it writes to. */
   String awaitTurn(Propose proposal) {
     awaitFirstReports(proposal);
-    return awaitTurn();
+    return awaitTurn(storeLagMs <= SLOW_AT_LAG_MS ? 0 : lagMsOf(proposal.commit()));
   }
 
-  /** In a fiber: delays one commit. Returns why it must be refused instead, or nothing. */
+  /** In a fiber: delays one request. Returns why it must be refused instead, or nothing. */
   String awaitTurn() {
-    if (refusesAll()) {
-      return "stores are " + storeLagMs + " ms behind the log";
+    return awaitTurn(storeLagMs);
+  }
+
+  private long lagMsOf(Commit commit) {
+    return WrittenPartitions.of(commit, partitionLagsMs.length).stream()
+        .mapToLong(partition -> partitionLagsMs[partition])
+        .max()
+        .orElse(0);
+  }
+
+  private String awaitTurn(long lagMs) {
+    if (lagMs > REFUSE_AT_LAG_MS) {
+      return "stores are " + lagMs + " ms behind the log";
     }
-    if (storeLagMs > SLOW_AT_LAG_MS) {
-      loop.sleep((storeLagMs - SLOW_AT_LAG_MS) / 10);
+    if (lagMs > SLOW_AT_LAG_MS) {
+      loop.sleep((lagMs - SLOW_AT_LAG_MS) / 10);
     }
     return pace.awaitTurn(loop, state.requests().count(), memberHeap.bytes())
         ? ""
@@ -248,10 +263,11 @@ public final class Backpressure {
   }
 
   /**
-   * Finds how far behind the worst partition's second-best store is. With a copy down, the best
-   * counts instead, so that a store that is catching up after a restart does not stop commits.
+   * Finds how far behind each partition's second-best store is. With a copy down, the best counts
+   * instead, so that a store that is catching up after a restart does not stop commits.
    */
   private void measureStores() {
+    partitionLagsMs = new long[state.topology().partitions()];
     storeLagMs = 0;
     unservedPartitions = 0;
     for (int partition = 0; partition < state.topology().partitions(); partition++) {
@@ -259,7 +275,8 @@ public final class Backpressure {
       if (clocks.isEmpty()) {
         unservedPartitions++;
       } else {
-        storeLagMs = Math.max(storeLagMs, state.clockMs() - clocks.getLong(clocks.size() / 2));
+        partitionLagsMs[partition] = state.clockMs() - clocks.getLong(clocks.size() / 2);
+        storeLagMs = Math.max(storeLagMs, partitionLagsMs[partition]);
       }
     }
   }

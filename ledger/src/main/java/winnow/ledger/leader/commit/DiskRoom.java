@@ -1,14 +1,20 @@
 package winnow.ledger.leader.commit;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import winnow.ledger.CommitCalls.Propose;
 import winnow.ledger.placement.NodeReports;
 import winnow.model.Role;
@@ -28,6 +34,8 @@ import winnow.store.objects.ListEdits;
  * replace stays for a window. So each kind of commit must leave a part of the reserve, and may take
  * only half of what is above that: large commits stop long before small ones do. What has been
  * admitted counts against a node until it reports that as durable.
+ *
+ * <p>A store that lacks room stops only the commits that write one of its partitions.
  *
  * <p>That count reaches back a minute, and no further than the start of the term. Nobody knows what
  * an older copy has yet to write, so a partition takes commits only while it has a newer one.
@@ -60,13 +68,25 @@ final class DiskRoom {
     }
   }
 
-  /** The node has no room for a kind once {@link #admitted} reaches {@code until}. */
-  private record Limit(String node, long until) {}
+  /**
+   * One node's disk.
+   *
+   * @param usedUpAt what {@link #admitted} will be when nothing is left, not even the reserve
+   */
+  private record Limit(Heartbeat node, long usedUpAt, long reserve) {
+    long until(Kind kind) {
+      return usedUpAt - reserve / kind.parts;
+    }
+  }
 
   /** What {@link #admitted} was when the log ended at each TID. */
   private final NavigableMap<Long, Long> marks = new TreeMap<>();
 
-  private final Map<Kind, Limit> limits = new TreeMap<>();
+  private final List<Limit> limits = new ArrayList<>();
+
+  /** For each kind, the first limit that it would meet. Most commits need look at no other. */
+  private final Map<Kind, Limit> tightest = new EnumMap<>(Kind.class);
+
   private final EditedLists lists = new EditedLists();
 
   /** The size of the lists that each prepared transaction edits. */
@@ -86,7 +106,7 @@ final class DiskRoom {
   /** What prepared transactions will take when they finish. */
   private long reserved;
 
-  private String fullNode = "";
+  private List<Heartbeat> fullNodes = List.of();
 
   /** Takes the heartbeats of the nodes that are up, and the newest TID given. */
   void observe(List<Heartbeat> up, Topology placed, long lastCommit, long newest) {
@@ -102,14 +122,10 @@ final class DiskRoom {
       marks.pollFirstEntry();
     }
     limits.clear();
+    tightest.clear();
     everywhere = admitted;
     List<Heartbeat> holders = up.stream().filter(Heartbeat::storesCommits).toList();
-    fullNode =
-        holders.stream()
-            .filter(Heartbeat::full)
-            .map(it -> it.member().name())
-            .findFirst()
-            .orElse("");
+    fullNodes = holders.stream().filter(Heartbeat::full).toList();
     holders.stream().filter(node -> !NodeReports.isExhausted(node)).forEach(this::note);
     holders.stream()
         .filter(node -> NodeReports.isExhausted(node) && isNeeded(node))
@@ -118,7 +134,7 @@ final class DiskRoom {
   }
 
   boolean hasFullNode() {
-    return !fullNode.isEmpty();
+    return !fullNodes.isEmpty();
   }
 
   boolean hasObserved() {
@@ -178,13 +194,33 @@ final class DiskRoom {
 
   /** Why there is no room for the commit. */
   Optional<String> objectionTo(Propose proposal) {
-    if (proposal.grows() && !fullNode.isEmpty()) {
-      return Optional.of(
-          "the disk of "
-              + fullNode
-              + " is full; only commits that detach, re-link or empty objects are taken until space is reclaimed or added");
+    Predicate<Heartbeat> takesIt = takes(proposal.commit());
+    if (proposal.grows()) {
+      for (Heartbeat node : fullNodes) {
+        if (takesIt.test(node)) {
+          return Optional.of(
+              "the disk of "
+                  + node.member().name()
+                  + " is full; only commits that detach, re-link or empty objects are taken until space is reclaimed or added");
+        }
+      }
     }
-    return objectionTo(Kind.of(proposal), mostBytes(proposal));
+    return objectionTo(Kind.of(proposal), mostBytes(proposal), takesIt);
+  }
+
+  /** A store may have been given a partition that it does not report yet, or the reverse. */
+  private Predicate<Heartbeat> takes(Commit commit) {
+    Supplier<BitSet> written =
+        Suppliers.memoize(() -> WrittenPartitions.of(commit, topology.partitions()));
+    return node ->
+        node.member().role() != Role.STORE
+            || node.replicas().stream().anyMatch(copy -> written.get().get(copy.partition()))
+            || written.get().stream().anyMatch(partition -> isPlaced(partition, node));
+  }
+
+  private boolean isPlaced(int partition, Heartbeat node) {
+    return topology.copies(Role.STORE, partition).stream()
+        .anyMatch(holder -> holder.member().name().equals(node.member().name()));
   }
 
   /** Names a partition that the commit writes, if its room is not known. */
@@ -207,7 +243,8 @@ final class DiskRoom {
 
   /** Whether an operator's undo or relink of this size fits. None is smaller than a page. */
   boolean hasRoomForRescue(long bytes) {
-    return objectionTo(Kind.RESCUES, Math.max(bytes, HeaderPage.MAX_ROW_BYTES)).isEmpty();
+    return objectionTo(Kind.RESCUES, Math.max(bytes, HeaderPage.MAX_ROW_BYTES), _ -> true)
+        .isEmpty();
   }
 
   static long mostBytes(Propose proposal) {
@@ -219,22 +256,26 @@ final class DiskRoom {
    * disk takes it, but it leaves as much of the reserve as a commit that grows.
    */
   Optional<String> admitPart(long bytes) {
-    Optional<String> objection = objectionTo(Kind.GROWS, bytes);
+    Optional<String> objection = objectionTo(Kind.GROWS, bytes, _ -> true);
     if (objection.isEmpty()) {
       admitted += bytes;
     }
     return objection;
   }
 
-  private Optional<String> objectionTo(Kind kind, long bytes) {
-    Limit limit = limits.get(kind);
-    return limit == null
-            || admitted + reserved + unmeasuredBytes() + lists.keptBytes() + 2 * bytes
-                <= limit.until()
-        ? Optional.empty()
-        : Optional.of(
-            "the disk of %s is full, or nearly: it has no room for a commit that may take %d bytes until space is reclaimed or added"
-                .formatted(limit.node(), bytes));
+  private Optional<String> objectionTo(Kind kind, long bytes, Predicate<Heartbeat> takesIt) {
+    long needed = admitted + reserved + unmeasuredBytes() + lists.keptBytes() + 2 * bytes;
+    Limit first = tightest.get(kind);
+    if (first == null || needed <= first.until(kind)) {
+      return Optional.empty();
+    }
+    return limits.stream()
+        .filter(limit -> needed > limit.until(kind) && takesIt.test(limit.node()))
+        .min(Comparator.comparingLong(limit -> limit.until(kind)))
+        .map(
+            limit ->
+                "the disk of %s is full, or nearly: it has no room for a commit that may take %d bytes until space is reclaimed or added"
+                    .formatted(limit.node().member().name(), bytes));
   }
 
   /** Changing an object writes its whole page of headers again, and only stores know its size. */
@@ -248,7 +289,6 @@ final class DiskRoom {
   }
 
   private void note(Heartbeat node) {
-    String name = node.member().name();
     long reserve = node.counter(Heartbeat.DISK_RESERVE_BYTES);
     for (Heartbeat.Progress copy : node.replicas()) {
       if (node.member().role() == Role.STORE
@@ -270,9 +310,11 @@ final class DiskRoom {
     long onDisk = (mark == null ? marks.firstEntry() : mark).getValue();
     everywhere = Math.min(everywhere, onDisk);
     long free = node.freeBytes() - (mark == null ? node.counter(Heartbeat.UNSAVED_BYTES) : 0);
+    Limit limit = new Limit(node, onDisk + free, reserve);
+    limits.add(limit);
     for (Kind kind : Kind.values()) {
-      Limit limit = new Limit(name, onDisk + free - reserve / kind.parts);
-      limits.merge(kind, limit, (one, other) -> one.until() <= other.until() ? one : other);
+      tightest.merge(
+          kind, limit, (one, other) -> one.until(kind) <= other.until(kind) ? one : other);
     }
   }
 }

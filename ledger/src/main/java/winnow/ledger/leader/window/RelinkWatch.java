@@ -135,7 +135,7 @@ public final class RelinkWatch {
     if (!backpressure.hasRoomForRescues()) {
       return Optional.of("a disk is full, and would refuse an undo or a relink");
     }
-    return backpressure.refusesAll()
+    return backpressure.refusesSome()
         ? Optional.of("the stores are too far behind to take commits")
         : Optional.empty();
   }
