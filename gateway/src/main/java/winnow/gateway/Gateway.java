@@ -39,6 +39,7 @@ public final class Gateway implements Database {
   private final SnapshotReads reads;
   private final Fetches fetches;
   private final Commits commits;
+  private final CommitLatency latency;
   private final Parts parts;
   private final ChangeFeed feed;
   private final OrderForwarder orders;
@@ -54,7 +55,9 @@ public final class Gateway implements Database {
       ObjectCache cache,
       ReplacedRefs replacedRefs,
       GatewayTuning tuning,
-      FeedTuning feedTuning) {
+      FeedTuning feedTuning,
+      CommitLatency latency) {
+    this.latency = latency;
     this.loop = loop;
     this.cluster = cluster;
     NewestPosition newestPosition =
@@ -156,7 +159,10 @@ public final class Gateway implements Database {
 
   @Override
   public long commit(Api.Transaction transaction) {
-    return refusing(() -> commits.commit(transaction, new Purpose.Commit()));
+    long began = loop.nanos();
+    long tid = refusing(() -> commits.commit(transaction, new Purpose.Commit()));
+    latency.took(loop.nanos() - began);
+    return tid;
   }
 
   @Override

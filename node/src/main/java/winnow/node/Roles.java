@@ -1,5 +1,6 @@
 package winnow.node;
 
+import winnow.gateway.CommitLatency;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
@@ -129,11 +130,15 @@ public final class Roles {
     RecentReadCache sightings = new RecentReadCache(tuning.cache());
     ObjectCache cache = ObjectCache.start(host);
     ReplacedRefs replacedRefs = new ReplacedRefs(host.heap());
+    CommitLatency latency = new CommitLatency(host.counters());
 
     return IntStream.range(0, host.lanes())
         .<Database>mapToObj(
             lane -> {
               Loop loop = newLane.apply(lane);
+              if (lane == 0) {
+                latency.showOn(loop);
+              }
               return new Gateway(
                   loop,
                   host.network(loop),
@@ -142,7 +147,7 @@ public final class Roles {
                   cache,
                   replacedRefs,
                   tuning,
-                  host.tuning(FeedTuning.STANDARD));
+                  host.tuning(FeedTuning.STANDARD), latency);
             })
         .toList();
   }

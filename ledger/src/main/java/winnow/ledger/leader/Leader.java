@@ -240,7 +240,7 @@ public final class Leader {
         new LeadershipCheck(
             loop, host.network(loop), sequencer, peers, () -> state.ledgers(peers.ledgers()));
     var clocks = new MemberClocks(loop, host.network(loop), leadership::followers);
-    timekeeper = new Timekeeper(loop, sequencer, state, relinks, clocks, unledMs);
+    timekeeper = new Timekeeper(loop, sequencer, state, relinks, clocks, roster, unledMs);
     Throttle throttle =
         new Throttle(
             loop,

@@ -1,5 +1,6 @@
 package winnow.ledger.placement;
 
+import java.util.Objects;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
@@ -162,6 +163,16 @@ public final class NodeReports {
   public @Nullable Heartbeat last(String name) {
     Heard heard = nodes.get(name);
     return heard == null ? null : heard.heartbeat;
+  }
+
+  /** The highest that any node of the role which is up shows for this counter, or 0. */
+  public long highest(Topology topology, Role role, String counter) {
+    return topology.nodes(role).stream()
+        .map(node -> node.member().name())
+        .filter(this::isUp)
+        .mapToLong(name -> Objects.requireNonNull(last(name)).counter(counter))
+        .max()
+        .orElse(0);
   }
 
   /** The last that the node said of its copy, however long ago. */

@@ -38,6 +38,9 @@ public record Heartbeat(
   /** The counter of how long the node's disk lately takes to make a small write durable. */
   public static final String DISK_SYNC_MS = "disk_sync_ms";
 
+  /** The counter of how long a gateway's slower commits lately took; 0 if it had few. */
+  public static final String COMMIT_P95_US = "commit_p95_us";
+
   /** The counter of the free space below which the node's disk is full. */
   public static final String DISK_RESERVE_BYTES = "disk_reserve_bytes";
 

@@ -16,7 +16,7 @@ import winnow.runtime.Promise;
  *   <li>What the deadline needs. That is little while it is far off, and everything once it is
  *       near.
  *   <li>What can be spared. That rises by steps, and falls by a fifth at each tick that shows harm:
- *       commits are slower than usual, the lane is behind the log, or the machine has no idle time.
+ *       commits are slower than usual by {@link CommitHarm}, the lane is behind the log, or the machine has no idle time.
  * </ul>
  *
  * <p>The slowest machine decides when a sweep ends. So whatever can be spared, work gets half of
@@ -34,7 +34,6 @@ public final class Pacer {
   private static final int IDLE_AFTER_TICKS = 10;
   private static final double LEAST_SHARE = 0.1;
   private static final double STEP = 0.02;
-  private static final long ALWAYS_HEALTHY_MICROS = 10_000;
 
   /** On a busier machine, requests spend most of their time waiting for a core. */
   private static final double MOST_MACHINE_LOAD = 0.85;
@@ -61,9 +60,10 @@ public final class Pacer {
   private final Queues loopQueues;
   private final Queues diskQueues;
   private final Turns idleTurns;
+  private final CommitHarm harm = new CommitHarm();
   private double spareLoop = 1;
   private double spareDiskQueues = MOST_DISK_QUEUES;
-  private double usualCommitMicros = ALWAYS_HEALTHY_MICROS;
+  private long workedNanos;
   private long clockMs;
   private long quietTicks;
   private boolean behind;
@@ -71,6 +71,10 @@ public final class Pacer {
 
   /** Work that is due waits apart, so that the long rests of the other work do not delay it. */
   private record Queues(Turns due, Turns early) {
+    long workedNanos() {
+      return due.workedNanos() + early.workedNanos();
+    }
+
     Turns of(long overdueMs) {
       return overdueMs < 0 ? early : due;
     }
@@ -95,16 +99,19 @@ public final class Pacer {
     if (tick.clockMs() <= clockMs) {
       return;
     }
+    double worked = takeWorkedNanos() / 1e6 / (tick.clockMs() - clockMs);
     clockMs = tick.clockMs();
     this.behind = behind;
     quietTicks++;
-    boolean harmed = behind || micros > Math.max(ALWAYS_HEALTHY_MICROS, 2 * usualCommitMicros);
+    boolean harmed = harm.isShownBy(micros, Math.min(1, worked)) || behind;
     spareDiskQueues = adjusted(spareDiskQueues, MOST_DISK_QUEUES, harmed);
     spareLoop = adjusted(spareLoop, 1, harmed || machineLoad.getAsDouble() > MOST_MACHINE_LOAD);
-    if (micros > 0) {
-      // "Usual" rises over a minute, so that slow disks are not taken for a crisis for ever.
-      usualCommitMicros += (micros - usualCommitMicros) / (micros < usualCommitMicros ? 50 : 600);
-    }
+  }
+
+  private long takeWorkedNanos() {
+    long before = workedNanos;
+    workedNanos = loopQueues.workedNanos() + diskQueues.workedNanos() + idleTurns.workedNanos();
+    return workedNanos - before;
   }
 
   /** Someone reads from this lane, whom background work could delay. */

@@ -33,6 +33,7 @@ final class Turns {
   /** A turn stays first until it has ended. */
   private final ArrayDeque<Turn> waiting = new ArrayDeque<>();
 
+  private long workedNanos;
   private long nextTurnNanos = Long.MIN_VALUE / 2;
 
   Turns(Loop loop, LongSupplier chargedNanos, Counters counters, String name) {
@@ -58,6 +59,11 @@ final class Turns {
     loop.sendWhatWaits();
   }
 
+  /** The time that all its turns have taken. */
+  long workedNanos() {
+    return workedNanos;
+  }
+
   private void grant() {
     for (Turn turn = waiting.peek(); turn != null; turn = waiting.peek()) {
       rest();
@@ -67,6 +73,7 @@ final class Turns {
       // The slice runs now, and after it the requests that arrived meanwhile.
       loop.giveWay();
       turn.ended().doneWithin(LONGEST_SLICE_MS);
+      workedNanos += loop.nanos() - start;
       worked.add((loop.nanos() - start) / 1_000);
       long took = Math.max(turn.leastNanos(), chargedNanos.getAsLong() - chargedBefore);
       long rest = Math.min((long) (took / turn.share().getAsDouble()) - took, LONGEST_REST_NANOS);

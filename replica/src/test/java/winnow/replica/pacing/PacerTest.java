@@ -73,6 +73,41 @@ class PacerTest {
   }
 
   @Test
+  void aRiseByHalfSlowsALaneThatIsAtWork() {
+    tick(600, 6_000, false);
+    long usual = idleSlicesInASecond();
+
+    tickAtWork(30, 6_500);
+    assertThat(idleSlicesInASecond()).isGreaterThan(usual * 9 / 10);
+    tickAtWork(30, 9_000);
+    assertThat(idleSlicesInASecond()).isLessThan(usual / 8);
+  }
+
+  @Test
+  void theSameRiseIsNotHeldAgainstALaneThatWasAtRest() {
+    long usual = idleSlicesInASecond();
+    tick(600, 6_000, false);
+
+    tick(300, 9_000, false);
+    tickAtWork(30, 9_000);
+
+    assertThat(idleSlicesInASecond()).isGreaterThan(usual * 9 / 10);
+  }
+
+  private void tickAtWork(int times, long commitMicros) {
+    for (int i = 0; i < times; i++) {
+      world.call(
+          loop,
+          () -> {
+            pacer.pace(0);
+            return loop.busyNanos += 30_000_000;
+          });
+      world.runFor(1);
+      tick(1, commitMicros, false);
+    }
+  }
+
+  @Test
   void aLaneThatIsBehindShrinksIt() {
     long usual = slicesInASecond(0);
 

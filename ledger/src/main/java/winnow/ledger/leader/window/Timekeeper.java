@@ -1,5 +1,8 @@
 package winnow.ledger.leader.window;
 
+import winnow.model.Role;
+import winnow.model.message.Heartbeat;
+import winnow.ledger.placement.NodeReports;
 import java.util.ArrayList;
 import java.util.List;
 import winnow.ledger.leader.Sequencer;
@@ -22,6 +25,7 @@ public final class Timekeeper {
   private final MemberClocks clocks;
   private final LedgerState state;
   private final RelinkWatch relinks;
+  private final NodeReports roster;
   private final PruningFloor pruningFloor;
   private Promise<Boolean> newestRecord = Promise.of(true);
   private long lastTickMs;
@@ -41,8 +45,10 @@ public final class Timekeeper {
       LedgerState state,
       RelinkWatch relinks,
       MemberClocks clocks,
+      NodeReports roster,
       long unledMs) {
     this.relinks = relinks;
+    this.roster = roster;
     pruningFloor = new PruningFloor(state);
     this.unledMs = unledMs;
     this.loop = loop;
@@ -84,8 +90,15 @@ public final class Timekeeper {
     ranAtLastTick = runs;
     List<Hold> holds = new ArrayList<>(state.holds());
     state.clock().keepingWindowsOpenAt(relinks.unseenLinksSinceMs()).ifPresent(holds::add);
-    Notice.Tick tick = state.clock().next(passed, holds, sequencer.takeSlowestMicros());
+    Notice.Tick tick = state.clock().next(passed, holds, takeCommitMicros());
     endTurn(sequencer.append(tick.with(pruningFloor.next(tick))));
+  }
+
+  /** The gateways see all that a commit waits for, but say nothing unless they have many. */
+  private long takeCommitMicros() {
+    long own = sequencer.takeSlowestMicros();
+    long seen = roster.highest(state.topology(), Role.GATEWAY, Heartbeat.COMMIT_P95_US);
+    return own == 0 || seen == 0 ? own : seen;
   }
 
   /** In a fiber: has the state show the time that the log's clock has missed until now. */
