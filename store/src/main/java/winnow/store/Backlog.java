@@ -1,5 +1,6 @@
 package winnow.store;
 
+import java.util.OptionalLong;
 import winnow.model.codec.Codec;
 import winnow.model.codec.Decoder;
 import winnow.model.codec.Encoder;
@@ -25,6 +26,9 @@ public final class Backlog<T> {
   private long head;
 
   private long tail;
+  /** Empty until it is asked for, which is far more often than it changes. */
+  private OptionalLong oldestDueMs = OptionalLong.empty();
+
   private Promise<Boolean> added = new Promise<>();
 
   public Backlog(Rows rows, char kind, Class<T> type) {
@@ -59,10 +63,14 @@ public final class Backlog<T> {
 
   /** When the oldest item fell due, or {@code nowMs} if none has. */
   public long settledMs(long nowMs) {
-    return size() == 0 ? nowMs : Math.min(nowMs, row(0).number());
+    if (size() > 0 && oldestDueMs.isEmpty()) {
+      oldestDueMs = OptionalLong.of(row(0).number());
+    }
+    return Math.min(nowMs, oldestDueMs.orElse(nowMs));
   }
 
   public void removeOldest(int items) {
+    oldestDueMs = items == 0 ? oldestDueMs : OptionalLong.empty();
     for (int i = 0; i < items; i++) {
       rows.delete(Keys.of(kind, head++));
     }

@@ -97,13 +97,22 @@ public final class Purger {
   private void purge() {
     for (boolean more = true; more && replica.leads(); ) {
       List<DeadRows.Batch> ready = index.dead().batches().stream().filter(this::isReady).toList();
-      if (ready.isEmpty()) {
+      if (ready.isEmpty() || mayWait(ready)) {
         return;
       }
       List<DeadRows.Batch> batches = nextRound(ready);
       more = !index.dead().holdsAll();
       more |= new Round(batches).run(restOfFirstSet(ready, batches)) < ready.size();
     }
+  }
+
+  /** Few rows wait for more, since most of a small round's cost is fixed. */
+  private boolean mayWait(List<DeadRows.Batch> ready) {
+    long waitMs = Records.sweepPauseMs(replica) - Records.gatherMs(replica);
+    return index.dead().holdsAll()
+        && ready.stream().mapToLong(DeadRows.Batch::size).sum() <= index.limits().sweepCandidates()
+        && waitMs > 0
+        && replica.time().clockMs() - ready.getFirst().clockMs() < waitMs;
   }
 
   /** The oldest batch, and small ones from behind it, which a large sweep must not hold up. */

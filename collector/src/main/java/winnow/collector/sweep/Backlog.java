@@ -126,6 +126,11 @@ final class Backlog {
     return stretches;
   }
 
+  /** Whether any due candidates are still to be taken. */
+  boolean hasMore() {
+    return !queue.dueAfter(taken, 1).isEmpty();
+  }
+
   /** Whether candidates that were listed as due before {@code clockMs} are still to be taken. */
   boolean isBehind(long clockMs) {
     return queue.firstListedMs(taken) < clockMs;

@@ -32,6 +32,9 @@ import winnow.runtime.Unavailable;
 public final class Sweeper {
   private static final int GATHERINGS_A_CURSOR = 8;
 
+  /** A sweep is small if it has less than one part in so many of the candidates that it may. */
+  private static final int SMALL_PART = 8;
+
   /** A tangled job that comes to a tangle again rests for so many times as long as it took. */
   private static final int REST_TIMES = 8;
 
@@ -49,6 +52,10 @@ public final class Sweeper {
 
   private final CollectorTuning limits;
   private final long gatherMs;
+
+  /** After a small sweep, no candidates are taken for so much longer than they always gather. */
+  private final long restMs;
+
   private final SearchContexts contexts;
   private final WasteBudget waste;
   private final Reclamations reclamations;
@@ -70,6 +77,7 @@ public final class Sweeper {
   /** The search of each job that has one under way. */
   private final IdentityHashMap<Job, Search> searches = new IdentityHashMap<>();
 
+  private long restsUntilMs = Long.MIN_VALUE;
   private int tasks;
   private int earlyTasks;
 
@@ -101,6 +109,7 @@ public final class Sweeper {
             () -> !maySweep());
 
     gatherMs = Records.gatherMs(replica);
+    restMs = Records.sweepPauseMs(replica) - gatherMs;
     replica.loop().repeat(gatherMs, this::adoptAndGather);
     replica.loop().repeat(gatherMs, this::prepareEarly);
 
@@ -123,7 +132,7 @@ public final class Sweeper {
 
   /** Whether due candidates have been waiting for a sweep to take them. */
   public boolean isBehind() {
-    return maySweep() && backlog.isBehind(replica.time().clockMs() - 2 * gatherMs);
+    return maySweep() && backlog.isBehind(replica.time().clockMs() - 2 * gatherMs - restMs);
   }
 
   /** A new index serves during its audit, and has marks only after that. */
@@ -170,11 +179,15 @@ public final class Sweeper {
   }
 
   private void gather() {
-    while (maySweep() && quick.waiting.isEmpty() && tasks < limits.sweeping().mostJobs()) {
+    while (maySweep() && quick.waiting.isEmpty() && tasks < limits.sweeping().mostJobs() && replica.loop().millis() >= restsUntilMs) {
       List<Backlog.Task> taken = backlog.take();
       taken.forEach(this::schedule);
       if (taken.isEmpty()) {
         break;
+      }
+      long candidates = taken.stream().mapToLong(task -> task.job().candidates().size()).sum();
+      if (restMs > 0 && candidates * SMALL_PART < limits.sweepCandidates() && !backlog.hasMore()) {
+        restsUntilMs = replica.loop().millis() + restMs;
       }
     }
     startSweeps(quick);

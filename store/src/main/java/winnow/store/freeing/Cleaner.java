@@ -22,6 +22,8 @@ import winnow.store.segments.SegmentFiles;
  */
 public final class Cleaner {
   private static final long POLL_MS = 100;
+  private static final int PARTITIONS_A_PAUSE = 32;
+  private static final int MOST_PAUSES = 4;
 
   /** The node shows these from its start. */
   private static final List<String> COUNTERS =
@@ -134,7 +136,7 @@ public final class Cleaner {
 
   /** Each visit costs two saves and some fsyncs, so a cleaner that keeps up makes few of them. */
   private boolean freeDeaths() {
-    if (keepsUp && replica.loop().millis() - deathsVisitedMs < tuning.longestWaitMs() / 2) {
+    if (keepsUp && replica.loop().millis() - deathsVisitedMs < pauseMs()) {
       return false;
     }
     List<DeadRanges.Dead> due = deaths.due(tuning.regionsAVisit());
@@ -152,6 +154,12 @@ public final class Cleaner {
     deaths.done(due.subList(0, visited));
     deathsVisitedMs = replica.loop().millis();
     return true;
+  }
+
+  /** Among many partitions each has few deaths, and the visits' fixed cost would be nearly all. */
+  private long pauseMs() {
+    long least = tuning.longestWaitMs();
+    return Math.clamp(least * replica.partitions() / PARTITIONS_A_PAUSE, least, MOST_PAUSES * least);
   }
 
   private boolean repack() {
