@@ -1,5 +1,6 @@
 package winnow.collector.index;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -284,11 +285,24 @@ public final class Index {
     return dropped.length == 0 ? null : links.withoutReferrers(row, dropped);
   }
 
-  private void purged(Row row) {
-    Mark mark = marks.of(row);
-    departures.purged(row.id(), marks.knownCommit(mark.commit()), mark.top() == row.id());
-    marks.purged(row.id(), mark);
+  /** Most rows of a large set have no mark of their own, and leave the trash together. */
+  private void purged(List<Row> removed) {
+    LongArrayList unmarked = new LongArrayList(removed.size());
+    for (Row row : removed) {
+      if (row.mark().isNone()) {
+        unmarked.add(row.id());
+      } else {
+        departed(row.mark(), IdSet.of(row.id()));
+        marks.purged(row.id(), row.mark());
+      }
     links.clear(row);
     header.rowRemoved();
+    }
+    marks.trash().removeLarge(IdSet.of(unmarked.toLongArray()), this::departed);
+  }
+
+  private void departed(Mark mark, IdSet ids) {
+    long commit = marks.knownCommit(mark.commit());
+    ids.forEach(id -> departures.purged(id, commit, mark.top() == id));
   }
 }

@@ -99,7 +99,9 @@ final class Rocks implements AutoCloseable {
 
   private void boundSpace() {
     options
-        .setCompressionType(CompressionType.LZ4_COMPRESSION)
+        // Above the last level a row is soon written again, and takes little of the space.
+        .setCompressionType(CompressionType.NO_COMPRESSION)
+        .setBottommostCompressionType(CompressionType.LZ4_COMPRESSION)
         .setTargetFileSizeBase(TableShape.USUAL_FILE_BYTES)
         .setMaxCompactionBytes(TableShape.FILES_AT_ONCE * TableShape.USUAL_FILE_BYTES)
         .setMaxBytesForLevelBase(TableShape.USUAL_TOP_LEVEL_BYTES)

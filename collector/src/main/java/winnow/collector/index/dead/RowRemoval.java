@@ -1,5 +1,6 @@
 package winnow.collector.index.dead;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -55,7 +56,7 @@ public final class RowRemoval {
   private final IndexAhead blocks;
   private final IndexHeader census;
   private final Compaction compaction;
-  private final Consumer<Row> removed;
+  private final Consumer<List<Row>> removed;
   private final Runnable afterBatch;
 
   public RowRemoval(
@@ -67,7 +68,7 @@ public final class RowRemoval {
       IndexAhead blocks,
       IndexHeader census,
       Compaction compaction,
-      Consumer<Row> removed,
+      Consumer<List<Row>> removed,
       Runnable afterBatch) {
     this.replica = replica;
     this.rows = rows;
@@ -184,10 +185,12 @@ public final class RowRemoval {
         return false;
       }
       long first = rest.next(0);
+      List<Row> gone = new ArrayList<>();
       long bound;
       do {
-        bound = rows.purgeBlock(rest, dead, removed);
+        bound = rows.purgeBlock(rest, dead, gone::add);
       } while (!rest.isEmpty() && ahead.covers(rest.next(0)) && !cramped && slice.hasRoom());
+      removed.accept(gone);
       Map<Long, DeadRows.Batch> finished = batches.headMap(bound, true);
       finished.values().forEach(released::remove);
       finished.clear();

@@ -1,5 +1,7 @@
 package winnow.collector.index.trash;
 
+import java.util.function.BiConsumer;
+import java.util.Objects;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -202,6 +204,24 @@ public final class Trash {
       }
     }
     return ids.without(own);
+  }
+
+  /** Takes purged objects out of the large detaches, and shows the visitor those of each mark. */
+  public void removeLarge(IdSet ids, BiConsumer<Mark, IdSet> visitor) {
+    IdSet rest = inLarge.and(ids);
+    while (!rest.isEmpty()) {
+      long first = rest.next(0);
+      Mark mark = largeMarkOf(first);
+      IdSet own = lastGroup.and(rest);
+      if (own.contains(first)) {
+        lastGroup.removeAll(own);
+        edited.put(mark.commit(), Objects.requireNonNull(large.get(mark.commit())));
+        visitor.accept(mark, own);
+      }
+      own.add(first);
+      inLarge.removeAll(own);
+      rest.removeAll(own);
+    }
   }
 
   /** Takes out an object with this mark, because it is reachable again or its row is purged. */
