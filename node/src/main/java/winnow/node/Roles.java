@@ -1,6 +1,5 @@
 package winnow.node;
 
-import winnow.gateway.CommitLatency;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
@@ -13,6 +12,7 @@ import winnow.collector.IndexKind;
 import winnow.collector.index.CollectorTuning;
 import winnow.collector.rebuild.GraphSender;
 import winnow.collector.rebuild.IndexRebuild;
+import winnow.gateway.CommitLatency;
 import winnow.gateway.Database;
 import winnow.gateway.Gateway;
 import winnow.gateway.GatewayTuning;
@@ -147,7 +147,8 @@ public final class Roles {
                   cache,
                   replacedRefs,
                   tuning,
-                  host.tuning(FeedTuning.STANDARD), latency);
+                  host.tuning(FeedTuning.STANDARD),
+                  latency);
             })
         .toList();
   }

@@ -26,6 +26,7 @@ public final class Backlog<T> {
   private long head;
 
   private long tail;
+
   /** Empty until it is asked for, which is far more often than it changes. */
   private OptionalLong oldestDueMs = OptionalLong.empty();
 

@@ -158,7 +158,6 @@ final class Store implements PartitionState<StoreKind.Writes> {
     for (Write write : share.writes()) {
       unknownLists.before(tid, write);
       contents.write(tid, write);
-      purge.dropHeadersBeside(write.id());
     }
   }
 

@@ -80,7 +80,6 @@ class PlanTest {
     log.execute(sweep);
     stores.settle();
 
-    assertThat(stores.counter("store_dead_headers")).isEqualTo(IDS / 4);
     assertThat(stores.holdsPartOf(kept.get(true))).as("those of reclaimed objects").isFalse();
     assertThat(kept.get(false)).allMatch(body -> stores.holdsPartOf(List.of(body)));
 
@@ -125,23 +124,32 @@ class PlanTest {
   }
 
   @Test
-  void erasedHeadersStayUntilAThirdOfTheTableIsDeadEvenAfterRestarts() {
-    purgeAQuarter();
+  void erasedHeadersShowAsWaitingAndGoWithinAMinuteEvenAfterARestart() {
+    log.execute(prepare());
+    long executedMs = stores.world.millis();
+    stores.world.runUntil(() -> stores.counter("store_dead_headers") == IDS / 4);
     assertThat(stores.counter("store_purged_objects")).isEqualTo(IDS / 4);
-    restart();
-    stores.settle();
-    assertThat(headers()).isEqualTo(IDS);
-    assertThat(stores.counter("store_dead_headers")).isEqualTo(IDS / 4);
     assertThat(stores.counter("store_waiting_bytes"))
         .isGreaterThanOrEqualTo(IDS / 4 * Totals.HEADER_BYTES);
-
-    long sweep = log.condemn(scattered(1).limit(IDS / 8), WINDOW_MS);
-    stores.world.runFor(WINDOW_MS);
-    log.execute(sweep);
-    stores.world.runUntil(() -> stores.counter("store_tables_to_shrink") > 0);
+    assertThat(stores.counter("store_tables_to_shrink")).isPositive();
     stores.world.runUntil(() -> stores.counter("store_dead_headers") < IDS / 8);
+
     restart();
-    stores.settle();
+    stores.world.runFor(executedMs + 60_000 - stores.world.millis());
+
+    assertOnlyTheLivingAreLeft();
+  }
+
+  @Test
+  void aLargePassRemovesTheHeadersRangeByRange() {
+    StoreTuning usual = StoreTuning.STANDARD;
+    var shortItems = new StoreTuning.Purging(500, 100, 512, 256, 32, 5);
+    stores.world.tune(
+        new StoreTuning(
+            usual.planning(), shortItems, usual.cleaning(), usual.reading(), usual.checking()));
+    restart();
+
+    purgeAQuarter();
 
     assertOnlyTheLivingAreLeft();
   }
@@ -156,30 +164,6 @@ class PlanTest {
     stores.settle();
 
     assertThat(headers()).isEqualTo(6_000);
-  }
-
-  @Test
-  void erasedHeadersGoAfterAWeek() {
-    purgeAQuarter();
-    stores.skippedMs = 7 * 24 * 3_600_000L;
-    stores.settle();
-
-    assertOnlyTheLivingAreLeft();
-  }
-
-  @Test
-  void aWriteDropsTheErasedHeadersOnItsPageButNotOneWhoseBodyIsStillToFree() {
-    purgeAQuarter();
-
-    log.reclaim(LongStream.of(6));
-    log.write(7, new byte[SIZE]).commit();
-    stores.settle();
-
-    assertThat(headers()).isEqualTo(IDS - 7);
-    assertThat(stores.counter("store_dead_headers")).isEqualTo(IDS / 4 - 6);
-    assertThat(stores.counter("store_objects")).isEqualTo(log.objects.size());
-    assertThat(stores.counter("store_live_bytes")).isEqualTo(log.liveBytes());
-    stores.assertReadsAllBelow(IDS);
   }
 
   @Test

@@ -39,8 +39,6 @@ final class Stores {
   private final Network network;
 
   /** How far the log's clock is ahead of the world's. */
-  long skippedMs;
-
   Stores(long seed, String... addresses) {
     this(seed, StoreTuning.STANDARD, addresses);
   }
@@ -149,7 +147,7 @@ final class Stores {
   }
 
   private void tick() {
-    log.tick(world.millis() + skippedMs);
+    log.tick(world.millis());
     world.after(100, this::tick);
   }
 

@@ -295,8 +295,8 @@ public final class Index {
         departed(row.mark(), IdSet.of(row.id()));
         marks.purged(row.id(), row.mark());
       }
-    links.clear(row);
-    header.rowRemoved();
+      links.clear(row);
+      header.rowRemoved();
     }
     marks.trash().removeLarge(IdSet.of(unmarked.toLongArray()), this::departed);
   }

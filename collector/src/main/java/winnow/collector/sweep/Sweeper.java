@@ -179,7 +179,10 @@ public final class Sweeper {
   }
 
   private void gather() {
-    while (maySweep() && quick.waiting.isEmpty() && tasks < limits.sweeping().mostJobs() && replica.loop().millis() >= restsUntilMs) {
+    while (maySweep()
+        && quick.waiting.isEmpty()
+        && tasks < limits.sweeping().mostJobs()
+        && replica.loop().millis() >= restsUntilMs) {
       List<Backlog.Task> taken = backlog.take();
       taken.forEach(this::schedule);
       if (taken.isEmpty()) {

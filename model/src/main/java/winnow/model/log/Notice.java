@@ -25,8 +25,8 @@ public sealed interface Notice extends LogRecord {
    * @param clockMs the leaders' monotonic time, added up
    * @param floor the newest TID that is older than the grace window and than every hold
    * @param oldestSnapshot the last commit at or below the floor; older snapshots are refused
-   * @param commitMicros for pacing: how long slow commits lately took, or 0 if there was none
-   *     since the last tick
+   * @param commitMicros for pacing: how long slow commits lately took, or 0 if there was none since
+   *     the last tick
    * @param stoppedMs the part of {@code clockMs} in which no re-link could commit
    * @param lostMs the time that {@code clockMs} missed, with no leader or because ticks came late
    * @param held whether a hold stops all reclaiming

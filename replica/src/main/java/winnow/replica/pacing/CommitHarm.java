@@ -43,7 +43,8 @@ final class CommitHarm {
     boolean crisis = micros > Math.max(CRISIS_MICROS, CRISIS_RISE * usualMicros);
     boolean risen = lateMicros > Math.max(ALWAYS_HEALTHY_MICROS, TOLERATED_RISE * usualMicros);
     usualMicros +=
-        (micros - usualMicros) / (atWork && lateMicros > usualMicros ? AT_WORK_TICKS : AT_REST_TICKS);
+        (micros - usualMicros)
+            / (atWork && lateMicros > usualMicros ? AT_WORK_TICKS : AT_REST_TICKS);
     return crisis || (risen && atWork);
   }
 }

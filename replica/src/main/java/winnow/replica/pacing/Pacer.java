@@ -16,7 +16,8 @@ import winnow.runtime.Promise;
  *   <li>What the deadline needs. That is little while it is far off, and everything once it is
  *       near.
  *   <li>What can be spared. That rises by steps, and falls by a fifth at each tick that shows harm:
- *       commits are slower than usual by {@link CommitHarm}, the lane is behind the log, or the machine has no idle time.
+ *       commits are slower than usual by {@link CommitHarm}, the lane is behind the log, or the
+ *       machine has no idle time.
  * </ul>
  *
  * <p>The slowest machine decides when a sweep ends. So whatever can be spared, work gets half of

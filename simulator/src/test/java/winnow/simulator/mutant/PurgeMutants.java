@@ -18,16 +18,6 @@ final class PurgeMutants {
       List.of(
           new Told(
               new Mutant(
-                  "unknown_backlog_keeps_headers",
-                  swap(
-                      "store/freeing/Purge",
-                      "IdSet unpurged = queued;",
-                      "IdSet unpurged = queued == null ? new IdSet() : queued;")),
-              "failure.RebootStoriesTest",
-              "aWriteWhileItCatchesUpDropsNoHeaderWhoseBodyIsStillToFree",
-              "hold only the living"),
-          new Told(
-              new Mutant(
                   "survivors_by_relays",
                   swap(
                       "collector/purge/SurvivorRelay", "shares.size() <= mostDirectCalls", "true")),

@@ -159,7 +159,8 @@ public final class Cleaner {
   /** Among many partitions each has few deaths, and the visits' fixed cost would be nearly all. */
   private long pauseMs() {
     long least = tuning.longestWaitMs();
-    return Math.clamp(least * replica.partitions() / PARTITIONS_A_PAUSE, least, MOST_PAUSES * least);
+    return Math.clamp(
+        least * replica.partitions() / PARTITIONS_A_PAUSE, least, MOST_PAUSES * least);
   }
 
   private boolean repack() {

@@ -1,14 +1,15 @@
 package winnow.store.freeing;
 
+import java.util.function.BooleanSupplier;
 import winnow.model.IdSet;
 import winnow.model.codec.Decoder;
 import winnow.model.codec.Encoder;
-import winnow.model.message.Heartbeat;
 import winnow.model.message.Upkeep;
 import winnow.replica.Replica;
 import winnow.replica.RowsAhead;
 import winnow.replica.pacing.RowRoom;
 import winnow.replica.pacing.Slice;
+import winnow.runtime.Disk;
 import winnow.runtime.Gauge;
 import winnow.runtime.Keys;
 import winnow.store.Backlog;
@@ -23,15 +24,22 @@ import winnow.store.objects.Headers;
  * The headers that the {@link Purge} has left in the table. Their bodies are freed, they count as
  * purged, and the reclaimed ids hide them.
  *
- * <p>Removing them writes their neighbours again, and the table grows until it is compacted. So
- * each goes when its page is written anyway, and a pass removes the others once they are a third of
- * the table, once they are a week old, or when the disk runs short.
+ * <p>Removing them writes their neighbours again, and the table grows until it is compacted. So it
+ * waits until the purge is done, and takes a tenth of a lane. A large pass compacts behind itself.
  */
 final class DeadHeaders {
   private static final long POLL_MS = 1_000;
 
-  /** So that no dead object's references stay for ever. */
-  private static final long LONGEST_STAY_MS = 7 * 24 * 3_600_000L;
+  /** Older headers wait for nothing and get no rests, so that they go within the ten minutes. */
+  private static final long LATE_MS = 240_000;
+
+  /** A pass is worth compactions of its own if it takes one header in so many. */
+  private static final int LARGE_SHARE = 20;
+
+  /** It then compacts in about so many ranges, unless those would have more than so many ids. */
+  private static final int RANGES = 4;
+
+  private static final long MOST_RANGE_IDS = 1 << 19;
 
   private static final byte[] KEY = Keys.of(Kinds.DEAD_HEADERS);
 
@@ -39,31 +47,32 @@ final class DeadHeaders {
   private final Contents contents;
   private final StoreTuning.Purging tuning;
   private final Backlog<IdSet> backlog;
+  private final BooleanSupplier purgeIsBusy;
+  private final long openedMs;
   private final Gauge countGauge;
   private final Gauge waitingBytes;
   private final Gauge passes;
 
-  /** It only times the passes. Earlier releases left headers without counting them. */
+  /** Releases before 0.3.0 left headers without counting them. */
   private long count;
 
-  /** How many items of the backlog the pass that is under way has left. */
-  private long itemsInPass;
+  private boolean passing;
 
   /** Counted at the end of a pass, so that they call for one compaction and not for many. */
   private long removedInPass;
 
-  DeadHeaders(Replica replica, Contents contents) {
+  DeadHeaders(Replica replica, Contents contents, BooleanSupplier purgeIsBusy) {
+    this.purgeIsBusy = purgeIsBusy;
+    openedMs = replica.time().clockMs();
     this.replica = replica;
     this.contents = contents;
     tuning = contents.tuning().purging();
     backlog = new Backlog<>(replica.rows(), Kinds.TO_PURGE_AT_LEISURE, IdSet.class);
     byte[] row = replica.rows().get(KEY);
-    if (row == null) {
-      itemsInPass = backlog.size();
-    } else {
+    if (row != null) {
       Decoder in = new Decoder(row);
       count = in.number();
-      itemsInPass = in.number();
+      var _ = in.number();
       removedInPass = in.number();
     }
     countGauge = new Gauge(replica.counters(), "store_dead_headers");
@@ -82,64 +91,76 @@ final class DeadHeaders {
     passes.show(0);
   }
 
-  boolean isEmpty() {
-    return count == 0;
-  }
-
-  /** {@code mayStay} is false for headers that were left only for lack of room. */
-  void add(long dueMs, IdSet ids, boolean mayStay) {
+  void add(long dueMs, IdSet ids) {
     backlog.add(dueMs, ids);
     count += ids.size();
-    if (!mayStay || areAThird()) {
-      itemsInPass = backlog.size();
-    }
     save();
-  }
-
-  /** So many have gone with a page that was written anyway. */
-  void dropped(int headers) {
-    count = Math.max(0, count - headers);
-    save();
-  }
-
-  private boolean areAThird() {
-    return 2 * count >= contents.totals().objects;
   }
 
   private void turn() {
-    if (itemsInPass == 0) {
-      awaitReasonForAPass();
-      itemsInPass = backlog.size();
-      save();
+    if (purgeIsBusy.getAsBoolean() && !isLate()) {
+      replica.loop().sleep(POLL_MS);
+      return;
     }
-    IdSet item = backlog.get(0).work();
-    long[] ids = item.toArray();
-    RowsAhead ahead = contents.headers().ahead(item);
-    for (int next = 0; next < ids.length; ) {
-      ahead.reach(ids[next]);
-      next = removeSome(ids, next, ahead, awaitSlice());
+    passing = true;
+    if (count * LARGE_SHARE >= contents.totals().objects && count > tuning.idsAnItem()) {
+      replica.rewriteAlone(this::removeAndCompact);
+    } else {
+      removeOldest(Long.MAX_VALUE);
     }
-    backlog.removeOldest(1);
-    count = backlog.size() == 0 ? 0 : count;
-    if (--itemsInPass == 0) {
-      callForCompaction();
-    }
-    save();
+    callForCompaction();
+    passing = false;
+    show();
   }
 
-  private void awaitReasonForAPass() {
-    long latestMs = backlog.settledMs(Long.MAX_VALUE) + LONGEST_STAY_MS;
-    while (itemsInPass == 0
-        && !areAThird()
-        && replica.time().clockMs() < latestMs
-        && replica.disk().space() == Heartbeat.Space.AMPLE) {
-      replica.loop().sleep(10 * POLL_MS);
+  private boolean isLate() {
+    return replica.time().clockMs() - sinceMs() > LATE_MS;
+  }
+
+  /** What is found at a start may be days old, and must not take the lane from the commits. */
+  private long sinceMs() {
+    return Math.max(openedMs, backlog.settledMs(replica.time().clockMs()));
+  }
+
+  /** A page is on the disk twice until it is compacted, so the pass waits for each range. */
+  private void removeAndCompact() {
+    long rangeIds = Math.clamp(count / RANGES, 1, MOST_RANGE_IDS);
+    Disk disk = replica.disk();
+    String table = replica.rowsFolder();
+    while (backlog.size() > 0) {
+      IdSet ends = removeOldest(rangeIds);
+      if (disk.hasRoomToRewrite(replica.loop().offload(() -> disk.allocatedBytes(table)).await())) {
+        replica.awaitSaved();
+        contents.headers().compact(ends.next(0), ends.last());
+        removedInPass = 0;
+        save();
+      }
     }
+  }
+
+  /** Takes the items that are there now, until it has enough ids. Returns each one's ends. */
+  private IdSet removeOldest(long enoughIds) {
+    IdSet ends = new IdSet();
+    for (long items = backlog.size(), taken = 0; items > 0 && taken < enoughIds; items--) {
+      IdSet item = backlog.get(0).work();
+      long[] ids = item.toArray();
+      RowsAhead ahead = contents.headers().ahead(item);
+      for (int next = 0; next < ids.length; ) {
+        ahead.reach(ids[next]);
+        next = removeSome(ids, next, ahead, awaitSlice());
+      }
+      backlog.removeOldest(1);
+      count = backlog.size() == 0 ? 0 : count;
+      save();
+      ends.addAll(IdSet.of(item.next(0), item.last()));
+      taken += ids.length;
+    }
+    return ends;
   }
 
   /** It stops resting while these headers outnumber the living. */
   private Slice awaitSlice() {
-    if (count < contents.totals().objects) {
+    if (count < contents.totals().objects && !isLate()) {
       replica.loop().sleep(tuning.leisureMs());
     }
     Slice slice = lazySlice();
@@ -152,7 +173,7 @@ final class DeadHeaders {
   }
 
   private Slice lazySlice() {
-    return Slice.await(replica, replica.time().clockMs() + Replica.LAZY_MS, tuning.pagesASlice());
+    return Slice.await(replica, sinceMs() + 2 * LATE_MS, tuning.pagesASlice());
   }
 
   /**
@@ -176,7 +197,8 @@ final class DeadHeaders {
       headers.flush();
     }
     removedInPass += removed;
-    dropped(removed);
+    count = Math.max(0, count - removed);
+    save();
     return next;
   }
 
@@ -188,8 +210,9 @@ final class DeadHeaders {
     }
   }
 
+  /** The second number tells release 0.4.0 how many items to take at once. */
   private void save() {
-    Encoder out = new Encoder().number(count).number(itemsInPass).number(removedInPass);
+    Encoder out = new Encoder().number(count).number(backlog.size()).number(removedInPass);
     replica.rows().put(KEY, out.toArray());
     show();
   }
@@ -197,6 +220,6 @@ final class DeadHeaders {
   private void show() {
     countGauge.show(count);
     waitingBytes.show(count * Totals.HEADER_BYTES);
-    passes.show(itemsInPass > 0 ? 1 : 0);
+    passes.show(passing || backlog.size() > 0 ? 1 : 0);
   }
 }

@@ -170,21 +170,26 @@ public final class FreeingPlanner {
       ahead.reach(ids[next]);
       Slice slice = Slice.await(replica, findingDueMs(plan), tuning.purging().pagesASlice());
       Ranges.Builder addresses = new Ranges.Builder();
+      int first = next;
       try (var lookups = new AscendingLookups(replica.rows(), Kinds.HEADERS)) {
         do {
           HeaderPage page = contents.headers().peek(ids[next], lookups);
           next = findOnPage(plan, page, ids, next, addresses);
         } while (next < ids.length && ahead.covers(ids[next]) && slice.hasRoom());
       }
-      plan.found(ids[next - 1], addresses.build());
+      plan.found(ids[next - 1], next - first, addresses.build());
     }
   }
 
   /**
    * The pacer gives work all of the loop from 90 s before its deadline, and reads would wait behind
    * it. Finding takes seconds, so it names a later deadline, which leaves it a quarter or more.
+   * Nothing can move until it is done, so it gives that up once it has fallen behind.
    */
   private long findingDueMs(Plan plan) {
+    if (plan.isSlowToFind(replica.time().clockMs())) {
+      return Math.min(plan.dueMs(), replica.time().clockMs());
+    }
     long leftMs = plan.dueMs() - replica.time().clockMs();
     return plan.dueMs() + Math.max(0, Math.min(SLACK_FACTOR * leftMs, QUARTER_SHARE_MS - leftMs));
   }

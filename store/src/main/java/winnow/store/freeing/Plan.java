@@ -21,6 +21,9 @@ final class Plan {
   /** What is left to do once the set has gone is mostly brief, and its space is awaited. */
   private static final double URGENCY_WHEN_EXECUTED = 0.5;
 
+  /** Finding the addresses may take one part in so many of the time until the set is due. */
+  private static final int FINDING_PARTS = 5;
+
   private final OpenSet set;
   private final int readyPercent;
   private final RangesByRegion condemned = new RangesByRegion();
@@ -33,6 +36,7 @@ final class Plan {
 
   private final long madeMs;
   private long nextId;
+  private long idsFound;
   private long dueMs;
 
   /** The regions below this have had their doomed bytes set aside. */
@@ -80,7 +84,14 @@ final class Plan {
     return set.condemned().slice(nextId, ids, ids);
   }
 
-  void found(long lastId, Ranges addresses) {
+  /** Whether finding, at its pace so far, would take more than its part of the time. */
+  boolean isSlowToFind(long clockMs) {
+    return (clockMs - madeMs) * FINDING_PARTS
+        > (dueMs - madeMs) * ((double) idsFound / Math.max(1, set.condemned().size()));
+  }
+
+  void found(long lastId, int ids, Ranges addresses) {
+    idsFound += ids;
     condemned.add(addresses);
     nextId = lastId + 1;
   }

@@ -1,7 +1,6 @@
 package winnow.store.freeing;
 
 import java.util.concurrent.atomic.LongAdder;
-import org.jspecify.annotations.Nullable;
 import winnow.model.IdSet;
 import winnow.replica.Replica;
 import winnow.replica.RowsAhead;
@@ -27,7 +26,6 @@ import winnow.store.segments.Ranges;
  */
 public final class Purge {
   private static final long GATHER_MS = 250;
-  private static final int MOST_QUEUED_IDS = 8_192;
 
   /** Work gets all of the loop eight minutes past its deadline, which must be within the ten. */
   private static final long SLACK_AFTER_A_PLAN_MS = 90_000;
@@ -42,9 +40,6 @@ public final class Purge {
   private final DeadHeaders deadHeaders;
   private final LongAdder purged;
 
-  /** The ids in all backlogs. After a start or a burst it is null, until they are empty. */
-  private @Nullable IdSet queued;
-
   public Purge(Replica replica, Contents contents, FreeingPlanner planner) {
     this.planner = planner;
     this.replica = replica;
@@ -53,7 +48,7 @@ public final class Purge {
     everyday = new Backlog<>(replica.rows(), Kinds.TO_PURGE, IdSet.class);
     bulk = new Backlog<>(replica.rows(), Kinds.TO_PURGE_IN_BULK, IdSet.class);
     missed = new Backlog<>(replica.rows(), Kinds.TO_PURGE_MISSED, IdSet.class);
-    deadHeaders = new DeadHeaders(replica, contents);
+    deadHeaders = new DeadHeaders(replica, contents, this::isInBurst);
     purged = replica.counters().get("store_purged_objects");
     contents.deaths().comeFrom(everyday::settledMs);
     contents.deaths().comeFrom(bulk::settledMs);
@@ -62,7 +57,6 @@ public final class Purge {
 
   /** A copy that catches up calls it only once it has added all the ids that it missed. */
   public void start() {
-    noteDone(new IdSet());
     everyday.workOff(replica.loop(), () -> turn(everyday, 0));
     bulk.workOff(replica.loop(), this::bulkTurn);
     missed.workOff(replica.loop(), () -> turn(missed, 0));
@@ -86,29 +80,6 @@ public final class Purge {
   private void add(Backlog<IdSet> backlog, IdSet reclaimed, long dueMs) {
     for (IdSet rest = reclaimed.copy(); !rest.isEmpty(); ) {
       backlog.add(dueMs, rest.take(tuning.idsAnItem()));
-    }
-    if (queued != null && queued.size() + reclaimed.size() <= MOST_QUEUED_IDS) {
-      queued.addAll(reclaimed);
-    } else {
-      queued = null;
-    }
-  }
-
-  /**
-   * Drops the dead headers from the page of an object that was just written. A header that is still
-   * queued must stay, since nothing else says where its body is.
-   */
-  public void dropHeadersBeside(long id) {
-    IdSet unpurged = queued;
-    if (unpurged == null || deadHeaders.isEmpty()) {
-      return;
-    }
-    int dropped =
-        contents
-            .headers()
-            .removeBeside(id, it -> replica.reclaimed().isFolded(it) && !unpurged.contains(it));
-    if (dropped > 0) {
-      deadHeaders.dropped(dropped);
     }
   }
 
@@ -138,11 +109,10 @@ public final class Purge {
     IdSet erased = planner.erasedAmong(gathered);
     freeOldBodies(erased, dueMs + slackMs);
     IdSet withoutRoom = remove(gathered.without(erased), dueMs + slackMs);
-    leave(dueMs, erased, true);
-    leave(dueMs, withoutRoom, false);
+    leave(dueMs, erased);
+    leave(dueMs, withoutRoom);
     backlog.removeOldest(items);
     planner.purged(gathered);
-    noteDone(gathered);
   }
 
   /** For objects whose headers are not read. It skips those between two that have old versions. */
@@ -161,18 +131,10 @@ public final class Purge {
     }
   }
 
-  private void leave(long dueMs, IdSet ids, boolean mayStay) {
+  private void leave(long dueMs, IdSet ids) {
     if (!ids.isEmpty()) {
       countPurged(ids.size());
-      deadHeaders.add(dueMs, ids, mayStay);
-    }
-  }
-
-  private void noteDone(IdSet ids) {
-    if (everyday.size() + bulk.size() + missed.size() == 0) {
-      queued = new IdSet();
-    } else if (queued != null) {
-      queued.removeAll(ids);
+      deadHeaders.add(dueMs, ids);
     }
   }
 

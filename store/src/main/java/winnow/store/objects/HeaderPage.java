@@ -245,17 +245,6 @@ public final class HeaderPage {
     present = header == null ? present & ~(1 << slot(id)) : present | (1 << slot(id));
   }
 
-  int removeNarrow(LongPredicate unwanted) {
-    int before = count();
-    for (int slot = 0; slot < SLOTS; slot++) {
-      long id = number * SLOTS + slot;
-      if (has(slot) && !isWide(id) && unwanted.test(id)) {
-        set(id, null);
-      }
-    }
-    return before - count();
-  }
-
   /** Versions and addresses are written as steps from the header before, which are mostly zero. */
   void write(Rows rows) {
     if (present == 0) {

@@ -2,12 +2,13 @@ package winnow.store.objects;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Objects;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import winnow.model.IdSet;
 import winnow.replica.Rows;
 import winnow.replica.RowsAhead;
 import winnow.runtime.AscendingLookups;
+import winnow.runtime.Keys;
+import winnow.store.Kinds;
 import winnow.store.Totals;
 
 /**
@@ -114,12 +115,11 @@ public final class Headers {
     return body;
   }
 
-  /** Removes the unwanted headers on this id's page, unless they are wide. Returns how many. */
-  public int removeBeside(long id, LongPredicate unwanted) {
-    HeaderPage page = page(id);
-    int removed = page.removeNarrow(unwanted);
-    changed[slot(page.number())] |= removed > 0;
-    return removed;
+  /** In a fiber: gives back the space of the saved changes to the pages between two ids. */
+  public void compact(long firstId, long lastId) {
+    rows.compact(
+        Keys.of(Kinds.HEADERS, HeaderPage.numberOf(firstId)),
+        Keys.of(Kinds.HEADERS, HeaderPage.numberOf(lastId) + 1));
   }
 
   /**

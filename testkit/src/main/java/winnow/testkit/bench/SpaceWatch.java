@@ -110,7 +110,9 @@ final class SpaceWatch implements AutoCloseable {
     for (String role : List.of("store", "collector", "ledger")) {
       report.figure(role + "_rise_mb", largestRise(samples, atEnd, role) / 1e6);
     }
-    report.figure("kept_mb", bench.cluster().client().status().getBytesWaiting() / 1e6);
+    long waiting = bench.cluster().client().status().getBytesWaiting();
+    report.figure("kept_mb", waiting / 1e6);
+    report.figure("kept_pct", 100.0 * waiting / deadBytes);
   }
 
   /** The most that a role's disk use rose above an earlier low, from this sample on. */

@@ -1,7 +1,5 @@
 package winnow.collector.index.trash;
 
-import java.util.function.BiConsumer;
-import java.util.Objects;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -10,8 +8,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import winnow.model.IdSet;
 import winnow.model.log.JudgeRecord;

@@ -1,15 +1,15 @@
 package winnow.ledger.leader.window;
 
-import winnow.model.Role;
-import winnow.model.message.Heartbeat;
-import winnow.ledger.placement.NodeReports;
 import java.util.ArrayList;
 import java.util.List;
 import winnow.ledger.leader.Sequencer;
+import winnow.ledger.placement.NodeReports;
 import winnow.ledger.state.GraceClock;
 import winnow.ledger.state.LedgerState;
+import winnow.model.Role;
 import winnow.model.log.LedgerRecord.Hold;
 import winnow.model.log.Notice;
+import winnow.model.message.Heartbeat;
 import winnow.runtime.Loop;
 import winnow.runtime.Promise;
 

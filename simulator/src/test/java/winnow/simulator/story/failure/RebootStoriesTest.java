@@ -163,13 +163,7 @@ class RebootStoriesTest {
   }
 
   @Test
-  void aWriteWhileItCatchesUpDropsNoHeaderWhoseBodyIsStillToFree() {
-    // A small set leaves dead headers only if its plan happens to be quicker than its purge.
-    for (int end = 400; end > 300 && store.counter("store_dead_headers") == 0; end -= 10) {
-      detach(end - 10, end);
-      story.settle();
-    }
-    assertThat(store.counter("store_dead_headers")).isPositive();
+  void writesBesideObjectsThatDiedWhileItWasAwayLeaveNoBodyBehind() {
     miss(
         () -> {
           rewrite(1, 190);
