@@ -1,5 +1,6 @@
 package winnow.replica.pacing;
 
+import winnow.model.Ids;
 import winnow.replica.Replica;
 import winnow.runtime.Loop;
 
@@ -29,5 +30,13 @@ public final class Slice {
   /** Counts a step that was just done, and says whether another fits. */
   public boolean hasRoom() {
     return --stepsLeft > 0 && loop.nanos() < endNanos;
+  }
+
+  /**
+   * The same for a pass that scans rows, which would have to seek again. It stops for lack of time
+   * only between two blocks of ids.
+   */
+  public boolean hasRoom(long lastId, long nextId) {
+    return Ids.block(lastId) == Ids.block(nextId) ? --stepsLeft > 0 : hasRoom();
   }
 }

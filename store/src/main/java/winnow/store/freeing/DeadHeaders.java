@@ -186,13 +186,16 @@ final class DeadHeaders {
     int next = first;
     int removed = 0;
     do {
-      headers.expect(ids, next);
+      headers.expectBlock(ids, next);
       long page = HeaderPage.numberOf(ids[next]);
       for (; next < ids.length && HeaderPage.numberOf(ids[next]) == page; next++) {
         removed += headers.remove(ids[next]) == null ? 0 : 1;
       }
       room -= HeaderPage.MAX_ROW_BYTES;
-    } while (next < ids.length && ahead.covers(ids[next]) && slice.hasRoom() && room > 0);
+    } while (next < ids.length
+        && ahead.covers(ids[next])
+        && slice.hasRoom(ids[next - 1], ids[next])
+        && room > 0);
     if (room < Headers.MAX_CACHED_BYTES) {
       headers.flush();
     }

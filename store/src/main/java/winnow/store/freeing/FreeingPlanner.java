@@ -175,7 +175,9 @@ public final class FreeingPlanner {
         do {
           HeaderPage page = contents.headers().peek(ids[next], lookups);
           next = findOnPage(plan, page, ids, next, addresses);
-        } while (next < ids.length && ahead.covers(ids[next]) && slice.hasRoom());
+        } while (next < ids.length
+            && ahead.covers(ids[next])
+            && slice.hasRoom(ids[next - 1], ids[next]));
       }
       plan.found(ids[next - 1], next - first, addresses.build());
     }

@@ -127,6 +127,15 @@ public final class Headers {
    * pages by one scan. Its misses would not look in order, with other callers' between them.
    */
   public void expect(long[] ids, int next) {
+    expect(ids, next, READ_AHEAD_PAGES);
+  }
+
+  /** The same for one that will go through the rest of this id's block before it waits. */
+  public void expectBlock(long[] ids, int next) {
+    expect(ids, next, CACHED_PAGES);
+  }
+
+  private void expect(long[] ids, int next, int mostPages) {
     long number = HeaderPage.numberOf(ids[next]);
     if (isCached(number) || rows.isCold()) {
       return;
@@ -140,7 +149,7 @@ public final class Headers {
       wanted += page == HeaderPage.numberOf(ids[i - 1]) ? 0 : 1;
     }
     if (wanted == PAGES_WORTH_A_SCAN) {
-      readAhead(number);
+      readAhead(number, mostPages);
     }
   }
 
@@ -200,13 +209,13 @@ public final class Headers {
       admit(HeaderPage.read(rows, number));
       lastFetched = number;
     } else {
-      readAhead(number);
+      readAhead(number, READ_AHEAD_PAGES);
     }
   }
 
-  private void readAhead(long number) {
+  private void readAhead(long number, int mostPages) {
     // These pages have distinct slots, so none is written back after it was scanned.
-    int count = (int) Math.min(READ_AHEAD_PAGES, CACHED_PAGES - number % CACHED_PAGES);
+    int count = (int) Math.min(mostPages, CACHED_PAGES - number % CACHED_PAGES);
     for (HeaderPage page : HeaderPage.read(rows, number, count)) {
       if (!isCached(page.number())) {
         admit(page);

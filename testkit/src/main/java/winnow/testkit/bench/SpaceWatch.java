@@ -64,7 +64,9 @@ final class SpaceWatch implements AutoCloseable {
     long deadline = windowEnd + bench.settings().patience().toNanos();
     Optional<Sample> back = disk.await(windowEnd, everywhere, deadline);
     report.figure("all_done_s", awaitNoWorkLeft(windowEnd));
-    Optional<Sample> settled = disk.await(System.nanoTime(), everywhere, deadline);
+    Optional<Sample> settled =
+        disk.await(
+            System.nanoTime(), everywhere, Math.max(deadline, System.nanoTime() + QUIET.toNanos()));
 
     List<Sample> samples = disk.samples();
     Sample atEnd =
