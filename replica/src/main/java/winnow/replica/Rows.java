@@ -1,5 +1,6 @@
 package winnow.replica;
 
+import java.util.function.LongSupplier;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
@@ -25,6 +26,14 @@ public interface Rows extends KeyValueReader {
    * through those. Call it before any use of the kind, each time that the copy is opened.
    */
   default void keepInRuns(char kind, BooleanSupplier packs) {}
+
+  /**
+   * Hands half of the copy's cache of rows to a caller that keeps these kinds in a form of its own.
+   * Returns how many bytes that is, which may change. Only one caller may do so.
+   */
+  default LongSupplier shareCache(char... kinds) {
+    return () -> 1 << 20;
+  }
 
   /** In a fiber: gives back the space of rows in the range whose removal has been saved. */
   void compact(byte[] from, byte[] to);

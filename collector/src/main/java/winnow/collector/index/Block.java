@@ -10,14 +10,9 @@ import winnow.collector.index.block.BlockStore;
 import winnow.collector.index.block.PackedRows;
 import winnow.collector.index.block.RowPacker;
 
-/**
- * A block of rows, open for reading and changing. A changed row stays decoded until the block is
- * saved, so a row that every commit touches is encoded once for each save.
- */
+/** A block of rows, open for reading and changing. */
 final class Block {
   private static final int OWN_BYTES = 768;
-  private static final int ROW_BYTES = 208;
-  private static final int REMOVAL_BYTES = 16;
 
   private final BlockStore store;
   private final long boundBefore;
@@ -25,12 +20,7 @@ final class Block {
   private final PackedRows base;
   private PackedRows delta;
   private boolean deltaIsStored;
-
-  /** Ascending. A null row is removed. */
-  private final LongArrayList changedIds = new LongArrayList();
-
-  private final List<@Nullable Row> changedRows = new ArrayList<>();
-  private int changedBytes;
+  private ChangedRows changed = new ChangedRows();
 
   Block(BlockStore store, BlockStore.Stored stored) {
     bound = stored.bound();
@@ -64,18 +54,23 @@ final class Block {
   }
 
   int changes() {
-    return changedIds.size();
+    return changed.count();
   }
 
   /** About how much memory it takes. */
   int weight() {
-    return OWN_BYTES + base.bytes().length + delta.bytes().length + changedBytes;
+    return base.bytes().length + weightWithoutBase();
+  }
+
+  /** It also measures the work of a save, unless that rewrites the base. */
+  int weightWithoutBase() {
+    return OWN_BYTES + delta.bytes().length + changed.bytes();
   }
 
   @Nullable Row row(long id) {
-    int at = changeOf(id);
+    int at = changed.placeOf(id);
     if (at >= 0) {
-      return changedRows.get(at);
+      return changed.row(at);
     }
     if (delta.seek(id)) {
       return current(delta);
@@ -90,36 +85,20 @@ final class Block {
         visitor.accept(rows.id());
       }
     }
-    changedIds.forEach(visitor);
+    changed.forEachId(visitor);
   }
 
   /** Null removes the row. */
   void set(long id, @Nullable Row row) {
-    int at = changeOf(id);
-    changedBytes += weight(row);
-    if (at >= 0) {
-      changedBytes -= weight(changedRows.set(at, row));
-    } else {
-      changedIds.add(-at - 1, id);
-      changedRows.add(-at - 1, row);
-    }
+    changed.set(id, row);
   }
 
   /** Merges the changed rows into the delta. */
   void packChanges() {
-    RowPacker changes = new RowPacker(changedBytes / 8);
-    for (int i = 0; i < changedIds.size(); i++) {
-      Row row = changedRows.get(i);
-      if (row == null) {
-        changes.addRemoved(changedIds.getLong(i));
-      } else {
-        changes.add(row.id(), row.used(), row.encode());
-      }
+    if (changed.count() > 0) {
+      delta = PackedRows.changes(delta, changed.packed());
+      changed = new ChangedRows();
     }
-    delta = PackedRows.changes(delta, new PackedRows(changes.toBytes()));
-    changedIds.clear();
-    changedRows.clear();
-    changedBytes = 0;
   }
 
   void storeDelta() {
@@ -140,19 +119,5 @@ final class Block {
       store.removeDelta(bound);
     }
     return delta.count() == 0 ? base : PackedRows.present(base, delta);
-  }
-
-  private int changeOf(long id) {
-    int count = changedIds.size();
-    return count == 0 || id > changedIds.getLong(count - 1)
-        ? -count - 1
-        : Arrays.binarySearch(changedIds.elements(), 0, count, id);
-  }
-
-  private static int weight(@Nullable Row row) {
-    return row == null
-        ? REMOVAL_BYTES
-        : ROW_BYTES
-            + Long.BYTES * (row.referents().inline().length + row.referrers().inline().length);
   }
 }

@@ -1,5 +1,6 @@
 package winnow.collector.index;
 
+import java.util.function.LongSupplier;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -20,8 +21,8 @@ import winnow.runtime.Counters;
 import winnow.runtime.KeyValueReader;
 
 /**
- * The rows of one partition, in {@link Block blocks} behind a cache of a fixed size in bytes. A
- * changed block is saved when it leaves the cache, or at a {@link #flush}.
+ * The rows of one partition, in {@link Block blocks} behind a cache. A changed block is saved
+ * when it leaves the cache, when too many have changed, or at a {@link #flush}.
  *
  * <p>Work in the order of ids pays for one lookup and one write for each block. A lone change is
  * saved in the block's delta, and the block is rewritten only when that has grown.
@@ -38,16 +39,28 @@ public final class RowTable {
   /** The cache has this much for each block that is read ahead, which is over twice the largest. */
   private static final int BYTES_A_ROW_AHEAD = 128;
 
+  /** The cache may be so many times its least size, if the node has the memory. */
+  private static final int MOST_TIMES = 16;
+
   private final Rows stored;
   private final BlockStore store;
   private final CollectorTuning.Storage limits;
   private final int cacheBytes;
+  private final LongSupplier sharedBytes;
   private final int mostAhead;
   private final Function<Row, @Nullable Row> update;
   private final Long2ObjectLinkedOpenHashMap<Block> cache = new Long2ObjectLinkedOpenHashMap<>();
   private final LongAdder blocksRead;
   private final LongAdder blocksWritten;
   private long cachedBytes;
+
+  /**
+   * By bound, oldest first, the weights of the blocks that have changed. Their sum is limited apart
+   * from the cache, since a flush stops the loop.
+   */
+  private final Long2IntLinkedOpenHashMap unsaved = new Long2IntLinkedOpenHashMap();
+
+  private long unsavedBytes;
   private long extraBytes;
   private long rewrittenBytes;
 
@@ -68,6 +81,7 @@ public final class RowTable {
     this.limits = limits.storage();
     store = new BlockStore(stored, this.limits.blockRows());
     cacheBytes = limits.cacheBytes();
+    sharedBytes = stored.shareCache(BlockStore.BASE, BlockStore.DELTA);
     mostAhead = Math.min(MOST_READ_AHEAD, cacheBytes / BYTES_A_ROW_AHEAD / this.limits.blockRows());
   }
 
@@ -178,7 +192,9 @@ public final class RowTable {
   }
 
   void flush() {
-    List.copyOf(cache.values()).forEach(this::save);
+    while (!unsaved.isEmpty()) {
+      save(cache.get(unsaved.firstLongKey()));
+    }
   }
 
   private void set(long id, @Nullable Row row) {
@@ -186,8 +202,13 @@ public final class RowTable {
     cachedBytes -= block.weight();
     block.set(id, row);
     cachedBytes += block.weight();
+    int weight = block.weightWithoutBase();
+    unsavedBytes += weight - unsaved.put(block.bound(), weight);
     if (block.changes() >= limits.blockRows()) {
       save(block);
+    }
+    while (unsavedBytes > cacheBytes) {
+      save(cache.get(unsaved.firstLongKey()));
     }
   }
 
@@ -204,10 +225,14 @@ public final class RowTable {
   }
 
   private void shrink() {
-    while (cachedBytes > cacheBytes + extraBytes) {
+    long most = Math.clamp(sharedBytes.getAsLong(), cacheBytes, (long) MOST_TIMES * cacheBytes);
+    while (cachedBytes > most + extraBytes) {
       Block oldest = cache.get(cache.firstLongKey());
-      save(oldest);
-      forget(oldest);
+      if (oldest.changes() > 0) {
+        save(oldest);
+      } else {
+        forget(oldest);
+      }
     }
   }
 
@@ -242,8 +267,11 @@ public final class RowTable {
   }
 
   private Block hold(BlockStore.Stored stored) {
-    Block block = new Block(store, stored);
     blocksRead.increment();
+    return hold(new Block(store, stored));
+  }
+
+  private Block hold(Block block) {
     cache.put(block.bound(), block);
     cachedBytes += block.weight();
     return block;
@@ -252,14 +280,13 @@ public final class RowTable {
   private void forget(Block block) {
     if (cache.remove(block.bound()) != null) {
       cachedBytes -= block.weight();
+      unsavedBytes -= unsaved.remove(block.bound());
       open = null;
     }
   }
 
   private void save(Block block) {
-    if (block.changes() == 0) {
-      return;
-    }
+    unsavedBytes -= unsaved.remove(block.bound());
     cachedBytes -= block.weight();
     block.packChanges();
     cachedBytes += block.weight();
@@ -272,11 +299,12 @@ public final class RowTable {
     }
   }
 
-  /** Stores the rows of a block that has left the cache. */
+  /** Stores the rows of a block that has left the cache. It returns there, if it stays one block. */
   private void replace(Block block, PackedRows rows) {
     long bound = block.bound();
     boolean first = block.boundBefore() < 0;
-    if (store.isTooSmall(rows) && !(first && bound == BlockStore.LAST)) {
+    boolean joins = store.isTooSmall(rows) && !(first && bound == BlockStore.LAST);
+    if (joins) {
       Block neighbour = load(first ? store.boundOf(bound + 1) : block.boundBefore());
       forget(neighbour);
       rows = PackedRows.present(rows, neighbour.takeRows());
@@ -285,5 +313,8 @@ public final class RowTable {
     }
     store.putBase(bound, rows);
     rewrittenBytes += rows.bytes().length;
+    if (!joins && store.boundBefore(bound) == block.boundBefore()) {
+      hold(new Block(store, new BlockStore.Stored(bound, rows, PackedRows.none())));
+    }
   }
 }

@@ -30,8 +30,8 @@ public final class BlockStore {
   public static final long LAST = Long.MAX_VALUE;
 
   private static final char BOUND = 'l';
-  static final char BASE = 'm';
-  static final char DELTA = 'n';
+  public static final char BASE = 'm';
+  public static final char DELTA = 'n';
 
   /** A block of longer rows than this has fewer. */
   private static final int BYTES_A_ROW = 48;

@@ -1,6 +1,5 @@
 package winnow.collector.index.block;
 
-import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import winnow.model.codec.Encoder;
 
@@ -22,11 +21,8 @@ public final class RowPacker {
     add(id, used, body, 0, body.length);
   }
 
-  public void addRemoved(long id) {
-    add(id, 0, ByteArrays.EMPTY_ARRAY);
-  }
-
-  void add(long id, long used, byte[] bytes, int from, int length) {
+  /** An empty body marks a removed row. */
+  public void add(long id, long used, byte[] bytes, int from, int length) {
     if (id <= lastId) {
       throw new IllegalStateException("index row " + id + " is packed after row " + lastId);
     }

@@ -1,5 +1,6 @@
 package winnow.replica.partition.rows;
 
+import java.util.BitSet;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -59,6 +60,10 @@ public final class Overlay implements Rows {
   private final Fetcher fetcher;
   private final KeyValues table;
   private final RowCache cache;
+  private final LongSupplier cacheBytes;
+
+  /** While the table is cold they are cached here too, since that is how they are read ahead. */
+  private final BitSet kindsCachedElsewhere = new BitSet();
 
   /** Newest first. */
   private final List<Layer> layers = new ArrayList<>(List.of(new Layer()));
@@ -79,7 +84,8 @@ public final class Overlay implements Rows {
   }
 
   public Overlay(Loop loop, KeyValues table, LongSupplier cacheBytes, Fetcher fetcher) {
-    this.cache = new RowCache(cacheBytes);
+    this.cacheBytes = cacheBytes;
+    this.cache = new RowCache(this::ownCacheBytes);
     this.fetcher = fetcher;
     this.loop = loop;
     this.table = table;
@@ -119,6 +125,22 @@ public final class Overlay implements Rows {
     runs.add(runsByKind[kind]);
   }
 
+  @Override
+  public LongSupplier shareCache(char... kinds) {
+    for (char kind : kinds) {
+      kindsCachedElsewhere.set(kind);
+    }
+    return this::ownCacheBytes;
+  }
+
+  private long ownCacheBytes() {
+    return cacheBytes.getAsLong() / (kindsCachedElsewhere.isEmpty() ? 1 : 2);
+  }
+
+  private boolean isToCache(byte[] key) {
+    return !kindsCachedElsewhere.get(Byte.toUnsignedInt(key[0])) || table.isCold();
+  }
+
   private @Nullable RunBuffer runsOf(byte[] key) {
     return key.length == 0 ? null : runsByKind[Byte.toUnsignedInt(key[0])];
   }
@@ -133,7 +155,9 @@ public final class Overlay implements Rows {
     byte[] value = cache.get(key);
     if (value == null) {
       value = lookUp(key);
-      cache.add(key, value);
+      if (isToCache(key)) {
+        cache.add(key, value);
+      }
     }
     return isRemoved(value) ? null : value;
   }
@@ -282,7 +306,7 @@ public final class Overlay implements Rows {
   }
 
   private void putStored(byte[] key, byte[] value) {
-    if (cache.remove(key) && !isRemoved(value)) {
+    if (cache.remove(key) && !isRemoved(value) && isToCache(key)) {
       cache.add(key, value);
     }
     Layer layer = layers.getFirst();
