@@ -1,9 +1,9 @@
 package winnow.replica;
 
-import java.util.function.LongSupplier;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import winnow.runtime.KeyValueReader;
 import winnow.runtime.Runs;
 

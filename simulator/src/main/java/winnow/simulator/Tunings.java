@@ -9,8 +9,10 @@ import winnow.ledger.feed.FeedTuning;
 import winnow.ledger.placement.LogPatience;
 import winnow.replica.CopySizes;
 import winnow.replica.ReplicaTuning;
+import winnow.simulator.cluster.Layout;
 import winnow.store.ListTuning;
 import winnow.store.StoreTuning;
+import winnow.store.objects.runs.RunTuning;
 
 /**
  * Draws each module's tuning values, mostly so small that a graph of ten objects takes the paths
@@ -191,6 +193,13 @@ final class Tunings {
   static ListTuning lists(Dice dice) {
     return either(
         dice, ListTuning.STANDARD, new ListTuning(dice.below(3), 1, upTo(dice, 8), upTo(dice, 2)));
+  }
+
+  /** They follow from the layout, which is as good as a draw and leaves the dice as they are. */
+  static RunTuning runs(Layout layout) {
+    return layout.partitions() == 2
+        ? RunTuning.STANDARD
+        : new RunTuning(1 + layout.partitions(), layout.gateways(), 2 * layout.collectors());
   }
 
   static StoreTuning store(Dice dice) {

@@ -1,10 +1,12 @@
 package winnow.store;
 
+import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import winnow.model.IdSet;
 import winnow.model.ReferenceDiff;
@@ -16,6 +18,7 @@ import winnow.runtime.KeyValueReader;
 import winnow.store.objects.Body;
 import winnow.store.objects.HeaderPage;
 import winnow.store.objects.OldVersions;
+import winnow.store.objects.runs.VersionRuns;
 
 /**
  * A partition's headers at a marker. Reclaimed objects that wait for the purge are left out.
@@ -27,14 +30,21 @@ final class CheckpointView implements StoreView {
   private static final long[] NO_REFS = {};
 
   private final KeyValueReader rows;
+  private final Supplier<VersionRuns> oldVersions;
   private final Reclaimed reclaimed;
   private final long snapshot;
 
   CheckpointView(Replica.Checkpoint checkpoint) {
-    this(checkpoint.rows(), checkpoint.reclaimed(), Long.MAX_VALUE);
+    this(
+        checkpoint.rows(),
+        Suppliers.memoize(() -> new VersionRuns(checkpoint.rows())),
+        checkpoint.reclaimed(),
+        Long.MAX_VALUE);
   }
 
-  private CheckpointView(KeyValueReader rows, Reclaimed reclaimed, long snapshot) {
+  private CheckpointView(
+      KeyValueReader rows, Supplier<VersionRuns> oldVersions, Reclaimed reclaimed, long snapshot) {
+    this.oldVersions = oldVersions;
     this.rows = rows;
     this.reclaimed = reclaimed;
     this.snapshot = snapshot;
@@ -42,7 +52,7 @@ final class CheckpointView implements StoreView {
 
   @Override
   public StoreView asOf(long tid) {
-    return new CheckpointView(rows, reclaimed, tid);
+    return new CheckpointView(rows, oldVersions, reclaimed, tid);
   }
 
   @Override
@@ -96,7 +106,7 @@ final class CheckpointView implements StoreView {
           return new Edits(found, new Place(id, tid));
         }
         long previous = tid;
-        tid = OldVersions.nextWrite(rows, newest, tid);
+        tid = OldVersions.nextWrite(oldVersions.get(), newest, tid);
         Edit small = smallEditAt(id, tid).orElse(null);
         if (small != null) {
           found.add(small);
@@ -120,7 +130,7 @@ final class CheckpointView implements StoreView {
 
   /** Empty unless the version's row says what an edit did. Then no list has to be built. */
   private Optional<Edit> smallEditAt(long id, long tid) {
-    return OldVersions.replacedAt(rows, id, tid)
+    return OldVersions.replacedAt(oldVersions.get(), id, tid)
         .flatMap(
             row ->
                 row.edit()
@@ -130,7 +140,7 @@ final class CheckpointView implements StoreView {
 
   /** Null if the object was created later. */
   private StoreView.@Nullable Header at(long tid, winnow.store.objects.Header newest) {
-    var header = OldVersions.at(rows, newest, tid);
+    var header = OldVersions.at(oldVersions, newest, tid);
     if (header == null) {
       return null;
     }

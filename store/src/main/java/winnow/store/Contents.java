@@ -1,6 +1,7 @@
 package winnow.store;
 
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import winnow.model.log.Write;
 import winnow.replica.Replica;
@@ -41,8 +42,11 @@ public record Contents(
     Wakeup cleaner = new Wakeup();
     DeadRanges deaths = new DeadRanges(replica, tuning.cleaning(), cleaner);
     Damage damage = new Damage(replica);
-    Headers headers = new Headers(replica.rows(), totals);
-    OldVersions oldVersions = new OldVersions(replica, totals, deaths, tuning.purging());
+    LongSupplier shared = replica.rows().shareCache(Kinds.HEADERS);
+    LongSupplier cacheBytes = () -> shared.getAsLong() / 2;
+    Headers headers = new Headers(replica.rows(), totals, cacheBytes);
+    OldVersions oldVersions =
+        new OldVersions(replica, totals, deaths, tuning.purging(), cacheBytes);
     return new Contents(
         tuning,
         replica.rows(),
@@ -105,7 +109,7 @@ public record Contents(
   /** Null if the object did not exist at the snapshot, or that version is pruned or purged. */
   public @Nullable Header at(long id, long snapshot) {
     Header newest = headers.get(id);
-    return newest == null ? null : OldVersions.at(rows, newest, snapshot);
+    return newest == null ? null : oldVersions.at(newest, snapshot);
   }
 
   /** Returns the blocking work that must finish before the rows are written. */

@@ -1,6 +1,7 @@
 package winnow.store;
 
 import winnow.store.objects.Header;
+import winnow.store.objects.runs.VersionRuns;
 import winnow.store.repair.Damage;
 import winnow.store.segments.Region;
 
@@ -41,6 +42,9 @@ public final class Kinds {
 
   /** By id and the TID that replaced it: a version that snapshots may still read. */
   public static final char OLD_VERSIONS = 'v';
+
+  /** From cluster version 6 on: most of those, in {@link VersionRuns}. */
+  public static final char VERSION_RUNS = '}';
 
   /** By number: a {@link Region}. */
   public static final char REGIONS = 'm';

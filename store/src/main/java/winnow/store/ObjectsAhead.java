@@ -63,8 +63,7 @@ public record ObjectsAhead(Replica replica, Contents contents) {
             ids,
             replica.reclaimed()::contains,
             id -> {
-              // The few decoded pages may not last until they are needed.
-              HeaderPage.touch(replica.rows(), id);
+              contents.headers().touch(id);
               Optional.ofNullable(contents.at(id, snapshot)).ifPresent(further);
             });
   }

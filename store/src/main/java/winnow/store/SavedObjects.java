@@ -1,9 +1,11 @@
 package winnow.store;
 
+import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import winnow.model.IdSet;
 import winnow.replica.RescueCalls;
@@ -12,6 +14,7 @@ import winnow.runtime.Damaged;
 import winnow.store.objects.Header;
 import winnow.store.objects.HeaderPage;
 import winnow.store.objects.OldVersions;
+import winnow.store.objects.runs.VersionRuns;
 import winnow.store.segments.RegionMap;
 import winnow.store.segments.SegmentFiles;
 
@@ -20,12 +23,14 @@ public final class SavedObjects implements AutoCloseable {
   private static final int PAGES_A_LISTING = 64;
 
   private final SavedCopy copy;
+  private final Supplier<VersionRuns> oldVersions;
   private final RegionMap space;
   private final SegmentFiles files;
   private @Nullable HeaderPage page;
 
   public SavedObjects(SavedCopy copy) {
     this.copy = copy;
+    oldVersions = Suppliers.memoize(() -> new VersionRuns(copy.rows()));
     space = new RegionMap(copy.rows());
     files = new SegmentFiles(copy.disk(), copy.files());
   }
@@ -67,7 +72,7 @@ public final class SavedObjects implements AutoCloseable {
         _ -> true,
         PAGES_A_LISTING,
         newest -> {
-          if (OldVersions.at(copy.rows(), newest, snapshot) != null) {
+          if (OldVersions.at(oldVersions, newest, snapshot) != null) {
             receiver.accept(newest.id());
           }
           return true;
@@ -127,7 +132,7 @@ public final class SavedObjects implements AutoCloseable {
       page = HeaderPage.read(copy.rows(), HeaderPage.numberOf(id));
     }
     Header newest = page.get(id);
-    return newest == null ? null : OldVersions.at(copy.rows(), newest, snapshot);
+    return newest == null ? null : OldVersions.at(oldVersions, newest, snapshot);
   }
 
   private byte @Nullable [] soundBody(long id, long version) {

@@ -51,7 +51,7 @@ record VersionComparisons(Replica replica, Contents contents, Bodies bodies) {
    */
   private boolean hadThisList(Header then, long[] refs, boolean bodiesHoldIds) {
     Header.Replaced replaced = then.replaced();
-    if (replaced == null || OldRefs.canRead(replica.rows(), replaced)) {
+    if (replaced == null || OldRefs.canRead(replaced)) {
       return Arrays.equals(then.refs(replica.rows()), refs);
     }
     return bodiesHoldIds

@@ -273,7 +273,10 @@ class SpaceTest {
     stores.start("a");
     stores.replica().turnMs = 1_000;
 
-    while (stores.replica().rowKinds().indexOf(Kinds.OLD_VERSIONS) >= 0) {
+    while (stores
+        .replica()
+        .rowKinds()
+        .matches(".*[" + Kinds.TO_PRUNE + Kinds.PLAIN_TO_PRUNE + "].*")) {
       assertThat(stores.replica().store.settledMs()).isLessThan(dueBy);
       stores.world.runFor(1_000);
     }

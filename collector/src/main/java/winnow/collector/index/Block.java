@@ -1,14 +1,10 @@
 package winnow.collector.index;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import winnow.collector.index.block.BlockStore;
 import winnow.collector.index.block.PackedRows;
-import winnow.collector.index.block.RowPacker;
 
 /** A block of rows, open for reading and changing. */
 final class Block {

@@ -1,16 +1,15 @@
 package winnow.collector.index;
 
-import java.util.function.LongSupplier;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import winnow.collector.index.block.BlockStore;
@@ -21,8 +20,8 @@ import winnow.runtime.Counters;
 import winnow.runtime.KeyValueReader;
 
 /**
- * The rows of one partition, in {@link Block blocks} behind a cache. A changed block is saved
- * when it leaves the cache, when too many have changed, or at a {@link #flush}.
+ * The rows of one partition, in {@link Block blocks} behind a cache. A changed block is saved when
+ * it leaves the cache, when too many have changed, or at a {@link #flush}.
  *
  * <p>Work in the order of ids pays for one lookup and one write for each block. A lone change is
  * saved in the block's delta, and the block is rewritten only when that has grown.
@@ -299,7 +298,9 @@ public final class RowTable {
     }
   }
 
-  /** Stores the rows of a block that has left the cache. It returns there, if it stays one block. */
+  /**
+   * Stores the rows of a block that has left the cache. It returns there, if it stays one block.
+   */
   private void replace(Block block, PackedRows rows) {
     long bound = block.bound();
     boolean first = block.boundBefore() < 0;

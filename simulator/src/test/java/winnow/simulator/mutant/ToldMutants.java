@@ -475,8 +475,8 @@ final class ToldMutants {
                   "copied_versions_pruned",
                   swap(
                       "store/objects/OldVersions",
-                      "queueFor(version).addCopied(put(version));",
-                      "put(version);")),
+                      "queueFor(version).addCopied(put(version, false));",
+                      "put(version, false);")),
               COPIES,
               "itHasEveryVersionInsideTheWindowAndLosesThemOnTime",
               "live bytes"),

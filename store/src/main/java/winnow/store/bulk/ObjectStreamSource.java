@@ -177,7 +177,7 @@ public final class ObjectStreamSource {
       return null;
     }
     long snapshot = Math.max(request.at(), replica.time().oldestSnapshot());
-    Header header = OldVersions.at(replica.rows(), newest, snapshot);
+    Header header = contents.oldVersions().at(newest, snapshot);
     return header != null && header.version() > request.after() && header.version() <= request.at()
         ? header
         : null;

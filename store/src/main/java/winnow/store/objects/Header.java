@@ -25,8 +25,8 @@ public record Header(
     long @Nullable [] inlineRefs,
     boolean edited,
     @Nullable Replaced replaced) {
-  /** The TID that replaced a version, and the object's newest header. */
-  public record Replaced(long at, Header newest) {}
+  /** The TID that replaced a version, the object's newest header, and where the others are. */
+  public record Replaced(long at, Header newest, KeyValueReader versions) {}
 
   private static final Codec<long[]> REFS = Codec.of(long[].class);
 
@@ -66,9 +66,7 @@ public record Header(
     if (edited) {
       return EditRows.width(rows, id);
     }
-    return replaced == null
-        ? new Decoder(readWideRow(rows)).count()
-        : OldRefs.count(rows, replaced);
+    return replaced == null ? new Decoder(readWideRow(rows)).count() : OldRefs.count(replaced);
   }
 
   /** Reads the rows that hold a newest version's references, or an old one's first. */

@@ -1,5 +1,6 @@
 package winnow.store.objects;
 
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -22,7 +23,8 @@ import winnow.store.Totals;
  * each would multiply the work of a purge, and the tombstones that it leaves.
  *
  * <p>Most callers want one header of a page, or only some bodies, so a header is made when it is
- * asked for. The references of the others stay as the row had them.
+ * asked for. A page is two arrays that change in place, so a cache of many costs the JVM's
+ * collector nothing.
  */
 public final class HeaderPage {
   private static final int BITS = 4;
@@ -50,15 +52,21 @@ public final class HeaderPage {
   private static final int ADDRESS = 1;
   private static final int SIZE_AND_CHECKSUM = 2;
   private static final int REFS_START_AND_END = 3;
-  private static final int ORIGINAL_VERSION = 4;
-  private static final int FIELDS = 5;
+  private static final int FIELDS = 4;
+
+  private static final int OWN_BYTES = 128;
 
   private final long number;
-  private final byte[] row;
-  private final long[] fields;
+  private long[] fields = LongArrays.EMPTY_ARRAY;
 
-  /** Headers that were set since the row was read. */
-  private final @Nullable Header[] changed = new Header[SLOTS];
+  /** By slot. It is empty until the page has an imported version. */
+  private long[] originalVersions = LongArrays.EMPTY_ARRAY;
+
+  /** Holds the encoded references. At first it is the row, which is not the page's to change. */
+  private byte[] refs;
+
+  /** Where more references may go, or -1 while they are in the row. */
+  private int refsEnd = -1;
 
   /** A bit for each slot that has a header. */
   private int present;
@@ -68,8 +76,8 @@ public final class HeaderPage {
 
   private HeaderPage(long number, byte[] row) {
     this.number = number;
-    this.row = row;
-    fields = new long[row.length == 0 ? 0 : FIELDS * SLOTS];
+    refs = row;
+    fields = row.length == 0 ? fields : new long[FIELDS * SLOTS];
     Decoder in = new Decoder(row);
     for (long version = 0, original = 0, address = 0; in.remaining() > 0; ) {
       int flagged = (int) in.number();
@@ -81,7 +89,7 @@ public final class HeaderPage {
       fields[at + VERSION] = version;
       if (flagged >= IMPORTED) {
         original += in.signed();
-        fields[at + ORIGINAL_VERSION] = original;
+        setOriginalVersion(tag / 2, original);
       }
       int size = (int) in.number();
       if (size > 0) {
@@ -210,6 +218,11 @@ public final class HeaderPage {
     return Integer.bitCount(present);
   }
 
+  /** About how much memory it takes. */
+  int weight() {
+    return OWN_BYTES + Long.BYTES * (fields.length + originalVersions.length) + refs.length;
+  }
+
   public @Nullable Header get(long id) {
     return has(slot(id)) ? header(slot(id)) : null;
   }
@@ -221,17 +234,12 @@ public final class HeaderPage {
 
   /** 0 if it has no header. */
   public long version(long id) {
-    int slot = slot(id);
-    if (!has(slot)) {
-      return 0;
-    }
-    return changed[slot] != null ? changed[slot].version() : fields[FIELDS * slot + VERSION];
+    return has(slot(id)) ? fields[FIELDS * slot(id) + VERSION] : 0;
   }
 
   /** Whether an object that the page has keeps its references in a row of their own. */
   public boolean isWide(long id) {
-    Header header = changed[slot(id)];
-    return header == null ? refsLength(slot(id)) == 0 : header.inlineRefs() == null;
+    return refsLength(slot(id)) == 0;
   }
 
   boolean isEdited(long id) {
@@ -239,10 +247,64 @@ public final class HeaderPage {
   }
 
   void set(long id, @Nullable Header header) {
-    changed[slot(id)] = header;
-    edited =
-        header != null && header.edited() ? edited | (1 << slot(id)) : edited & ~(1 << slot(id));
-    present = header == null ? present & ~(1 << slot(id)) : present | (1 << slot(id));
+    int slot = slot(id);
+    present &= ~(1 << slot);
+    edited &= ~(1 << slot);
+    if (header == null) {
+      return;
+    }
+    fields = fields.length == 0 ? new long[FIELDS * SLOTS] : fields;
+    long[] inline = header.inlineRefs();
+    setRefs(slot, inline == null ? NO_ROW : new Encoder(32).numbers(inline, id).toArray());
+    fields[FIELDS * slot + VERSION] = header.version();
+    fields[FIELDS * slot + ADDRESS] = header.body().address();
+    fields[FIELDS * slot + SIZE_AND_CHECKSUM] =
+        pair(header.body().size(), header.body().checksum());
+    setOriginalVersion(slot, header.originalVersion());
+    present |= 1 << slot;
+    edited |= header.edited() ? 1 << slot : 0;
+  }
+
+  /** Lets go of the row, and leaves room for so many more bytes of references. */
+  void packRefs(int room) {
+    int bytes = room;
+    for (int slot = 0; slot < SLOTS; slot++) {
+      bytes += has(slot) ? refsLength(slot) : 0;
+    }
+    byte[] packed = new byte[bytes + bytes / 2];
+    refsEnd = 0;
+    for (int slot = 0; slot < SLOTS && fields.length > 0; slot++) {
+      int length = has(slot) ? refsLength(slot) : 0;
+      System.arraycopy(refs, refsStart(slot), packed, refsEnd, length);
+      fields[FIELDS * slot + REFS_START_AND_END] = pair(refsEnd, refsEnd + length);
+      refsEnd += length;
+    }
+    refs = packed;
+  }
+
+  /** For a slot that has no header just now. */
+  private void setRefs(int slot, byte[] encoded) {
+    int start = refsStart(slot);
+    if (refsEnd < 0 || encoded.length > refsLength(slot)) {
+      if (refsEnd < 0 || refsEnd + encoded.length > refs.length) {
+        packRefs(encoded.length);
+      }
+      start = refsEnd;
+      refsEnd += encoded.length;
+    }
+    System.arraycopy(encoded, 0, refs, start, encoded.length);
+    fields[FIELDS * slot + REFS_START_AND_END] = pair(start, start + encoded.length);
+  }
+
+  private long originalVersion(int slot) {
+    return originalVersions.length == 0 ? 0 : originalVersions[slot];
+  }
+
+  private void setOriginalVersion(int slot, long version) {
+    if (version != originalVersion(slot)) {
+      originalVersions = LongArrays.ensureCapacity(originalVersions, SLOTS);
+      originalVersions[slot] = version;
+    }
   }
 
   /** Versions and addresses are written as steps from the header before, which are mostly zero. */
@@ -259,10 +321,8 @@ public final class HeaderPage {
       if (!has(slot)) {
         continue;
       }
-      Header header = changed[slot];
-      long version = header == null ? fields[FIELDS * slot + VERSION] : header.version();
-      long original =
-          header == null ? fields[FIELDS * slot + ORIGINAL_VERSION] : header.originalVersion();
+      long version = fields[FIELDS * slot + VERSION];
+      long original = originalVersion(slot);
       Body body = bodyIn(slot);
       long id = number * SLOTS + slot;
       int flags = (isEdited(id) ? EDITED : 0) + (original == 0 ? 0 : IMPORTED);
@@ -277,11 +337,7 @@ public final class HeaderPage {
         out.signed(body.address() - address).signed(body.checksum());
         address = body.end();
       }
-      if (header == null) {
-        out.raw(row, refsStart(slot), refsLength(slot));
-      } else if (header.inlineRefs() != null) {
-        out.numbers(header.inlineRefs(), header.id());
-      }
+      out.raw(refs, refsStart(slot), refsLength(slot));
     }
     rows.put(key(number), out.toArray());
   }
@@ -291,28 +347,16 @@ public final class HeaderPage {
   }
 
   private Header header(int slot) {
-    if (changed[slot] != null) {
-      return changed[slot];
-    }
     long id = number * SLOTS + slot;
-    Decoder in = new Decoder(row);
+    Decoder in = new Decoder(refs);
     in.skip(refsStart(slot));
-    long[] refs = isWide(id) ? null : in.numbers(id);
+    long[] inline = isWide(id) ? null : in.numbers(id);
     int at = FIELDS * slot;
     return new Header(
-        id,
-        fields[at + VERSION],
-        fields[at + ORIGINAL_VERSION],
-        bodyIn(slot),
-        refs,
-        isEdited(id),
-        null);
+        id, fields[at + VERSION], originalVersion(slot), bodyIn(slot), inline, isEdited(id), null);
   }
 
   private Body bodyIn(int slot) {
-    if (changed[slot] != null) {
-      return changed[slot].body();
-    }
     long both = fields[FIELDS * slot + SIZE_AND_CHECKSUM];
     return new Body(fields[FIELDS * slot + ADDRESS], (int) (both >> Integer.SIZE), (int) both);
   }

@@ -23,14 +23,14 @@ public final class OldRefs {
     missing = List.of(new Shared(0, 0, count));
   }
 
-  static int count(KeyValueReader rows, Header.Replaced version) {
-    try (KeyValueReader.Scan scan = chain(rows, version)) {
+  static int count(Header.Replaced version) {
+    try (KeyValueReader.Scan scan = chain(version)) {
       return first(scan, version).refCount();
     }
   }
 
   static long[] read(KeyValueReader rows, Header.Replaced version) {
-    try (KeyValueReader.Scan scan = chain(rows, version)) {
+    try (KeyValueReader.Scan scan = chain(version)) {
       OldRow first = first(scan, version);
       OldRefs result = new OldRefs(first.refCount());
       result.take(first);
@@ -46,8 +46,8 @@ public final class OldRefs {
   }
 
   /** Whether the versions are all there that this one shares references with. */
-  public static boolean canRead(KeyValueReader rows, Header.Replaced version) {
-    try (KeyValueReader.Scan scan = chain(rows, version)) {
+  public static boolean canRead(Header.Replaced version) {
+    try (KeyValueReader.Scan scan = chain(version)) {
       OldRow row = first(scan, version);
       while (row.refCount() > row.middleLength()) {
         if (!scan.next()) {
@@ -63,8 +63,8 @@ public final class OldRefs {
     }
   }
 
-  private static KeyValueReader.Scan chain(KeyValueReader rows, Header.Replaced version) {
-    return OldRow.scan(rows, version.newest().id(), version.at());
+  private static KeyValueReader.Scan chain(Header.Replaced version) {
+    return OldRow.scan(version.versions(), version.newest().id(), version.at());
   }
 
   private static OldRow first(KeyValueReader.Scan scan, Header.Replaced version) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import winnow.model.log.DroppedLinks;
@@ -26,6 +27,8 @@ import winnow.store.StoreTuning;
 import winnow.store.Totals;
 import winnow.store.freeing.DeadRanges;
 import winnow.store.freeing.Wakeup;
+import winnow.store.objects.runs.RunTuning;
+import winnow.store.objects.runs.VersionRuns;
 import winnow.store.segments.Ranges;
 
 /**
@@ -45,8 +48,20 @@ public final class OldVersions {
   /** The pruning floor trails the window by less than this, unless something stops it. */
   private static final long STANDING_MS = 10_000;
 
-  /** A version to prune when the window has passed the TID that replaced it. */
-  record Replaced(long id, long tid, long address, int size) {}
+  /**
+   * A version to prune when the window has passed the TID that replaced it.
+   *
+   * @param size its body's. The bits are inverted if the version is in a run
+   */
+  record Replaced(long id, long tid, long address, int size) {
+    boolean isInRun() {
+      return size < 0;
+    }
+
+    long end() {
+      return address + (isInRun() ? ~size : size);
+    }
+  }
 
   /** A version, the TID that replaced it, and its references as its row has them. */
   public record Listed(Header header, long replacedAt, OldList refs, boolean isPlain) {}
@@ -56,6 +71,8 @@ public final class OldVersions {
 
   private final Replica replica;
   private final Rows rows;
+  private final VersionRuns versions;
+  private final VersionRuns.Editor runs;
   private final Totals totals;
   private final DeadRanges deaths;
   private final StoreTuning.Purging tuning;
@@ -73,11 +90,17 @@ public final class OldVersions {
   private long lastPlainCommit;
 
   public OldVersions(
-      Replica replica, Totals totals, DeadRanges deaths, StoreTuning.Purging tuning) {
+      Replica replica,
+      Totals totals,
+      DeadRanges deaths,
+      StoreTuning.Purging tuning,
+      LongSupplier memoryBytes) {
     this.tuning = tuning;
     lists = replica.tuning(ListTuning.STANDARD);
     this.replica = replica;
     this.rows = replica.rows();
+    versions = new VersionRuns(rows);
+    runs = versions.new Editor(rows, replica.tuning(RunTuning.STANDARD), memoryBytes);
     this.totals = totals;
     this.deaths = deaths;
     int group = tuning.versionsAnItem();
@@ -136,7 +159,7 @@ public final class OldVersions {
     if (!version.isPlain()) {
       undoLag.adding();
     }
-    queueFor(version).add(put(version));
+    queueFor(version).add(put(version, mayUseRuns()));
   }
 
   /**
@@ -148,7 +171,7 @@ public final class OldVersions {
     if (!version.isPlain()) {
       undoLag.addingCopied(version.replacedAt(), endedMs);
     }
-    queueFor(version).addCopied(put(version));
+    queueFor(version).addCopied(put(version, false));
   }
 
   /** For a version that is not plain: a time of the log's clock before which it was not due. */
@@ -157,15 +180,15 @@ public final class OldVersions {
   }
 
   public boolean has(long id, long replacedAt) {
-    return rows.get(key(id, replacedAt)) != null;
+    return versions.get(key(id, replacedAt)) != null;
   }
 
   /** The row of the version that a commit replaced, unless it is pruned or there was none. */
   public Optional<OldRow> replacedAt(long id, long tid) {
-    return replacedAt(rows, id, tid);
+    return replacedAt(versions, id, tid);
   }
 
-  public static Optional<OldRow> replacedAt(KeyValueReader rows, long id, long tid) {
+  public static Optional<OldRow> replacedAt(VersionRuns rows, long id, long tid) {
     try (KeyValueReader.Scan scan = rows.scan(key(id, tid), key(id, tid + 1))) {
       return scan.next() ? Optional.of(new OldRow(scan)) : Optional.empty();
     }
@@ -175,10 +198,16 @@ public final class OldVersions {
    * The object at a snapshot, or null if it was created later or that version is pruned. It reads
    * one row, and decodes no references.
    */
-  public static @Nullable Header at(KeyValueReader rows, Header newest, long snapshot) {
-    if (newest.version() <= snapshot) {
-      return newest;
-    }
+  public @Nullable Header at(Header newest, long snapshot) {
+    return newest.version() <= snapshot ? newest : before(versions, newest, snapshot);
+  }
+
+  /** The same in saved rows, whose runs are opened only if the newest version will not do. */
+  public static @Nullable Header at(Supplier<VersionRuns> saved, Header newest, long snapshot) {
+    return newest.version() <= snapshot ? newest : before(saved.get(), newest, snapshot);
+  }
+
+  private static @Nullable Header before(VersionRuns rows, Header newest, long snapshot) {
     try (KeyValueReader.Scan scan = OldRow.scan(rows, newest.id(), snapshot + 1)) {
       OldRow row = scan.next() ? new OldRow(scan) : null;
       if (row == null || row.header().version() > snapshot) {
@@ -193,12 +222,12 @@ public final class OldVersions {
           row.header().body(),
           inline ? row.list().own() : null,
           false,
-          new Header.Replaced(row.replacedAt(), newest));
+          new Header.Replaced(row.replacedAt(), newest, rows));
     }
   }
 
   /** The first write of the object after a TID, which must be below that of its newest version. */
-  public static long nextWrite(KeyValueReader rows, Header newest, long after) {
+  public static long nextWrite(VersionRuns rows, Header newest, long after) {
     try (KeyValueReader.Scan scan = OldRow.scan(rows, newest.id(), after + 1)) {
       if (!scan.next()) {
         return newest.version();
@@ -214,7 +243,7 @@ public final class OldVersions {
    */
   public Page list(byte[] from, LongPredicate wanted, int maxRows, long maxBytes) {
     List<OldRow> found = new ArrayList<>();
-    try (KeyValueReader.Scan scan = rows.scan(from, Keys.after(Kinds.OLD_VERSIONS))) {
+    try (KeyValueReader.Scan scan = versions.scan(from, Keys.after(Kinds.OLD_VERSIONS))) {
       for (long passed = 1, bytes = 0; scan.next(); passed++) {
         OldRow row = new OldRow(scan);
         long id = row.header().id();
@@ -234,7 +263,7 @@ public final class OldVersions {
   /** The first TIDs in a range at which versions of the object that are kept were replaced. */
   public long[] replacements(long id, long after, long through, int most) {
     LongArrayList tids = new LongArrayList();
-    try (KeyValueReader.Scan scan = rows.scan(key(id, after + 1), key(id, through + 1))) {
+    try (KeyValueReader.Scan scan = versions.scan(key(id, after + 1), key(id, through + 1))) {
       while (tids.size() < most && scan.next()) {
         tids.add(Keys.number(scan.key(), 1));
       }
@@ -260,7 +289,7 @@ public final class OldVersions {
 
   /** Adds the addresses of all versions of an object that are kept. */
   public void addAddresses(long id, Ranges.Builder addresses) {
-    try (KeyValueReader.Scan scan = OldRow.scan(rows, id, 0)) {
+    try (KeyValueReader.Scan scan = OldRow.scan(versions, id, 0)) {
       while (scan.next()) {
         Body body = new OldRow(scan).header().body();
         addresses.add(body.address(), body.end());
@@ -270,7 +299,7 @@ public final class OldVersions {
 
   /** The lowest id in a range of which a version is kept, or the range's end if there is none. */
   public long firstWithVersions(long from, long end) {
-    try (KeyValueReader.Scan scan = rows.scan(key(from, 0), key(end, 0))) {
+    try (KeyValueReader.Scan scan = versions.scan(key(from, 0), key(end, 0))) {
       return scan.next() ? Keys.number(scan.key(), 0) : end;
     }
   }
@@ -284,6 +313,7 @@ public final class OldVersions {
   }
 
   public void flush() {
+    runs.flush();
     plain.flush();
     undoable.flush();
     saved.set(settledMs(SavedDueTime.NOT_DUE));
@@ -294,14 +324,24 @@ public final class OldVersions {
     undoLag.close();
   }
 
-  private Replaced put(Listed version) {
+  /** A copy that is being filled may have to {@link #mend} or {@link #forget} a version. */
+  private boolean mayUseRuns() {
+    return replica.filling().isEmpty() && replica.cluster().topology().clusterVersion() >= 6;
+  }
+
+  private Replaced put(Listed version, boolean mayUseRuns) {
     Header header = version.header();
     byte[] row = OldRow.encode(header, version.refs(), version.isPlain());
-    rows.put(key(header.id(), version.replacedAt()), row);
+    boolean isInRun =
+        mayUseRuns && runs.tryAdd(header.id(), version.replacedAt(), version.isPlain(), row);
+    if (!isInRun) {
+      rows.put(key(header.id(), version.replacedAt()), row);
+    }
     totals.oldVersions++;
     totals.oldVersionRowBytes += row.length;
+    int size = header.body().size();
     return new Replaced(
-        header.id(), version.replacedAt(), header.body().address(), header.body().size());
+        header.id(), version.replacedAt(), header.body().address(), isInRun ? ~size : size);
   }
 
   private boolean isEmpty() {
@@ -336,25 +376,29 @@ public final class OldVersions {
       }
       undoLag.observe();
       if (plain.oldest() <= start.oldestSnapshot()) {
-        free(plain.take(start.oldestSnapshot()));
+        free(plain.take(start.oldestSnapshot()), true);
       } else {
         undoLag.pruning();
-        free(undoable.take(start.pruningFloor()));
+        free(undoable.take(start.pruningFloor()), false);
       }
     }
     prunedThroughMs = Math.max(prunedThroughMs, start.clockMs());
     replica.loop().sleep(POLL_MS);
   }
 
-  private void free(List<Replaced> versions) {
+  private void free(List<Replaced> due, boolean arePlain) {
     Ranges.Builder bodies = new Ranges.Builder();
-    for (Replaced version : versions) {
-      rows.delete(key(version.id(), version.tid()));
-      bodies.add(version.address(), version.address() + version.size());
+    for (Replaced version : due) {
+      if (version.isInRun()) {
+        runs.prune(version.tid(), arePlain);
+      } else {
+        rows.delete(key(version.id(), version.tid()));
+      }
+      bodies.add(version.address(), version.end());
     }
     deaths.add(bodies.build(), prunedThroughMs);
-    countRemoved(versions.size());
-    pruned.add(versions.size());
+    countRemoved(due.size());
+    pruned.add(due.size());
   }
 
   /**

@@ -1,9 +1,9 @@
 package winnow.replica.partition.rows;
 
-import java.util.BitSet;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
