@@ -47,7 +47,7 @@ final class Agenda {
         Math.ceilDiv(
             source.limits().sweeping().judgedEvents(),
             Math.min(replica.partitions(), BUSY_PARTITIONS));
-    List<Request<JudgeCalls.Events>> requests = new ArrayList<>();
+    List<JudgeCalls.GetEvents> requests = new ArrayList<>();
     int[] partitions = partitionsToAsk(replica, after, view.lens().asOf());
     for (int to : partitions) {
       requests.add(new JudgeCalls.GetEvents(to, view, after, enough, everyDrop));

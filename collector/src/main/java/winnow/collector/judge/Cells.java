@@ -217,7 +217,7 @@ final class Cells {
     int changes = Math.clamp(share, 0, source.limits().paging().linkIds());
     IdSet wanted = ids.copy();
     wanted.addAll(abridged);
-    List<Request<JudgeCalls.DatedRows>> requests = new ArrayList<>();
+    List<JudgeCalls.GetRows> requests = new ArrayList<>();
     wanted
         .byPartition(source.replica().partitions())
         .forEach(
@@ -248,7 +248,7 @@ final class Cells {
 
   /** A list that does not fit the round's replies stays as it is, and its tasks ask again. */
   private Promise<Boolean> fetchPages(List<PageWaiter> all) {
-    Map<References, Request<PastLinks.Page>> requests = new LinkedHashMap<>();
+    Map<References, JudgeCalls.GetLinks> requests = new LinkedHashMap<>();
     long room = LINKS_AS_A_ROW * (long) source.limits().quickRows();
     for (PageWaiter waiter : all) {
       References list = waiter.list();
@@ -265,10 +265,10 @@ final class Cells {
     return source.replica().loop().fork(() -> addPages(requests));
   }
 
-  private boolean addPages(Map<References, Request<PastLinks.Page>> requests) {
+  private boolean addPages(Map<References, JudgeCalls.GetLinks> requests) {
     var pages = source.ask(List.copyOf(requests.values())).iterator();
     for (References list : requests.keySet()) {
-      PastLinks.Page page = pages.next();
+      PastLinks.Page page = pages.next().page();
       budget.hold(1 + page.ids().length / LINKS_AS_A_ROW);
       list.add(page);
     }

@@ -45,18 +45,18 @@ final class CertainRows {
 
   /** In a fiber: the first referents of a wide row, as of a TID after its last use. */
   PastLinks.Page referents(long id, int limit, long tid) {
-    return source.ask(List.of(source.forPage(id, false, tid, 0, limit))).getFirst();
+    return source.ask(List.of(source.forPage(id, false, tid, 0, limit))).getFirst().page();
   }
 
   private void fetchRound(IdSet ids) {
     while (!ids.isEmpty()) {
-      List<Request<JudgeCalls.Spans>> requests = new ArrayList<>();
+      List<JudgeCalls.GetSpans> requests = new ArrayList<>();
       ids.byPartition(source.replica().partitions())
           .forEach(
               (to, share) ->
                   requests.add(
                       new JudgeCalls.GetSpans(to, source.view(), source.after(), share, 0)));
-      for (var reply : source.ask(requests)) {
+      for (JudgeCalls.Spans reply : source.ask(requests)) {
         for (Referred row : reply.rows()) {
           rows.put(row.id(), row);
           ids.remove(row.id());

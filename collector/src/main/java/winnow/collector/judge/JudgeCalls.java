@@ -7,12 +7,27 @@ import winnow.collector.index.past.PastLinks;
 import winnow.collector.reading.Viewpoint;
 import winnow.model.IdSet;
 import winnow.model.Rank;
+import winnow.model.codec.Tag;
 import winnow.model.message.Request;
 import winnow.model.message.RequestId;
 
 /** What the judge asks the index partitions. Each is about the commit of its view's lens. */
 final class JudgeCalls {
   private JudgeCalls() {}
+
+  /** A request that may be part of a {@link Round}. It leaves no state in a copy. */
+  sealed interface Question {}
+
+  sealed interface Answer {}
+
+  /** For the copies on one node, which has this address. */
+  @RequestId(0xe36b08d5a1c4792fL)
+  record Questions(int partition, String node, List<Question> questions) implements Request<Answers> {}
+
+  record Answers(List<Answer> answers) {}
+
+  @Tag(0)
+  record Unanswered() implements Answer {}
 
   /**
    * Asks which objects the unjudged commits through the lens's may have detached or linked again.
@@ -22,9 +37,10 @@ final class JudgeCalls {
    * @param everyDrop to list all that lost a reference or was created without one, whatever the
    *     marks. Only then does it go beyond the epoch, and it sends no rows
    */
-  @RequestId(0x3d91c6f70be24a58L)
+  @RequestId(0x71d4e9a03c86b25fL)
+  @Tag(1)
   record GetEvents(int partition, Viewpoint view, long after, int enough, boolean everyDrop)
-      implements Request<Events> {}
+      implements Question, Request<Events> {}
 
   /**
    * Each pair of arrays is in the order of the commits.
@@ -36,6 +52,7 @@ final class JudgeCalls {
    * @param rows of the objects; none if it ends early
    * @param orphansInUse whether a commit has lately used an orphan here whose window was over
    */
+  @Tag(1)
   record Events(
       long through,
       long large,
@@ -44,7 +61,7 @@ final class JudgeCalls {
       long[] creators,
       int[] created,
       List<DatedRow> rows,
-      boolean orphansInUse) {}
+      boolean orphansInUse) implements Answer {}
 
   /**
    * Rows of reclaimed objects that have been purged are left out.
@@ -52,7 +69,8 @@ final class JudgeCalls {
    * @param chains those of the ids below which it may send more of its rows
    * @param extended those that get up to {@code mostChanges} of their changes. Others get a few
    */
-  @RequestId(0x86e0b3d42f7c195aL)
+  @RequestId(0xb2c85f1790ea436dL)
+  @Tag(2)
   record GetRows(
       int partition,
       Viewpoint view,
@@ -61,9 +79,10 @@ final class JudgeCalls {
       IdSet chains,
       IdSet extended,
       int mostChanges)
-      implements Request<DatedRows> {}
+      implements Question, Request<DatedRows> {}
 
-  record DatedRows(List<DatedRow> rows) {}
+  @Tag(2)
+  record DatedRows(List<DatedRow> rows) implements Answer {}
 
   /**
    * A row from which the object's references can be told, at any TID after the last verdict and
@@ -97,9 +116,13 @@ final class JudgeCalls {
     }
   }
 
-  @RequestId(0x4fa8ff8a0e98d806L)
+  @RequestId(0x0c6f93b8e27d51a4L)
+  @Tag(3)
   record GetLinks(int partition, Viewpoint view, long id, boolean ofReferrers, long from, int limit)
-      implements Request<PastLinks.Page> {}
+      implements Question, Request<Linked> {}
+
+  @Tag(3)
+  record Linked(PastLinks.Page page) implements Answer {}
 
   /**
    * Asks what referred to the objects, and when, from the commit {@code first} through the lens's.
@@ -108,10 +131,12 @@ final class JudgeCalls {
    * @param ahead it may add so many of their referrers, which saves round trips on a chain
    */
   @RequestId(0xc4172a9e65d8f03bL)
+  @Tag(4)
   record GetSpans(int partition, Viewpoint view, long first, IdSet ids, int ahead)
-      implements Request<Spans> {}
+      implements Question, Request<Spans> {}
 
-  record Spans(List<Referred> rows, long changesRead) {}
+  @Tag(4)
+  record Spans(List<Referred> rows, long changesRead) implements Answer {}
 
   /** All but the spans is as it is now. A row that has been purged is empty. */
   record Referred(

@@ -43,6 +43,8 @@ public final class JudgeService {
     JudgeService service = new JudgeService(replica, index, orphansInUse);
     Network network = replica.network();
     int partition = replica.partition();
+    long timeoutMs = index.limits().sweeping().quickTimeoutMs();
+    network.serve(JudgeCalls.Questions.class, partition, ask -> Round.passOn(replica, ask, timeoutMs));
     network.serve(JudgeCalls.GetEvents.class, partition, ask -> service.new EventScan(ask).run());
     network.serve(JudgeCalls.GetRows.class, partition, service::rows);
     network.serve(JudgeCalls.GetLinks.class, partition, service::links);
@@ -197,9 +199,9 @@ public final class JudgeService {
     }
   }
 
-  private PastLinks.Page links(JudgeCalls.GetLinks request) {
-    return new Reading(replica, index, request.view())
-        .page(request.id(), request.ofReferrers(), request.from(), request.limit());
+  private JudgeCalls.Linked links(JudgeCalls.GetLinks request) {
+    return new JudgeCalls.Linked(new Reading(replica, index, request.view())
+        .page(request.id(), request.ofReferrers(), request.from(), request.limit()));
   }
 
   private JudgeCalls.Touched touched(JudgeCalls.GetTouched request) {

@@ -2,7 +2,6 @@ package winnow.collector.judge;
 
 import java.util.List;
 import winnow.collector.index.CollectorTuning;
-import winnow.collector.reading.HedgedRound;
 import winnow.collector.reading.IndexClient;
 import winnow.collector.reading.Lens;
 import winnow.collector.reading.Viewpoint;
@@ -13,9 +12,9 @@ import winnow.replica.Replica;
 /** Where to read about the commits after one TID, and through that of the view's lens. */
 record RowSource(
     Replica replica, IndexClient copies, CollectorTuning limits, Viewpoint view, long after) {
-  /** In a fiber: one round of calls. The replies are in the requests' order. */
-  <R> List<R> ask(List<Request<R>> requests) {
-    return HedgedRound.ask(replica, copies, view, requests);
+  /** In a fiber: one round of calls. The replies are in the questions' order. */
+  <R extends JudgeCalls.Answer, Q extends JudgeCalls.Question & Request<R>> List<R> ask(List<Q> questions) {
+    return Round.<R, Q>ask(this, questions);
   }
 
   Viewpoint asOf(long tid) {
