@@ -34,6 +34,27 @@ class BacklogBoundsTest {
         .isLessThan(2 * allocatedBeforeAnEditOf(filling / 2));
   }
 
+  /** Both backlogs are longer than an epoch. */
+  @Test
+  void noPassOfATangleReadsMoreForALongerBacklog() {
+    assertThat(mostRowsForAVerdict(2_400)).isBetween(1L, mostRowsForAVerdict(600) * 2);
+  }
+
+  private static long mostRowsForAVerdict(int commits) {
+    Scene scene = paused(100, 10_000);
+    RandomTangle tangle = new RandomTangle(scene, 3, 500);
+    tangle.change(500);
+    judgeThrough(scene, scene.ledger.position());
+    tangle.change(commits);
+    long most = 0;
+    for (long last = scene.ledger.position(); scene.ledger.verdicts.judged().through() < last; ) {
+      long before = scene.counter("index_rows_read");
+      judgeThrough(scene, scene.ledger.verdicts.judged().through() + 1);
+      most = Math.max(most, scene.counter("index_rows_read") - before);
+    }
+    return most;
+  }
+
   /** A page is dropped, and then more are published that show the same assets. */
   private static long largestReply(int publications, boolean hubsLoseTheirSupport) {
     Scene scene = paused(1_000, 2 << 20);

@@ -11,7 +11,6 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import winnow.collector.reading.Viewpoint;
-import winnow.model.message.Request;
 import winnow.replica.Replica;
 
 /** The commits of one batch, with the objects to look at for each. */

@@ -18,7 +18,6 @@ import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.Rank;
 import winnow.model.log.JudgeRecord;
-import winnow.model.message.Request;
 import winnow.runtime.Promise;
 import winnow.runtime.Unavailable;
 

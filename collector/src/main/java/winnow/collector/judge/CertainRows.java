@@ -9,7 +9,6 @@ import winnow.collector.index.past.PastLinks;
 import winnow.collector.judge.JudgeCalls.Referred;
 import winnow.model.IdSet;
 import winnow.model.Ids;
-import winnow.model.message.Request;
 
 /**
  * Present rows, with references to them that certainly existed at some unjudged commits. Those may

@@ -22,7 +22,8 @@ final class JudgeCalls {
 
   /** For the copies on one node, which has this address. */
   @RequestId(0xe36b08d5a1c4792fL)
-  record Questions(int partition, String node, List<Question> questions) implements Request<Answers> {}
+  record Questions(int partition, String node, List<Question> questions)
+      implements Request<Answers> {}
 
   record Answers(List<Answer> answers) {}
 
@@ -61,7 +62,8 @@ final class JudgeCalls {
       long[] creators,
       int[] created,
       List<DatedRow> rows,
-      boolean orphansInUse) implements Answer {}
+      boolean orphansInUse)
+      implements Answer {}
 
   /**
    * Rows of reclaimed objects that have been purged are left out.

@@ -14,7 +14,6 @@ import winnow.collector.index.Hints;
 import winnow.collector.index.Index;
 import winnow.collector.index.Row;
 import winnow.collector.index.past.Dates;
-import winnow.collector.index.past.PastLinks;
 import winnow.collector.reading.Lens;
 import winnow.collector.reading.Reading;
 import winnow.model.IdSet;
@@ -44,7 +43,8 @@ public final class JudgeService {
     Network network = replica.network();
     int partition = replica.partition();
     long timeoutMs = index.limits().sweeping().quickTimeoutMs();
-    network.serve(JudgeCalls.Questions.class, partition, ask -> Round.passOn(replica, ask, timeoutMs));
+    network.serve(
+        JudgeCalls.Questions.class, partition, ask -> Round.passOn(replica, ask, timeoutMs));
     network.serve(JudgeCalls.GetEvents.class, partition, ask -> service.new EventScan(ask).run());
     network.serve(JudgeCalls.GetRows.class, partition, service::rows);
     network.serve(JudgeCalls.GetLinks.class, partition, service::links);
@@ -200,8 +200,9 @@ public final class JudgeService {
   }
 
   private JudgeCalls.Linked links(JudgeCalls.GetLinks request) {
-    return new JudgeCalls.Linked(new Reading(replica, index, request.view())
-        .page(request.id(), request.ofReferrers(), request.from(), request.limit()));
+    return new JudgeCalls.Linked(
+        new Reading(replica, index, request.view())
+            .page(request.id(), request.ofReferrers(), request.from(), request.limit()));
   }
 
   private JudgeCalls.Touched touched(JudgeCalls.GetTouched request) {

@@ -109,12 +109,14 @@ final class Round {
     List<Question> questions = own.stream().map(Call::question).toList();
     if (questions.size() == 1) {
       Promise<Answer> reply = copies.ask(node, asRequest(questions.getFirst()), view);
-      reply.whenDone(() -> take(node, own, reply.succeeded() ? List.of(reply.await()) : List.of(), isFirst));
+      reply.whenDone(
+          () -> take(node, own, reply.succeeded() ? List.of(reply.await()) : List.of(), isFirst));
       return reply;
     }
     var bundle = new JudgeCalls.Questions(own.getFirst().partition(), node, questions);
     Promise<JudgeCalls.Answers> reply = copies.ask(node, bundle, view);
-    reply.whenDone(() -> take(node, own, reply.succeeded() ? reply.await().answers() : List.of(), isFirst));
+    reply.whenDone(
+        () -> take(node, own, reply.succeeded() ? reply.await().answers() : List.of(), isFirst));
     return reply;
   }
 

@@ -13,7 +13,8 @@ import winnow.replica.Replica;
 record RowSource(
     Replica replica, IndexClient copies, CollectorTuning limits, Viewpoint view, long after) {
   /** In a fiber: one round of calls. The replies are in the questions' order. */
-  <R extends JudgeCalls.Answer, Q extends JudgeCalls.Question & Request<R>> List<R> ask(List<Q> questions) {
+  <R extends JudgeCalls.Answer, Q extends JudgeCalls.Question & Request<R>> List<R> ask(
+      List<Q> questions) {
     return Round.<R, Q>ask(this, questions);
   }
 

@@ -1,5 +1,6 @@
 package winnow.collector.index.past;
 
+import winnow.collector.index.SpareMemory;
 import winnow.replica.Replica;
 import winnow.replica.pacing.RowRoom;
 import winnow.runtime.Unavailable;
@@ -17,15 +18,22 @@ public final class PastKeeper {
 
   private final Replica replica;
   private final Past past;
+
+  /** All copies must reach the same epoch, so it takes what it needs, and the caches get less. */
+  private final SpareMemory.Loan memory;
+
   private boolean isAwake;
 
-  public PastKeeper(Replica replica, Past past) {
+  public PastKeeper(Replica replica, Past past, SpareMemory spare) {
     this.replica = replica;
     this.past = past;
+    memory = spare.new Loan();
+    replica.whenStopped(() -> memory.resize(0));
   }
 
   /** The log has changed the past. */
   public void wake() {
+    memory.resize(past.bytes());
     if (!isAwake && past.needsStep()) {
       isAwake = true;
       replica.loop().spawn(this::keepUp);
@@ -47,6 +55,7 @@ public final class PastKeeper {
         throw new Unavailable("the disk has no room for the entries of unjudged commits");
       }
       past.step();
+      memory.resize(past.bytes());
     }
   }
 
