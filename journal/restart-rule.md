@@ -70,6 +70,7 @@ so `LateMessageTest` scripts them. `LostDiskTest` runs the main stories on real 
 
 With three members, one dead plus any restart stops commits until the dead one runs again. An empty
 machine at its address is enough, so forced recovery is needed only when two disks are gone.
+A clean restart has since been [exempted](farewells.md), and the rule follows [changes of the members](changing-members.md).
 
 ## A proven majority that cannot elect
 

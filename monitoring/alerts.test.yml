@@ -79,10 +79,13 @@ tests:
           - { labels: '{alertname="WinnowCopiesLost"}', value: 1 }
           - { labels: '{alertname="WinnowAuditFindings"}', value: 1 }
 
-  - name: a dead node alerts after it has left the status, unlike one that was drained or is back
+  - name: a dead node alerts until it is forgotten, unlike one that was drained or is back
     interval: 1m
     input_series:
       - { series: 'winnow_node_up{node="dead"}', values: 1x2 0x4 stale }
+      - { series: 'winnow_node_gone_seconds{node="dead"}', values: _x8 300+60x55 }
+      - { series: 'winnow_node_up{node="forgotten"}', values: 1x2 0x4 stale }
+      - { series: 'winnow_node_gone_seconds{node="forgotten"}', values: _x8 300+60x5 stale }
       - { series: 'winnow_node_up{node="drained"}', values: 1x2 0 stale }
       - { series: 'winnow_node_up{node="back"}', values: 1x2 0x4 stale _x10 1x50 }
     promql_expr_test:
@@ -90,6 +93,19 @@ tests:
         eval_time: 60m
         exp_samples:
           - { labels: '{node="dead"}', value: 1 }
+
+  - name: a cluster on two racks alerts, though it is healthy, unless the third is under maintenance
+    interval: 1m
+    input_series:
+      - { series: 'winnow_survives_rack_loss{cluster="two"}', values: 0x20 }
+      - { series: 'winnow_survives_rack_loss{cluster="three"}', values: 1x20 }
+      - { series: 'winnow_survives_rack_loss{cluster="planned"}', values: 0x20 }
+      - { series: 'winnow_racks_in_maintenance{cluster="planned"}', values: 1x20 }
+    promql_expr_test:
+      - expr: count by (cluster) (ALERTS{alertname="WinnowCannotLoseARack", alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{cluster="two"}', value: 1 }
 
   - name: a filling disk pages while commits are still taken
     interval: 1m

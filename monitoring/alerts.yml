@@ -118,15 +118,17 @@ groups:
         annotations:
           summary: The backup could restore something within the last day, and no longer can. See what it prints.
 
-      - record: winnow:node_up_lately
-        expr: max by (job, cluster, node) (max_over_time(winnow_node_up[2m]) and winnow_node_up)
+      - alert: WinnowCannotLoseARack
+        # Drop this rule if the cluster has fewer than three racks by design.
+        expr: min by (job, cluster) (winnow_survives_rack_loss) == 0 unless max by (job, cluster) (winnow_racks_in_maintenance) > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: The loss of one rack or node would stop commits or reclaiming. 'winnow status' says which.
 
       - alert: WinnowNodeDown
-        # A dead node leaves the status after 5 minutes, and is then known by its last figures.
-        # A drained one leaves as soon as it stops.
-        expr: |
-          min by (job, cluster, node) (winnow_node_up) == 0
-          or (last_over_time(winnow:node_up_lately[7d]) == 0 unless on (job, cluster, node) winnow_node_up)
+        # It ends when the node returns, or with 'winnow forget-node'.
+        expr: min by (job, cluster, node) (winnow_node_up) == 0 or max by (job, cluster, node) (winnow_node_gone_seconds)
         for: 2m
         labels: { severity: ticket }
         annotations:

@@ -111,6 +111,30 @@ class Operator:
         """Starts moving the node's partitions elsewhere. The status shows how many are left."""
         return self._order("drain", api.DrainRequest(node=node, ticket=self.ticket()))
 
+    def add_ledger_member(self, address: str) -> int:
+        """Starts adding a running ledger node to the members. The status shows when it is one."""
+        request = api.LedgerMemberRequest(address=address, ticket=self.ticket())
+        return self._order("add-ledger-member", request)
+
+    def remove_ledger_member(self, address: str) -> int:
+        """Starts removing a member, or gives up adding one."""
+        request = api.LedgerMemberRequest(address=address, ticket=self.ticket())
+        return self._order("remove-ledger-member", request)
+
+    def set_repair_after(self, silence: timedelta) -> int:
+        """Sets how long a node may be silent before its copies are made again elsewhere."""
+        request = api.SetRepairAfterRequest(after_ms=milliseconds(silence), ticket=self.ticket())
+        return self._order("set-repair-after", request)
+
+    def set_maintenance(self, rack: str, length: timedelta) -> int:
+        """Holds that repair back for the rack's nodes, for so long from now. Zero ends it."""
+        request = api.SetMaintenanceRequest(rack=rack, for_ms=milliseconds(length), ticket=self.ticket())
+        return self._order("set-maintenance", request)
+
+    def forget_node(self, node: str) -> int:
+        """Takes a node that has stopped for good out of the status."""
+        return self._order("forget-node", api.ForgetNodeRequest(node=node, ticket=self.ticket()))
+
     def rebuild(self) -> int:
         """Starts building the index afresh from the stores. The status says when it is done."""
         return self._order("rebuild", api.RebuildRequest(ticket=self.ticket()))

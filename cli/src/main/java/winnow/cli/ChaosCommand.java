@@ -57,7 +57,7 @@ final class ChaosCommand implements Runnable, Reading {
       split = ",",
       paramLabel = "FAULT",
       description =
-          "Some of: ${COMPLETION-CANDIDATES} (all that the cluster allows, but the last).")
+          "Some of: ${COMPLETION-CANDIDATES} (all that the cluster allows, but the last three).")
   List<Fault> faults = new ArrayList<>();
 
   @Option(
@@ -100,11 +100,20 @@ final class ChaosCommand implements Runnable, Reading {
       description = "Also makes commits of exactly the size limit. Every node needs 1 GiB.")
   boolean largest;
 
-  @Option(names = "--ledgers", paramLabel = "N", description = "Ledger members: 3 or 5 (3).")
+  @Option(
+      names = "--ledgers",
+      paramLabel = "N",
+      description = "Ledger members: 3 or 5, or 1 for resize-ledger alone (3).")
   int ledgers = 3;
 
   @Option(names = "--relays", paramLabel = "N", description = "Relays (0).")
   int relays;
+
+  @Option(
+      names = "--memory-mib",
+      paramLabel = "N",
+      description = "Memory for each node, as for 'up'.")
+  Optional<Integer> memoryMib = Optional.empty();
 
   @Option(names = "--window", paramLabel = "TIME", description = "The grace window (5s).")
   Duration window = Duration.ofSeconds(5);
@@ -160,7 +169,11 @@ final class ChaosCommand implements Runnable, Reading {
   }
 
   private Path makeRecord() {
-    if (rate < 1 || rate > 100_000 || (ledgers != 3 && ledgers != 5) || window.toMillis() < 1000) {
+    boolean grows = ledgers == 1 && faults.equals(List.of(Fault.RESIZE_LEDGER));
+    if (rate < 1
+        || rate > 100_000
+        || (ledgers != 3 && ledgers != 5 && !grows)
+        || window.toMillis() < 1000) {
       throw new IllegalArgumentException(
           "--rate must be from 1 to 100000, --ledgers 3 or 5, and --window at least 1s");
     }
@@ -199,13 +212,15 @@ final class ChaosCommand implements Runnable, Reading {
               + ". Others need --cut-links, --own-disk, --jump-clocks, --fail-reads or"
               + " --relays, and no --url.");
     }
-    return faults.isEmpty()
-        ? possible.stream().filter(fault -> fault != Fault.LOSE_FOR_GOOD).toList()
-        : faults;
+    return faults.isEmpty() ? possible.stream().filter(fault -> !fault.isLong()).toList() : faults;
   }
 
   private TestCluster cluster(Rig rig) {
     var options = new LocalCluster.Options().grace(window).ledgers(ledgers).relays(relays);
+    memoryMib.ifPresent(options::memoryMib);
+    if (faults.contains(Fault.LOSE_ZONE)) {
+      options.racks(3).stores(6);
+    }
     return where.open(rig.place(options), this::visit);
   }
 

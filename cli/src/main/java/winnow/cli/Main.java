@@ -15,21 +15,27 @@ import picocli.CommandLine.TypeConversionException;
 import picocli.CommandLine.UnmatchedArgumentException;
 import winnow.cli.operator.AbortCommand;
 import winnow.cli.operator.AuditCommand;
+import winnow.cli.operator.CanStopCommand;
 import winnow.cli.operator.DrainCommand;
 import winnow.cli.operator.ExplainCommand;
 import winnow.cli.operator.ForgetBackupsCommand;
+import winnow.cli.operator.ForgetNodeCommand;
 import winnow.cli.operator.GraceCommand;
 import winnow.cli.operator.HoldCommand;
+import winnow.cli.operator.LedgerCommand;
+import winnow.cli.operator.MaintenanceCommand;
 import winnow.cli.operator.PauseCommand;
 import winnow.cli.operator.PreviewCommand;
 import winnow.cli.operator.RebuildCommand;
 import winnow.cli.operator.RelinkCommand;
+import winnow.cli.operator.RepairAfterCommand;
 import winnow.cli.operator.RestoreSubtreeCommand;
 import winnow.cli.operator.ResumeCommand;
 import winnow.cli.operator.StatusCommand;
 import winnow.cli.operator.SweepCommand;
 import winnow.cli.operator.UndoCommand;
 import winnow.cli.operator.UpgradeCommand;
+import winnow.cli.operator.WaitCommand;
 import winnow.platform.NativeLibraries;
 import winnow.server.node.Durations;
 import winnow.server.node.GivenPaths;
@@ -61,6 +67,12 @@ import winnow.server.node.GivenPaths;
       GraceCommand.class,
       SweepCommand.class,
       DrainCommand.class,
+      LedgerCommand.class,
+      MaintenanceCommand.class,
+      RepairAfterCommand.class,
+      ForgetNodeCommand.class,
+      WaitCommand.class,
+      CanStopCommand.class,
       AbortCommand.class,
       ForceRecoveryCommand.class,
       BackupCommand.class,

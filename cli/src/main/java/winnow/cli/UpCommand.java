@@ -65,7 +65,7 @@ final class UpCommand implements Runnable {
   @Option(
       names = "--ledgers",
       paramLabel = "N",
-      description = "A new cluster's ledger members (3).")
+      description = "Ledger members (3). More than it has starts nodes for 'winnow ledger add'.")
   void ledgers(int count) {
     options.ledgers(count);
   }
@@ -76,6 +76,14 @@ final class UpCommand implements Runnable {
       description = "A new database's partitions (4 to 16, by the machine's cores).")
   void partitions(int count) {
     options.partitions(count);
+  }
+
+  @Option(
+      names = "--racks",
+      paramLabel = "N",
+      description = "A new cluster's racks, to try the loss of one (a rack for each node).")
+  void racks(int count) {
+    options.racks(count);
   }
 
   @Option(
@@ -97,12 +105,17 @@ final class UpCommand implements Runnable {
   @Override
   public void run() {
     boolean existed = Folders.exists(dir.resolve("cluster.json"));
-    ClusterFile cluster = LocalCluster.up(dir, options).file();
+    LocalCluster local = LocalCluster.up(dir, options);
+    ClusterFile cluster = local.file();
     System.out.printf(
         "%d nodes are up and take commits at %s%nThe tokens are in %s%n",
         cluster.nodes().size(),
         String.join(" and ", cluster.gateways()),
         dir.resolve("cluster.json"));
+    for (String address : local.joiningLedgers()) {
+      System.out.printf(
+          "The ledger node at %s waits for 'winnow ledger add %s'.%n", address, address);
+    }
     if (existed && setsMemory) {
       System.out.println("A node that was already running takes --memory-mib at its next start.");
     }

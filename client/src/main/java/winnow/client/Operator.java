@@ -19,6 +19,8 @@ import winnow.v1.DrainRequest;
 import winnow.v1.Failure;
 import winnow.v1.FinalizeUpgradeRequest;
 import winnow.v1.ForgetBackupsRequest;
+import winnow.v1.ForgetNodeRequest;
+import winnow.v1.LedgerMemberRequest;
 import winnow.v1.ListHoldsReply;
 import winnow.v1.ListHoldsRequest;
 import winnow.v1.OperatorGrpc;
@@ -31,6 +33,8 @@ import winnow.v1.RelinkCommitRequest;
 import winnow.v1.RelinkRequest;
 import winnow.v1.ResumeRequest;
 import winnow.v1.SetGraceRequest;
+import winnow.v1.SetMaintenanceRequest;
+import winnow.v1.SetRepairAfterRequest;
 import winnow.v1.SetSweepLimitRequest;
 import winnow.v1.TicketRequest;
 import winnow.v1.UndoPlan;
@@ -180,6 +184,40 @@ public final class Operator {
   /** Starts moving the node's partitions elsewhere. The status shows how many are left. */
   public long drain(String node) {
     return order(OperatorGrpc.getDrainMethod(), DrainRequest.newBuilder().setNode(node).build());
+  }
+
+  /** Starts adding a running ledger node to the members. The status shows when it is one. */
+  public long addLedgerMember(String address) {
+    return order(
+        OperatorGrpc.getAddLedgerMemberMethod(),
+        LedgerMemberRequest.newBuilder().setAddress(address).build());
+  }
+
+  /** Starts removing a member, or gives up adding one. */
+  public long removeLedgerMember(String address) {
+    return order(
+        OperatorGrpc.getRemoveLedgerMemberMethod(),
+        LedgerMemberRequest.newBuilder().setAddress(address).build());
+  }
+
+  /** Sets how long a node may be silent before its copies are made again elsewhere. */
+  public long setRepairAfter(Duration silence) {
+    return order(
+        OperatorGrpc.getSetRepairAfterMethod(),
+        SetRepairAfterRequest.newBuilder().setAfterMs(silence.toMillis()).build());
+  }
+
+  /** Holds that repair back for the rack's nodes, for so long from now. Zero ends it. */
+  public long setMaintenance(String rack, Duration length) {
+    return order(
+        OperatorGrpc.getSetMaintenanceMethod(),
+        SetMaintenanceRequest.newBuilder().setRack(rack).setForMs(length.toMillis()).build());
+  }
+
+  /** Takes a node that has stopped for good out of the status. */
+  public long forgetNode(String node) {
+    return order(
+        OperatorGrpc.getForgetNodeMethod(), ForgetNodeRequest.newBuilder().setNode(node).build());
   }
 
   /** Appends a reference, and leaves the body. Returns a version of the parent that has it. */

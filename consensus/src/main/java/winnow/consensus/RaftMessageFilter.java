@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.channels.ClosedByInterruptException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos;
@@ -40,11 +41,6 @@ import winnow.runtime.Consensus.Place;
 final class RaftMessageFilter {
   private static final Duration COPY_POLL = Duration.ofMillis(50);
 
-  /**
-   * Long enough for several elections, after which this member may be the only one that can win.
-   */
-  private static final Duration ABSTENTION = Duration.ofSeconds(5);
-
   private final Supplier<RaftServer.Division> division;
   private final Supplier<@Nullable RejoinTerms> admission;
   private final LongSupplier database;
@@ -53,7 +49,8 @@ final class RaftMessageFilter {
   private final Events events;
   private final DurableReplies replies = new DurableReplies();
   private volatile boolean running;
-  private volatile long abstainsUntilNanos = System.nanoTime();
+  private final Abstention abstention =
+      new Abstention(() -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
 
   RaftMessageFilter(
       Supplier<RaftServer.Division> division,
@@ -123,7 +120,9 @@ final class RaftMessageFilter {
       throw new IOException("this member restarted, and gives no vote below " + terms);
     }
     RequestVoteReplyProto reply = askRatis(asRatisWouldHear(request));
-    if (request.getPreVote() && reply.getServerReply().getSuccess()) {
+    if (!reply.getServerReply().getSuccess()) {
+      abstention.refusedAVote();
+    } else if (request.getPreVote()) {
       // So no candidate is more than one term ahead of a majority, which a fence relies on.
       fence(request.getCandidateTerm());
     }
@@ -158,7 +157,7 @@ final class RaftMessageFilter {
     if (!admitted().allows(Terms.place(request.getCandidateLastEntry()))) {
       throw new IOException("this member restarted, and has not caught up");
     }
-    if (System.nanoTime() - abstainsUntilNanos < 0) {
+    if (abstention.lasts()) {
       throw new IOException("this member is slow, and lets another lead");
     }
     if (!request.getPreVote()) {
@@ -168,7 +167,7 @@ final class RaftMessageFilter {
 
   /** Keeps this member from standing for election for a while. It still votes. */
   void abstain() {
-    abstainsUntilNanos = System.nanoTime() + ABSTENTION.toNanos();
+    abstention.begin();
   }
 
   /** Durably raises the term, which deposes this member if it leads. */

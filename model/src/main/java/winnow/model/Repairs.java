@@ -17,7 +17,11 @@ public record Repairs(long setAfterMs, List<Maintenance> maintenance, List<Gone>
   public record Maintenance(String rack, long untilMs) {}
 
   /** A node that fell silent at that time. Its disk still has whatever has been erased since. */
-  public record Gone(Member member, long sinceMs) {}
+  public record Gone(Member member, long sinceMs) {
+    public boolean mayHoldBodies() {
+      return member.role() == Role.STORE || member.role() == Role.LEDGER;
+    }
+  }
 
   public long afterMs() {
     return setAfterMs == 0 ? Heartbeat.DEAD_MS : setAfterMs;

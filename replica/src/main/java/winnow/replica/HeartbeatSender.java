@@ -21,6 +21,9 @@ final class HeartbeatSender {
   private static final long LEDGER_TIMEOUT_MS = 1_000;
   private static final int RELAYS_TO_TRY = 2;
 
+  /** Longer than an election takes. */
+  private static final long HEARD_FOR_MS = 5_000;
+
   private final Host host;
   private final Loop loop;
   private final Network network;
@@ -29,6 +32,9 @@ final class HeartbeatSender {
   private final DrainMark drainMark;
   private final long incarnation;
   private final Gauge reserve;
+  private final Gauge total;
+  private final Gauge ready;
+  private long heardUntilMs = Long.MIN_VALUE;
   private long sequence;
   private int relaysSkipped;
   private long unheard;
@@ -41,18 +47,36 @@ final class HeartbeatSender {
     this.cluster = membership.cluster(loop);
     this.drainMark = new DrainMark(host.disk(), loop, membership.peers().self());
     this.reserve = new Gauge(host.counters(), Heartbeat.DISK_RESERVE_BYTES);
+    this.total = new Gauge(host.counters(), Heartbeat.DISK_TOTAL_BYTES);
+    this.ready = new Gauge(host.counters(), Heartbeat.READY);
     this.incarnation = loop.random().nextLong();
   }
 
   /** Each beat goes on its own, so that a lost one does not delay the next. */
   void start() {
     network.serve(Heartbeat.GetIncarnation.class, _ -> new Heartbeat.Incarnation(incarnation));
-    loop.repeat(Heartbeat.INTERVAL_MS, () -> loop.fork(this::beat));
+    loop.repeat(Heartbeat.INTERVAL_MS, () -> loop.fork(this::beatAndNote));
+  }
+
+  private Request.Done beatAndNote() {
+    ready.show(loop.millis() < heardUntilMs && servesAllCopies() ? 1 : 0);
+    Request.Done heard = beat();
+    heardUntilMs = loop.millis() + HEARD_FOR_MS;
+    return heard;
+  }
+
+  /** A ledger member reports one copy, which serves once the member is proven. */
+  private boolean servesAllCopies() {
+    List<Heartbeat.Progress> copies = membership.progress();
+    return membership.topology() != null
+        && copies.size() >= membership.placedCopies()
+        && copies.stream().allMatch(Heartbeat.Progress::serving);
   }
 
   private Request.Done beat() {
     Disk disk = host.disk();
     reserve.show(disk.reserveBytes());
+    total.show(disk.totalBytes());
     LedgerCalls.Heartbeats beat =
         LedgerCalls.Heartbeats.of(
             List.of(

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import winnow.model.Member;
@@ -40,7 +41,8 @@ public final class Membership {
   private static final int LEDGER_POLL_EVERY = 17;
 
   /** A topology, and the addresses that this node draws from it. */
-  private record View(@Nullable Topology topology, List<String> ledgers, List<String> relays) {}
+  private record View(
+      @Nullable Topology topology, List<String> ledgers, List<String> relays, long placedCopies) {}
 
   private final Host host;
   private final Peers peers;
@@ -66,7 +68,7 @@ public final class Membership {
     this.host = host;
     this.peers = peers;
     this.joins = joins;
-    this.view = new View(null, peers.ledgers(), List.of());
+    this.view = new View(null, peers.ledgers(), List.of(), 0);
     host.addressing().introduce(peers.self().name(), peers.ledgers().size());
     if (joins) {
       DatabaseIdentity.founded(host.disk()).forEach(host.addressing()::join);
@@ -130,7 +132,7 @@ public final class Membership {
     }
     if (known == null || topology.version() > known.version()) {
       host.addressing().learn(topology);
-      view = new View(topology, ledgersIn(topology), relaysIn(topology));
+      view = new View(topology, ledgersIn(topology), relaysIn(topology), copiesIn(topology));
       loop.execute(() -> server.announce(topology));
       watchers.forEach(Runnable::run);
     }
@@ -195,6 +197,17 @@ public final class Membership {
       seen.add(known.position());
     }
     return seen.bounds();
+  }
+
+  long placedCopies() {
+    return view.placedCopies();
+  }
+
+  private long copiesIn(Topology topology) {
+    return Stream.concat(topology.stores().stream(), topology.collectors().stream())
+        .flatMapToInt(IntStream::of)
+        .filter(holder -> topology.nodes().get(holder).member().equals(peers.self()))
+        .count();
   }
 
   List<Heartbeat.Progress> progress() {

@@ -2,6 +2,7 @@ package winnow.cli.operator;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -31,6 +32,7 @@ public final class DrainCommand extends ClusterCommand {
   }
 
   private StatusReply awaitEmpty(WinnowClient client, Screen screen) {
+    List<String> full = List.of();
     for (int shown = 0; ; Uninterruptibles.sleepUninterruptibly(POLL)) {
       StatusReply status = client.status();
       Optional<Node> listed =
@@ -43,6 +45,15 @@ public final class DrainCommand extends ClusterCommand {
       if (left != shown) {
         screen.note("Partitions left on " + node + ": " + left);
         shown = left;
+      }
+      if (!full.equals(status.getStoresWithoutRoomList())) {
+        full = status.getStoresWithoutRoomList();
+        if (!full.isEmpty() && listed.get().getRole().equals("store")) {
+          screen.note(
+              "Another copy would fill these stores past 85%: "
+                  + String.join(", ", full)
+                  + ". If no other has room, the drain waits until you add a store or free space.");
+        }
       }
     }
   }

@@ -58,6 +58,12 @@ final class Screen {
     return 1;
   }
 
+  /** The cluster is not in the state that was asked about. Returns the exit code. */
+  int notNow(String reason) {
+    failure(Failure.newBuilder().setError(Failure.Error.CONFLICT).setMessage(reason).build());
+    return 1;
+  }
+
   void failure(Failure failure) {
     note("winnow: " + failure.getMessage() + " (" + failure.getError() + ")");
     result(failure, () -> {});

@@ -28,6 +28,7 @@ public final class StatusCommand extends ClusterCommand implements Reading {
     screen.table(
         List.of(
             List.of("health", status.getHealthy() ? "healthy" : "NOT healthy"),
+            List.of("would survive", survives(status)),
             List.of("grace window", Figures.time(status.getGraceMs())),
             List.of("cluster version", Integer.toString(status.getClusterVersion())),
             List.of("commits", Figures.count(status.getCommits())),
@@ -60,6 +61,43 @@ public final class StatusCommand extends ClusterCommand implements Reading {
       printPrepared(status, screen);
     }
     printNodes(status, screen);
+    if (status.getMaintenanceCount() > 0) {
+      MaintenanceCommand.print(status.getMaintenanceList(), screen);
+    }
+    if (status.getGoneCount() > 0) {
+      printGone(status.getGoneList(), screen);
+    }
+  }
+
+  private static String survives(StatusReply status) {
+    return switch (status.getSurvives()) {
+      case ANY_RACK -> "the loss of any one rack";
+      case ANY_NODE -> "the loss of any one node, but not of rack " + firstNeeded(status);
+      case NO_LOSS ->
+          status.getNeeded(0).getName().isEmpty()
+              ? "NO loss: it has " + status.getNeeded(0).getLeaves()
+              : "NOT the loss of " + firstNeeded(status);
+      case SURVIVES_UNSPECIFIED, UNRECOGNIZED -> "not known until the upgrade is finalized";
+    };
+  }
+
+  private static String firstNeeded(StatusReply status) {
+    return status.getNeeded(0).getName() + ", which would leave " + status.getNeeded(0).getLeaves();
+  }
+
+  private static void printGone(List<StatusReply.Gone> gone, Screen screen) {
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(List.of("GONE", "ROLE", "RACK", "ADDRESS", "NOT ERASED FOR"));
+    for (StatusReply.Gone node : gone) {
+      rows.add(
+          List.of(
+              node.getName(),
+              node.getRole(),
+              node.getRack(),
+              node.getAddress(),
+              Figures.time(node.getSilentMs())));
+    }
+    screen.table(rows);
   }
 
   private static void printPrepared(StatusReply status, Screen screen) {
@@ -133,10 +171,11 @@ public final class StatusCommand extends ClusterCommand implements Reading {
 
   private static void printNodes(StatusReply status, Screen screen) {
     List<List<String>> rows = new ArrayList<>();
-    rows.add(List.of("NODE", "ADDRESS", "STATE", "COPIES", "FREE", "VERSION"));
+    rows.add(
+        List.of("NODE", "ROLE", "RACK", "ADDRESS", "STATE", "COPIES", "FREE", "OF", "VERSION"));
     int leftOut = 0;
     for (Node node : status.getNodesList()) {
-      String state = state(node, status.getLeader());
+      String state = state(node, status);
       if (status.getNodesCount() > MAX_NODES && state.equals("up")) {
         leftOut++;
         continue;
@@ -145,10 +184,13 @@ public final class StatusCommand extends ClusterCommand implements Reading {
       rows.add(
           List.of(
               node.getName(),
+              node.getRole(),
+              node.getRack(),
               node.getAddress(),
               state,
               copies,
               node.getUp() ? Figures.bytes(node.getFreeBytes()) : "",
+              node.getUp() && node.getTotalBytes() > 0 ? Figures.bytes(node.getTotalBytes()) : "",
               version(node)));
     }
     screen.table(rows);
@@ -163,9 +205,14 @@ public final class StatusCommand extends ClusterCommand implements Reading {
         : (node.getVersion() + " (up to " + node.getNewestClusterVersion() + ")").strip();
   }
 
-  private static String state(Node node, String leader) {
+  private static String state(Node node, StatusReply status) {
     if (!node.getUp()) {
       return "DOWN";
+    }
+    if (node.getRole().equals("ledger")
+        && status.getLedgersCount() > 0
+        && !status.getLedgersList().contains(node.getAddress())) {
+      return "no member";
     }
     if (node.getDraining()) {
       return "draining";
@@ -173,6 +220,6 @@ public final class StatusCommand extends ClusterCommand implements Reading {
     if (node.getServing() < node.getCopies()) {
       return "catching up";
     }
-    return node.getName().equals(leader) ? "leader" : "up";
+    return node.getName().equals(status.getLeader()) ? "leader" : "up";
   }
 }

@@ -222,12 +222,12 @@ public final class RestartRule {
     }
     complainAt = loop.millis() + COMPLAIN_MS;
     List<String> listed = survey.list().everyone();
-    if (!listed.contains(self)) {
+    if (!listed.contains(self) && survey.trustedLeader().isPresent()) {
       LOG.warn(
           "this node is not one of the ledger's members. Stop it and delete its folder, or run"
               + " `winnow ledger add {}`",
           self);
-    } else if (listed.size() == 1) {
+    } else if (listed.equals(List.of(self))) {
       LOG.warn(
           "this member's log says that it is the only one, but its disk may be an old copy, and of {}"
               + " only {} answer. Start the others or, if they were removed, take them out of --ledgers",

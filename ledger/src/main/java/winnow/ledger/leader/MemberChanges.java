@@ -8,6 +8,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.ledger.state.LedgerState;
 import winnow.model.LedgerMembers;
+import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.model.message.Order;
 import winnow.replica.Peers;
@@ -29,6 +30,7 @@ final class MemberChanges {
   private String lastFailure = "";
 
   MemberChanges(Consensus consensus, LedgerState state, Peers peers, ClusterController controller) {
+
     this.consensus = consensus;
     this.state = state;
     this.peers = peers;
@@ -46,7 +48,8 @@ final class MemberChanges {
   /** In a fiber: asks the members whether the order could be carried out, if it concerns them. */
   Optional<String> foresee(Order order) {
     return switch (order) {
-      case Order.AddLedgerMember(String address) -> foresee(with(address));
+      case Order.AddLedgerMember(String address) ->
+          isRunning(address) ? Optional.empty() : foresee(with(address));
       case Order.RemoveLedgerMember(String address) ->
           Stream.concat(present().stream(), wanted().stream()).anyMatch(address::equals)
               ? foresee(without(address))
@@ -118,6 +121,12 @@ final class MemberChanges {
     }
   }
 
+  /** Such a node may still be opening its log, which is no reason to refuse it. */
+  private boolean isRunning(String address) {
+    return state.topology().nodes(Role.LEDGER).stream()
+        .anyMatch(node -> node.up() && node.member().address().equals(address));
+  }
+
   private Optional<String> foresee(List<String> list) {
     try {
       if (wanted().isEmpty() && !areSame(list, present()) && objectionTo(list).isEmpty()) {
@@ -129,7 +138,7 @@ final class MemberChanges {
     }
   }
 
-  private List<String> present() {
+  List<String> present() {
     return state.ledgers(peers.ledgers());
   }
 

@@ -4,12 +4,14 @@ import com.google.common.hash.Hashing;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import winnow.ledger.leader.reclaim.AwaitedApprovals;
 import winnow.ledger.leader.reclaim.OpenSweeps;
 import winnow.ledger.leader.reclaim.WrongIndexWatch;
 import winnow.ledger.leader.window.Timekeeper;
 import winnow.ledger.placement.Planner;
+import winnow.ledger.placement.RepairOrders;
 import winnow.ledger.state.GraceClock;
 import winnow.ledger.state.LedgerState;
 import winnow.model.SweepLimit;
@@ -216,11 +218,31 @@ final class Orders {
               "forgot the backups", () -> sequencer.append(new LedgerRecord.ForgetBackups()));
       case Order.AddLedgerMember(String address) -> changeMembers(members.with(address));
       case Order.RemoveLedgerMember(String address) -> changeMembers(members.without(address));
+      case Order.SetRepairAfter(long afterMs) -> {
+        requireNone(RepairOrders.objectionToRepairAfter(afterMs));
+        yield changeTopology(
+            "set the time before a repair", it -> it.withRepairs(it.repairs().after(afterMs)));
+      }
+      case Order.SetMaintenance(String rack, long forMs) -> {
+        requireNone(RepairOrders.objectionToMaintenance(state.topology(), rack, forMs));
+        long nowMs = timekeeper.nowMs();
+        yield changeTopology(
+            "began or ended maintenance of " + rack,
+            it -> it.withRepairs(it.repairs().maintaining(rack, nowMs + forMs, nowMs)));
+      }
+      case Order.ForgetNode(String node) -> {
+        requireNone(RepairOrders.objectionToForgetting(state.topology(), members.present(), node));
+        yield changeTopology("forgot " + node, it -> RepairOrders.forget(it, node));
+      }
       case Order.Drain(String node) -> {
         requireNone(Planner.objectionToDraining(state.topology(), node));
         yield Change.ofSetting("drained " + node, () -> controller.drain(node));
       }
     };
+  }
+
+  private Change changeTopology(String effect, UnaryOperator<Topology> edit) {
+    return Change.ofSetting(effect, () -> controller.append(edit.apply(state.topology())));
   }
 
   private Change changeMembers(List<String> wanted) {

@@ -4,6 +4,7 @@ import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -20,6 +21,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import winnow.ledger.Founding;
+import winnow.model.Repairs;
 import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.model.Topology.Node;
@@ -29,6 +31,9 @@ import winnow.model.message.Heartbeat;
 
 /** Works out the next topology from the last one and from what the nodes report. */
 public final class Planner {
+
+  /** Gateways may come and go under new names. Their disks hold nothing, so they drop out first. */
+  private static final int MOST_GONE = 200;
 
   private final NodeReports roster;
   private final Founding founding;
@@ -42,6 +47,10 @@ public final class Planner {
   private @Nullable Topology settled;
 
   private boolean mayChangeUnseen;
+
+  // Of the round that is under way.
+  private Repairs repairs = Repairs.STANDARD;
+  private long nowMs;
 
   /** For each store, how often in this term a copy proved too large for it. */
   private final Map<String, Integer> movesCalledOff = new HashMap<>();
@@ -85,6 +94,8 @@ public final class Planner {
    */
   public @Nullable Topology next(Topology last, long clockMs, Set<String> drain) {
     crashLoops.observe(roster.up(), clockMs);
+    repairs = last.repairs();
+    nowMs = clockMs;
     Map<String, Node> nodes = new LinkedHashMap<>();
     for (Node node : last.nodes()) {
       String name = node.member().name();
@@ -135,7 +146,8 @@ public final class Planner {
     replacements.keySet().retainAll(positions.keySet());
     Topology next =
         last.withPlacement(kept, positions(stores, positions), positions(collectors, positions))
-            .withUnheardDrains(unheardDrains(last, nodes, positions.keySet()));
+            .withUnheardDrains(unheardDrains(last, nodes, positions.keySet()))
+            .withRepairs(repairs.withGone(gone(last, nodes.values(), positions.keySet())));
     Codec<Topology> codec = Codec.of(Topology.class);
     if (!Arrays.equals(codec.encodeVersioned(next), codec.encodeVersioned(last))) {
       return next;
@@ -167,6 +179,22 @@ public final class Planner {
           }
         });
     return drains;
+  }
+
+  private List<Repairs.Gone> gone(Topology last, Collection<Node> nodes, Set<String> kept) {
+    Stream<Repairs.Gone> leaving =
+        nodes.stream()
+            .filter(node -> !node.draining() && last.clusterVersion() >= 6)
+            .map(Node::member)
+            .map(node -> new Repairs.Gone(node, nowMs - roster.absentMs(node.name())));
+    return Stream.concat(repairs.gone().stream(), leaving)
+        .filter(node -> !kept.contains(node.member().name()))
+        .sorted(
+            Comparator.comparing(Repairs.Gone::mayHoldBodies)
+                .thenComparing(Repairs.Gone::sinceMs)
+                .reversed())
+        .limit(MOST_GONE)
+        .toList();
   }
 
   private List<List<String>> place(
@@ -256,7 +284,9 @@ public final class Planner {
   private boolean hasLeft(Node node) {
     Heartbeat last = roster.last(node.member().name());
     boolean drained = node.draining() && last != null && last.replicas().isEmpty();
-    return !node.up() && (drained || roster.absentMs(node.member().name()) >= Heartbeat.DEAD_MS);
+    return !node.up()
+        && (drained
+            || repairs.givesUp(node.member(), roster.absentMs(node.member().name()), nowMs));
   }
 
   private boolean unwanted(Node node) {
@@ -267,8 +297,8 @@ public final class Planner {
     String name = node.member().name();
     Heartbeat last = roster.last(name);
     long diskHungMs = last == null ? 0 : last.counter(Heartbeat.DISK_SYNC_MS);
-    return Longs.max(roster.absentMs(name), diskHungMs, crashLoops.lastedMs(name))
-        >= Heartbeat.DEAD_MS;
+    long uselessMs = Longs.max(roster.absentMs(name), diskHungMs, crashLoops.lastedMs(name));
+    return repairs.givesUp(node.member(), uselessMs, nowMs);
   }
 
   private static List<int[]> positions(

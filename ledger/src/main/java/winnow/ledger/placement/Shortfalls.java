@@ -26,7 +26,7 @@ public record Shortfalls(
 
   private record Candidate(Node node, String rack, Room room) {}
 
-  public static Shortfalls find(Topology topology, NodeReports roster) {
+  public static Shortfalls find(Topology topology, NodeReports roster, long clockMs) {
     List<Candidate> open =
         topology.nodes(Role.STORE).stream()
             .filter(node -> node.up() && !node.draining())
@@ -39,7 +39,11 @@ public record Shortfalls(
       List<Node> staying =
           topology.copies(Role.STORE, partition).stream()
               .filter(node -> !node.draining())
-              .filter(node -> roster.absentMs(node.member().name()) < Heartbeat.DEAD_MS)
+              .filter(
+                  node ->
+                      !topology
+                          .repairs()
+                          .givesUp(node.member(), roster.absentMs(node.member().name()), clockMs))
               .toList();
       Set<String> racks = staying.stream().map(Shortfalls::rackOf).collect(Collectors.toSet());
       found.sharingARack.set(partition, racks.size() < Math.min(COPIES, staying.size()));

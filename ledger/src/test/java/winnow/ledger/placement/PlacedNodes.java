@@ -135,7 +135,7 @@ final class PlacedNodes {
   }
 
   Shortfalls shortfalls() {
-    return Shortfalls.find(topology, roster);
+    return Shortfalls.find(topology, roster, 0);
   }
 
   List<String> storesStillNeeded() {

@@ -56,6 +56,15 @@ public record Heartbeat(
   /** The counter of the node's setting {@code partitions}, if it has one. */
   public static final String CONFIGURED_PARTITIONS = "configured_partitions";
 
+  /** How many addresses the node's setting {@code ledgers} has. */
+  public static final String CONFIGURED_LEDGERS = "configured_ledgers";
+
+  /** The size of the node's file system. */
+  public static final String DISK_TOTAL_BYTES = "disk_total_bytes";
+
+  /** It is 1 while the ledger hears the node, and all its copies serve. */
+  public static final String READY = "ready";
+
   /**
    * The counter that is 1 on a member whose folder is said to be an older copy, until it pauses.
    */

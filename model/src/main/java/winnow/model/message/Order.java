@@ -129,4 +129,19 @@ public sealed interface Order {
   @Tag(161)
   @Since(6)
   record RemoveLedgerMember(String address) implements Order {}
+
+  /** Sets how long a node may be silent before its copies are made again elsewhere. */
+  @Tag(162)
+  @Since(6)
+  record SetRepairAfter(long afterMs) implements Order {}
+
+  /** Holds back the repair of a rack's nodes for so long. With 0 it ends that. */
+  @Tag(163)
+  @Since(6)
+  record SetMaintenance(String rack, long forMs) implements Order {}
+
+  /** Takes a node that has stopped for good out of the status. */
+  @Tag(164)
+  @Since(6)
+  record ForgetNode(String node) implements Order {}
 }

@@ -64,12 +64,36 @@ public record Status(
     @Since(6) Resilience resilience) {
 
   /**
+   * How the cluster stands against the loss of nodes.
+   *
    * @param ledgers the addresses of the ledger's members
+   * @param wantedLedgers empty, unless they are being changed to these
+   * @param needed the nodes and racks without which commits or reclaiming would stop
+   * @param busy those that should not be stopped now, since they would leave a partition one copy
+   * @param lackRoom the stores that could take a missing copy, but for their disks
    */
-  public record Resilience(List<String> ledgers) {
+  public record Resilience(
+      List<String> ledgers,
+      List<String> wantedLedgers,
+      List<Needed> needed,
+      List<Needed> busy,
+      List<String> lackRoom,
+      long repairAfterMs,
+      List<Maintenance> maintenance,
+      List<Gone> gone) {
     /** Until an upgrade from 0.4.0 is finalized. */
-    public static final Resilience UNKNOWN = new Resilience(List.of());
+    public static final Resilience UNKNOWN =
+        new Resilience(
+            List.of(), List.of(), List.of(), List.of(), List.of(), 0, List.of(), List.of());
   }
+
+  /** A node or a rack, and in words what its loss would leave. */
+  public record Needed(String name, boolean isRack, String leaves) {}
+
+  public record Maintenance(String rack, long remainingMs) {}
+
+  /** A node that was given up. It has been silent for so long. */
+  public record Gone(Member member, long forMs) {}
 
   /** The reasons of all pauses. Empty unless reclaiming is paused. */
   public String pauseReason() {

@@ -26,6 +26,7 @@ final class ClusterMetrics {
     if (status != null) {
       page.cluster(status);
       page.nodes(status.getNodesList());
+      page.resilience(status);
     }
     return page.metrics;
   }
@@ -97,11 +98,41 @@ final class ClusterMetrics {
     counter("bytes_reclaimed", "Their last bodies, one copy.", status.getBytesReclaimed());
   }
 
+  private void resilience(StatusReply status) {
+    StatusReply.Survives survives = status.getSurvives();
+    if (survives == StatusReply.Survives.SURVIVES_UNSPECIFIED) {
+      return;
+    }
+    flag(
+        "survives_node_loss",
+        "Any one node could be lost.",
+        survives != StatusReply.Survives.NO_LOSS);
+    flag(
+        "survives_rack_loss",
+        "Any one rack could be lost.",
+        survives == StatusReply.Survives.ANY_RACK);
+    gauge("racks_in_maintenance", "Racks whose repair is held back.", status.getMaintenanceCount());
+    GaugeSnapshot.Builder gone =
+        gauge("node_gone_seconds", "The silence of a node that was given up.");
+    for (StatusReply.Gone node : status.getGoneList()) {
+      gone.dataPoint(
+          point(
+              Labels.of("node", node.getName(), "role", node.getRole()), node.getSilentMs() / 1e3));
+    }
+    metrics.add(gone.build());
+    GaugeSnapshot.Builder racks = gauge("node_rack", "Always 1. Its label is the node's rack.");
+    status
+        .getNodesList()
+        .forEach(node -> racks.dataPoint(point(labels(node).add("rack", node.getRack()), 1)));
+    metrics.add(racks.build());
+  }
+
   private void nodes(List<Node> nodes) {
     eachNode(nodes, "node_up", "The node sends heartbeats.", node -> node.getUp() ? 1 : 0);
     eachNode(nodes, "node_copies", "Partitions that the node should hold.", Node::getCopies);
     eachNode(nodes, "node_serving", "Those that are caught up.", Node::getServing);
     eachNode(nodes, "node_free_bytes", "Free space on the node's disk.", Node::getFreeBytes);
+    eachNode(nodes, "node_total_bytes", "The size of that disk.", Node::getTotalBytes);
     GaugeSnapshot.Builder figures = gauge("node_figure", "What a node has counted since it began.");
     for (Node node : nodes) {
       node.getCountersMap()

@@ -39,8 +39,16 @@ public record ClusterFile(
    * One node.
    *
    * @param pid of the process that was last started for it, which may have ended since
+   * @param joining true for a ledger node that is not a member yet, and otherwise absent
    */
-  public record Node(String name, String role, long pid, String dir, String address, String log) {}
+  public record Node(
+      String name,
+      String role,
+      long pid,
+      String dir,
+      String address,
+      String log,
+      @Nullable Boolean joining) {}
 
   public static ClusterFile read(Path dir) {
     if (!Folders.exists(dir.resolve(NAME))) {
@@ -79,7 +87,10 @@ public record ClusterFile(
   }
 
   public List<Address> ledgers() {
-    return nodes(Role.LEDGER).stream().map(node -> Address.parse(node.address)).toList();
+    return nodes(Role.LEDGER).stream()
+        .filter(node -> node.joining == null)
+        .map(node -> Address.parse(node.address))
+        .toList();
   }
 
   static SetupFailure noCluster(Path dir) {
@@ -105,7 +116,8 @@ public record ClusterFile(
                 pid,
                 dir.resolve(slot.name()).toString(),
                 slot.address().toString(),
-                Layout.log(dir, slot).toString()));
+                Layout.log(dir, slot).toString(),
+                slot.joining()));
       }
     }
     List<Address> gateways = layout.of(Role.GATEWAY).stream().map(Layout.Slot::http).toList();

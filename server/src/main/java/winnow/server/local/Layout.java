@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import winnow.model.Role;
 import winnow.platform.JsonFiles;
@@ -26,6 +27,7 @@ import winnow.server.node.Share;
  *
  * @param stores how many the database was founded with; likewise {@code collectors}
  * @param memoryMib what each node plans for; if null, its part of the machine's
+ * @param racks the nodes of each role take turns among so many; if null, each node is its own
  */
 record Layout(
     int format,
@@ -35,6 +37,7 @@ record Layout(
     int stores,
     int collectors,
     @Nullable Integer memoryMib,
+    @Nullable Integer racks,
     List<Slot> slots) {
 
   static final String FILE = "layout.json";
@@ -49,8 +52,24 @@ record Layout(
    *
    * @param httpPort 0 unless it is a gateway
    * @param wrapper a command that runs the node's own
+   * @param joining true for a ledger node that is not a member yet, and otherwise null
    */
-  record Slot(String name, Role role, String host, int port, int httpPort, List<String> wrapper) {
+  record Slot(
+      String name,
+      Role role,
+      String host,
+      int port,
+      int httpPort,
+      List<String> wrapper,
+      @Nullable Boolean joining) {
+    boolean isMember() {
+      return role == Role.LEDGER && joining == null;
+    }
+
+    int number() {
+      return Integer.parseInt(name.substring(name.lastIndexOf('-') + 1));
+    }
+
     Address address() {
       return new Address(host, port);
     }
@@ -79,6 +98,11 @@ record Layout(
     Map<Role, Integer> counts =
         new EnumMap<>(Map.of(Role.LEDGER, 3, Role.STORE, 3, Role.COLLECTOR, 3, Role.GATEWAY, 2));
     counts.putAll(options.counts);
+    int ledgers = counts.getOrDefault(Role.LEDGER, 0);
+    if (ledgers > 0 && ledgers % 2 == 0) {
+      throw new SetupFailure(
+          "the ledger needs an odd number of members, such as 3 or 5, and not " + ledgers + ".");
+    }
     int stores = counts.getOrDefault(Role.STORE, 0);
     int collectors = counts.getOrDefault(Role.COLLECTOR, 0);
     int usualPartitions =
@@ -91,6 +115,7 @@ record Layout(
             stores,
             collectors,
             null,
+            options.racks.orElse(null),
             List.of())
         .with(counts, options);
   }
@@ -99,9 +124,21 @@ record Layout(
   Layout grow(LocalCluster.Options options) {
     refuseChange("port", options.port.filter(asked -> asked != 0), port);
     refuseChange("partitions", options.partitions, partitions);
-    refuseChange(
-        "ledgers", Optional.ofNullable(options.counts.get(Role.LEDGER)), of(Role.LEDGER).size());
+    refuseChange("racks", options.racks, racks == null ? slots.size() : racks);
     return with(options.counts, options);
+  }
+
+  /** This cluster, whose ledger now has the members at these addresses. */
+  Layout withMembers(List<String> addresses) {
+    List<Slot> all = new ArrayList<>();
+    for (Slot slot : slots) {
+      if (addresses.contains(slot.address().toString())) {
+        all.add(new Slot(slot.name, slot.role, slot.host, slot.port, 0, slot.wrapper, null));
+      } else if (!slot.isMember()) {
+        all.add(slot);
+      }
+    }
+    return new Layout(format, port, partitions, graceMs, stores, collectors, memoryMib, racks, all);
   }
 
   List<Slot> of(Role role) {
@@ -121,7 +158,7 @@ record Layout(
     Map<String, String> text = new TreeMap<>();
     text.put("role", slot.role.word());
     text.put("name", slot.name);
-    text.put("rack", slot.name);
+    text.put("rack", racks == null ? slot.name : "rack-" + ((slot.number() - 1) % racks + 1));
     text.put("dir", dir.resolve(slot.name).toString());
     text.put("log", log(dir, slot).toString());
     text.put("secret", dir.resolve(Secret.FILE).toString());
@@ -129,6 +166,7 @@ record Layout(
     text.put(
         "ledgers",
         of(Role.LEDGER).stream()
+            .filter(each -> each.isMember() || each.equals(slot))
             .map(each -> each.address().toString())
             .collect(Collectors.joining(",")));
     text.put("cores", String.valueOf(share.cores()));
@@ -157,12 +195,17 @@ record Layout(
     int next =
         nextHttp + Math.max(0, counts.getOrDefault(Role.GATEWAY, 0) - of(Role.GATEWAY).size());
     for (Role role : ROLES) {
-      for (int number = of(role).size() + 1; number <= counts.getOrDefault(role, 0); number++) {
-        String name = role.word() + "-" + number;
+      for (String name : unusedNames(role, counts.getOrDefault(role, 0) - of(role).size())) {
         int http = role == Role.GATEWAY ? nextHttp++ : 0;
         all.add(
             new Slot(
-                name, role, options.hosts.apply(name), next, http, options.wrappers.apply(name)));
+                name,
+                role,
+                options.hosts.apply(name),
+                next,
+                http,
+                options.wrappers.apply(name),
+                role == Role.LEDGER && !slots.isEmpty() ? true : null));
         next = all.getLast().lastPort() + 1;
       }
     }
@@ -178,7 +221,16 @@ record Layout(
           "--memory-mib must be from %d to this machine's %d, not %d."
               .formatted(Share.LEAST_MEMORY_MIB, Share.machine().memoryMib(), memory));
     }
-    return new Layout(format, port, partitions, graceMs, stores, collectors, memory, all);
+    return new Layout(format, port, partitions, graceMs, stores, collectors, memory, racks, all);
+  }
+
+  /** A ledger member that was removed leaves its number free. */
+  private List<String> unusedNames(Role role, int count) {
+    return IntStream.iterate(1, number -> number + 1)
+        .mapToObj(number -> role.word() + "-" + number)
+        .filter(name -> slots.stream().noneMatch(slot -> slot.name.equals(name)))
+        .limit(Math.max(0, count))
+        .toList();
   }
 
   private void checkCount(Role role, int count) {

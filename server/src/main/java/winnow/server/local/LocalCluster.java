@@ -43,6 +43,7 @@ public final class LocalCluster {
     final Map<Role, Integer> counts = new EnumMap<>(Role.class);
     Optional<Integer> port = Optional.empty();
     Optional<Integer> partitions = Optional.empty();
+    Optional<Integer> racks = Optional.empty();
     Optional<Duration> grace = Optional.empty();
     Optional<Integer> memoryMib = Optional.empty();
     boolean restored;
@@ -77,6 +78,14 @@ public final class LocalCluster {
 
     public Options partitions(int count) {
       partitions = Optional.of(count);
+      return this;
+    }
+
+    public Options racks(int count) {
+      if (count < 1) {
+        throw new SetupFailure("--racks must be at least 1, not " + count + ".");
+      }
+      racks = Optional.of(count);
       return this;
     }
 
@@ -193,6 +202,37 @@ public final class LocalCluster {
         () -> {
           Processes.stop(slots.stream().flatMap(slot -> process(slot.name()).stream()).toList());
           return launch(Layout.read(dir), slots);
+        });
+  }
+
+  /** The addresses of the ledger nodes that wait to be made members. */
+  public List<String> joiningLedgers() {
+    return Layout.read(dir).of(Role.LEDGER).stream()
+        .filter(slot -> !slot.isMember())
+        .map(slot -> slot.address().toString())
+        .toList();
+  }
+
+  /**
+   * Notes that the ledger now has these members, for the nodes' next starts. A member that was
+   * removed is stopped for good. Returns the folders of those, which stay.
+   */
+  public List<Path> followMembers(List<String> addresses) {
+    return exclusively(
+        () -> {
+          Layout before = Layout.read(dir);
+          Layout after = before.withMembers(addresses);
+          if (after.slots().stream().noneMatch(Layout.Slot::isMember)) {
+            throw new SetupFailure("none of the ledger's members is now a node of " + dir + ".");
+          }
+          List<String> removed =
+              before.slots().stream()
+                  .filter(slot -> slot.isMember() && !after.slots().contains(slot))
+                  .map(Layout.Slot::name)
+                  .toList();
+          Processes.stop(removed.stream().flatMap(name -> process(name).stream()).toList());
+          var _ = launch(after, List.of());
+          return removed.stream().map(dir::resolve).toList();
         });
   }
 

@@ -165,6 +165,7 @@ public final class NodeProcess {
     Usage.report(host, node.dir());
     DirectMemoryWatch.start(host);
     reportSettings(host);
+    node.ownProbes().ifPresent(address -> Probes.serve(address, host, node));
     if (holdsData()) {
       keepBallast(host);
     }
@@ -190,6 +191,7 @@ public final class NodeProcess {
     host.counters().get(Heartbeat.NEWEST_CLUSTER_VERSION).add(Codec.SCHEMA);
     host.counters().get(Heartbeat.RELEASE).add(Release.of(NodeProcess.class).number());
     host.counters().get(Heartbeat.SECRET_FINGERPRINT).add(secret.fingerprint());
+    host.counters().get(Heartbeat.CONFIGURED_LEDGERS).add(node.ledgers().size());
     if (node.restored()) {
       host.counters().get(Heartbeat.RESTORED).add(1);
     }

@@ -24,6 +24,7 @@ import winnow.platform.net.Address;
  * All that a node is told. Flags, settings files and local clusters all give it as names and text.
  *
  * @param http where a gateway serves the public API
+ * @param probes where any other role answers supervisors and Prometheus
  * @param publicNames names that a gateway's certificate from the cluster's authority must have
  * @param certificate the operator's own, which a gateway shows instead
  * @param partitions with the next three, used only by the ledger of a new database
@@ -39,6 +40,7 @@ public record NodeSettings(
     List<Address> ledgers,
     Path secret,
     Address http,
+    Optional<Address> probes,
     List<String> publicNames,
     Optional<Path> certificate,
     Optional<Path> certificateKey,
@@ -70,6 +72,9 @@ public record NodeSettings(
         .put("name", "How the status names it (its role and address).")
         .put("rack", "Copies go to different racks (its host).")
         .put("http", "A gateway's HOST:PORT for clients (its host, port 7400).")
+        .put(
+            "probes",
+            "Any other role's HOST:PORT for /healthz, /readyz and /metrics, with no token (none).")
         .put(
             "public-names",
             "Names that the cluster's certificate for a gateway must have, with commas.")
@@ -109,6 +114,7 @@ public record NodeSettings(
             given.required("ledgers", list -> items(list).stream().map(Address::parse).toList()),
             given.required("secret", GivenPaths::parse),
             given.optional("http", Address::parse, new Address(address.host(), DEFAULT_HTTP_PORT)),
+            given.optional("probes", it -> Optional.of(Address.parse(it)), Optional.empty()),
             given.optional("public-names", NodeSettings::items, List.of()),
             given.path("certificate"),
             given.path("certificate-key"),
@@ -142,7 +148,7 @@ public record NodeSettings(
   public List<String> unused() {
     Stream<String> ofGateways =
         role == Role.GATEWAY
-            ? certificate.stream().map(_ -> "public-names")
+            ? Stream.concat(Stream.of("probes"), certificate.stream().map(_ -> "public-names"))
             : Stream.of("http", "public-names", "certificate", "certificate-key");
     Stream<String> ofLedgers =
         role == Role.LEDGER
@@ -157,6 +163,15 @@ public record NodeSettings(
 
   /** Every port that the node opens. Ledger members speak Raft on the port after their own. */
   public List<Address> listensOn() {
+    return Stream.concat(portsOfTheRole().stream(), ownProbes().stream()).toList();
+  }
+
+  /** A gateway has its probes on its public port. */
+  Optional<Address> ownProbes() {
+    return probes.filter(_ -> role != Role.GATEWAY);
+  }
+
+  private List<Address> portsOfTheRole() {
     return switch (role) {
       case LEDGER -> List.of(address, new Address(address.host(), address.port() + 1));
       case GATEWAY -> List.of(http, address);

@@ -80,7 +80,7 @@ class LocalClusterTest {
     assertThat(readRoot(cluster)).isEqualTo("kept");
     assertRefused(new Options().grace(Duration.ofSeconds(6)), "grace window is 5s");
     assertRefused(new Options().stores(1), "never removes");
-    assertRefused(new Options().ledgers(3), "--ledgers 1");
+
     assertRefused(new Options().port(1234), "cannot change");
   }
 

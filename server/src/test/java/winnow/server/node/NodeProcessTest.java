@@ -7,6 +7,10 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -87,6 +91,27 @@ class NodeProcessTest {
     assertThat(Splitter.on('\0').split(environment))
         .filteredOn(it -> it.startsWith("MALLOC_"))
         .contains("MALLOC_ARENA_MAX=2", "MALLOC_MMAP_THRESHOLD_=262144");
+  }
+
+  @Test
+  void aStoreAnswersProbesWhileNoLedgerAnswersIt() throws Exception {
+    try (ServerSocket free = listen()) {
+      settings.put("probes", "127.0.0.1:" + free.getLocalPort());
+    }
+    running();
+
+    assertThat(probe("/healthz").statusCode()).isEqualTo(200);
+    assertThat(probe("/readyz").statusCode()).isEqualTo(503);
+    assertThat(probe("/metrics").body())
+        .contains("winnow_own_figure{name=\"heap_limit_bytes\",node=\"store-1\"")
+        .doesNotContain("secret");
+  }
+
+  private HttpResponse<String> probe(String path) throws IOException, InterruptedException {
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      URI url = URI.create("http://" + settings.get("probes") + path);
+      return http.send(HttpRequest.newBuilder(url).build(), HttpResponse.BodyHandlers.ofString());
+    }
   }
 
   @Test

@@ -20,8 +20,10 @@ import winnow.ledger.leader.window.PruningFloor;
 import winnow.ledger.overload.Throttle;
 import winnow.ledger.placement.NodeReports;
 import winnow.ledger.placement.Shortfalls;
+import winnow.ledger.placement.Survival;
 import winnow.ledger.state.LedgerState;
 import winnow.model.Member;
+import winnow.model.Repairs;
 import winnow.model.Role;
 import winnow.model.SweepLimit;
 import winnow.model.Topology;
@@ -94,7 +96,7 @@ public final class StatusReport {
       Optional<String> memberChange) {
     findUnhealthy();
     memberChange.ifPresent(blockers::add);
-    Shortfalls shortfalls = Shortfalls.find(topology, roster);
+    Shortfalls shortfalls = Shortfalls.find(topology, roster, state.clockMs());
     note(
         "some partitions lack a third copy or a third rack, until these stores have taken them",
         shortfalls.willTake().stream());
@@ -124,6 +126,7 @@ public final class StatusReport {
         "ledger members that gave up the lead because their disk, network or cores are slow",
         slowPredecessor());
     findSettingsThatDiffer();
+    findNodesToLookAfter();
     Status.Slowed slowed = Throttle.describe(state);
     if (slowed.writeLimit() > 0) {
       blockers.add(
@@ -178,16 +181,66 @@ public final class StatusReport {
         prepared,
         slowed,
         topology.clusterVersion(),
-        resilience());
+        resilience(shortfalls, unconfirmed));
   }
 
-  private Status.Resilience resilience() {
-    return topology.clusterVersion() < 6
-        ? Status.Resilience.UNKNOWN
-        : new Status.Resilience(ledgers);
+  private Status.Resilience resilience(Shortfalls shortfalls, List<String> unconfirmed) {
+    if (topology.clusterVersion() < 6) {
+      return Status.Resilience.UNKNOWN;
+    }
+    long now = state.clockMs();
+    Repairs repairs = topology.repairs();
+    Survival survival = new Survival(topology, ledgers, roster, Set.copyOf(unconfirmed), now);
+    return new Status.Resilience(
+        ledgers,
+        topology.ledger().wanted(),
+        survival.neededFor(1),
+        survival.neededFor(2),
+        List.copyOf(shortfalls.lackRoom()),
+        repairs.afterMs(),
+        repairs.maintenance().stream()
+            .filter(it -> now < it.untilMs())
+            .map(it -> new Status.Maintenance(it.rack(), it.untilMs() - now))
+            .toList(),
+        repairs.gone().stream()
+            .map(it -> new Status.Gone(it.member(), now - it.sinceMs()))
+            .toList());
+  }
+
+  private void findNodesToLookAfter() {
+    note(
+        "racks under maintenance, whose copies are not made again",
+        topology.repairs().maintenance().stream()
+            .filter(it -> state.clockMs() < it.untilMs())
+            .map(Repairs.Maintenance::rack));
+    note(
+        "nodes that have gone with bodies on their disks, which are not erased; wipe each, and run 'winnow forget-node'",
+        topology.repairs().gone().stream()
+            .filter(Repairs.Gone::mayHoldBodies)
+            .map(it -> it.member().name()));
+    note(
+        "ledger nodes that are not members; run 'winnow ledger add', or stop each and delete its folder",
+        roster.up().stream()
+            .map(Heartbeat::member)
+            .filter(node -> node.role() == Role.LEDGER && !ledgers.contains(node.address()))
+            .filter(node -> !topology.ledger().wanted().contains(node.address()))
+            .map(Member::name));
+    if (ledgers.size() % 2 == 0) {
+      blockers.add(
+          "the ledger has %d members, which survive no more than %d would; add or remove one"
+              .formatted(ledgers.size(), ledgers.size() - 1));
+    }
   }
 
   private void findSettingsThatDiffer() {
+    note(
+        "these nodes were started before the ledger's members changed; correct their setting 'ledgers' before they restart",
+        roster.up().stream()
+            .filter(node -> ledgers.contains(node.member().address()))
+            .filter(node -> node.counter(Heartbeat.CONFIGURED_LEDGERS) != 0)
+            .filter(
+                node -> (node.counter(Heartbeat.CONFIGURED_LEDGERS) == 1) != (ledgers.size() == 1))
+            .map(node -> node.member().name()));
     note(
         "these nodes' setting 'grace' is not the database's window; change it, or use 'winnow grace'",
         ConfiguredSettings.differing(

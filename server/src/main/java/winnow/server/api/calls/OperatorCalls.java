@@ -24,6 +24,7 @@ import winnow.model.message.Api;
 import winnow.model.message.ExplainCalls;
 import winnow.model.message.Order;
 import winnow.model.message.StoreCalls;
+import winnow.platform.net.Address;
 import winnow.runtime.Heap;
 import winnow.server.api.Call;
 import winnow.server.api.Lanes;
@@ -33,6 +34,7 @@ import winnow.v1.ApprovalPlan;
 import winnow.v1.ApproveSweepRequest;
 import winnow.v1.CommitReply;
 import winnow.v1.Done;
+import winnow.v1.LedgerMemberRequest;
 import winnow.v1.ListHoldsReply;
 import winnow.v1.OperatorGrpc;
 import winnow.v1.PreviewReply;
@@ -105,6 +107,19 @@ public final class OperatorCalls {
                 approval.getIfNext()
                     ? new Order.ApproveIfNext(approval.getSweep())
                     : new Order.Approve(approval.getSweep())),
+        order(
+            OperatorGrpc.getAddLedgerMemberMethod(),
+            it -> new Order.AddLedgerMember(addressIn(it))),
+        order(
+            OperatorGrpc.getRemoveLedgerMemberMethod(),
+            it -> new Order.RemoveLedgerMember(addressIn(it))),
+        order(
+            OperatorGrpc.getSetRepairAfterMethod(),
+            it -> new Order.SetRepairAfter(it.getAfterMs())),
+        order(
+            OperatorGrpc.getSetMaintenanceMethod(),
+            it -> new Order.SetMaintenance(it.getRack(), it.getForMs())),
+        order(OperatorGrpc.getForgetNodeMethod(), it -> new Order.ForgetNode(it.getNode())),
         order(OperatorGrpc.getDrainMethod(), drain -> new Order.Drain(drain.getNode())));
   }
 
@@ -121,6 +136,14 @@ public final class OperatorCalls {
           return lanes.run(
               database -> Done.newBuilder().setTid(database.order(ticket, order)).build());
         });
+  }
+
+  private static String addressIn(LedgerMemberRequest request) {
+    try {
+      return Address.parse(request.getAddress()).toString();
+    } catch (IllegalArgumentException e) {
+      throw Rejection.invalid(String.valueOf(e.getMessage()));
+    }
   }
 
   private static TicketReply ticket(Database database) {

@@ -3,6 +3,7 @@ package winnow.server.api.calls;
 import com.google.common.primitives.Longs;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
 import winnow.model.Release;
 import winnow.model.message.DetachCalls;
 import winnow.model.message.Heartbeat;
@@ -62,6 +63,7 @@ public final class StatusReplies {
             .mapToLong(node -> node.getCountersOrDefault(Upkeep.WAITING_BYTES, 0))
             .sum());
     addDetached(status, reply);
+    addResilience(status.resilience(), reply);
     for (Status.Hold hold : status.holds()) {
       reply
           .addHoldsBuilder()
@@ -180,6 +182,7 @@ public final class StatusReplies {
     Arrays.stream(node.swept()).forEach(reply::addSweptPartitions);
     node.counters().forEach(counter -> reply.putCounters(counter.name(), counter.value()));
     return reply
+        .setTotalBytes(reply.getCountersOrDefault(Heartbeat.DISK_TOTAL_BYTES, 0))
         .setVersion(new Release(reply.getCountersOrDefault(Heartbeat.RELEASE, 0)).name())
         .setNewestClusterVersion(
             (int) reply.getCountersOrDefault(Heartbeat.NEWEST_CLUSTER_VERSION, 0))
@@ -205,5 +208,52 @@ public final class StatusReplies {
           .setDueInMs(detached.leftMs()[i])
           .setAwaitsApproval(status.awaitsApproval(large.commit()));
     }
+  }
+
+  private static void addResilience(Status.Resilience resilience, StatusReply.Builder reply) {
+    reply
+        .setSurvives(survives(resilience))
+        .addAllNeeded(needed(resilience.needed()))
+        .addAllMustNotStop(needed(resilience.busy()))
+        .addAllLedgers(resilience.ledgers())
+        .addAllWantedLedgers(resilience.wantedLedgers())
+        .addAllStoresWithoutRoom(resilience.lackRoom())
+        .setRepairAfterMs(resilience.repairAfterMs());
+    for (Status.Maintenance rack : resilience.maintenance()) {
+      reply.addMaintenanceBuilder().setRack(rack.rack()).setRemainingMs(rack.remainingMs());
+    }
+    for (Status.Gone node : resilience.gone()) {
+      reply
+          .addGoneBuilder()
+          .setName(node.member().name())
+          .setRole(node.member().role().word())
+          .setAddress(node.member().address())
+          .setRack(node.member().rack())
+          .setSilentMs(node.forMs());
+    }
+  }
+
+  private static StatusReply.Survives survives(Status.Resilience resilience) {
+    if (resilience.equals(Status.Resilience.UNKNOWN)) {
+      return StatusReply.Survives.SURVIVES_UNSPECIFIED;
+    }
+    if (resilience.needed().isEmpty()) {
+      return StatusReply.Survives.ANY_RACK;
+    }
+    return resilience.needed().stream().allMatch(Status.Needed::isRack)
+        ? StatusReply.Survives.ANY_NODE
+        : StatusReply.Survives.NO_LOSS;
+  }
+
+  private static List<StatusReply.Needed> needed(List<Status.Needed> all) {
+    return all.stream()
+        .map(
+            it ->
+                StatusReply.Needed.newBuilder()
+                    .setName(it.name())
+                    .setIsRack(it.isRack())
+                    .setLeaves(it.leaves())
+                    .build())
+        .toList();
   }
 }

@@ -54,6 +54,7 @@ class RackLossStoriesTest {
 
     last.start();
     story.world.runFor(60_000);
+    story.order(new Order.ForgetNode("store-2"));
 
     assertThat(story.status().healthy()).isTrue();
     assertThat(story.status().blockers()).isEmpty();

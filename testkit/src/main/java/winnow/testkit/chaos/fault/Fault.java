@@ -52,12 +52,20 @@ public enum Fault {
   FILL_DISK,
   EXHAUST_DISK,
   JUMP_CLOCKS,
-  /** Takes over five minutes, so it is dealt only when asked for by name. */
+  RESTART_IN_BARE_MAJORITY,
+  /** The cluster gets three racks and six stores for it. */
+  LOSE_ZONE,
+  RESIZE_LEDGER,
   LOSE_FOR_GOOD;
+
+  /** Such a fault takes minutes, and is dealt only when asked for by name. */
+  public boolean isLong() {
+    return compareTo(LOSE_ZONE) >= 0;
+  }
 
   /** Such a fault cannot strike amid another rebalance. */
   boolean changesNodes() {
-    return this == REPLACE_STORE || this == REPLACE_COLLECTOR || this == LOSE_FOR_GOOD;
+    return this == REPLACE_STORE || this == REPLACE_COLLECTOR || isLong();
   }
 
   @Override
@@ -118,6 +126,9 @@ public enum Fault {
       case FILL_DISK -> harm.fillDisk(Volume::fill);
       case EXHAUST_DISK -> harm.fillDisk(Volume::exhaust);
       case JUMP_CLOCKS -> harm.jumpClocks();
+      case RESTART_IN_BARE_MAJORITY -> new LedgerHarm(stage).restartInBareMajority();
+      case RESIZE_LEDGER -> new LedgerHarm(stage).resize();
+      case LOSE_ZONE -> harm.loseZone();
       case LOSE_FOR_GOOD -> harm.loseForGood();
     }
   }

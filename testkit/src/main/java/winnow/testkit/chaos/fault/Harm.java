@@ -12,6 +12,8 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import winnow.model.Role;
 import winnow.testkit.Time;
+import winnow.v1.StatusReply;
+import winnow.v1.StatusReply.Survives;
 import winnow.world.real.Strace;
 
 /** The ways of harming nodes that faults are made of. */
@@ -32,6 +34,7 @@ record Harm(Stage stage) {
   private static final Duration BETWEEN_BURSTS = Duration.ofMillis(200);
 
   private static final Duration GIVEN_UP_AFTER = Duration.ofMinutes(5);
+  private static final Duration QUICK_REPAIR = Duration.ofSeconds(20);
 
   void kill(List<String> nodes) {
     whileDead(nodes, stage::linger);
@@ -232,6 +235,33 @@ record Harm(Stage stage) {
     stage.begin(lost);
     lost.forEach(stage::retire);
     Time.sleep(GIVEN_UP_AFTER);
+  }
+
+  /** A rack stays off until the others have made its stores' copies again, and then returns. */
+  void loseZone() {
+    StatusReply before = stage.awaitStatus(status -> status.getSurvives() == Survives.ANY_RACK);
+    String rack =
+        stage.anyOf(before.getNodesList().stream().map(StatusReply.Node::getRack).toList());
+    List<String> zone =
+        before.getNodesList().stream()
+            .filter(node -> node.getRack().equals(rack) && stage.all().contains(node.getName()))
+            .map(StatusReply.Node::getName)
+            .toList();
+    List<String> stores = zone.stream().filter(stage.all(Role.STORE)::contains).toList();
+    stage.operator().setRepairAfter(QUICK_REPAIR);
+    stage.begin(zone);
+    stage.whileOff(
+        zone,
+        () ->
+            stage.awaitStatus(
+                status ->
+                    status.getSurvives() != Survives.ANY_RACK
+                        && status.getGoneList().stream()
+                            .map(StatusReply.Gone::getName)
+                            .toList()
+                            .containsAll(stores)));
+    stage.operator().setRepairAfter(GIVEN_UP_AFTER);
+    stage.awaitStatus(status -> status.getSurvives() == Survives.ANY_RACK);
   }
 
   private List<String> firstOf(Role... roles) {

@@ -16,6 +16,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import winnow.client.Operator;
 import winnow.model.Role;
 import winnow.platform.SetupFailure;
 import winnow.server.local.ClusterFile;
@@ -193,11 +194,36 @@ final class Stage {
   /** Makes it four of the role. Every node that was retired comes back too, empty. */
   void add(Role role) {
     retired.clear();
+    int count = Math.max(WITH_SPARE, all(role).size());
     var options =
         role == Role.STORE
-            ? new LocalCluster.Options().stores(WITH_SPARE)
-            : new LocalCluster.Options().collectors(WITH_SPARE);
+            ? new LocalCluster.Options().stores(count)
+            : new LocalCluster.Options().collectors(count);
     LocalCluster.up(cluster.local().dir(), rig.place(options));
+  }
+
+  /** Starts a ledger node that is no member yet, and returns its address. */
+  String startLedgerNode() {
+    var options = new LocalCluster.Options().ledgers(all(Role.LEDGER).size() + 1);
+    return LocalCluster.up(cluster.local().dir(), rig.place(options)).joiningLedgers().getFirst();
+  }
+
+  /** Stops the members that have been removed, and throws their disks away. */
+  void followMembers(List<String> addresses) {
+    cluster.local().followMembers(addresses).forEach(Disks::wipe);
+  }
+
+  /** The nodes are killed, and no supervisor restarts them meanwhile. */
+  void whileOff(List<String> nodes, Runnable meanwhile) {
+    retired.addAll(nodes);
+    kill(nodes);
+    meanwhile.run();
+    nodes.forEach(retired::remove);
+    start(nodes);
+  }
+
+  Operator operator() {
+    return cluster.client().operator();
   }
 
   void drain(String node) {
@@ -260,7 +286,7 @@ final class Stage {
         .containsAll(all());
   }
 
-  private StatusReply awaitStatus(Predicate<StatusReply> wanted) {
+  StatusReply awaitStatus(Predicate<StatusReply> wanted) {
     for (long start = System.nanoTime(); ; Time.sleep(POLL)) {
       restartStopped();
       Optional<StatusReply> status = wire.status();

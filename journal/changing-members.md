@@ -1,0 +1,44 @@
+# Changing the ledger's members
+
+**Problem.** The number of members was fixed when a database was made. A site that began with one could never have three, and two dead members of five could not be written off.
+Raft's joint consensus is in Ratis. The hard part is ours: [the restart rule](restart-rule.md) lets any one disk come back as an old copy, and an old copy now also holds an old list.
+
+## Where the list lives
+
+| option | verdict |
+| --- | --- |
+| A file beside Ratis's log, written as lists commit | A member that copies the leader's state must get the list with it. A crash between the two writes leaves a new log with an old list |
+| The topology alone, with Ratis restarted on each change | Ratis takes its configuration from its log whatever it is told, and the topology trails that |
+| **Ratis's configuration entries, and the last committed one in the ledger's saved state** | Chosen. It is saved and copied atomically with everything else |
+
+An order only puts the wanted list into the topology. Whoever leads drives Ratis to it, so a change outlasts kills, and a leader that is to go hands over first.
+A ledger that never changed is as before: seats by position, and addresses from the settings. A newcomer's seat is a hash of its address, so it knows its name in Raft before anybody answers, and no seat ever has two addresses.
+
+## The rule under changing lists
+
+A shut member asks its seeds, takes the list from the newest log that answers, asks that list's members, and repeats until nobody new is named. It then needs what it always did, under that list, and under both while a change is open.
+Any commit that the newest log lacks needed a majority of that list or of one next to it, and lists differ by one member, so the sound members that answered meet it.
+
+Three things in Ratis were in the way.
+
+- **A log from when the member was alone wins its election without a message,** so the gate never sees it. That also happens to a wiped founder halfway through replaying the log. `Candidacy` keeps elections paused until the member is proven.
+- **It refuses a vote to a candidate that its own log does not list.** With two members and one rolled back, nobody could ever win. The gate gives such a vote under the voter's own name.
+- **A leader elected during a change goes straight to the new list.** We had meant to accept half of an even list as evidence, since half meets every majority. It does not meet the next list's, so four members need all four to compare.
+
+**A member that was once alone** cannot be outvoted, since its old disk needs nobody. It runs alone only if every address in its `--ledgers` answers, and after listening for a second, in which proven members announce their list.
+Nodes that know of the change also refuse a founder that counts one member.
+
+## Evidence
+
+`RestartRuleTest`'s model Raft now changes its members as Ratis does. Each history has 120 steps among six nodes, with about 80 attempts at a change, stale or shuffled seeds, and disks rolled back to any earlier time.
+In half of them disks also go bad in the middle of changes, and only safety is required. `RareHistoriesTest` scripts what chance seldom lines up, and `MemberChangeTest` runs the main stories on Ratis.
+
+The first 300 histories lost nothing, but six ended stuck. In five, a disk was wiped while a newcomer was not yet proven, which is two bad disks. A change is now refused while any other member that answers is unproven.
+Seed 680 then showed a node that stayed in its old seat, since the model did not check seats as the gate does. Reading it found a real fault: a log that ends in an abandoned change outranked the next invitation.
+
+## Limits
+
+- Disks may go bad only in a ledger of three or more whose last change is complete. Before that, an election inside the change, a cut and a rollback together could lose a commit.
+- If the leader's disk is lost when only the member that is being removed has the change, nobody can be elected. Stopping that member and forcing recovery should end it; that was not tried.
+- A founder's disk from when it was alone, with settings as old, leads by itself if no other member reaches it within a second. Nothing on that machine could tell. The status names members whose settings would allow it.
+- Once the list has changed, the log holds the addresses. A member then moves by being added and removed, so all cannot move at once.
