@@ -226,4 +226,19 @@ class FollowingTest {
     assertThat(second.leads()).isTrue();
     assertThat(third.leads()).isFalse();
   }
+
+  @Test
+  void aLeaderThatIsBusyForSomeSecondsGetsNoRival() {
+    Replica second = scene.replica("store-1", 0);
+    second.loop().repeat(100, second::leads);
+    world.runFor(3_000);
+
+    world.machine("store-0").pause();
+    assertThat(world.runUntil(second::leads, 8_000)).isFalse();
+    world.machine("store-0").resume();
+    assertThat(world.runUntil(second::leads, 5_000)).isFalse();
+
+    world.machine("store-0").pause();
+    assertThat(world.runUntil(second::leads, 25_000)).isTrue();
+  }
 }

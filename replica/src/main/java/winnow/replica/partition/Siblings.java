@@ -53,7 +53,7 @@ public final class Siblings {
 
   /** In a fiber: the others that are serving. */
   public List<Sibling> serving() {
-    return probe(othersUp());
+    return probe(othersUp(), PROBE_TIMEOUT_MS);
   }
 
   /** Whether two of these are sound, checked and past a position, or the only holder is. */
@@ -63,7 +63,7 @@ public final class Siblings {
 
   /** In a fiber: the same of all that are serving, this node's copy included. */
   boolean areEnoughWithOwn(long position) {
-    return areEnough(probe(holders().stream().filter(Topology.Node::up).toList()), position);
+    return areEnough(probe(holders().stream().filter(Topology.Node::up).toList(), PROBE_TIMEOUT_MS), position);
   }
 
   static long countSound(List<Sibling> serving, long position) {
@@ -111,8 +111,9 @@ public final class Siblings {
 
   private void checkLead(long clockMs) {
     boolean slow = isSlow();
+    // Two leaders undo each other's long work, so a busy one's silence is borne as long as its lag.
     boolean led =
-        probe(slow ? othersUp() : before).stream()
+        probe(slow ? othersUp() : before, LEADER_MAY_LAG_MS).stream()
             .filter(other -> other.standing().slow() == slow ? isBefore(other) : slow)
             .anyMatch(other -> other.standing().clockMs() >= clockMs - LEADER_MAY_LAG_MS);
     checksWithoutLeader = led ? 0 : checksWithoutLeader + 1;
@@ -127,11 +128,11 @@ public final class Siblings {
     return SlowMachine.isSlow(lane.host());
   }
 
-  private List<Sibling> probe(List<Topology.Node> nodes) {
+  private List<Sibling> probe(List<Topology.Node> nodes, long timeoutMs) {
     List<String> addresses = nodes.stream().map(node -> node.member().address()).toList();
     List<Sibling> serving = new ArrayList<>();
     lane.network()
-        .canvass(addresses, new RoutingCalls.Probe(partition), PROBE_TIMEOUT_MS)
+        .canvass(addresses, new RoutingCalls.Probe(partition), timeoutMs)
         .forEach((address, standing) -> serving.add(new Sibling(address, standing)));
     return serving;
   }
