@@ -2,9 +2,8 @@
 """Says where a run's time went: tools/time_table.py PHASES HOST.jsonl... >table.md
 
 The logs are those of tools/machine_log.py. PHASES is a CSV file with one phase a row: its name, its
-start and end in Unix time, a role, and a signal. A machine with that role has finished the phase
-once the signal has made nine tenths of its change for good. The signals are the role's 'space', its
-'cpu' time, and its 'extra-cpu' beyond its rate in the half minute before the phase.
+start and end in Unix time, a role, and 'space' or 'cpu'. A machine has finished the phase once the
+role's space, or its CPU time, has made nine tenths of its change for good.
 """
 
 import csv
@@ -19,7 +18,6 @@ from pathlib import Path
 from statistics import median
 
 FINISHED = 0.9
-CALM_SECONDS = 30
 USES = ("nodes", "kernel", "other programs", "disk", "host", "idle")
 
 
@@ -43,7 +41,7 @@ class Sample:
 class Finish:
     host: str
     after: float
-    change: float
+    change: int
     samples: Sequence[Sample]
 
 
@@ -70,13 +68,9 @@ def between(samples: Sequence[Sample], start: float, end: float) -> Sequence[Sam
 
 
 def finish(host: str, log: Sequence[Sample], phase: Phase) -> Finish:
-    def signal(sample: Sample) -> int:
-        return sample.signals[phase.signal.removeprefix("extra-")][phase.role]
-
-    calm = between(log, phase.start - CALM_SECONDS, phase.start)
-    rate = (signal(calm[-1]) - signal(calm[0])) / CALM_SECONDS if phase.signal == "extra-cpu" else 0
     samples = between(log, phase.start, phase.end)
-    changes = [signal(it) - signal(samples[0]) - rate * (it.time - samples[0].time) for it in samples]
+    signal = [sample.signals[phase.signal][phase.role] for sample in samples]
+    changes = [value - signal[0] for value in signal]
     short = [i for i, change in enumerate(changes) if change * changes[-1] < FINISHED * changes[-1] ** 2]
     return Finish(host, samples[max(short, default=-1) + 1].time - phase.start, abs(changes[-1]), log)
 

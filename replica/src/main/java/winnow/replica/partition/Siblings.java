@@ -63,7 +63,8 @@ public final class Siblings {
 
   /** In a fiber: the same of all that are serving, this node's copy included. */
   boolean areEnoughWithOwn(long position) {
-    return areEnough(probe(holders().stream().filter(Topology.Node::up).toList(), PROBE_TIMEOUT_MS), position);
+    return areEnough(
+        probe(holders().stream().filter(Topology.Node::up).toList(), PROBE_TIMEOUT_MS), position);
   }
 
   static long countSound(List<Sibling> serving, long position) {
