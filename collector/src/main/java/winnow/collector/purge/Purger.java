@@ -47,6 +47,9 @@ public final class Purger {
   /** About as many as they park in one slice. */
   private static final int PARKED_A_SLICE = 1_024;
 
+  /** Few referents are at most two for each row, and one part in so many of a batch. */
+  private static final int UNASKED_PART = 64;
+
   private final Replica replica;
   private final Index index;
   private final SurvivorRelay lookups;
@@ -232,8 +235,7 @@ public final class Purger {
       referrers.clear();
       referents.clear();
       LongArrays.radixSort(targets, sources);
-      SurvivorLookup.Survivors survivors =
-          repeater.call(() -> lookups.among(IdSet.of(targets), due, view.inBackground(false)));
+      SurvivorLookup.Survivors survivors = survivorsAmong(IdSet.of(targets));
       List<CollectorRecord.Released> released = ofSurvivors(survivors.ids(), targets, sources);
       long slices = survivors.rowsToRead() / RELEASES_A_SLICE + released.size() / PARKED_A_SLICE;
       replica.counters().get("survivors_released").add(released.size());
@@ -251,6 +253,17 @@ public final class Purger {
         from = to;
       } while (from < released.size());
       return tid;
+    }
+
+    /**
+     * A release does no harm to a referent that is reclaimed too. So for a few it asks nobody,
+     * which costs no more, and waits for no busy partition.
+     */
+    private SurvivorLookup.Survivors survivorsAmong(IdSet targets) {
+      long rows = batches.stream().mapToLong(DeadRows.Batch::size).sum();
+      return targets.size() <= Math.min(2 * rows, batchSize / UNASKED_PART)
+          ? new SurvivorLookup.Survivors(targets, targets.size())
+          : repeater.call(() -> lookups.among(targets, due, view.inBackground(false)));
     }
 
     /** The references go from {@code from} to {@code to}, and are sorted by the latter. */

@@ -245,13 +245,41 @@ final class PartitionedWalk {
     }
     int budget = Inbox.budget(rowsVisited, busy.size(), context.limits());
     var request = inbox.take(context.view(), context.walker(claims), along, budget);
-    Promise<SearchCalls.Followed> reply = context.copies().ask(request, context.view());
+    Promise<SearchCalls.Followed> reply = ask(request);
     long deeper = depth + 1;
     reply.whenDone(
         () -> {
           arrivals.add(new Arrival(partition, deeper, reply));
           arrived.complete(true);
         });
+  }
+
+  /**
+   * Most referents of an everyday orphan in other partitions are live, and often hubs, whose
+   * partition is the busiest. So a quick sweep goes on without one that is late. If it did hold an
+   * orphan, the release of its referrer will queue that.
+   */
+  private Promise<SearchCalls.Followed> ask(SearchCalls.Follow request) {
+    Promise<SearchCalls.Followed> reply = context.copies().ask(request, context.view());
+    if (along != SearchCalls.Along.ORPHANS
+        || context.view().background()
+        || context.view().judges()
+        || request.partition() == context.replica().partition()) {
+      return reply;
+    }
+    return context.replica().loop().fork(() -> awaitOrLeaveOut(request, reply));
+  }
+
+  private SearchCalls.Followed awaitOrLeaveOut(
+      SearchCalls.Follow request, Promise<SearchCalls.Followed> reply) {
+    if (reply.doneWithin(context.limits().sweeping().patienceMs() / 2) && reply.succeeded()) {
+      return reply.await();
+    }
+    context.replica().counters().get("late_partitions_left_out").increment();
+    findings.leftOut.addAll(request.ids());
+    findings.leftOut.addAll(request.leads());
+    return SearchCalls.Followed.ranOut(
+        new IdSet(), new IdSet(), Long.MAX_VALUE, new IdSet(), new long[0]);
   }
 
   /** The partition's inbox, which the next dispatch will look at. */

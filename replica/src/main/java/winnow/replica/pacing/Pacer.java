@@ -84,10 +84,10 @@ public final class Pacer {
   public Pacer(Loop loop, int lanes, DoubleSupplier machineLoad, Counters counters) {
     this.lanes = lanes;
     this.machineLoad = machineLoad;
-    Supplier<Turns> onLoop = () -> new Turns(loop, loop::nanos, counters, "background");
+    // Work that has waited for a core has rested already, so it pays only for its CPU time.
+    Supplier<Turns> onLoop = () -> new Turns(loop, loop::cpuNanos, counters, "background");
     Supplier<Turns> onDisk = () -> new Turns(loop, loop::nanos, counters, "background_disk");
-    // Due work that has waited for a core has rested already, so it pays only for its CPU time.
-    loopQueues = new Queues(new Turns(loop, loop::cpuNanos, counters, "background"), onLoop.get());
+    loopQueues = new Queues(onLoop.get(), onLoop.get());
     idleTurns = onLoop.get();
     diskQueues = new Queues(onDisk.get(), onDisk.get());
   }

@@ -73,6 +73,19 @@ class PacerTest {
   }
 
   @Test
+  void norDoesEarlyWorkOnALaneThatIsBehind() {
+    tick(20, HEALTHY_MICROS, true);
+    long slices =
+        slicesInASecond(
+            () -> {
+              pacer.paceBriefly(-400_000);
+              loop.busyNanos += 3_000_000;
+              loop.starvedNanos += 2_000_000;
+            });
+    assertThat(slices).isBetween(90L, 110L);
+  }
+
+  @Test
   void aRiseByHalfSlowsALaneThatIsAtWork() {
     tick(600, 6_000, false);
     long usual = idleSlicesInASecond();

@@ -6,10 +6,12 @@ import static winnow.simulator.story.Story.ROOT;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import winnow.collector.index.CollectorTuning;
+import winnow.model.Ids;
 import winnow.model.log.SweepRecord;
 import winnow.simulator.cluster.Layout;
 import winnow.simulator.story.Story;
@@ -76,6 +78,35 @@ class LateWitnessStoriesTest {
 
     assertThat(story.counted("calls_repeated")).isPositive();
     assertThat(story.counted("sweeps_retried")).isZero();
+  }
+
+  @Test
+  void anOrphanThatRefersToALiveHubDoesNotWaitForTheHubsPartition() {
+    long hub = story.child(ROOT);
+    int busy = Ids.partition(hub, 2);
+    long document =
+        LongStream.generate(() -> story.child(ROOT))
+            .filter(id -> Ids.partition(id, 2) != busy)
+            .findFirst()
+            .orElseThrow();
+    story.link(document, hub);
+    story.unlink(ROOT, document);
+    story.world.runFor(GRACE_MS - 1_000);
+    story
+        .world
+        .wires()
+        .drop(
+            it ->
+                it.request().partition() == busy
+                    && (RequestNames.is("Follow", it.request())
+                        || RequestNames.is("FindSurvivors", it.request())));
+
+    story.world.runFor(4_000);
+
+    assertThat(story.present(document, hub)).containsExactly(hub);
+    assertThat(story.counted("survivors_released")).isEqualTo(1);
+    story.world.wires().heal();
+    story.settle();
   }
 
   private static boolean isFirst(List<String> asked, String address) {
