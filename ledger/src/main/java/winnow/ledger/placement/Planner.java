@@ -191,7 +191,7 @@ public final class Planner {
         .filter(node -> !kept.contains(node.member().name()))
         .sorted(
             Comparator.comparing(Repairs.Gone::mayHoldBodies)
-                .thenComparing(Repairs.Gone::sinceMs)
+                .thenComparingLong(Repairs.Gone::sinceMs)
                 .reversed())
         .limit(MOST_GONE)
         .toList();

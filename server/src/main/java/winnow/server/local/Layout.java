@@ -205,7 +205,7 @@ record Layout(
                 next,
                 http,
                 options.wrappers.apply(name),
-                role == Role.LEDGER && !slots.isEmpty() ? true : null));
+                (role == Role.LEDGER && !slots.isEmpty()) ? true : null));
         next = all.getLast().lastPort() + 1;
       }
     }
