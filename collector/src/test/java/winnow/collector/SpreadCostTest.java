@@ -16,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import winnow.collector.index.CollectorTuning;
 import winnow.model.Ids;
+import winnow.model.log.Notice;
 import winnow.world.RequestNames;
 
 /** What long walks cost where ids lie as years of editing leave them. */
@@ -67,6 +68,29 @@ class SpreadCostTest {
     assertThat(bytes.get("Poll") + bytes.get("Fetch"))
         .as("at the coordinator")
         .isLessThan(2 * SIZE);
+  }
+
+  /** A dead one that is too rare to show in the sample costs a second reading, and is found. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void theLivingReferentsOfADetachedSetAreReadOnce(int dead) {
+    int size = 10_000;
+    long[] living = scene.plant(ROOT, size, 50, false);
+    long[] set = scene.plant(ROOT, size, 50, true);
+    long last = dead == 0 ? set[0] : scene.plant(set[size / 2], 1, 1, false)[0];
+    Scene.Edit links = scene.edit();
+    for (int i = 0; i < size; i++) {
+      links.link(set[i], living[i]);
+    }
+    links.commit();
+    scene.ledger.append(new Notice.Pause("only the judge's rows are counted"));
+    scene.world.runFor(2_000);
+    long before = scene.counter("index_rows_read");
+
+    scene.edit().unlink(ROOT, set[0]).commit();
+    scene.world.runUntil(() -> scene.ledger.verdicts.markOf(last) != 0);
+
+    assertThat(scene.counter("index_rows_read") - before).isLessThan((5 + 2L * dead) * size / 2);
   }
 
   @Test

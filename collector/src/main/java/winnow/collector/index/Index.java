@@ -100,7 +100,7 @@ public final class Index {
             replica.partitions(),
             replica.counters(),
             Marks.judgedIn(stored).through());
-    pastKeeper = new PastKeeper(replica, past, spare);
+    pastKeeper = new PastKeeper(replica, past, spare, limits.epochBytes());
     pastKeeper.wake();
     marks = new Marks(replica, rows, links.referrers(), past, limits, spare);
     queue = new CandidateQueue(replica, limits, dueTimes, this::horizon);

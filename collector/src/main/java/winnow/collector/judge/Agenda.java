@@ -16,7 +16,7 @@ import winnow.replica.Replica;
 /** The commits of one batch, with the objects to look at for each. */
 final class Agenda {
   /** Ids are handed out in order, so however many partitions there are, about so many are busy. */
-  private static final int BUSY_PARTITIONS = 16;
+  private static final int BUSY_PARTITIONS = 8;
 
   private final NavigableMap<Long, LongSet> objects = new TreeMap<>();
   private final Long2LongRBTreeMap created = new Long2LongRBTreeMap();

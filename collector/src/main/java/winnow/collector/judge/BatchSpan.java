@@ -1,13 +1,14 @@
 package winnow.collector.judge;
 
 /**
- * How many TIDs the next batch of a backlog should span. One that is too long is listed twice, or
- * holds more rows than it can use. One that is too short costs a record for a few commits.
+ * How many TIDs the next pass over a backlog should span. One that is too long holds more rows than
+ * it can use. Each pass waits until the busiest partition has applied the verdict before it, so
+ * short ones cannot keep up.
  */
 final class BatchSpan {
-  private static final double BEST_FULLNESS = 0.5;
+  private static final double BEST_FULLNESS = 1;
   private static final double AFTER_TOO_LONG = 0.7;
-  private static final double GROWTH = 1.1;
+  private static final double GROWTH = 1.3;
 
   /** Each partition bounds only its own list, so with more a blind guess lists far too much. */
   static final int FEW_PARTITIONS = 64;
@@ -51,8 +52,8 @@ final class BatchSpan {
   }
 
   /**
-   * The batch ended at a large commit, so what it listed and rehearsed beyond that was wasted.
-   * Large commits often come in runs.
+   * The batch ended at a large commit, so what it listed and read beyond that was wasted. Large
+   * commits often come in runs.
    */
   void metLarge(long span) {
     tids = Math.min(tids, Math.max(GROWTH_AFTER_FAILURE * span, AFTER_LARGE));

@@ -9,6 +9,7 @@ import winnow.collector.index.past.PastLinks;
 import winnow.collector.judge.JudgeCalls.Referred;
 import winnow.model.IdSet;
 import winnow.model.Ids;
+import winnow.runtime.Loop;
 
 /**
  * Present rows, with references to them that certainly existed at some unjudged commits. Those may
@@ -22,6 +23,10 @@ final class CertainRows {
   CertainRows(RowSource source) {
     this.source = source;
     rounds = new SharedRounds(source.replica().loop(), this::has, this::fetchRound);
+  }
+
+  Loop loop() {
+    return source.replica().loop();
   }
 
   int size() {

@@ -6,7 +6,6 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 import winnow.collector.index.Hints;
 import winnow.collector.index.Index;
 import winnow.collector.index.Links;
@@ -21,7 +20,7 @@ import winnow.replica.Replica;
 
 /**
  * Reads the rows of one reply to a pass, in a fiber. A row gets only a few of its changes unless
- * more are asked for, since most hubs are read only for their rank and support.
+ * more are asked for. A hub gets none, since most are read only for their rank and support.
  */
 final class DatedRowReader {
   /** How many rows are sent ahead for each chain. */
@@ -50,14 +49,18 @@ final class DatedRowReader {
   }
 
   List<DatedRow> read(IdSet ids) {
-    return read(ids, 0);
+    return read(ids, -1);
   }
 
-  /** It leaves out those that have been purged. */
+  /**
+   * It leaves out those that have been purged.
+   *
+   * @param mostChanges negative unless more than a few are asked for
+   */
   List<DatedRow> read(IdSet ids, int mostChanges) {
     List<DatedRow> rows = new ArrayList<>();
     reading.expecting(ids);
-    ids.forEach(id -> add(id, Math.max(fewChanges, mostChanges), rows));
+    ids.forEach(id -> add(id, mostChanges, rows));
     JudgeService.requireUnjudged(index, after);
     return rows;
   }
@@ -72,7 +75,7 @@ final class DatedRowReader {
         for (long id : chain.get(at).referents().ids()) {
           boolean isLocal = Ids.partition(id, replica.partitions()) == replica.partition();
           if (isLocal && id != Ids.ROOT && seen.add(id)) {
-            add(id, fewChanges, chain);
+            add(id, -1, chain);
           }
         }
       }
@@ -83,25 +86,26 @@ final class DatedRowReader {
   }
 
   private void add(long id, int mostChanges, List<DatedRow> rows) {
-    Row old = known.get(id);
-    DatedRow row = null;
-    if (old != null && old.used() <= through) {
-      index.awaitPast(old.used());
-      row = dated(old, mostChanges, false);
+    Row row = known.containsKey(id) ? known.get(id) : reading.stored(id);
+    // A row that is missing without having been purged raises the alarm.
+    if (row == null && reading.living(id) == null) {
+      return;
     }
-    if (row == null) {
-      Row present = reading.since(id, after);
-      // A row that is missing without having been purged raises the alarm.
-      present = present == null ? reading.living(id) : present;
-      row = present == null ? null : dated(present, mostChanges, true);
+    if (row != null && row.used() > after && mostChanges < 0 && !row.referrers().isWhole()) {
+      JudgeCalls.Side unknown = new Changes().of(row.referrers(), LongArrays.EMPTY_ARRAY);
+      rows.add(row(row, after, unknown, unknown));
+      return;
+    }
+    if (row == null || row.used() > after) {
+      row = reading.again(id, after);
     }
     if (row != null) {
-      rows.add(row);
+      rows.add(dated(row, mostChanges));
     }
   }
 
-  /** Null if changes would have to be undone in a row that may have been written since. */
-  private @Nullable DatedRow dated(Row stored, int mostChanges, boolean isFresh) {
+  /** If the row was used after the verdict, it must have just been read. */
+  private DatedRow dated(Row stored, int mostChanges) {
     JudgeService.requireUnjudged(index, after);
     Changes in = new Changes();
     Changes out = new Changes();
@@ -112,23 +116,20 @@ final class DatedRowReader {
                 stored,
                 after,
                 through,
-                mostChanges,
+                Math.max(fewChanges, mostChanges),
                 (tid, ofReferrers, other, added) ->
                     (ofReferrers ? in : out).add(other, 2 * (tid - after) + (added ? 0 : 1)));
-    if (stored.used() > last && !isFresh) {
-      return null;
-    }
     Row row = stored.used() > last ? new PastLinks(index, stored, last, false).row() : stored;
+    long[] ifWide = row.referrers().isWhole() ? LongArrays.EMPTY_ARRAY : held(row.hints());
+    return row(
+        row, last, in.of(row.referrers(), ifWide), out.of(row.referents(), LongArrays.EMPTY_ARRAY));
+  }
+
+  private DatedRow row(Row row, long knownThrough, JudgeCalls.Side in, JudgeCalls.Side out) {
     Hints hints = row.hints();
+    boolean isMarked = !index.marks().of(row).isNone();
     return new DatedRow(
-        row.id(),
-        row.rank(),
-        hints.support(),
-        hints.likely(),
-        !index.marks().of(row).isNone(),
-        last,
-        in.of(row.referrers(), row.referrers().isWhole() ? LongArrays.EMPTY_ARRAY : held(hints)),
-        out.of(row.referents(), LongArrays.EMPTY_ARRAY));
+        row.id(), row.rank(), hints.support(), hints.likely(), isMarked, knownThrough, in, out);
   }
 
   private static long[] held(Hints hints) {

@@ -15,6 +15,7 @@ import winnow.collector.index.past.PastLinks;
 import winnow.collector.judge.JudgeCalls.Referred;
 import winnow.collector.judge.JudgeCalls.Span;
 import winnow.model.Ids;
+import winnow.runtime.Promise;
 
 /**
  * What one unjudged commit may have orphaned, found without the commits before it.
@@ -27,7 +28,9 @@ final class DueCommit {
   /** Of one object's referrers. */
   private static final int MOST_TRIED = 128;
 
-  /** A brief search has this part of a commit's round trips, since the others wait for it. */
+  private static final int CLIMBS_AT_ONCE = 8;
+
+  /** A brief search has this part of a commit's share, since the others wait for it. */
   private static final int BRIEF_PARTS = 8;
 
   /** An object that a climb has come to from another. */
@@ -56,13 +59,13 @@ final class DueCommit {
     this.memory = memory;
     after = new Proofs(tid);
     mostRows = limits.probeRows();
-    looksLeft = limits.commitLooks();
+    looksLeft = limits.commitLooks() / (briefly ? BRIEF_PARTS : 1);
     waitsLeft = limits.commitRounds() / (briefly ? BRIEF_PARTS : 1);
   }
 
-  /** After {@link TooLarge}: whether it lacked only shared memory or round trips. */
+  /** After {@link TooLarge}: whether it ran out of its share. */
   boolean mayEndWithMore() {
-    return memory.isSpent() || waitsLeft < 0;
+    return memory.isSpent() || waitsLeft < 0 || looksLeft < 0;
   }
 
   /**
@@ -72,6 +75,7 @@ final class DueCommit {
   int flood(LongCollection touched) {
     for (LongList front = new LongArrayList(touched); !front.isEmpty(); ) {
       fetch(front);
+      climbSideBySide(front);
       LongList next = new LongArrayList();
       for (long id : front.toLongArray()) {
         if (!found.containsKey(id) && !after.proves(id)) {
@@ -82,6 +86,26 @@ final class DueCommit {
       front = next;
     }
     return found.size();
+  }
+
+  /** So that a document's assets share their round trips. The proofs remember the results. */
+  private void climbSideBySide(LongList front) {
+    Promise.awaitAll(
+        front
+            .longStream()
+            .filter(id -> id != Ids.ROOT && rows.get(id).spans().size() > 1)
+            .limit(CLIMBS_AT_ONCE)
+            .mapToObj(id -> rows.loop().fork(() -> provesWithinShare(id)))
+            .toList());
+    spend(0, false);
+  }
+
+  private boolean provesWithinShare(long id) {
+    try {
+      return after.proves(id);
+    } catch (TooLarge e) {
+      return false;
+    }
   }
 
   /**

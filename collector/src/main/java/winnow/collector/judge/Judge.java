@@ -35,6 +35,9 @@ public final class Judge {
   /** Later commits wait for a large one, so its walk is due by then even if its window is long. */
   private static final long LONGEST_PATIENCE_MS = 30_000;
 
+  /** For so long a pass repeats a call, as to a partition whose copies are all behind the log. */
+  private static final long PASS_PATIENCE_MS = 8_000;
+
   private static final long LONG_WALK_MS = 1_000;
   private static final long NOTEWORTHY_DELAY_MS = 10_000;
 
@@ -167,8 +170,9 @@ public final class Judge {
     verdicts.endMoves();
     long after = verdicts.last().through();
     long end = batchSpan.end(after, lastCommit);
-    SearchContext context = context(verdicts, end, false, 0);
-    var source = new RowSource(replica, context.copies(), index.limits(), context.view(), after);
+    IndexClient patient =
+        copies.repeatingWith(verdicts.repeater(PASS_PATIENCE_MS)).waitingTimes(Round.TIMEOUTS);
+    var source = new RowSource(replica, patient, index.limits(), view(end, false, 0), after);
     Pass pass = new Pass(source, verdicts.last());
     JudgeRecord.Verdict verdict = pass.judge(verdicts.newName());
     long through = verdict.result().through();
@@ -197,7 +201,7 @@ public final class Judge {
     LargeCommit commit = begin(verdicts, tid, dueMs);
     List<JudgeRecord.Pin> pins =
         lookahead.pins(
-            context(verdicts, Lookahead.end(tid, lastCommit), true, dueMs),
+            context(verdicts, Lookahead.end(tid, lastCommit), dueMs),
             tid,
             commit.unseatedByTheCommit(),
             verdicts.last().standingPins());
@@ -210,7 +214,7 @@ public final class Judge {
   }
 
   private LargeCommit begin(Verdicts verdicts, long tid, long dueMs) {
-    LargeCommit commit = new LargeCommit(context(verdicts, tid, true, dueMs), verdicts);
+    LargeCommit commit = new LargeCommit(context(verdicts, tid, dueMs), verdicts);
     large = commit;
     largeSinceMs = replica.loop().millis();
     return commit;
@@ -235,17 +239,21 @@ public final class Judge {
     }
   }
 
-  private SearchContext context(Verdicts verdicts, long tid, boolean paced, long dueMs) {
+  private Viewpoint view(long tid, boolean paced, long dueMs) {
     long position = replica.position();
+    return new Viewpoint(position, position, paced, dueMs, new Lens(Lens.Side.PAST, tid, 0));
+  }
+
+  private SearchContext context(Verdicts verdicts, long tid, long dueMs) {
     return new SearchContext(
         replica,
         index.alarm(),
-        copies.repeatingWith(verdicts.repeater(paced ? LONGEST_PATIENCE_MS : 0)),
+        copies.repeatingWith(verdicts.repeater(LONGEST_PATIENCE_MS)),
         index.limits(),
         index.marks().judged().reachable(),
-        new Viewpoint(position, position, paced, dueMs, new Lens(Lens.Side.PAST, tid, 0)),
+        view(tid, true, dueMs),
         verdicts.newName(),
-        position,
+        replica.position(),
         Rank.BOTTOM,
         verdicts::isUnbroken,
         RankLog.OF_SWEEPS);

@@ -25,8 +25,12 @@ import winnow.runtime.Unavailable;
 
 /** Answers the judge from one partition's rows and dates. It changes nothing. */
 public final class JudgeService {
-  /** A scan also ends after so many pages for each event that would be enough. */
-  private static final int PAGES_AN_EVENT = 4;
+  /**
+   * A scan also ends after so many pages for each event of a pass. Hubs have one in every commit.
+   */
+  private static final int PAGES_AN_EVENT = 2;
+
+  private static final int NEIGHBOURS_AN_EVENT = 4;
 
   private final Replica replica;
   private final Index index;
@@ -81,6 +85,7 @@ public final class JudgeService {
         through = Math.min(through, index.past().epochEnd());
       }
       int most = request.enough();
+      int mostPages = PAGES_AN_EVENT * index.limits().sweeping().judgedEvents();
       long tid = 0;
       int earlier = 0;
       int passed = 0;
@@ -88,7 +93,7 @@ public final class JudgeService {
           !pages.isEmpty();
           pages = index.dates().next(pages.getLast(), through, most)) {
         for (Dates.Page page : pages) {
-          if (page.tid() != tid && Math.max(ids.size(), passed / PAGES_AN_EVENT) >= most) {
+          if (page.tid() != tid && (ids.size() >= most || passed >= mostPages)) {
             return reply(page.tid() - 1, 0);
           }
           passed++;
@@ -169,7 +174,8 @@ public final class JudgeService {
       }
       IdSet near = new IdSet();
       for (JudgeCalls.DatedRow row : rows) {
-        if (walked.contains(row.id()) && near.size() < (long) PAGES_AN_EVENT * request.enough()) {
+        if (walked.contains(row.id())
+            && near.size() < (long) NEIGHBOURS_AN_EVENT * request.enough()) {
           LongStream.concat(
                   Arrays.stream(row.referrers().ids()), Arrays.stream(row.referents().ids()))
               .filter(id -> id != Ids.ROOT && Ids.block(id) == Ids.block(row.id()))

@@ -33,6 +33,8 @@ final class Overtaker {
   /** Of the commits that need more than a brief search, so many are searched at a time. */
   private static final int DEAR_AT_ONCE = 8;
 
+  private static final int REST_TIMES = 4;
+
   private final Replica replica;
   private final Index index;
   private final IndexClient copies;
@@ -57,7 +59,7 @@ final class Overtaker {
 
   private final class Stretch {
     private final LimitCalls.Allowance allowance;
-    private final IndexClient searched = copies.forOneSweep();
+    private final IndexClient searched = copies.forOneSweep().waitingTimes(Round.TIMEOUTS);
     private final Agenda agenda;
     private final CertainRows rows;
     private IdSet found = new IdSet();
@@ -86,7 +88,7 @@ final class Overtaker {
 
     /**
      * In a tangle these searches find little, and the judge needs the time. So after those that
-     * found nothing it rests, for so long that only one partition is at such work on average.
+     * found nothing it rests, for so long that all partitions together do it a part of the time.
      */
     private void takeDear(List<Long> dear) {
       long beganMs = replica.loop().millis();
@@ -103,7 +105,9 @@ final class Overtaker {
         // They are left to the judge, which has most likely come to them.
       }
       if (!wasOfUse) {
-        replica.loop().sleep((replica.loop().millis() - beganMs) * replica.partitions());
+        replica
+            .loop()
+            .sleep((replica.loop().millis() - beganMs) * replica.partitions() * REST_TIMES);
       }
       isOnDearCommits = false;
     }

@@ -43,6 +43,9 @@ final class Overtaking {
   private double span = FIRST_SPAN;
   private int partition;
 
+  /** For the last stretch. If all are slow, none is late. */
+  private long tookMs;
+
   Overtaking(Replica replica, Index index, BooleanSupplier judgeFails) {
     this.judgeFails = judgeFails;
     failures = new FailureLog(replica, "overtaking the judge");
@@ -108,7 +111,9 @@ final class Overtaking {
     Promise<JudgeCalls.Overtaken> reply =
         replica.network().call(address, request, IndexClient.BACKGROUND_TIMEOUT_MS);
     reply.whenDone(() -> busy.remove(address));
-    reply.doneWithin(2 * index.limits().sweeping().quickTimeoutMs());
+    long beganMs = replica.loop().millis();
+    reply.whenDone(() -> tookMs = reply.succeeded() ? replica.loop().millis() - beganMs : tookMs);
+    reply.doneWithin(2 * Math.max(tookMs, index.limits().sweeping().quickTimeoutMs()));
     long reached = reached(request, reply);
     offer(reached, request.through());
     if (reached > request.after()) {

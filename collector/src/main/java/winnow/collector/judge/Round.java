@@ -20,9 +20,13 @@ import winnow.runtime.Unavailable;
  * node gets one call, and passes the questions on to its own copies.
  *
  * <p>Among many nodes one is always pausing, so the questions of those that lag far behind the rest
- * go to second copies too. A question that fails is repeated alone.
+ * go to other copies too. The first answer counts, however late, since all copies of a busy
+ * partition may be slow. A question that fails is repeated alone.
  */
 final class Round {
+  /** A call is waited for so many times as long as a quick sweep's. */
+  static final int TIMEOUTS = 5;
+
   private static final long LEAST_PATIENCE_MS = 20;
 
   /** The rest lag once no reply has come for that, plus this part of the median's time. */
@@ -65,7 +69,7 @@ final class Round {
   static JudgeCalls.Answers passOn(Replica replica, JudgeCalls.Questions bundle, long timeoutMs) {
     List<Promise<Answer>> replies = new ArrayList<>();
     for (Question question : bundle.questions()) {
-      replies.add(replica.network().call(bundle.node(), asRequest(question), timeoutMs));
+      replies.add(replica.network().call(bundle.node(), asRequest(question), TIMEOUTS * timeoutMs));
     }
     List<Answer> answers = new ArrayList<>();
     for (Promise<Answer> reply : replies) {
@@ -151,9 +155,42 @@ final class Round {
     for (Call call : calls) {
       awaitPatiently(call, patienceMs);
     }
+    for (int turn = 1; askOthers(turn); turn++) {
+      long untilMs = replica.loop().millis() + timeoutMs;
+      calls.forEach(
+          call -> call.answer().doneWithin(Math.max(0, untilMs - replica.loop().millis())));
+    }
+  }
+
+  /** Sends each late question to the next copy, and returns whether there was any. */
+  private boolean askOthers(int turn) {
     Map<String, List<Call>> again = new LinkedHashMap<>();
-    byNode.forEach((first, own) -> own.forEach(call -> addIfLate(call, first, again)));
+    boolean isAnyLate = false;
+    for (var first : byNode.entrySet()) {
+      for (Call call : first.getValue()) {
+        if (!call.answer().isDone()) {
+          isAnyLate = true;
+          replica.counters().get("hedged_calls").increment();
+          again
+              .computeIfAbsent(copyAfter(first.getKey(), call, turn), _ -> new ArrayList<>())
+              .add(call);
+          if (turn > 1) {
+            copies.shun(first.getKey());
+          }
+        }
+      }
+    }
     again.forEach((node, own) -> send(node, own, false));
+    return isAnyLate;
+  }
+
+  private String copyAfter(String first, Call call, int turn) {
+    List<String> up =
+        replica.cluster().topology().copies(Role.COLLECTOR, call.partition()).stream()
+            .filter(Topology.Node::up)
+            .map(node -> node.member().address())
+            .toList();
+    return up.isEmpty() ? first : up.get((up.indexOf(first) + turn) % up.size());
   }
 
   private void awaitPatiently(Call call, long patienceMs) {
@@ -162,18 +199,5 @@ final class Round {
             && (leftMs = lastReplyMs + patienceMs - replica.loop().millis()) > 0; ) {
       call.answer().doneWithin(leftMs);
     }
-  }
-
-  private void addIfLate(Call call, String first, Map<String, List<Call>> again) {
-    if (call.answer().isDone()) {
-      return;
-    }
-    replica.counters().get("hedged_calls").increment();
-    replica.cluster().topology().copies(Role.COLLECTOR, call.partition()).stream()
-        .filter(Topology.Node::up)
-        .map(node -> node.member().address())
-        .filter(address -> !address.equals(first))
-        .findFirst()
-        .ifPresent(address -> again.computeIfAbsent(address, _ -> new ArrayList<>()).add(call));
   }
 }

@@ -97,6 +97,12 @@ public final class IndexClient {
         replica, run, quickTimeoutMs, shunnedUntil, slow, order, failures, other);
   }
 
+  /** The same way, for work that would rather have a late answer than begin again. */
+  public IndexClient waitingTimes(int times) {
+    return new IndexClient(
+        replica, run, times * quickTimeoutMs, shunnedUntil, slow, order, failures, repeater);
+  }
+
   /** In a fiber: makes any other call of the same work, and repeats it as it would its own. */
   public <R> R insistOn(Supplier<R> call) {
     return repeater == null ? call.get() : repeater.call(call);

@@ -147,6 +147,11 @@ public final class Reading {
     return withKnownPast(id, tid);
   }
 
+  /** Like {@link #since}, for a row that it has read before, and which is in memory. */
+  public @Nullable Row again(long id, long tid) {
+    return withKnownPast(id, tid);
+  }
+
   /** Throws {@link Unavailable} if the judge has passed the lens's commit. */
   public void requireDates() {
     if (view.judges() && index.marks().judged().through() > view.lens().asOf()) {

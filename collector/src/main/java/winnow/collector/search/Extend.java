@@ -81,7 +81,38 @@ final class Extend {
     findings.wide = new IdSet();
     IdSet from = edge.without(findings.members);
     from.remove(Ids.ROOT);
+    if (context.view().judges() && seemsAlive(from)) {
+      findings.border.addAll(from);
+      return true;
+    }
     return from.size() <= mostRows && flood.run(from, this::onward);
+  }
+
+  /**
+   * Whether they are many, and none of an even sample hangs from a member. The judge checks the
+   * support of each anyway, so a flood would only read them twice.
+   */
+  private boolean seemsAlive(IdSet referents) {
+    if (referents.size() <= context.limits().spreading().rows()) {
+      return false;
+    }
+    long stride = Math.ceilDiv(referents.size(), context.limits().sweepCandidates());
+    IdSet sample = new IdSet();
+    long[] untilNext = {0};
+    referents.forEachWord(
+        (word, mask) -> {
+          untilNext[0] -= Long.bitCount(mask);
+          if (untilNext[0] < 0) {
+            untilNext[0] += stride;
+            sample.addWord(word, Long.lowestOneBit(mask));
+          }
+        });
+    return context.sketch(sample).stream()
+        .allMatch(
+            row ->
+                row.hidden()
+                    || (row.referrers().length > 0
+                        && !findings.members.contains(row.referrers()[0])));
   }
 
   private @Nullable IdSet onward(SearchCalls.Followed reply) {

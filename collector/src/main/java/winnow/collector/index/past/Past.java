@@ -75,6 +75,9 @@ public final class Past {
   /** The last TID as of which a reader has wanted rows since the last verdict. */
   private long wanted;
 
+  /** Whether the epoch may fill up though no reader has asked. */
+  private boolean isFree;
+
   /** Release 0.4.0 removes judged pages without retiring them. Entries are then made anew. */
   private boolean isStale;
 
@@ -105,6 +108,17 @@ public final class Past {
   /** The memory that it holds. */
   public long bytes() {
     return epoch.bytes();
+  }
+
+  /**
+   * Whether the epoch is near the size at which later pages would get entries unless it is free.
+   */
+  boolean isBusy() {
+    return 2 * epoch.bytes() >= unaskedBytes;
+  }
+
+  void setFree(boolean free) {
+    isFree = free;
   }
 
   /**
@@ -274,7 +288,7 @@ public final class Past {
   /** Whether the epoch takes its next page, which is of this commit. */
   private boolean takes(long tid) {
     boolean isCalledFor =
-        epoch.bytes() < unaskedBytes || tid <= wanted || loaded.isBefore(run.after());
+        isFree || epoch.bytes() < unaskedBytes || tid <= wanted || loaded.isBefore(run.after());
     return !isStale && (!loaded.endsCommit() || (epoch.hasRoom() && isCalledFor));
   }
 

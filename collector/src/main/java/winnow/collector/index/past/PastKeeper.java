@@ -18,13 +18,15 @@ public final class PastKeeper {
 
   private final Replica replica;
   private final Past past;
+  private final long epochBytes;
 
   /** All copies must reach the same epoch, so it takes what it needs, and the caches get less. */
   private final SpareMemory.Loan memory;
 
   private boolean isAwake;
 
-  public PastKeeper(Replica replica, Past past, SpareMemory spare) {
+  public PastKeeper(Replica replica, Past past, SpareMemory spare, long epochBytes) {
+    this.epochBytes = epochBytes;
     this.replica = replica;
     this.past = past;
     memory = spare.new Loan();
@@ -33,7 +35,7 @@ public final class PastKeeper {
 
   /** The log has changed the past. */
   public void wake() {
-    memory.resize(past.bytes());
+    borrow();
     if (!isAwake && past.needsStep()) {
       isAwake = true;
       replica.loop().spawn(this::keepUp);
@@ -55,6 +57,14 @@ public final class PastKeeper {
         throw new Unavailable("the disk has no room for the entries of unjudged commits");
       }
       past.step();
+    }
+  }
+
+  /** Entries cost most where commits are densest, so a busy copy gets a whole epoch if it can. */
+  private void borrow() {
+    boolean isFree = past.isBusy() && memory.tryResize(Math.max(epochBytes, past.bytes()));
+    past.setFree(isFree);
+    if (!isFree) {
       memory.resize(past.bytes());
     }
   }

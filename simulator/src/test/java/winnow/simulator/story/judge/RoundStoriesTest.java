@@ -51,6 +51,15 @@ class RoundStoriesTest extends SweepLimitStories {
     assertThat(msToJudgeTheDrop()).isLessThan(500);
   }
 
+  /** Each answer takes longer than a sweep would wait for it. */
+  @Test
+  void aPartitionWhoseCopiesAreAllSlowCostsTimeButNoAttempt() {
+    story.world.wires().delay(it -> it.reply() == null && is("GetRows", it.request()) ? 3_000 : 0);
+
+    assertThat(msToJudgeTheDrop()).isLessThan(10_000);
+    assertThat(story.counted("verdicts_retried")).isZero();
+  }
+
   @Test
   void aQuestionThatFailsIsRepeatedAlone() {
     String node = anotherCollector();
