@@ -9,21 +9,28 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import winnow.backup.folder.BackupFiles;
 import winnow.backup.folder.BackupFolder;
 import winnow.backup.folder.Catalog;
-import winnow.backup.folder.Extent;
-import winnow.backup.folder.FrameReader;
-import winnow.backup.folder.FrameWriter;
+import winnow.backup.folder.PartWriter;
 import winnow.backup.folder.Piece;
+import winnow.backup.folder.ScanWriter;
+import winnow.backup.folder.Selection;
 import winnow.backup.folder.Stretch;
+import winnow.backup.folder.StretchFiles;
 import winnow.ledger.BackupCalls;
 import winnow.model.IdSet;
+import winnow.model.Position;
+import winnow.model.PositionsSeen;
 import winnow.model.Topology;
+import winnow.platform.Folders;
+import winnow.store.BulkCalls;
 
 /** Which TIDs a backup's folder claims, and what it makes of files that a kill has left. */
 class BackupFolderTest {
@@ -34,7 +41,7 @@ class BackupFolderTest {
   /** A base at TID 10, whose log reaches 30. */
   @BeforeEach
   void open() {
-    folder = BackupFolder.open(path, 1, 4, _ -> {});
+    folder = BackupFolder.open(BackupFiles.in(path), 1, 4, _ -> {});
     folder.beginAnew(head(10), 0);
     logThrough(30);
   }
@@ -83,46 +90,39 @@ class BackupFolderTest {
   }
 
   @Test
-  void aScanGoesOnAfterItsLastConfirmedFrameWhereverItWasCut() throws IOException {
-    Path partial = path.resolve("objects.partial");
-    addConfirmed(Extent.NONE, 0);
-    byte[] whole = Files.readAllBytes(partial);
+  void twoWritersOfOneScanLeaveOneChainThatHasThePositionsOfBoth() {
+    Stretch base = folder.catalog().stretches().getFirst();
+    PositionsSeen first = new PositionsSeen();
+    PositionsSeen second = new PositionsSeen();
+    ScanWriter quick = new ScanWriter(folder.files(), base, 0, first);
+    ScanWriter slow = new ScanWriter(folder.files(), base, 0, second);
+    assertThat(List.of(quick.claim(), slow.claim())).containsExactly(true, false);
+    assertThat(List.of(quick.resume(), slow.resume())).containsOnly(0L);
 
-    List<Piece> kept = new ArrayList<>();
-    for (int length = 0; length <= whole.length; length++) {
-      Files.write(partial, Arrays.copyOf(whole, length));
-      kept.clear();
-      addConfirmed(FrameReader.readUnpublished(path, "objects", kept::add), kept.size());
-      assertThat(partial).hasBinaryContent(whole);
-    }
-    assertThat(kept).hasSize(3);
+    first.add(new Position(11, 1));
+    assertThat(quick.add(fullPage(100))).isEqualTo(100);
+    second.add(new Position(12, 2));
+    assertThat(slow.add(fullPage(70))).as("it goes on from the other's part").isEqualTo(100);
+    assertThat(new ScanWriter(folder.files(), base, 0, first).resume()).isEqualTo(100);
+    assertThat(slow.isDone()).isFalse();
+    assertThat(slow.add(page(-1))).isEqualTo(-1);
+    assertThat(quick.add(fullPage(200))).isEqualTo(-1);
+
+    List<Long> ends = new ArrayList<>();
+    new StretchFiles(folder.files(), base, 4)
+        .objects(0)
+        .read(Selection.ALL, piece -> ends.add(((Piece.Versions) piece).next()));
+    assertThat(ends).containsExactly(100L, -1L);
+    PositionsSeen collected = new PositionsSeen();
+    new ScanWriter(folder.files(), base, 0, collected).collect();
+    assertThat(collected.bounds()).contains(new Position(11, 1), new Position(12, 2));
   }
 
   @Test
-  void soundFramesThatNoFsyncHasConfirmedAreNotKept() {
-    Extent synced;
-    try (FrameWriter file = FrameWriter.unpublished(path, "objects", Extent.NONE)) {
-      file.add(page(1));
-      synced = file.sync();
-      file.confirm();
-      file.add(page(2));
-      file.add(new Piece.End());
-    }
+  void aFolderThatHasGoneIsNotMadeAgain() throws IOException {
+    Files.move(path.resolve("lock"), path.resolve("unmounted"));
 
-    List<Piece> kept = new ArrayList<>();
-    assertThat(FrameReader.readUnpublished(path, "objects", kept::add)).isEqualTo(synced);
-    assertThat(kept).map(piece -> ((Piece.Versions) piece).next()).containsExactly(1L);
-  }
-
-  @Test
-  void aFileThatDoesNotReadBackIsNotPublished() throws IOException {
-    try (FrameWriter file = FrameWriter.unpublished(path, "objects", Extent.NONE)) {
-      file.add(page(1));
-      flipByteBeforeTheEnd(path.resolve("objects.partial"), 1);
-
-      assertThatThrownBy(() -> file.publishChecked(() -> {})).hasMessageContaining("is damaged");
-    }
-    assertThat(path.resolve("objects")).doesNotExist();
+    assertThatThrownBy(() -> logThrough(40)).hasMessageContaining("lock is missing");
   }
 
   @Test
@@ -150,27 +150,32 @@ class BackupFolderTest {
   }
 
   @Test
-  void expiryGoesThroughWhenTheCatalogsCopyCannotBeWritten() throws IOException {
+  void expiryGoesThroughOnADiskThatHasRoomOnlyForWhatItDeletes() throws IOException {
+    folder.close();
+    FailingStorage disk = new FailingStorage(path);
+    folder = BackupFolder.open(disk.files(), 1, 4, _ -> {});
     scanned(0, 10);
     Path oldest = path.resolve(folder.catalog().stretches().getFirst().folder());
     folder.beginBase();
     logThrough(60);
     scanned(1, 45);
-    Files.createDirectory(path.resolve("catalog-copy.partial"));
+    disk.refuseWrites(
+        _ -> Folders.exists(oldest) && Folders.list(path.resolve("contents")).size() > 1);
 
     folder.expire(_ -> true, () -> {});
     assertThat(oldest).doesNotExist();
 
     folder.inspect();
-    Files.delete(path.resolve("catalog"));
+    Files.delete(path.resolve("contents/" + Folders.list(path.resolve("contents")).getFirst()));
     assertThat(Catalog.read(path).describeCoverage()).endsWith("TIDs 45 to 60");
   }
 
-  @Test
-  void aScansFileThatIsCutAnywhereTakesItsTidsFromTheCoverage() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"index", "0000000000000000"})
+  void aScansFileThatIsCutAnywhereTakesItsTidsFromTheCoverage(String name) throws IOException {
     scanned(0, 10);
     Stretch sound = folder.catalog().stretches().getFirst();
-    Path file = path.resolve(sound.objectsFile(3));
+    Path file = path.resolve(sound.objectsFile(3)).resolveSibling(name);
     byte[] whole = Files.readAllBytes(file);
     folder.inspect();
     assertThat(coverage()).endsWith("TIDs 10 to 30");
@@ -216,7 +221,7 @@ class BackupFolderTest {
     Path home = Files.createDirectory(path.resolve("home"));
     Path letter = Files.writeString(home.resolve("letter"), "");
 
-    assertThatThrownBy(() -> BackupFolder.open(home, 1, 4, _ -> {}))
+    assertThatThrownBy(() -> BackupFolder.open(BackupFiles.in(home), 1, 4, _ -> {}))
         .hasMessageContaining("is not empty");
     assertThat(home.toFile().list()).containsExactly(letter.getFileName().toString());
   }
@@ -227,25 +232,12 @@ class BackupFolderTest {
 
   private void scanned(int index, long wholeFrom) {
     Stretch stretch = folder.catalog().stretches().get(index);
-    Stream.concat(
-            Stream.of(0, 1, 2, 3).map(stretch::objectsFile), Stream.of(stretch.reclaimedFile()))
-        .forEach(
-            name -> {
-              try (FrameWriter file = FrameWriter.unpublished(path, name, Extent.NONE)) {
-                file.add(page(-1));
-                file.publishChecked(() -> {});
-              }
-            });
-    folder.update(stretch, it -> it.scanned(wholeFrom, 1, wholeFrom, 1));
-  }
-
-  private void addConfirmed(Extent kept, int pages) {
-    try (FrameWriter file = FrameWriter.unpublished(path, "objects", kept)) {
-      for (int next = pages + 1; next <= 3; next++) {
-        file.add(page(next));
-        file.confirm();
-      }
+    for (int partition = 0; partition < 4; partition++) {
+      new ScanWriter(folder.files(), stretch, partition, new PositionsSeen()).add(page(-1));
     }
+    new PartWriter(folder.files(), stretch.reclaimedFolder(1)).publish();
+    var done = new Stretch.Scan(List.of(), wholeFrom, 1, 1, 0);
+    folder.update(stretch, it -> it.scanned(wholeFrom, 1, done));
   }
 
   private static void flipByteBeforeTheEnd(Path file, int distance) throws IOException {
@@ -262,7 +254,12 @@ class BackupFolderTest {
     return new Stretch.Head(tid, new BackupCalls.Place(tid, 0), 0, 0);
   }
 
-  private static Piece page(long next) {
+  private static Piece.Versions fullPage(long next) {
+    var item = new BulkCalls.Item(next - 1, new long[0], new byte[16 << 20]);
+    return new Piece.Versions(List.of(new BulkCalls.Version(item, 5, 0)), new IdSet(), next);
+  }
+
+  private static Piece.Versions page(long next) {
     return new Piece.Versions(List.of(), new IdSet(), next);
   }
 }

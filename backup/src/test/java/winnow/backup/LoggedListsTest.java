@@ -8,11 +8,14 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import winnow.backup.folder.Extent;
-import winnow.backup.folder.FrameReader;
-import winnow.backup.folder.FrameWriter;
-import winnow.backup.folder.LoggedLists;
+import winnow.backup.folder.BackupFiles;
+import winnow.backup.folder.BackupFolder;
+import winnow.backup.folder.LogWriter;
 import winnow.backup.folder.Piece;
+import winnow.backup.folder.Selection;
+import winnow.backup.folder.Stretch;
+import winnow.backup.folder.StretchFiles;
+import winnow.ledger.BackupCalls;
 import winnow.model.IdSet;
 import winnow.store.BulkCalls;
 import winnow.store.objects.OldList;
@@ -26,27 +29,31 @@ class LoggedListsTest {
 
   @Test
   void aReaderNeverHoldsMostOfAMillionEdits() {
-    LoggedLists lists = new LoggedLists();
-    Extent end = Extent.NONE;
-    try (FrameWriter file = FrameWriter.after(folder, "log", end, true)) {
-      for (int step = 0; step < STEPS; step++) {
-        lists.begin("log", end);
-        lists.write(answer(1 + step * (EDITS_A_STEP + 1L)), file);
-        end = file.sync();
-        lists.end("log", end);
+    BackupFiles files = BackupFiles.in(folder);
+    Stretch logged;
+    try (BackupFolder backup = BackupFolder.open(files, 1, 1, _ -> {})) {
+      backup.beginAnew(new Stretch.Head(1, BackupCalls.Place.NOWHERE, 0, 0), 0);
+      LogWriter writer = new LogWriter(files);
+      for (int number = 0; number < STEPS; number++) {
+        Stretch stretch = backup.catalog().stretches().getLast();
+        try (LogWriter.Step step = writer.begin(stretch)) {
+          step.add(answer(1 + number * (EDITS_A_STEP + 1L)));
+          step.finish(log -> backup.update(stretch, it -> it.logged(it.head(), log)));
+        }
       }
+      logged = backup.catalog().stretches().getLast();
     }
 
     List<Integer> held = new ArrayList<>();
-    FrameReader.readBackwards(
-        folder,
-        "log",
-        end,
-        piece -> {
-          if (piece instanceof Piece.Edited edited) {
-            held.add(edited.page().versions().size() + edited.edits().size());
-          }
-        });
+    new StretchFiles(files, logged, 1)
+        .log(0)
+        .read(
+            Selection.ALL,
+            piece -> {
+              if (piece instanceof Piece.Edited edited) {
+                held.add(edited.page().versions().size() + edited.edits().size());
+              }
+            });
 
     assertThat(held.stream().mapToInt(it -> it).sum()).isEqualTo(STEPS * (EDITS_A_STEP + 1));
     assertThat(held).allMatch(versions -> versions < 300_000);

@@ -17,9 +17,10 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import winnow.backup.continuous.Restore;
+import winnow.backup.folder.BackupFiles;
 import winnow.backup.folder.BackupFolder;
 import winnow.backup.folder.Catalog;
-import winnow.backup.folder.FrameWriter;
+import winnow.backup.folder.LogWriter;
 import winnow.backup.folder.Piece;
 import winnow.backup.folder.Stretch;
 import winnow.model.IdSet;
@@ -42,16 +43,18 @@ class OldBackupsTest {
 
       try (BackupFolder folder = open(path)) {
         Stretch stretch = folder.catalog().stretches().getLast();
-        Stretch.LogFile old = stretch.log().getFirst();
-        try (FrameWriter file = FrameWriter.after(path, stretch.logFile(0), old.durable())) {
-          file.add(new Piece.Reclaimed(stretch.head().through(), new IdSet()));
-          var longer = new Stretch.LogFile(old.after(), old.begunMs(), file.sync());
-          folder.update(stretch, it -> it.logged(it.head(), List.of(longer)));
+        try (LogWriter.Step step = new LogWriter(folder.files()).begin(stretch)) {
+          step.add(new Piece.Reclaimed(stretch.head().through(), new IdSet()));
+          step.finish(log -> folder.update(stretch, it -> it.logged(it.head(), log)));
         }
         folder.inspect();
         assertThat(folder.catalog().newest()).as(name).isPresent();
       }
       assertRestores(path);
+      assertThat(Files.readAllBytes(path.resolve("catalog"))[14])
+          .as("the format, for which an older program refuses it")
+          .isEqualTo((byte) 5);
+      assertThat(path.resolve("catalog-copy")).doesNotExist();
     }
   }
 
@@ -77,14 +80,14 @@ class OldBackupsTest {
     Locale.setDefault(Locale.Category.FORMAT, Locale.forLanguageTag("ar-EG"));
     try {
       assertThat(stretch.objectsFile(1)).matches("000001-base-[0-9a-f]{16}/objects-0001");
-      assertThat(stretch.logFile(2)).endsWith("/log-000002");
+      assertThat(stretch.logFile(0)).endsWith("/log-000000");
     } finally {
       Locale.setDefault(Locale.Category.FORMAT, usual);
     }
   }
 
   private static BackupFolder open(Path path) {
-    return BackupFolder.open(path, Catalog.read(path).founded(), 2, _ -> {});
+    return BackupFolder.open(BackupFiles.in(path), Catalog.read(path).founded(), 2, _ -> {});
   }
 
   private static void assertRestores(Path path) {

@@ -15,6 +15,7 @@ import picocli.CommandLine.TypeConversionException;
 import picocli.CommandLine.UnmatchedArgumentException;
 import winnow.cli.operator.AbortCommand;
 import winnow.cli.operator.AuditCommand;
+import winnow.cli.operator.BackupPlace;
 import winnow.cli.operator.CanStopCommand;
 import winnow.cli.operator.DrainCommand;
 import winnow.cli.operator.ExplainCommand;
@@ -142,6 +143,7 @@ public final class Main {
         .setCaseInsensitiveEnumValuesAllowed(true)
         .registerConverter(Duration.class, converter(Durations::parse))
         .registerConverter(Path.class, converter(GivenPaths::parse))
+        .registerConverter(BackupPlace.class, converter(BackupPlace::parse))
         .setParameterExceptionHandler((mistake, _) -> mistyped(mistake))
         .setExecutionExceptionHandler((failure, command, _) -> main.failed(failure, command));
   }

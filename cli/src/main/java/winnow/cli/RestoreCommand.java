@@ -1,6 +1,5 @@
 package winnow.cli;
 
-import java.nio.file.Path;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
@@ -13,7 +12,9 @@ import picocli.CommandLine.ParameterException;
 import winnow.backup.DirectClient;
 import winnow.backup.continuous.Restore;
 import winnow.backup.continuous.Share;
+import winnow.backup.folder.BackupFiles;
 import winnow.backup.folder.FolderCheck;
+import winnow.cli.operator.BackupPlace;
 import winnow.cli.operator.Reading;
 import winnow.model.IdSet;
 import winnow.transfer.TransferFailure;
@@ -25,9 +26,11 @@ final class RestoreCommand extends TransferCommand implements Reading {
   @Option(
       names = "--from",
       required = true,
-      paramLabel = "FOLDER",
-      description = "The folder that 'backup' writes.")
-  Path folder = Path.of("");
+      paramLabel = "PLACE",
+      description = "The folder or s3://BUCKET/PREFIX that 'backup' writes.")
+  BackupPlace place = BackupPlace.NONE;
+
+  @Mixin BackupPlace.Access access = new BackupPlace.Access();
 
   @Option(
       names = "--at",
@@ -76,7 +79,8 @@ final class RestoreCommand extends TransferCommand implements Reading {
       loadShare(at, parse(share));
     } else if (finish != null) {
       DirectClient cluster = visit();
-      Restore restore = new Restore(folder, OptionalLong.of(at), Share.NONE, progress());
+      Restore restore =
+          new Restore(access.open(place, this::say), OptionalLong.of(at), Share.NONE, progress());
       sayRestored(
           "%,d objects as of TID %d".formatted(finish, at), restore.finish(cluster, finish));
     }
@@ -95,7 +99,8 @@ final class RestoreCommand extends TransferCommand implements Reading {
 
   private void loadShare(long tid, Share own) {
     DirectClient cluster = visit();
-    Restore restore = new Restore(folder, OptionalLong.of(tid), own, progress());
+    Restore restore =
+        new Restore(access.open(place, this::say), OptionalLong.of(tid), own, progress());
     restore.notes().forEach(this::say);
     say(
         "Loaded this share's %d objects. When all shares are loaded, give their sum to --finish."
@@ -110,8 +115,8 @@ final class RestoreCommand extends TransferCommand implements Reading {
   }
 
   /** Returns a clause that says which TIDs are covered. */
-  private String checkEveryFile() {
-    FolderCheck check = FolderCheck.of(folder);
+  private String checkEveryFile(BackupFiles files) {
+    FolderCheck check = FolderCheck.of(files);
     String coverage = check.proven().describeCoverage();
     if (!check.flaws().isEmpty()) {
       throw new TransferFailure(
@@ -121,13 +126,14 @@ final class RestoreCommand extends TransferCommand implements Reading {
   }
 
   private void restoreAll() {
+    BackupFiles files = access.open(place, this::say);
     DirectClient cluster = checkOnly ? null : visit();
-    String coverage = checkOnly && at == null ? "; " + checkEveryFile() : "";
+    String coverage = checkOnly && at == null ? "; " + checkEveryFile(files) : "";
     OptionalLong tid = at == null ? OptionalLong.empty() : OptionalLong.of(at);
     Restore restore =
         cluster != null && tid.isEmpty()
-            ? Restore.interruptedOrNewest(cluster, folder, progress())
-            : new Restore(folder, tid, progress());
+            ? Restore.interruptedOrNewest(cluster, files, progress())
+            : new Restore(files, tid, progress());
     restore.notes().forEach(this::say);
     if (!losses.missingAsLost) {
       restore.requireNoneMissing();

@@ -23,6 +23,7 @@ import winnow.backup.continuous.Restore;
 import winnow.backup.folder.Catalog;
 import winnow.cli.SharedCluster.Output;
 import winnow.model.IdSet;
+import winnow.platform.Folders;
 import winnow.testkit.JavaProcess;
 import winnow.testkit.TestCluster;
 import winnow.testkit.Time;
@@ -48,7 +49,7 @@ class ContinuousBackupTest extends BackedUpCluster {
 
     long logBytes = 0;
     for (Path file : filesIn(folder)) {
-      logBytes += file.getFileName().toString().startsWith("log") ? Files.size(file) : 0;
+      logBytes += file.toString().contains("/log/") ? Files.size(file) : 0;
     }
     assertThat(logBytes).isBetween(1L, 60_000L);
     try (TestCluster earlier = restored("--at", middle)) {
@@ -128,11 +129,9 @@ class ContinuousBackupTest extends BackedUpCluster {
       catchUp(one, two);
     }
     // With its copy, a damaged catalog does no harm.
-    Files.delete(folder.resolve("catalog-copy"));
-    Files.delete(other.resolve("catalog-copy"));
-    List<Path> files = filesIn(folder);
-    List<Path> foreign = filesIn(other);
-    assertThat(files).anyMatch(file -> file.toString().endsWith("log-000000"));
+    List<Path> files = neededOnceTheCopyIsDeleted(folder);
+    List<Path> foreign = neededOnceTheCopyIsDeleted(other);
+    assertThat(files).anyMatch(file -> file.toString().contains("/log/"));
 
     try (TestCluster fresh = TestCluster.throwaway(scratch, TestCluster.smallest())) {
       Object[] restore = {"restore", "--dir", fresh.local().dir(), "--from", folder};
@@ -143,12 +142,14 @@ class ContinuousBackupTest extends BackedUpCluster {
           assertNamed(file, bytes -> Arrays.copyOf(bytes, at));
           assertNamed(file, bytes -> flipped(bytes, at));
         }
-        if (!file.endsWith("catalog")) {
+        if (!file.getParent().endsWith("contents")) {
           byte[] others = Files.readAllBytes(foreign.get(files.indexOf(file)));
           assertNamed(file, _ -> others);
         }
         Files.delete(file);
-        assertThat(command(restore).err()).contains(file + " is missing");
+        assertThat(command(restore).err())
+            .contains(
+                (file.getParent().endsWith("contents") ? file.getParent() : file) + " is missing");
         Files.write(file, sound);
       }
       assertThat(command(restore).exitCode()).isZero();
@@ -292,6 +293,14 @@ class ContinuousBackupTest extends BackedUpCluster {
           });
     }
     return doomed;
+  }
+
+  private static List<Path> neededOnceTheCopyIsDeleted(Path backup) throws IOException {
+    Path contents = backup.resolve("contents");
+    Files.delete(contents.resolve(Folders.list(contents).getLast()));
+    return filesIn(backup).stream()
+        .filter(it -> !it.endsWith("claim") && !it.endsWith("catalog"))
+        .toList();
   }
 
   private Restore stateAt(long tid) {

@@ -50,17 +50,20 @@ class DeploymentTest {
   void systemdHasNoComplaintAboutTheUnit() throws Exception {
     SharedCluster.needs(SharedCluster.onPath("systemd-analyze").isPresent(), "systemd");
     run("cp", "-r", released("deploy").toString(), "units");
-    Path unit = folder.resolve("units/winnow@.service");
-    Files.writeString(
-        unit, Files.readString(unit).replace("=/opt/winnow/winnow", "=" + released("winnow")));
+    for (String name : List.of("winnow@.service", "winnow-backup.service")) {
+      Path unit = folder.resolve("units").resolve(name);
+      Files.writeString(
+          unit, Files.readString(unit).replace("=/opt/winnow/winnow", "=" + released("winnow")));
+    }
 
     String complaints =
         run(
             "env",
-            "SYSTEMD_UNIT_PATH=" + unit.getParent() + ":",
+            "SYSTEMD_UNIT_PATH=" + folder.resolve("units") + ":",
             "systemd-analyze",
             "verify",
-            "winnow@collector.service");
+            "winnow@collector.service",
+            "winnow-backup.service");
 
     assertThat(complaints).doesNotContain("winnow");
   }

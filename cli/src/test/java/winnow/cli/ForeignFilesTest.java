@@ -22,6 +22,7 @@ import org.junit.jupiter.api.io.TempDirFactory;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import winnow.backup.folder.BackupFiles;
 import winnow.backup.folder.BackupFolder;
 import winnow.platform.Folders;
 import winnow.platform.TrustedPaths;
@@ -65,7 +66,8 @@ class ForeignFilesTest {
       assertThat(failure(command, "--dir", dir.toString())).contains(REFUSAL);
     }
     assertThat(failure("up", "--dir", dir + "/below")).contains(REFUSAL);
-    assertThatThrownBy(() -> BackupFolder.open(dir, 1, 1, _ -> {})).hasMessageContaining(REFUSAL);
+    assertThatThrownBy(() -> BackupFolder.open(BackupFiles.in(dir), 1, 1, _ -> {}))
+        .hasMessageContaining(REFUSAL);
     assertThat(Folders.list(dir)).isEqualTo(before);
   }
 

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import winnow.backup.folder.BackupFiles;
 import winnow.backup.folder.Catalog;
 import winnow.testkit.TestCluster;
 import winnow.v1.StatusReply;
@@ -33,7 +34,8 @@ class KeptSettingsTest {
       run(old, "export", "--jsonl", text);
       run(old, "export", binary);
     }
-    assertThat(Catalog.lastKeepMs(backup)).isEqualTo(Duration.ofDays(30).toMillis());
+    assertThat(Catalog.lastKeepMs(BackupFiles.in(backup)))
+        .isEqualTo(Duration.ofDays(30).toMillis());
 
     try (TestCluster fresh = cluster(Duration.ofSeconds(5))) {
       assertThat(run(fresh, "restore", "--from", backup)).contains("is 7d", "is 1234");

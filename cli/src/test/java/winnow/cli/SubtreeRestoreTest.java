@@ -39,6 +39,7 @@ import winnow.backup.continuous.EarlierCopies;
 import winnow.backup.continuous.Restore;
 import winnow.backup.continuous.Subtree;
 import winnow.backup.continuous.SubtreeRestore;
+import winnow.backup.folder.BackupFiles;
 import winnow.backup.folder.Catalog;
 import winnow.cli.SharedCluster.Output;
 import winnow.client.WinnowClient;
@@ -401,7 +402,13 @@ class SubtreeRestoreTest extends BackedUpCluster {
 
     // As for a run that began before the first had linked.
     var subtree =
-        new Subtree(client, folder, Catalog.read(folder), OptionalLong.empty(), new IdSet(), top);
+        new Subtree(
+            client,
+            BackupFiles.in(folder),
+            Catalog.read(folder),
+            OptionalLong.empty(),
+            new IdSet(),
+            top);
     assertThatThrownBy(() -> new SubtreeRestore(client, subtree).linkUnder(0, false, () -> {}))
         .hasMessageContaining("already refers to " + copy);
 
@@ -429,7 +436,13 @@ class SubtreeRestoreTest extends BackedUpCluster {
 
     // As if the ids had jumped so far that the backup must say which of them exist.
     var subtree =
-        new Subtree(client, folder, Catalog.read(folder), OptionalLong.empty(), new IdSet(), top);
+        new Subtree(
+            client,
+            BackupFiles.in(folder),
+            Catalog.read(folder),
+            OptionalLong.empty(),
+            new IdSet(),
+            top);
     for (long taken = 0; taken <= CopyMark.PERIOD; taken += Api.MAX_IDS) {
       client.allocate(Api.MAX_IDS);
     }
@@ -443,7 +456,8 @@ class SubtreeRestoreTest extends BackedUpCluster {
     client.commit(afterTheJump.build());
     backUpOnce();
     OptionalLong at = OptionalLong.of(subtree.tid());
-    var fromNewer = new Subtree(client, folder, Catalog.read(folder), at, new IdSet(), top);
+    var fromNewer =
+        new Subtree(client, BackupFiles.in(folder), Catalog.read(folder), at, new IdSet(), top);
     assertThatThrownBy(() -> copies.requireNoneReachable(fromNewer, 1))
         .hasMessageContaining("already has " + copy);
   }
@@ -499,7 +513,13 @@ class SubtreeRestoreTest extends BackedUpCluster {
     long top = reclaimedAfterABackup();
     long parent = child(0, "busy");
     var subtree =
-        new Subtree(client, folder, Catalog.read(folder), OptionalLong.empty(), new IdSet(), top);
+        new Subtree(
+            client,
+            BackupFiles.in(folder),
+            Catalog.read(folder),
+            OptionalLong.empty(),
+            new IdSet(),
+            top);
     try (var editor = new Interloper(live.access().gateways().getFirst());
         WinnowClient behind =
             WinnowClient.builder(List.of(editor.url()), live.access().token())
@@ -601,7 +621,13 @@ class SubtreeRestoreTest extends BackedUpCluster {
     long archive = child(0, "archive");
     long top = reclaimedAfterABackup();
     var checked =
-        new Subtree(client, folder, Catalog.read(folder), OptionalLong.empty(), new IdSet(), top);
+        new Subtree(
+            client,
+            BackupFiles.in(folder),
+            Catalog.read(folder),
+            OptionalLong.empty(),
+            new IdSet(),
+            top);
     Runnable otherRun = () -> restoreSubtree(top);
 
     assertThatThrownBy(

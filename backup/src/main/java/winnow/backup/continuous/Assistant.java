@@ -1,51 +1,41 @@
 package winnow.backup.continuous;
 
 import com.google.common.base.Suppliers;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import winnow.backup.DirectClient;
-import winnow.backup.Workers;
-import winnow.backup.folder.BadFile;
+import winnow.backup.folder.BackupFiles;
 import winnow.backup.folder.Catalog;
-import winnow.backup.folder.SeenFile;
 import winnow.backup.folder.Stretch;
-import winnow.platform.TrustedPaths;
-import winnow.transfer.Pass;
 
 /**
  * A process that copies some partitions of a backup's scans, so that a base need not pass through
  * one machine. The backup copies whatever no assistant takes, and alone decides that a scan counts.
  */
-public record Assistant(DirectClient cluster, Path folder, Consumer<String> notes) {
+public record Assistant(
+    DirectClient cluster, BackupFiles files, ReadLimit limit, Consumer<String> notes) {
   private static final Duration CATALOG_AGE = Duration.ofSeconds(2);
 
-  /** Copies every partition that a scan lacks now, and that no other process is at. */
+  /** Copies every partition that a scan lacks now, and that no process has begun. */
   public void copyWhatIsLeft() {
     long founded = cluster.call(transferClient -> transferClient.cluster().topology().founded());
-    Catalog catalog = Catalog.read(TrustedPaths.require(folder));
+    files.storage().requireTrusted();
+    Catalog catalog = Catalog.read(files);
     if (catalog.founded() != founded) {
-      throw new BadFile(folder, "holds the backup of another database");
+      throw files.bad("", "holds the backup of another database");
     }
-    catalog.toScan().stream().filter(Stretch::hasObjects).forEach(this::copy);
+    catalog.toScan().stream()
+        .filter(Stretch::hasObjects)
+        .forEach(it -> copy(it, catalog.partitions()));
   }
 
-  private void copy(Stretch stretch) {
+  private void copy(Stretch stretch, int partitions) {
     Supplier<List<Stretch>> wanted =
-        Suppliers.memoizeWithExpiration(() -> Catalog.read(folder).toScan(), CATALOG_AGE);
-    Pass pass = stretch.pass();
-    var scan =
-        new PartitionScan(
-            cluster, folder, pass, notes, () -> ScanTaker.requireAmong(wanted.get(), stretch));
-    Workers.each(
-        Catalog.read(folder).partitions(),
-        Workers.READERS,
-        partition ->
-            scan.copy(
-                partition,
-                stretch.objectsFile(partition),
-                () -> new SeenFile(folder, stretch, partition).add(pass.seen())));
+        Suppliers.memoizeWithExpiration(() -> Catalog.read(files).toScan(), CATALOG_AGE);
+    Runnable ifWanted = () -> ScanTaker.requireAmong(wanted.get(), stretch);
+    new PartitionScan(cluster, files, stretch, stretch.pass(), limit, notes, ifWanted)
+        .copyUnclaimed(partitions);
   }
 }

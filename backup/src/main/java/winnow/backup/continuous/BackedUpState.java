@@ -1,7 +1,7 @@
 package winnow.backup.continuous;
 
-import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,16 +14,21 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import winnow.backup.Workers;
-import winnow.backup.folder.BadFile;
+import winnow.backup.folder.BackupFiles;
 import winnow.backup.folder.Catalog;
-import winnow.backup.folder.FrameReader;
 import winnow.backup.folder.Piece;
 import winnow.backup.folder.RescuedBodies;
+import winnow.backup.folder.Selection;
 import winnow.backup.folder.Stretch;
+import winnow.backup.folder.StretchFiles;
+import winnow.backup.folder.Summary;
+import winnow.backup.storage.BadFile;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.store.BulkCalls;
@@ -41,8 +46,9 @@ import winnow.transfer.TransferFailure;
  *     the newest state that is all, even what went after the last commit
  */
 record BackedUpState(
-    Path folder, Catalog catalog, List<Stretch> sources, long tid, long sweptThrough) {
-  static final int THREADS = Math.min(Workers.READERS, Runtime.getRuntime().availableProcessors());
+    BackupFiles files, Catalog catalog, List<Stretch> sources, long tid, long sweptThrough) {
+  private static final int THREADS =
+      Math.min(Workers.READERS, Runtime.getRuntime().availableProcessors());
 
   private static final String DONE_WITHOUT =
       ". An earlier base and the log are used instead. Rename that file, so that the backup notices it.";
@@ -50,25 +56,28 @@ record BackedUpState(
   /** What one reading found. {@code lost} have an empty body in place of their own. */
   record Found(IdSet objects, ReclaimedSet reclaimed, IdSet lost) {}
 
-  static BackedUpState of(Path folder, Catalog catalog, OptionalLong at) {
+  /** Which objects a reading is for, and which files and parts it needs for them. */
+  private record Scope(IntPredicate partitions, LongPredicate ids, Selection selection) {}
+
+  static BackedUpState of(BackupFiles files, Catalog catalog, OptionalLong at) {
     Stream<Catalog.Covered> ranges =
         at.isEmpty()
             ? catalog.listed().reversed().stream()
             : Stream.concat(catalog.coverage().stream(), catalog.listed().stream())
                 .filter(it -> it.has(at.getAsLong()));
-    Catalog.Covered range = ranges.findFirst().orElseThrow(() -> uncovered(folder, catalog, at));
+    Catalog.Covered range = ranges.findFirst().orElseThrow(() -> uncovered(files, catalog, at));
     long tid = at.orElse(range.through());
     List<Stretch> sources = catalog.sourcesOf(range.index(), tid, at.orElse(Long.MAX_VALUE));
-    return new BackedUpState(folder, catalog, sources, tid, at.orElse(Long.MAX_VALUE));
+    return new BackedUpState(files, catalog, sources, tid, at.orElse(Long.MAX_VALUE));
   }
 
-  private static TransferFailure uncovered(Path folder, Catalog catalog, OptionalLong at) {
+  private static TransferFailure uncovered(BackupFiles files, Catalog catalog, OptionalLong at) {
     long tid = at.orElse(0);
     boolean lost = catalog.stretches().stream().anyMatch(it -> it.doubts(tid));
     return new TransferFailure(
         "the backup in %s cannot restore %s: %s%s"
             .formatted(
-                folder,
+                files,
                 at.isEmpty() ? "anything" : "TID " + tid,
                 catalog.describeCoverage(),
                 lost
@@ -87,7 +96,7 @@ record BackedUpState(
     SequencedMap<String, BadFile> flaws = new LinkedHashMap<>();
     for (List<Stretch> way = sources; !way.isEmpty(); way = catalog.fromAnEarlierBase(way, tid)) {
       try {
-        T result = reading.apply(new BackedUpState(folder, catalog, way, tid, sweptThrough));
+        T result = reading.apply(new BackedUpState(files, catalog, way, tid, sweptThrough));
         flaws.values().forEach(flaw -> notes.accept(flaw.getMessage() + DONE_WITHOUT));
         return result;
       } catch (BadFile e) {
@@ -122,13 +131,13 @@ record BackedUpState(
     for (Stretch stretch : sources.reversed()) {
       long until = undatedUntil(stretch);
       if (isNeeded(stretch)) {
-        FrameReader.readWhole(
-            folder,
-            stretch.reclaimedFile(),
-            piece -> goneBy.accept(((Piece.Reclaimed) piece).ids(), until));
+        filesOf(stretch)
+            .reclaimed()
+            .read(Selection.ALL, piece -> goneBy.accept(((Piece.Reclaimed) piece).ids(), until));
       }
       readLog(
           stretch,
+          Selection.ofParts(part -> !part.reclaimed().isEmpty()),
           piece -> {
             if (piece instanceof Piece.Reclaimed gone) {
               long by = earliest.accumulateAndGet(Math.max(until, gone.after() + 1), Math::min);
@@ -139,40 +148,83 @@ record BackedUpState(
     for (Map.Entry<Long, IdSet> sweep : later.entrySet()) {
       reclaimed.addAll(sweep.getValue());
       if (isTheCount.test(reclaimed.size())) {
-        return Optional.of(new BackedUpState(folder, catalog, sources, tid, sweep.getKey()));
+        return Optional.of(new BackedUpState(files, catalog, sources, tid, sweep.getKey()));
       }
     }
     return Optional.empty();
   }
 
-  /** Hands over every object once, in batches, on up to {@link #THREADS} threads at once. */
+  /** Hands over every object once, in batches, on several threads at once. */
   Found read(Consumer<List<BulkCalls.Item>> receiver) {
     return read(Share.ALL, receiver);
   }
 
   /** The same for the objects of some partitions. It finds the reclaimed ids of all. */
   Found read(Share share, Consumer<List<BulkCalls.Item>> receiver) {
-    return read(share, receiver, _ -> true);
+    return read(scopeOf(share), receiver, _ -> true);
   }
 
   /** The same, for one who knows from an earlier reading which bodies are lost. */
   void readAgain(Share share, IdSet knownAsLost, Consumer<List<BulkCalls.Item>> receiver) {
-    read(share, receiver, knownAsLost::contains);
+    read(scopeOf(share), receiver, knownAsLost::contains);
+  }
+
+  /** Reads only the objects in some blocks of ids, and what has been reclaimed there. */
+  Found readBlocks(IdSet blocks, Consumer<List<BulkCalls.Item>> receiver) {
+    return read(scopeOf(blocks), receiver, _ -> true);
+  }
+
+  /** The same, for one who knows from an earlier reading which bodies are lost. */
+  void readBlocksAgain(IdSet blocks, IdSet knownAsLost, Consumer<List<BulkCalls.Item>> receiver) {
+    read(scopeOf(blocks), receiver, knownAsLost::contains);
+  }
+
+  /** Whether reading a few blocks costs less than reading all. */
+  boolean hasSummaries() {
+    return sources.stream().allMatch(Stretch::hasSummaries);
+  }
+
+  /** Of all objects that its files have through the TID, whether or not they were reclaimed. */
+  long highestId() {
+    AtomicLong highest = new AtomicLong(-1);
+    readHistory(
+        part -> {
+          if (part.newestTid() <= tid) {
+            highest.accumulateAndGet(part.highestId(), Math::max);
+          }
+          return part.newestTid() > tid;
+        },
+        version -> highest.accumulateAndGet(version.id(), Math::max));
+    return highest.get();
+  }
+
+  private Scope scopeOf(Share share) {
+    IntPredicate partitions = partition -> share.has(partition, catalog.partitions());
+    return new Scope(
+        partitions, id -> partitions.test(Ids.partition(id, catalog.partitions())), Selection.ALL);
+  }
+
+  private Scope scopeOf(IdSet blocks) {
+    BitSet partitions = new BitSet();
+    blocks.forEach(
+        block -> partitions.set(Ids.partition(block << Ids.BLOCK_BITS, catalog.partitions())));
+    return new Scope(
+        partitions::get, id -> blocks.contains(Ids.block(id)), Selection.ofBlocks(blocks));
   }
 
   private Found read(
-      Share share, Consumer<List<BulkCalls.Item>> receiver, LongPredicate mayBeLost) {
+      Scope scope, Consumer<List<BulkCalls.Item>> receiver, LongPredicate mayBeLost) {
     Found found = new Found(new IdSet(), new ReclaimedSet(), new IdSet());
     List<BulkCalls.Version> lost = new ArrayList<>();
-    Consumer<Piece> taker = piece -> receiver.accept(take(piece, share, found, lost));
+    Consumer<Piece> taker = piece -> receiver.accept(take(piece, scope, found, lost));
     // A scan's reclaimed ids are newer than the first part of its stretch's log.
-    scans().forEach(stretch -> FrameReader.readWhole(folder, stretch.reclaimedFile(), taker));
+    scans().forEach(stretch -> filesOf(stretch).reclaimed().read(scope.selection(), taker));
     Consumer<Piece> fromTheNewest = withoutLaterSweeps(taker);
     for (Stretch stretch : sources.reversed()) {
-      readStretch(stretch, share, fromTheNewest);
+      readStretch(stretch, scope, fromTheNewest);
     }
     for (BulkCalls.Version version :
-        RescuedBodies.search(folder, catalog, lost, sound -> receiver.accept(List.of(sound)))) {
+        RescuedBodies.search(files, catalog, lost, sound -> receiver.accept(List.of(sound)))) {
       long id = version.item().id();
       if (!mayBeLost.test(id)) {
         throw new TransferFailure(
@@ -185,9 +237,10 @@ record BackedUpState(
   }
 
   /**
-   * Hands over every version through the TID that its files have, one at a time and in any order.
+   * Hands over every version through the TID that the wanted parts have, and perhaps others, one at
+   * a time and in any order. {@code parts} is asked on several threads.
    */
-  void readHistory(Consumer<Revision> receiver) {
+  void readHistory(Predicate<Summary> parts, Consumer<Revision> receiver) {
     Object turn = new Object();
     Consumer<Piece> taker =
         piece -> {
@@ -195,7 +248,9 @@ record BackedUpState(
             Revision.in(piece).filter(it -> it.tid() <= tid).forEach(receiver);
           }
         };
-    sources.forEach(stretch -> readStretch(stretch, Share.ALL, taker));
+    Selection wanted = Selection.ofParts(part -> part.oldestTid() <= tid && parts.test(part));
+    sources.forEach(
+        stretch -> readStretch(stretch, new Scope(_ -> true, _ -> true, wanted), taker));
   }
 
   /**
@@ -205,7 +260,7 @@ record BackedUpState(
   BackedUpState onward() {
     List<Stretch> all = catalog.stretches();
     return new BackedUpState(
-        folder,
+        files,
         catalog,
         all.subList(all.indexOf(sources.getLast()), all.size()),
         Long.MAX_VALUE,
@@ -228,37 +283,40 @@ record BackedUpState(
     };
   }
 
-  private void readStretch(Stretch stretch, Share share, Consumer<Piece> taker) {
-    readLog(stretch, taker);
+  private void readStretch(Stretch stretch, Scope scope, Consumer<Piece> taker) {
+    readLog(stretch, scope.selection(), taker);
     if (stretch.isScanned() && stretch.hasObjects() && isNeeded(stretch)) {
-      RescuedBodies.read(folder, stretch, taker);
+      filesOf(stretch).rescued().forEach(file -> file.read(scope.selection(), taker));
       Workers.each(
           catalog.partitions(),
-          THREADS,
+          files.storage().isRemote() ? Workers.READERS : THREADS,
           partition -> {
-            if (share.has(partition, catalog.partitions())) {
-              FrameReader.readWhole(folder, stretch.objectsFile(partition), taker);
+            if (scope.partitions().test(partition)) {
+              filesOf(stretch).objects(partition).read(scope.selection(), taker);
             }
           });
     }
   }
 
-  private void readLog(Stretch stretch, Consumer<Piece> taker) {
+  private void readLog(Stretch stretch, Selection wanted, Consumer<Piece> taker) {
     boolean sweepsCount = undatedUntil(stretch) <= sweptThrough;
     for (int i = stretch.log().size() - 1; i >= 0; i--) {
-      Stretch.LogFile file = stretch.log().get(i);
-      if (follows(file.after())) {
-        FrameReader.readBackwards(
-            folder,
-            stretch.logFile(i),
-            file.durable(),
-            piece -> {
-              if (sweepsCount || !(piece instanceof Piece.Reclaimed)) {
-                taker.accept(piece);
-              }
-            });
+      if (follows(stretch.log().get(i).after())) {
+        filesOf(stretch)
+            .log(i)
+            .read(
+                wanted,
+                piece -> {
+                  if (sweepsCount || !(piece instanceof Piece.Reclaimed)) {
+                    taker.accept(piece);
+                  }
+                });
       }
     }
+  }
+
+  private StretchFiles filesOf(Stretch stretch) {
+    return new StretchFiles(files, stretch, catalog.partitions());
   }
 
   /** A later base that is not the first source is of no use here, and only its log counts. */
@@ -285,9 +343,9 @@ record BackedUpState(
 
   /** Returns the objects that count, but for those that it adds to {@code lost}. */
   private List<BulkCalls.Item> take(
-      Piece piece, Share share, Found found, List<BulkCalls.Version> lost) {
+      Piece piece, Scope scope, Found found, List<BulkCalls.Version> lost) {
     if (piece instanceof Piece.Edited edited) {
-      return take(edited.through(tid), share, found, lost);
+      return take(edited.through(tid), scope, found, lost);
     }
     List<BulkCalls.Item> items = new ArrayList<>();
     synchronized (found) {
@@ -297,7 +355,7 @@ record BackedUpState(
         for (BulkCalls.Version version : page.versions().reversed()) {
           long id = version.item().id();
           if (version.version() <= tid
-              && share.has(Ids.partition(id, catalog.partitions()), catalog.partitions())
+              && scope.ids().test(id)
               && !found.reclaimed().contains(id)
               && found.objects().add(id)) {
             if (page.isLost(version)) {

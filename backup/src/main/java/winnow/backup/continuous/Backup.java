@@ -1,5 +1,6 @@
 package winnow.backup.continuous;
 
+import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -14,10 +15,11 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import winnow.backup.DirectClient;
+import winnow.backup.folder.BackupFiles;
 import winnow.backup.folder.BackupFolder;
-import winnow.backup.folder.BadFile;
 import winnow.backup.folder.Catalog;
 import winnow.backup.folder.Stretch;
+import winnow.backup.storage.BadFile;
 import winnow.model.IdSet;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.Safeguards;
@@ -26,7 +28,7 @@ import winnow.transfer.TransferFailure;
 
 /**
  * A continuous backup that is running. It waits out any failure of the cluster, and ends only if
- * its folder fails. It takes no hold, so it may be killed at any moment.
+ * its storage fails. It takes no hold, so it may be killed at any moment.
  *
  * <p>One thread takes the log. Bases have another, and so have the scans that fill gaps, which must
  * not wait for a base. One looks after the files, and deletes what has expired. Another scrubs
@@ -35,15 +37,40 @@ import winnow.transfer.TransferFailure;
  */
 public final class Backup implements AutoCloseable {
   private static final Duration STEP = Duration.ofMillis(250);
+
+  /** Each step leaves a file, so steps are this far apart unless the window is short. */
+  private static final Duration LONGEST_STEP = Duration.ofSeconds(1);
+
+  private static final int STEPS_A_WINDOW = 16;
   private static final Duration GLANCE = Duration.ofMillis(50);
   private static final Duration INSPECT_EVERY = Duration.ofSeconds(10);
+
+  /** Inspections of a large backup are further apart, by this many times their own length. */
+  private static final int INSPECTION_REST_FACTOR = 100;
+
+  private static final Duration LONGEST_INSPECTION_REST = Duration.ofHours(1);
 
   /**
    * @param keep every state of this much of the past stays restorable
    * @param baseEvery a restore reads at most about this much of the log
+   * @param fitsTheSize whether a large database's bases are further apart, up to {@code keep}
    */
-  public record Retention(Duration keep, Duration baseEvery) {
-    public static final Retention STANDARD = new Retention(Duration.ofDays(7), Duration.ofDays(1));
+  public record Retention(Duration keep, Duration baseEvery, boolean fitsTheSize) {
+    public static final Retention STANDARD =
+        new Retention(Duration.ofDays(7), Duration.ofDays(1), true);
+
+    /** On average, bases that fit the size read no more than this. That is 8.6 TB a day. */
+    private static final long BYTES_A_SECOND = 100_000_000;
+
+    public Retention(Duration keep, Duration baseEvery) {
+      this(keep, baseEvery, false);
+    }
+
+    /** From the start of a base of this size to the start of the next. */
+    Duration after(long baseBytes) {
+      Duration bySize = Comparators.min(keep, Duration.ofSeconds(baseBytes / BYTES_A_SECOND));
+      return fitsTheSize ? Comparators.max(baseEvery, bySize) : baseEvery;
+    }
   }
 
   private final DirectClient cluster;
@@ -62,21 +89,34 @@ public final class Backup implements AutoCloseable {
   /** When the newest step began that left all which was acknowledged before it restorable. */
   private final AtomicLong currentAsOfNanos = new AtomicLong(System.nanoTime());
 
-  private long inspectedNanos = System.nanoTime();
+  /** Until when the log pauses. One who waits for it to catch up ends the pause. */
+  private final AtomicLong nextStepNanos = new AtomicLong(System.nanoTime());
+
+  private long nextInspectionNanos;
   private long scrubbedNanos = System.nanoTime();
 
-  /** Starts it. {@code notes} hears what an operator should know, on any thread. */
+  /** Starts one in a folder, without a key or a limit. */
   public Backup(DirectClient cluster, Path path, Retention retention, Consumer<String> notes) {
+    this(cluster, BackupFiles.in(path), retention, ReadLimit.NONE, notes);
+  }
+
+  /** Starts it. {@code notes} hears what an operator should know, on any thread. */
+  public Backup(
+      DirectClient cluster,
+      BackupFiles files,
+      Retention retention,
+      ReadLimit limit,
+      Consumer<String> notes) {
     this.cluster = cluster;
     this.retention = retention;
     this.notes = notes;
 
     int partitions = cluster.call(TransferClient::partitions);
     long founded = cluster.call(transferClient -> transferClient.cluster().topology().founded());
-    folder = BackupFolder.open(path, founded, partitions, notes);
+    folder = BackupFolder.open(files, founded, partitions, notes);
     reporter = new Reporter(cluster, folder);
     log = new LogTaker(cluster, folder, notes);
-    scans = new ScanTaker(cluster, folder, notes, this::requireRunning);
+    scans = new ScanTaker(cluster, folder, limit, notes, this::requireRunning);
     scrub = new FolderScrub(folder, this::requireRunning);
     try {
       prepare();
@@ -86,10 +126,10 @@ public final class Backup implements AutoCloseable {
     }
     threads =
         List.of(
-            repeat("log", STEP, this::follow),
+            repeat("log", STEP, this::followIfDue),
             repeat("bases", GLANCE, () -> scanNext(true)),
             repeat("gaps", GLANCE, () -> scanNext(false)),
-            repeat("files", STEP.multipliedBy(4), this::tendFiles),
+            repeat("files", STEP.multipliedBy(isRemote() ? 20 : 4), this::tendFiles),
             repeat("scrub", STEP, this::scrubIfDue),
             repeat("losses", STEP, this::reportLosses));
   }
@@ -109,6 +149,7 @@ public final class Backup implements AutoCloseable {
       if (Duration.ofNanos(System.nanoTime() - began).compareTo(patience) > 0) {
         return false;
       }
+      nextStepNanos.set(began);
       Uninterruptibles.sleepUninterruptibly(GLANCE);
     }
     return true;
@@ -126,7 +167,9 @@ public final class Backup implements AutoCloseable {
       Uninterruptibles.sleepUninterruptibly(GLANCE);
     }
     catchUpWithin(forever);
-    new FolderScrub(folder, this::requireRunning).roundAtFullSpeed();
+    if (!isRemote()) {
+      new FolderScrub(folder, this::requireRunning).roundAtFullSpeed();
+    }
     expire();
     // Reading files back may have found damage, which takes a new base to make up for.
     catchUpWithin(forever);
@@ -159,8 +202,26 @@ public final class Backup implements AutoCloseable {
       // Any other write would end this run before it could make room.
       expire();
     }
-    folder.inspect();
+    inspect();
     reporter.takeOver();
+  }
+
+  private void inspect() {
+    long began = System.nanoTime();
+    folder.inspect();
+    long restNanos = (System.nanoTime() - began) * INSPECTION_REST_FACTOR;
+    nextInspectionNanos =
+        System.nanoTime()
+            + Math.clamp(restNanos, INSPECT_EVERY.toNanos(), LONGEST_INSPECTION_REST.toNanos());
+  }
+
+  /** A bucket is not scrubbed. It guards its files itself, and charges for reading them. */
+  private boolean isRemote() {
+    return folder.files().storage().isRemote();
+  }
+
+  private boolean followIfDue() {
+    return System.nanoTime() - nextStepNanos.get() >= 0 && follow();
   }
 
   private boolean follow() {
@@ -187,6 +248,10 @@ public final class Backup implements AutoCloseable {
     if (current) {
       currentAsOfNanos.set(began);
     }
+    if (reachedEnd) {
+      Duration byWindow = Duration.ofMillis(dated.safeguards().graceMs() / STEPS_A_WINDOW);
+      nextStepNanos.set(began + Comparators.min(LONGEST_STEP, byWindow).toNanos());
+    }
     return !reachedEnd;
   }
 
@@ -210,7 +275,9 @@ public final class Backup implements AutoCloseable {
     // A base that began while the time of day was ahead must not put off the next.
     long ageMs = Math.abs(System.currentTimeMillis() - base.start().begunMs());
     if (recent.stream().anyMatch(Stretch::damaged)
-        || (base.isScanned() && changed && ageMs >= retention.baseEvery().toMillis())) {
+        || (base.isScanned()
+            && changed
+            && ageMs >= retention.after(base.scan().bytes()).toMillis())) {
       folder.beginBase();
     }
   }
@@ -221,9 +288,8 @@ public final class Backup implements AutoCloseable {
   }
 
   private synchronized boolean tendFiles() {
-    if (System.nanoTime() - inspectedNanos >= INSPECT_EVERY.toNanos()) {
-      folder.inspect();
-      inspectedNanos = System.nanoTime();
+    if (System.nanoTime() - nextInspectionNanos >= 0) {
+      inspect();
     }
     expire();
     return false;
@@ -235,7 +301,7 @@ public final class Backup implements AutoCloseable {
   }
 
   private boolean scrubIfDue() {
-    if (System.nanoTime() - scrubbedNanos >= INSPECT_EVERY.toNanos()) {
+    if (!isRemote() && System.nanoTime() - scrubbedNanos >= INSPECT_EVERY.toNanos()) {
       scrub.roundAtLeisure();
       scrubbedNanos = System.nanoTime();
     }

@@ -10,6 +10,7 @@ import java.util.stream.LongStream;
 import winnow.client.WinnowClient;
 import winnow.model.IdLine;
 import winnow.model.IdSet;
+import winnow.model.Ids;
 import winnow.model.message.Api;
 import winnow.transfer.CopyMark;
 import winnow.transfer.TransferFailure;
@@ -81,8 +82,8 @@ public final class EarlierCopies {
     IdSet backedUp = new IdSet();
     if (from < lowestAskable) {
       backedUp =
-          BackedUpState.of(state.folder(), state.catalog(), OptionalLong.empty())
-              .fromASoundBase(newest -> newest.read(_ -> {}).objects(), _ -> {});
+          BackedUpState.of(state.files(), state.catalog(), OptionalLong.empty())
+              .fromASoundBase(newest -> idsAbove(subtree.highestIdInState, newest), _ -> {});
       if (Math.max(backedUp.last(), firstOwnId) < lowestAskable) {
         throw new TransferFailure(
             "ids have jumped too far since this backup's end to tell whether an earlier run has"
@@ -106,6 +107,33 @@ public final class EarlierCopies {
               });
     }
     requireNoneAmong(suspects, subtree.members);
+  }
+
+  /** All higher ids that the state has, and their neighbours. The highest of all is exact. */
+  private static IdSet idsAbove(long lowest, BackedUpState state) {
+    IdSet blocks = new IdSet();
+    state.readHistory(
+        part -> {
+          synchronized (blocks) {
+            blocks.addAll(part.held());
+          }
+          return false;
+        },
+        version -> {
+          synchronized (blocks) {
+            blocks.add(Ids.block(version.id()));
+          }
+        });
+    long end = state.highestId() + 1;
+    IdSet ids = new IdSet();
+    blocks.forEach(
+        block -> {
+          long first = block << Ids.BLOCK_BITS;
+          if (lowest < Ids.nextBlock(first) && first < end) {
+            ids.addRun(first, (int) (Math.min(end, Ids.nextBlock(first)) - first));
+          }
+        });
+    return ids;
   }
 
   /** Each id is given with the originals whose mark it has. */

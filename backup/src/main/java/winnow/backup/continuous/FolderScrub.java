@@ -41,13 +41,13 @@ final class FolderScrub {
     round(this::restIfDue);
   }
 
-  private void round(Runnable afterEachFrame) {
+  private void round(Runnable afterEachPiece) {
     List<List<Stretch>> bases = folder.catalog().byFinishedBase();
-    bases.getLast().forEach(stretch -> folder.scrub(stretch, afterEachFrame));
+    bases.getLast().forEach(stretch -> folder.scrub(stretch, afterEachPiece));
     if (bases.size() > 1) {
       bases
           .get(Math.floorMod(turn++, bases.size() - 1))
-          .forEach(stretch -> folder.scrub(stretch, afterEachFrame));
+          .forEach(stretch -> folder.scrub(stretch, afterEachPiece));
     }
   }
 

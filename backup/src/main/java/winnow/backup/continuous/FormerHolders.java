@@ -1,59 +1,45 @@
 package winnow.backup.continuous;
 
+import java.util.Optional;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 import winnow.backup.reach.ScratchGraph;
 import winnow.model.IdSet;
+import winnow.model.Ids;
 
-/**
- * Says which objects have ever referred to others since a state's base. Each of the first questions
- * reads the history. For a deep graph it then turns the history round once, which takes much disk.
- */
+/** Says which objects have ever referred to others since a state's base. */
 final class FormerHolders implements AutoCloseable {
-  private static final int READINGS = 16;
+  /**
+   * Without summaries each reading is of the whole history, but turning it round takes much disk.
+   */
+  private static final int READINGS_WITHOUT_SUMMARIES = 16;
 
   private final BackedUpState state;
-  private int readings;
-  private @Nullable ScratchGraph reversed;
+  private final BlockGraph reversed;
 
   FormerHolders(BackedUpState state) {
     this.state = state;
+    int readings = state.hasSummaries() ? BlockGraph.USUAL_READINGS : READINGS_WITHOUT_SUMMARIES;
+    reversed = new BlockGraph(readings, this::readEdgesInto);
   }
 
   IdSet of(IdSet ids) {
     IdSet holders = new IdSet();
-    if (readings < READINGS) {
-      readings++;
-      state.readHistory(
-          version -> {
-            if (LongStream.of(version.refs()).anyMatch(ids::contains)) {
-              holders.add(version.id());
-            }
-          });
-    } else {
-      ScratchGraph graph = reversed();
-      ids.forEach(id -> graph.visit(id, holders::add));
-    }
+    reversed.load(ids);
+    ids.forEach(id -> reversed.visit(id, holders::add));
     return holders;
   }
 
-  private ScratchGraph reversed() {
-    if (reversed == null) {
-      ScratchGraph graph = new ScratchGraph();
-      reversed = graph;
-      state.readHistory(
-          version ->
-              LongStream.of(version.refs())
-                  .forEach(ref -> graph.add(ref, new long[] {version.id()}, 0)));
-      graph.index();
-    }
-    return reversed;
+  private void readEdgesInto(Optional<IdSet> blocks, ScratchGraph graph) {
+    state.readHistory(
+        part -> blocks.isEmpty() || part.referred().intersects(blocks.get()),
+        version ->
+            LongStream.of(version.refs())
+                .filter(ref -> blocks.isEmpty() || blocks.get().contains(Ids.block(ref)))
+                .forEach(ref -> graph.add(ref, new long[] {version.id()}, 0)));
   }
 
   @Override
   public void close() {
-    if (reversed != null) {
-      reversed.close();
-    }
+    reversed.close();
   }
 }

@@ -1,5 +1,6 @@
 package winnow.backup.continuous;
 
+import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLongBiConsumer;
@@ -8,7 +9,7 @@ import java.util.Map;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import winnow.backup.folder.Stretch;
-import winnow.backup.reach.ScratchGraph;
+import winnow.backup.folder.Summary;
 import winnow.model.IdSet;
 
 /**
@@ -35,7 +36,7 @@ final class FormerParents {
   }
 
   private final BackedUpState state;
-  private final ScratchGraph graph;
+  private final BlockGraph graph;
   private final IdSet tops;
   private final IdSet members;
 
@@ -51,7 +52,7 @@ final class FormerParents {
   /**
    * {@code graph} is of that state. The members are all that the tops lead to, and include them.
    */
-  FormerParents(BackedUpState state, ScratchGraph graph, IdSet tops, IdSet members) {
+  FormerParents(BackedUpState state, BlockGraph graph, IdSet tops, IdSet members) {
     this.state = state;
     this.graph = graph;
     this.tops = tops;
@@ -69,7 +70,11 @@ final class FormerParents {
     if (members.size() == tops.size()) {
       return new IdSet();
     }
-    state.readHistory(this::noteReferences);
+    IdSet ofMembers = Summary.blocksOf(members);
+    IdSet ofTops = Summary.blocksOf(tops);
+    state.readHistory(
+        part -> part.referred().intersects(ofMembers) || part.held().intersects(ofTops),
+        this::noteReferences);
     if (entrances.isEmpty()) {
       return referredToATop;
     }
@@ -77,7 +82,8 @@ final class FormerParents {
     if (above(0).isEmpty()) {
       return new IdSet();
     }
-    state.readHistory(this::noteDrops);
+    IdSet ofHolders = Summary.blocksOf(IdSet.of(Longs.toArray(entrances.keySet())));
+    state.readHistory(part -> part.held().intersects(ofHolders), this::noteDrops);
     return above(
         entrances()
             .filter(it -> tops.contains(it.getKey()))

@@ -1,6 +1,5 @@
 package winnow.backup.continuous;
 
-import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,11 +8,14 @@ import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import winnow.backup.folder.BadFile;
+import winnow.backup.folder.BackupFiles;
 import winnow.backup.folder.Catalog;
-import winnow.backup.folder.FrameReader;
 import winnow.backup.folder.Piece;
+import winnow.backup.folder.Selection;
 import winnow.backup.folder.Stretch;
+import winnow.backup.folder.StretchFiles;
+import winnow.backup.folder.Summary;
+import winnow.backup.storage.BadFile;
 import winnow.model.IdSet;
 import winnow.transfer.TransferFailure;
 
@@ -24,16 +26,19 @@ import winnow.transfer.TransferFailure;
  * before or after its own TID, so it speaks only for the states that are made from it.
  */
 final class LastStateWith {
-  private final Path folder;
+  private final BackupFiles files;
   private final Catalog catalog;
   private final IdSet ids;
+  private final Selection sweeps;
   private final Map<Stretch, Long> goneAfter = new HashMap<>();
   private final Map<Stretch, Boolean> inScan = new HashMap<>();
 
-  LastStateWith(Path folder, Catalog catalog, long... ids) {
-    this.folder = folder;
+  LastStateWith(BackupFiles files, Catalog catalog, long... ids) {
+    this.files = files;
     this.catalog = catalog;
     this.ids = IdSet.of(ids);
+    IdSet blocks = Summary.blocksOf(this.ids);
+    sweeps = Selection.ofParts(part -> part.reclaimed().intersects(blocks));
   }
 
   /** The newest state of all, if every one lacks one of the ids. */
@@ -55,7 +60,7 @@ final class LastStateWith {
         }
       }
     }
-    return BackedUpState.of(folder, catalog, OptionalLong.empty());
+    return BackedUpState.of(files, catalog, OptionalLong.empty());
   }
 
   private Optional<BackedUpState> findIn(Catalog.Covered range) {
@@ -63,7 +68,7 @@ final class LastStateWith {
     if (tid < range.from()) {
       return Optional.empty();
     }
-    var state = new BackedUpState(folder, catalog, catalog.sourcesOf(range.index(), tid), tid, tid);
+    var state = new BackedUpState(files, catalog, catalog.sourcesOf(range.index(), tid), tid, tid);
     // Whoever reads the state meets the same files, and tells of them.
     return state.fromASoundBase(this::hasIt, _ -> {}) ? Optional.of(state) : Optional.empty();
   }
@@ -111,8 +116,7 @@ final class LastStateWith {
     // The log has an id only once, so the files that have the ids make all others needless.
     for (int i = stretch.log().size() - 1; i >= 0 && found.size() < ids.size(); i--) {
       try {
-        FrameReader.readBackwards(
-            folder, stretch.logFile(i), stretch.log().get(i).durable(), taker);
+        filesOf(stretch).log(i).read(sweeps, taker);
       } catch (BadFile e) {
         flaw = e;
       }
@@ -125,8 +129,12 @@ final class LastStateWith {
 
   private boolean searchScan(Stretch stretch) {
     Map<Long, Long> found = new HashMap<>();
-    FrameReader.readWhole(folder, stretch.reclaimedFile(), noting(found));
+    filesOf(stretch).reclaimed().read(sweeps, noting(found));
     return !found.isEmpty();
+  }
+
+  private StretchFiles filesOf(Stretch stretch) {
+    return new StretchFiles(files, stretch, catalog.partitions());
   }
 
   /** Notes after which TID each of the ids went. No sweep is dated after a newer one. */

@@ -12,9 +12,7 @@ import java.util.function.Consumer;
 import winnow.backup.DirectClient;
 import winnow.backup.Workers;
 import winnow.backup.folder.BackupFolder;
-import winnow.backup.folder.Extent;
-import winnow.backup.folder.FrameWriter;
-import winnow.backup.folder.LoggedLists;
+import winnow.backup.folder.LogWriter;
 import winnow.backup.folder.Piece;
 import winnow.backup.folder.Stretch;
 import winnow.ledger.BackupCalls;
@@ -43,11 +41,8 @@ record LogTaker(
     DirectClient cluster,
     BackupFolder folder,
     Consumer<String> notes,
-    LoggedLists lists,
+    LogWriter writer,
     StepSize size) {
-  private static final long FILE_BYTES = 1L << 30;
-  private static final long FILE_MS = 600_000;
-
   private record Wanted(LongArrayList ids, LongArrayList tids) {
     /** Each object's versions then stand together, so a store can give most of them as edits. */
     void sort() {
@@ -56,7 +51,7 @@ record LogTaker(
   }
 
   LogTaker(DirectClient cluster, BackupFolder folder, Consumer<String> notes) {
-    this(cluster, folder, notes, new LoggedLists(), new StepSize());
+    this(cluster, folder, notes, new LogWriter(folder.files()), new StepSize());
   }
 
   /** Begins a stretch at the newest commit, with a base that owes nothing to earlier ones. */
@@ -91,12 +86,7 @@ record LogTaker(
       return isKept(seen, true);
     }
     Optional<List<ChangePage.Change>> commits = commits(head.through(), newest);
-    List<Stretch.LogFile> log = withRoom(stretch);
-    Stretch.LogFile last = log.removeLast();
-    String name = stretch.logFile(log.size());
-    lists.begin(name, last.durable());
-    try (FrameWriter file =
-        FrameWriter.after(folder.path(), name, last.durable(), /* forSequels= */ true)) {
+    try (LogWriter.Step file = writer.begin(stretch)) {
       if (commits.isPresent() && !copyVersions(commits.get(), file, seen)) {
         return false;
       }
@@ -114,9 +104,7 @@ record LogTaker(
       } else {
         long through = commits.get().isEmpty() ? head.through() : commits.get().getLast().tid();
         sweepsIn(news).forEach(it -> file.add(new Piece.Reclaimed(it.tid() - 1, it.ids())));
-        log.add(new Stretch.LogFile(last.after(), last.begunMs(), file.sync()));
-        folder.update(stretch, it -> it.logged(headAt(through, news), log));
-        lists.end(name, log.getLast().durable());
+        file.finish(log -> folder.update(stretch, it -> it.logged(headAt(through, news), log)));
         return through >= newest.lastCommit();
       }
       return false;
@@ -168,7 +156,7 @@ record LogTaker(
    * one step, which a single commit never is.
    */
   private boolean copyVersions(
-      List<ChangePage.Change> commits, FrameWriter file, PositionsSeen seen) {
+      List<ChangePage.Change> commits, LogWriter.Step file, PositionsSeen seen) {
     Map<Integer, Wanted> wanted = new TreeMap<>();
     int partitions = folder.catalog().partitions();
     for (ChangePage.Change commit : commits) {
@@ -191,7 +179,7 @@ record LogTaker(
   }
 
   private void copyShare(
-      int partition, Wanted wanted, FrameWriter file, PositionsSeen seen, BooleanSupplier fits) {
+      int partition, Wanted wanted, LogWriter.Step file, PositionsSeen seen, BooleanSupplier fits) {
     wanted.sort();
     while (!wanted.ids().isEmpty() && fits.getAsBoolean()) {
       BulkCalls.Written answer =
@@ -206,23 +194,11 @@ record LogTaker(
               transferClient ->
                   LostBodyCheck.on(transferClient, partition, answer.versions(), answer.lost()));
       var page = new Piece.Versions(checked.versions(), checked.lost(), 0);
-      lists.write(new Piece.Edited(page, answer.edits()), file);
+      file.add(new Piece.Edited(page, answer.edits()));
       Backup.noteLost(checked.lost(), notes);
       wanted.ids().removeElements(0, answer.answered());
       wanted.tids().removeElements(0, answer.answered());
     }
-  }
-
-  /** The stretch's files, of which the last has room. */
-  private static List<Stretch.LogFile> withRoom(Stretch stretch) {
-    List<Stretch.LogFile> log = new ArrayList<>(stretch.log());
-    long now = System.currentTimeMillis();
-    if (log.isEmpty()
-        || log.getLast().durable().bytes() >= FILE_BYTES
-        || Math.abs(now - log.getLast().begunMs()) >= FILE_MS) {
-      log.add(new Stretch.LogFile(stretch.head().through(), now, Extent.NONE));
-    }
-    return log;
   }
 
   private BackupCalls.News news(BackupCalls.Place since) {

@@ -1,7 +1,6 @@
 package winnow.backup.continuous;
 
 import com.google.common.hash.Hashing;
-import java.nio.file.Path;
 import winnow.backup.DirectClient;
 import winnow.backup.folder.BackupFolder;
 import winnow.backup.folder.Catalog;
@@ -12,9 +11,9 @@ import winnow.model.message.LedgerCalls;
 /**
  * Tells the ledger what a folder can restore, for the status. Thread-safe.
  *
- * <p>The ledger keeps the last report under each name. The name stands for the machine and the
- * path, so an empty disk in a lost one's place replaces its report. The folder remembers the name,
- * so a folder that was moved withdraws the report from its old place.
+ * <p>The ledger keeps the last report under each name. The name stands for the bucket, or for the
+ * machine and the path, so an empty disk in a lost one's place replaces its report. The folder
+ * remembers the name, so a folder that was moved withdraws the report from its old place.
  */
 final class Reporter {
   private final DirectClient cluster;
@@ -30,7 +29,7 @@ final class Reporter {
   Reporter(DirectClient cluster, BackupFolder folder) {
     this.cluster = cluster;
     this.folder = folder;
-    name = nameOf(folder.path());
+    name = Hashing.murmur3_128().hashUnencodedChars(folder.files().storage().identity()).asLong();
   }
 
   /** To be called before the first report. */
@@ -66,11 +65,5 @@ final class Reporter {
 
   private void send(long backup, long tid, long position) {
     cluster.askLedger(new BackupCalls.Report(new LedgerRecord.BackedUp(backup, tid, position)));
-  }
-
-  private static long nameOf(Path path) {
-    return Hashing.murmur3_128()
-        .hashUnencodedChars(DirectClient.machine() + path.toAbsolutePath().normalize())
-        .asLong();
   }
 }

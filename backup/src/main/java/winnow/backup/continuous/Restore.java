@@ -17,9 +17,11 @@ import winnow.backup.DirectClient;
 import winnow.backup.Import;
 import winnow.backup.Progress;
 import winnow.backup.RestoredSafeguards;
-import winnow.backup.folder.BadFile;
+import winnow.backup.folder.BackupFiles;
 import winnow.backup.folder.Catalog;
 import winnow.backup.folder.Stretch;
+import winnow.backup.storage.BadFile;
+import winnow.backup.storage.StorageFailure;
 import winnow.ledger.BackupCalls;
 import winnow.model.IdSet;
 import winnow.model.message.Safeguards;
@@ -42,24 +44,29 @@ public final class Restore {
   private long bytes;
 
   /** Checks the newest state, or that at a TID. A flaw is a {@link BadFile}, which names it. */
+  public Restore(BackupFiles files, OptionalLong at, Progress progress) {
+    this(files, at, Share.ALL, progress);
+  }
+
+  /** The same in a folder without a key. */
   public Restore(Path folder, OptionalLong at, Progress progress) {
-    this(folder, at, Share.ALL, progress);
+    this(BackupFiles.in(folder), at, progress);
   }
 
   /**
    * The same for one process's share of the objects. Its references are checked only when all
    * shares are {@link #finish finished}.
    */
-  public Restore(Path folder, OptionalLong at, Share share, Progress progress) {
-    this(folder, catalog -> BackedUpState.of(folder, catalog, at), share, progress);
+  public Restore(BackupFiles files, OptionalLong at, Share share, Progress progress) {
+    this(files, catalog -> BackedUpState.of(files, catalog, at), share, progress);
   }
 
   private Restore(
-      Path folder, Function<Catalog, BackedUpState> choice, Share share, Progress progress) {
+      BackupFiles files, Function<Catalog, BackedUpState> choice, Share share, Progress progress) {
     this.share = share;
     this.progress = progress;
     Checked checked =
-        choice.apply(Catalog.read(folder, notes::add)).fromASoundBase(this::check, notes::add);
+        choice.apply(Catalog.read(files, notes::add)).fromASoundBase(this::check, notes::add);
     state = checked.state();
     ids = checked.ids();
     dangling.removeAll(ids.objects());
@@ -69,10 +76,11 @@ public final class Restore {
    * The state that an interrupted restore was loading into the cluster, if the backup still gives
    * exactly that. Otherwise the newest, which a cluster with another load refuses.
    */
-  public static Restore interruptedOrNewest(DirectClient cluster, Path folder, Progress progress) {
+  public static Restore interruptedOrNewest(
+      DirectClient cluster, BackupFiles files, Progress progress) {
     long load =
         cluster.askLedger(new BackupCalls.GetNews(BackupCalls.Place.NOWHERE, false)).openLoad();
-    Restore newest = new Restore(folder, OptionalLong.empty(), progress);
+    Restore newest = new Restore(files, OptionalLong.empty(), progress);
     if (load == 0 || load == newest.loadName()) {
       return newest;
     }
@@ -86,10 +94,10 @@ public final class Restore {
                     catalog.sourcesOf(range.index(), tid, Long.MAX_VALUE),
                     way -> !way.isEmpty(),
                     way -> catalog.fromAnEarlierBase(way, tid)))
-        .map(way -> new BackedUpState(folder, catalog, way, tid, Long.MAX_VALUE))
+        .map(way -> new BackedUpState(files, catalog, way, tid, Long.MAX_VALUE))
         .flatMap(state -> withName(state, load).stream())
         .findFirst()
-        .map(state -> new Restore(folder, _ -> state, Share.ALL, progress))
+        .map(state -> new Restore(files, _ -> state, Share.ALL, progress))
         .orElse(newest);
   }
 
@@ -212,7 +220,7 @@ public final class Restore {
     Import load = Import.beginUnchecked(cluster, loadName(), newest().place().position());
     try {
       return work.apply(load);
-    } catch (TransferFailure | BadFile e) {
+    } catch (TransferFailure | BadFile | StorageFailure e) {
       throw new TransferFailure(
           "%s. The restore is incomplete: run it again, or restore into another new cluster"
               .formatted(e.getMessage()));

@@ -16,7 +16,10 @@ record Revision(long id, long tid, boolean isWhole, long[] refs, long[] dropped)
     return switch (piece) {
       case Piece.Versions page -> page.versions().stream().map(Revision::of);
       case Piece.Edited(Piece.Versions page, var edits) ->
-          Stream.concat(in(page), edits.stream().map(edit -> of(page, edit)));
+          Stream.concat(
+              in(page),
+              edits.stream().map(edit -> of(page.versions().get(edit.base()).item().id(), edit)));
+      case Piece.Sequel(long id, var edits) -> edits.stream().map(edit -> of(id, edit));
       default -> Stream.empty();
     };
   }
@@ -25,8 +28,7 @@ record Revision(long id, long tid, boolean isWhole, long[] refs, long[] dropped)
     return new Revision(whole.item().id(), whole.version(), true, whole.item().refs(), new long[0]);
   }
 
-  private static Revision of(Piece.Versions page, BulkCalls.Edit edit) {
-    long id = page.versions().get(edit.base()).item().id();
+  private static Revision of(long id, BulkCalls.Edit edit) {
     return new Revision(id, edit.version(), false, edit.change().added(), edit.change().dropped());
   }
 }

@@ -1,21 +1,17 @@
 package winnow.backup.continuous;
 
-import com.google.common.util.concurrent.Uninterruptibles;
-import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import winnow.backup.DirectClient;
 import winnow.backup.Workers;
+import winnow.backup.folder.BackupFiles;
 import winnow.backup.folder.BackupFolder;
-import winnow.backup.folder.BadFile;
-import winnow.backup.folder.Extent;
-import winnow.backup.folder.FrameWriter;
+import winnow.backup.folder.PartWriter;
 import winnow.backup.folder.Piece;
-import winnow.backup.folder.SeenFile;
-import winnow.backup.folder.StalledScans;
 import winnow.backup.folder.Stretch;
+import winnow.backup.storage.BadFile;
 import winnow.model.Position;
 import winnow.model.message.LedgerCalls;
 import winnow.transfer.Pass;
@@ -25,29 +21,34 @@ import winnow.transfer.TransferFailure;
 /**
  * Takes a stretch's scan, or goes on with one that was interrupted.
  *
- * <p>The catalog learns where the stores stood before a file keeps what they gave. So a scan counts
- * only if all its runs read the history that the ledger has at its end, and that the log follows.
+ * <p>Each part of a file says where the stores stood when they gave it. So a scan counts only if
+ * all its runs read the history that the ledger has at its end, and that the log follows.
  *
  * @param goOn is run before each call to a store, and throws if the backup has been stopped
  */
-record ScanTaker(DirectClient cluster, BackupFolder folder, Consumer<String> notes, Runnable goOn) {
-  private static final Duration ASSISTANTS_POLL = Duration.ofMillis(500);
-
+record ScanTaker(
+    DirectClient cluster,
+    BackupFolder folder,
+    ReadLimit limit,
+    Consumer<String> notes,
+    Runnable goOn) {
   void take(Stretch stretch) {
     Pass pass = stretch.pass();
     stretch.scan().seen().forEach(pass.seen()::add);
-    if (stretch.hasObjects()) {
-      copyObjects(stretch, pass);
-    }
+    long bytes = stretch.hasObjects() ? copyObjects(stretch, pass) : 0;
     long marker = cluster.call(Passes::mark);
     LedgerCalls.Newest newest = cluster.askLedger(new LedgerCalls.GetNewest());
     // No version that was replaced after this has expired, and nothing reachable here is reclaimed.
     long wholeFrom = Math.max(stretch.start().tid(), newest.oldestSnapshot());
-    try (FrameWriter file =
-        FrameWriter.unpublished(folder.path(), stretch.reclaimedFile(), Extent.NONE)) {
-      cluster.readReclaimed(marker, ids -> file.add(new Piece.Reclaimed(wholeFrom, ids)));
-      file.publishChecked(goOn);
-    }
+    long key = BackupFiles.newNameKey();
+    PartWriter file = new PartWriter(folder.files(), stretch.reclaimedFolder(key));
+    cluster.readReclaimed(
+        marker,
+        ids -> {
+          goOn.run();
+          file.add(new Piece.Reclaimed(wholeFrom, ids));
+        });
+    file.publish();
     long clockMs = cluster.askLedger(LedgerCalls.GetMoment.NOW).clockMs();
     pass.seen().add(new Position(marker, newest.term()));
     pass.seen().add(newest.end());
@@ -60,7 +61,8 @@ record ScanTaker(DirectClient cluster, BackupFolder folder, Consumer<String> not
         stretch,
         it -> {
           requireAmong(folder.catalog().toScan(), it);
-          return it.scanned(wholeFrom, System.currentTimeMillis(), marker, clockMs);
+          var done = new Stretch.Scan(List.of(), marker, clockMs, key, bytes);
+          return it.scanned(wholeFrom, System.currentTimeMillis(), done);
         });
     if (stretch.start().base()) {
       notes.accept("A base is done. " + folder.catalog().describeProgress());
@@ -71,59 +73,36 @@ record ScanTaker(DirectClient cluster, BackupFolder folder, Consumer<String> not
     }
   }
 
-  private void copyObjects(Stretch stretch, Pass pass) {
-    var scan =
-        new PartitionScan(
-            cluster,
-            folder.path(),
-            pass,
-            notes,
-            () -> {
-              goOn.run();
-              requireAmong(folder.catalog().toScan(), stretch);
-            });
-    StalledScans stalled = new StalledScans(folder.path());
-    while (!copyWhatIsLeft(scan, stretch, stalled)) {
-      scan.goOn().run();
-      Uninterruptibles.sleepUninterruptibly(ASSISTANTS_POLL);
-    }
-    List<SeenFile> ofAssistants =
-        IntStream.range(0, folder.catalog().partitions())
-            .mapToObj(partition -> new SeenFile(folder.path(), stretch, partition))
-            .toList();
+  /** Returns their size. It waits for no {@link Assistant}, but joins those that are not done. */
+  private long copyObjects(Stretch stretch, Pass pass) {
+    Runnable ifWanted =
+        () -> {
+          goOn.run();
+          requireAmong(folder.catalog().toScan(), stretch);
+        };
+    var scan = new PartitionScan(cluster, folder.files(), stretch, pass, limit, notes, ifWanted);
+    int partitions = folder.catalog().partitions();
+    AtomicLong bytes = new AtomicLong();
     try {
-      ofAssistants.forEach(file -> file.readInto(pass.seen()));
+      scan.copyUnclaimed(partitions);
+      Workers.each(
+          partitions,
+          Workers.READERS,
+          partition -> {
+            scan.copy(partition);
+            bytes.addAndGet(scan.writerOf(partition).collect());
+          });
     } catch (BadFile e) {
-      folder.update(stretch, Stretch::withDamage);
-      throw new TransferFailure(String.valueOf(e.getMessage()));
+      folder.markIfFails(
+          stretch,
+          () -> IntStream.range(0, partitions).forEach(p -> scan.writerOf(p).requireSound()));
+      // A file that is damaged takes a new base. One that cannot be written ends the backup.
+      requireAmong(folder.catalog().toScan(), stretch);
+      throw e;
     }
-    saveSeen(stretch, pass);
-    ofAssistants.forEach(SeenFile::delete);
-  }
-
-  /** False if an {@link Assistant} is still at some partition. */
-  private boolean copyWhatIsLeft(PartitionScan scan, Stretch stretch, StalledScans stalled) {
-    AtomicBoolean done = new AtomicBoolean(true);
-    Workers.each(
-        folder.catalog().partitions(),
-        Workers.READERS,
-        partition -> {
-          String name = stretch.objectsFile(partition);
-          Runnable saveSeen = () -> saveSeen(stretch, scan.pass());
-          if (scan.copy(partition, name, saveSeen)) {
-            return;
-          }
-          if (stalled.hasStalled(name)) {
-            scan.takeOver(partition, name, saveSeen);
-          } else {
-            done.set(false);
-          }
-        });
-    return done.get();
-  }
-
-  private void saveSeen(Stretch stretch, Pass pass) {
+    // If these are of a lost history, the log's next step begins anew.
     folder.update(stretch, it -> it.scanning(pass.seen().bounds()));
+    return bytes.get();
   }
 
   static void requireAmong(List<Stretch> wanted, Stretch stretch) {

@@ -3,25 +3,27 @@ package winnow.backup.continuous;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.LongFunction;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import winnow.backup.folder.BackupFiles;
 import winnow.backup.folder.Catalog;
+import winnow.backup.folder.Summary;
 import winnow.backup.reach.ScratchGraph;
 import winnow.client.WinnowClient;
-import winnow.client.WinnowException;
 import winnow.model.IdSet;
+import winnow.store.BulkCalls;
 import winnow.transfer.TransferFailure;
-import winnow.v1.ExplainReply.Fate;
 import winnow.v1.ReadRequest;
 import winnow.v1.StoredObject;
 
 /**
  * The part of a backup that a running database has lost below some objects. It ends at the objects
- * that the database still has, such as the old parent or a shared picture.
+ * that the database still has, such as the old parent or a shared picture. It reads the backup's
+ * indexes, and then only the parts that have or name its objects.
  */
 public final class Subtree {
   private static final int IDS_A_READ = 10_000;
@@ -30,7 +32,7 @@ public final class Subtree {
   final long[] tops;
   final IdSet leftOut;
   final IdSet members = new IdSet();
-  final IdSet lostInState = new IdSet();
+  IdSet lostInState = new IdSet();
   long highestIdInState;
   private final List<String> notes = new ArrayList<>();
   private IdSet shared = new IdSet();
@@ -44,7 +46,7 @@ public final class Subtree {
    */
   public Subtree(
       WinnowClient client,
-      Path folder,
+      BackupFiles files,
       Catalog catalog,
       OptionalLong at,
       IdSet leftOut,
@@ -56,7 +58,7 @@ public final class Subtree {
         .getObjectsList()
         .forEach(Subtree::requireReclaimed);
     BackedUpState wanted =
-        at.isPresent() ? BackedUpState.of(folder, catalog, at) : lastState(client, folder, catalog);
+        at.isPresent() ? BackedUpState.of(files, catalog, at) : lastState(client, files, catalog);
     state = wanted.fromASoundBase(candidate -> collect(client, candidate), notes::add);
     if (at.isEmpty()) {
       requireLastVersions();
@@ -69,9 +71,7 @@ public final class Subtree {
    */
   public IdSet formerParents(WinnowClient client) {
     IdSet all = formerParents.and(members);
-    LongStream.of(shared.toArray())
-        .filter(id -> isDeleted(id, it -> client.explain(it).getFate()))
-        .forEach(all::add);
+    all.addAll(new DeletedAmong(shared, client).find());
     return all;
   }
 
@@ -132,8 +132,8 @@ public final class Subtree {
   }
 
   /** Nothing says where a restore or a forced recovery left the history that it came from. */
-  private BackedUpState lastState(WinnowClient client, Path folder, Catalog catalog) {
-    BackedUpState last = new LastStateWith(folder, catalog, tops).find();
+  private BackedUpState lastState(WinnowClient client, BackupFiles files, Catalog catalog) {
+    BackedUpState last = new LastStateWith(files, catalog, tops).find();
     if (catalog.founded() != client.status().getFounded()
         || !catalog.current().contains(last.sources().getLast())) {
       throw new TransferFailure(
@@ -144,17 +144,11 @@ public final class Subtree {
   }
 
   private BackedUpState collect(WinnowClient client, BackedUpState from) {
-    try (ScratchGraph graph = new ScratchGraph()) {
-      Object turn = new Object();
-      BackedUpState.Found ids =
-          from.read(
-              items -> {
-                synchronized (turn) {
-                  items.forEach(item -> graph.add(item.id(), item.refs(), item.body().length));
-                }
-              });
-      graph.index();
-      IdSet all = walk(client, graph, from, ids.objects(), new IdSet());
+    IdSet inBackup = new IdSet();
+    lostInState = new IdSet();
+    int readings = from.hasSummaries() ? BlockGraph.USUAL_READINGS : 0;
+    try (var graph = new BlockGraph(readings, (blocks, to) -> load(from, blocks, to, inBackup))) {
+      IdSet all = walk(client, graph, from, inBackup, new IdSet());
       formerParents = new FormerParents(from, graph, IdSet.of(tops), all).find();
       IdSet strangers = leftOut.without(all).without(shared);
       if (!strangers.isEmpty()) {
@@ -162,19 +156,33 @@ public final class Subtree {
             "--without names objects that would not be restored anyway: "
                 + TransferFailure.some(strangers));
       }
-      members.addAll(leftOut.isEmpty() ? all : walk(client, graph, from, ids.objects(), leftOut));
-      lostInState.addAll(ids.lost());
-      highestIdInState = ids.objects().last();
+      highestIdInState = from.highestId();
+      members.addAll(leftOut.isEmpty() ? all : walk(client, graph, from, inBackup, leftOut));
       return from;
     }
+  }
+
+  private void load(BackedUpState from, Optional<IdSet> blocks, ScratchGraph to, IdSet inBackup) {
+    Object turn = new Object();
+    Consumer<List<BulkCalls.Item>> adding =
+        items -> {
+          synchronized (turn) {
+            items.forEach(item -> to.add(item.id(), item.refs(), item.body().length));
+          }
+        };
+    var found = blocks.isPresent() ? from.readBlocks(blocks.get(), adding) : from.read(adding);
+    inBackup.addAll(found.objects());
+    lostInState.addAll(found.lost());
   }
 
   /** A member that was reclaimed later than a top may have been edited in between. */
   private void requireLastVersions() {
     IdSet written = new IdSet();
+    IdSet blocks = Summary.blocksOf(members);
     state
         .onward()
         .readHistory(
+            part -> part.newestTid() > state.tid() && part.held().intersects(blocks),
             version -> {
               if (version.tid() > state.tid() && members.contains(version.id())) {
                 written.add(version.id());
@@ -189,53 +197,36 @@ public final class Subtree {
 
   /** Returns the reclaimed objects that the tops lead to. */
   private IdSet walk(
-      WinnowClient client, ScratchGraph graph, BackedUpState from, IdSet inBackup, IdSet ends) {
+      WinnowClient client, BlockGraph graph, BackedUpState from, IdSet inBackup, IdSet ends) {
     IdSet found = new IdSet();
     IdSet seen = IdSet.of(tops);
     seen.addAll(ends);
     shared = new IdSet();
     for (List<Long> level = Longs.asList(tops); !level.isEmpty(); ) {
-      LongArrayList below = new LongArrayList();
+      IdSet gone = new IdSet();
       for (List<Long> some : Lists.partition(level, IDS_A_READ)) {
         var request = ReadRequest.newBuilder().addAllIds(some).build();
         for (StoredObject object : client.versions(request).getObjectsList()) {
-          if (object.getState() == StoredObject.State.PRESENT) {
-            shared.add(object.getId());
-            continue;
-          }
-          requireIn(from, inBackup, object.getId());
-          found.add(object.getId());
-          graph.visit(
-              object.getId(),
-              ref -> {
-                if (seen.add(ref)) {
-                  below.add(ref);
-                }
-              });
+          (object.getState() == StoredObject.State.PRESENT ? shared : gone).add(object.getId());
         }
       }
+      graph.load(gone);
+      LongArrayList below = new LongArrayList();
+      gone.forEach(
+          id -> {
+            requireIn(from, inBackup, id);
+            graph.visit(
+                id,
+                ref -> {
+                  if (seen.add(ref)) {
+                    below.add(ref);
+                  }
+                });
+          });
+      found.addAll(gone);
       level = below;
     }
     return found;
-  }
-
-  static boolean isDeleted(long id, LongFunction<Fate> explain) {
-    Fate fate;
-    try {
-      fate = explain.apply(id);
-    } catch (WinnowException e) {
-      throw notKnown(id, "The check failed: " + e.getMessage());
-    }
-    if (fate == Fate.UNDECIDED) {
-      throw notKnown(id, "The check had no time to look everywhere");
-    }
-    return fate != Fate.REACHABLE;
-  }
-
-  private static TransferFailure notKnown(long id, String reason) {
-    return new TransferFailure(
-        "the objects refer to %d, and it is not known whether that was deleted too. With --with-parents they are restored either way. %s"
-            .formatted(id, reason));
   }
 
   private static void requireIn(BackedUpState state, IdSet inBackup, long id) {

@@ -14,6 +14,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
+import winnow.backup.folder.Summary;
 import winnow.client.WinnowClient;
 import winnow.client.WinnowException;
 import winnow.ledger.CommitMemory;
@@ -88,7 +89,8 @@ public final class SubtreeRestore {
           timer.scheduleWithFixedDelay(() -> renew(hold), everyMs, everyMs, TimeUnit.MILLISECONDS);
       createEmpty();
       onceNumbered.run();
-      subtree.state.readAgain(Share.ALL, subtree.lostInState, this::write);
+      subtree.state.readBlocksAgain(
+          Summary.blocksOf(subtree.members), subtree.lostInState, this::write);
       send();
       turn = new LinkingTurn(client, hold, newId(subtree.tops[0]));
       turn.takeAndCheck(again ? () -> {} : () -> requireNoOtherCopy(parent));

@@ -1,14 +1,5 @@
 package winnow.backup.folder;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
-import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.channels.OverlappingFileLockException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,100 +11,85 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import winnow.platform.Folders;
-import winnow.platform.TrustedPaths;
+import winnow.backup.Workers;
+import winnow.backup.storage.BadFile;
+import winnow.backup.storage.BucketStorage;
+import winnow.backup.storage.FolderStorage;
+import winnow.backup.storage.Storage;
 
 /**
- * A backup's folder, as its one writer has it. Files are durable before the catalog lists them, and
- * are deleted after it has stopped to, so a kill at any moment leaves a sound backup. Thread-safe.
+ * A backup, as the process that writes its catalog has it. Files are durable before the catalog
+ * lists them, and are deleted after it has stopped to, so a kill at any moment leaves a sound
+ * backup. Thread-safe.
  */
 public final class BackupFolder implements AutoCloseable {
-  private static final String LOCK = "lock";
   private static final Set<String> BEFORE_A_CATALOG =
-      Set.of(LOCK, CatalogFiles.FIRST + ".partial", "lost+found");
-  private static final long LITTLE_ROOM_BYTES = 1 << 20;
+      Set.of(FolderStorage.LOCK, CatalogFiles.FOLDER, CatalogFiles.OLD + ".partial", "lost+found");
   private static final Pattern STRETCH =
       Pattern.compile("(\\p{Nd}{6,9})-(base|more)-\\p{XDigit}{16}");
 
-  private final Path path;
-  private final FileChannel lock;
+  private final BackupFiles files;
+  private final Storage.Writer lock;
+  private final CatalogFiles catalogFiles;
   private final Consumer<String> notes;
   private volatile Catalog catalog;
 
-  private BackupFolder(Path path, FileChannel lock, Consumer<String> notes, Catalog catalog) {
-    this.notes = notes;
-    this.path = path;
+  private BackupFolder(
+      BackupFiles files,
+      Storage.Writer lock,
+      long founded,
+      int partitions,
+      Consumer<String> notes) {
+    this.files = files;
     this.lock = lock;
-    this.catalog = catalog;
-  }
-
-  /** Takes up the backup of this database in a folder, or begins one if it is empty or missing. */
-  public static BackupFolder open(Path path, long founded, int partitions, Consumer<String> notes) {
-    try {
-      TrustedPaths.createFolder(path);
-      if (!CatalogFiles.exist(path) && !BEFORE_A_CATALOG.containsAll(Folders.list(path))) {
-        throw new BadFile(
-            path,
-            "is not empty, and has no file '" + CatalogFiles.FIRST + "'; choose an empty folder");
-      }
-      FileChannel lock =
-          FileChannel.open(
-              path.resolve(LOCK),
-              StandardOpenOption.CREATE,
-              StandardOpenOption.READ,
-              StandardOpenOption.WRITE);
-      try {
-        if (!tryLock(lock)) {
-          throw new BadFile(path, "is in use by another backup");
-        }
-        Catalog catalog =
-            CatalogFiles.exist(path)
-                ? Catalog.read(path, notes)
-                : new Catalog(founded, partitions, List.of(), false, List.of(), List.of());
-        if (catalog.founded() != founded) {
-          throw new BadFile(path, "holds the backup of another database; choose an empty folder");
-        }
-        return new BackupFolder(path, lock, notes, catalog);
-      } catch (IOException | RuntimeException e) {
-        lock.close();
-        throw e;
-      }
-    } catch (IOException e) {
-      throw new BadFile(path, e);
+    this.notes = notes;
+    catalogFiles = new CatalogFiles(files);
+    catalog =
+        catalogFiles.exist()
+            ? catalogFiles.read(notes)
+            : new Catalog(founded, partitions, List.of(), false, List.of(), List.of());
+    if (catalog.founded() != founded) {
+      throw files.bad("", "holds the backup of another database; choose an empty place");
     }
   }
 
-  public Path path() {
-    return path;
+  /** Takes up the backup of this database, or begins one if the place is empty or missing. */
+  public static BackupFolder open(
+      BackupFiles files, long founded, int partitions, Consumer<String> notes) {
+    files.storage().requireTrusted();
+    if (!isEmpty(files.storage()) && !Catalog.exists(files)) {
+      throw files.bad("", "is not empty, and has no backup's catalog; choose an empty place");
+    }
+    Storage.Writer lock = files.storage().openForWriting();
+    try {
+      return new BackupFolder(files, lock, founded, partitions, notes);
+    } catch (RuntimeException e) {
+      lock.close();
+      throw e;
+    }
+  }
+
+  private static boolean isEmpty(Storage storage) {
+    return storage.list("").keySet().stream()
+        .allMatch(name -> BEFORE_A_CATALOG.contains(name) || name.startsWith(BucketStorage.PROBE));
+  }
+
+  public BackupFiles files() {
+    return files;
   }
 
   public Catalog catalog() {
     return catalog;
   }
 
-  /**
-   * Notes in the lock file under which name this run reports to the ledger. If the last run had
-   * another, {@code withdraw} gets that one first.
-   */
+  /** See {@link Storage.Writer#reportAs}. */
   public void reportAs(long name, LongConsumer withdraw) {
-    try {
-      ByteBuffer noted = ByteBuffer.allocate(Long.BYTES);
-      if (lock.read(noted, 0) == Long.BYTES) {
-        if (noted.getLong(0) == name) {
-          return;
-        }
-        withdraw.accept(noted.getLong(0));
-      }
-      lock.write(noted.clear().putLong(0, name), 0);
-      lock.force(false);
-    } catch (IOException e) {
-      throw new BadFile(path.resolve(LOCK), e);
-    }
+    lock.reportAs(name, withdraw);
   }
 
   /** Whether the folder itself has gone, as when its disk is unmounted. */
   public boolean isGone() {
-    return !Folders.exists(path.resolve(LOCK));
+    return lock.isGone();
   }
 
   /** Begins a base that owes nothing to earlier ones. See {@link Stretch.Start#resumesAt}. */
@@ -172,13 +148,13 @@ public final class BackupFolder implements AutoCloseable {
   public void inspect() {
     for (Stretch stretch : catalog.stretches()) {
       if (!stretch.damaged()) {
-        markIfFails(stretch, () -> files(stretch).glance());
+        markIfFails(stretch, () -> filesOf(stretch).glance());
         // Format 2 did not list this file.
         listRescued(stretch);
       }
     }
     synchronized (this) {
-      if (!CatalogFiles.bothHold(path, catalog)) {
+      if (!catalogFiles.bothHold(catalog)) {
         save(catalog);
       }
     }
@@ -190,29 +166,25 @@ public final class BackupFolder implements AutoCloseable {
    */
   public boolean findsNewestDamaged() {
     if (isGone()) {
-      throw new BadFile(path.resolve(LOCK), "is missing");
+      throw files.bad(FolderStorage.LOCK, BadFile.MISSING);
     }
     Stretch newest = catalog.stretches().getLast();
-    markIfFails(newest, () -> files(newest).glance());
+    markIfFails(newest, () -> filesOf(newest).glance());
     return catalog.stretches().getLast().damaged();
   }
 
   /**
    * Reads the stretch's files from the disk, and marks it if one is unsound. {@code goOn} is run
-   * after each frame, and may wait, or throw to give up.
+   * after each piece, and may wait, or throw to give up.
    */
   public void scrub(Stretch stretch, Runnable goOn) {
     if (catalog.countsAsSound(stretch)) {
-      markIfFails(stretch, () -> files(stretch).readBack(_ -> {}, goOn));
+      markIfFails(stretch, () -> filesOf(stretch).readBack(1, _ -> {}, goOn));
     }
   }
 
   public boolean isFull() {
-    try {
-      return Files.getFileStore(path).getUsableSpace() < LITTLE_ROOM_BYTES;
-    } catch (IOException e) {
-      throw new BadFile(path, e);
-    }
+    return lock.isFull();
   }
 
   /**
@@ -224,7 +196,7 @@ public final class BackupFolder implements AutoCloseable {
     Stretch base = before.expired(isOld).stretches().getFirst();
     if (!base.equals(before.stretches().getFirst())) {
       RescuedBodies bodies = new RescuedBodies();
-      markIfFails(base, () -> files(base).readBack(bodies::noteLost, goOn));
+      markIfFails(base, () -> filesOf(base).readBack(Workers.READERS, bodies::noteLost, goOn));
       UnaryOperator<Catalog> fromBase = it -> it.expired(each -> each.start().equals(base.start()));
       // Damage may have been found meanwhile, so that the older stretches are needed after all.
       if (fromBase.apply(catalog).stretches().getFirst().start().equals(base.start())) {
@@ -234,31 +206,27 @@ public final class BackupFolder implements AutoCloseable {
       }
     }
     int first = catalog.stretches().getFirst().start().number();
-    for (String name : Folders.list(path)) {
+    for (String name : files.storage().list("").keySet()) {
       Matcher stretch = STRETCH.matcher(name);
       if (stretch.matches() && Integer.parseInt(stretch.group(1)) < first) {
-        delete(path.resolve(name));
+        files.storage().deleteStartingWith(name + "/");
       }
     }
   }
 
   @Override
   public void close() {
-    try {
-      lock.close();
-    } catch (IOException e) {
-      throw new BadFile(path, e);
-    }
+    lock.close();
   }
 
   /** The disk may be full, so all files that have none of the bodies go before it writes them. */
   private void rescue(RescuedBodies bodies, List<Stretch> older, Stretch base, Runnable goOn) {
-    List<StretchFiles.Listed> all = older.stream().flatMap(it -> files(it).all().stream()).toList();
-    List<StretchFiles.Listed> holders = bodies.holdersAmong(all, goOn);
+    List<BackupFile> all = older.stream().flatMap(it -> filesOf(it).all().stream()).toList();
+    List<BackupFile> holders = bodies.holdersAmong(all, goOn);
     if (!holders.isEmpty()) {
       makeRoom(it -> it.withDamageBefore(base));
-      all.stream().filter(it -> !holders.contains(it)).forEach(StretchFiles.Listed::delete);
-      bodies.save(path, base, holders, goOn);
+      all.stream().filter(it -> !holders.contains(it)).forEach(BackupFile::delete);
+      bodies.save(files, base, holders, goOn);
       listRescued(base);
     }
   }
@@ -271,17 +239,18 @@ public final class BackupFolder implements AutoCloseable {
         save(rest);
       } catch (BadFile e) {
         // The disk may be full. If it has failed instead, so does this.
-        CatalogFiles.writeOnAFullDisk(path, rest);
+        catalogFiles.writeOnAFullDisk(rest);
         catalog = rest;
       }
     }
   }
 
-  private StretchFiles files(Stretch stretch) {
-    return new StretchFiles(path, stretch, catalog.partitions());
+  private StretchFiles filesOf(Stretch stretch) {
+    return new StretchFiles(files, stretch, catalog.partitions());
   }
 
-  private void markIfFails(Stretch stretch, Runnable check) {
+  /** Marks the stretch as damaged if the check throws a {@link BadFile}. */
+  public void markIfFails(Stretch stretch, Runnable check) {
     try {
       check.run();
     } catch (BadFile e) {
@@ -294,7 +263,7 @@ public final class BackupFolder implements AutoCloseable {
   }
 
   private void listRescued(Stretch stretch) {
-    if (!stretch.hasRescued() && Folders.exists(path.resolve(stretch.rescuedFile()))) {
+    if (!stretch.hasRescued() && !filesOf(stretch).rescued().isEmpty()) {
       update(stretch, Stretch::withRescued);
     }
   }
@@ -311,23 +280,7 @@ public final class BackupFolder implements AutoCloseable {
   }
 
   private void save(Catalog next) {
-    CatalogFiles.write(path, next);
+    catalogFiles.write(next);
     catalog = next;
-  }
-
-  static boolean tryLock(FileChannel file) throws IOException {
-    try {
-      return file.tryLock() != null;
-    } catch (OverlappingFileLockException e) {
-      return false;
-    }
-  }
-
-  private static void delete(Path folder) {
-    try {
-      MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
-    } catch (IOException e) {
-      throw new BadFile(folder, e);
-    }
   }
 }

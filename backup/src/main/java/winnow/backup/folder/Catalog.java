@@ -45,11 +45,15 @@ public record Catalog(
     }
   }
 
-  /** The {@code --keep} of the last run in this folder, or 0. */
-  public static long lastKeepMs(Path folder) {
-    return CatalogFiles.exist(folder)
-        ? read(folder).settings().stream().mapToLong(Settings::keepMs).max().orElse(0)
+  /** The {@code --keep} of the last run in this place, or 0. */
+  public static long lastKeepMs(BackupFiles files) {
+    return exists(files)
+        ? read(files).settings().stream().mapToLong(Settings::keepMs).max().orElse(0)
         : 0;
+  }
+
+  public static boolean exists(BackupFiles files) {
+    return new CatalogFiles(files).exist();
   }
 
   /**
@@ -75,12 +79,16 @@ public record Catalog(
   }
 
   public static Catalog read(Path folder) {
-    return read(folder, _ -> {});
+    return read(BackupFiles.in(folder));
+  }
+
+  public static Catalog read(BackupFiles files) {
+    return read(files, _ -> {});
   }
 
   /** {@code notes} hears if the catalog is damaged, and its copy is taken. */
-  public static Catalog read(Path folder, Consumer<String> notes) {
-    return CatalogFiles.read(folder, notes);
+  public static Catalog read(BackupFiles files, Consumer<String> notes) {
+    return new CatalogFiles(files).read(notes);
   }
 
   /** Oldest first, and without what needs a damaged stretch. */

@@ -1,31 +1,145 @@
 package winnow.backup.folder;
 
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Consumer;
-import winnow.platform.Folders;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import winnow.backup.storage.BadFile;
+import winnow.backup.storage.StorageFailure;
 
-/** Nothing can be restored without the catalog, so a folder has it twice. */
+/**
+ * Each change of a catalog is a new generation, and the highest counts. Nothing can be restored
+ * without it, so each is stored twice. For one thread at a time.
+ *
+ * <p>A writer takes the number after the one that it last read or wrote, so of two writers one
+ * finds the name taken. A writer that was paused may find it free again, since old generations are
+ * deleted. So a write counts only if a listing afterwards shows no higher one.
+ */
 final class CatalogFiles {
-  static final String FIRST = "catalog";
-  static final String COPY = "catalog-copy";
+  static final String FOLDER = "contents";
 
-  private CatalogFiles() {}
+  /** Before format 5 this was the catalog. Now it makes an older program refuse the backup. */
+  static final String OLD = "catalog";
 
-  static boolean exist(Path folder) {
-    return Folders.exists(folder.resolve(FIRST)) || Folders.exists(folder.resolve(COPY));
+  private static final String COPY = "-copy";
+  private static final int DIGITS = 12;
+  private static final Pattern GENERATION = Pattern.compile("\\d{" + DIGITS + "}(" + COPY + ")?");
+
+  private final BackupFiles files;
+
+  /** The last that was read or written. A catalog from before format 5 has 0. */
+  private long generation;
+
+  private boolean hasWritten;
+
+  CatalogFiles(BackupFiles files) {
+    this.files = files;
   }
 
-  static Catalog read(Path folder, Consumer<String> notes) {
+  boolean exist() {
+    return newest() > 0 || hasOld(OLD) || hasOld(OLD + COPY);
+  }
+
+  /** The backup may be running, and delete a generation while it is read. */
+  Catalog read(Consumer<String> notes) {
+    while (true) {
+      generation = newest();
+      List<String> flaws = new ArrayList<>();
+      try {
+        Catalog catalog =
+            generation == 0
+                ? readEither(OLD, this::readOld, flaws)
+                : readEither(nameOf(generation), this::readOne, flaws);
+        if (flaws.isEmpty() || newest() == generation) {
+          flaws.forEach(notes);
+          return catalog;
+        }
+      } catch (BadFile e) {
+        if (newest() == generation) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** Nothing is reported or deleted until both are durable, so either of them will do. */
+  void write(Catalog catalog) {
+    writeFirst(catalog);
+    create(nameOf(generation) + COPY, catalog);
+    deleteOlder();
+  }
+
+  /** Gives the copy's room to a catalog that is smaller. The next write brings the copy back. */
+  void writeOnAFullDisk(Catalog catalog) {
+    String first = generation == 0 ? OLD : nameOf(generation);
+    // The copy goes only if the first is sound.
+    var _ = generation == 0 ? readOld(first) : readOne(first);
+    files.storage().deleteStartingWith(first + COPY);
+    writeFirst(catalog);
+    deleteOlder();
+  }
+
+  boolean bothHold(Catalog catalog) {
     try {
-      return readOne(folder, FIRST);
+      return readOne(nameOf(generation)).equals(catalog)
+          && readOne(nameOf(generation) + COPY).equals(catalog);
+    } catch (BadFile _) {
+      return false;
+    }
+  }
+
+  private void writeFirst(Catalog catalog) {
+    create(nameOf(generation + 1), catalog);
+    generation++;
+  }
+
+  private void create(String name, Catalog catalog) {
+    if (files.create(name, Draft.of(List.of(new Piece.Contents(catalog)))).isEmpty()) {
+      throw overtaken();
+    }
+  }
+
+  private void deleteOlder() {
+    Collection<String> names = files.storage().list(FOLDER).keySet();
+    if (highestOf(names) > generation) {
+      throw overtaken();
+    }
+    names.stream()
+        .filter(name -> name.length() >= DIGITS)
+        .map(name -> FOLDER + "/" + name.substring(0, DIGITS))
+        .filter(name -> name.compareTo(nameOf(generation)) < 0)
+        .distinct()
+        .forEach(files.storage()::deleteStartingWith);
+    if (!hasWritten) {
+      replaceOld();
+      hasWritten = true;
+    }
+  }
+
+  private void replaceOld() {
+    try {
+      files.read(OLD);
+    } catch (BadFile _) {
+      files.storage().deleteStartingWith(OLD);
+      var _ = files.create(OLD, new Draft());
+    }
+  }
+
+  private StorageFailure overtaken() {
+    return new StorageFailure(
+        files + " is in use by another backup, which has written to it since this one last did");
+  }
+
+  private Catalog readEither(String name, Function<String, Catalog> reading, List<String> flaws) {
+    try {
+      return reading.apply(name);
     } catch (BadFile first) {
       try {
-        Catalog copy = readOne(folder, COPY);
-        notes.accept("%s, so %s is used.".formatted(first.getMessage(), COPY));
+        Catalog copy = reading.apply(name + COPY);
+        flaws.add(first.getMessage() + ", so its copy is used.");
         return copy;
       } catch (BadFile second) {
         first.addSuppressed(second);
@@ -34,47 +148,43 @@ final class CatalogFiles {
     }
   }
 
-  /** Nothing is reported or deleted until both are durable, so either of them will do. */
-  static void write(Path folder, Catalog catalog) {
-    writeOne(folder, FIRST, catalog);
-    writeOne(folder, COPY, catalog);
+  private Catalog readOne(String name) {
+    return catalogIn(name, files.read(name).pieces());
   }
 
-  static boolean bothHold(Path folder, Catalog catalog) {
-    try {
-      return readOne(folder, FIRST).equals(catalog) && readOne(folder, COPY).equals(catalog);
-    } catch (BadFile e) {
-      return false;
+  private Catalog readOld(String name) {
+    if (files.versionOf(name, files.storage().read(name)) == BackupFiles.VERSION) {
+      throw files.bad(FOLDER, "is missing or empty, and should hold the catalog");
     }
-  }
-
-  /** Gives the copy's room to a catalog that is smaller. The next write brings the copy back. */
-  static void writeOnAFullDisk(Path folder, Catalog catalog) {
-    readOne(folder, FIRST);
-    try {
-      Files.deleteIfExists(FrameWriter.partial(folder, COPY));
-      Files.deleteIfExists(folder.resolve(COPY));
-      Folders.sync(folder);
-    } catch (IOException e) {
-      throw new BadFile(folder.resolve(COPY), e);
-    }
-    writeOne(folder, FIRST, catalog);
-  }
-
-  private static void writeOne(Path folder, String name, Catalog catalog) {
-    int version = catalog.replaced().isEmpty() ? Frames.USUAL_VERSION : Frames.VERSION;
-    try (FrameWriter file = FrameWriter.unpublished(folder, name, version)) {
-      file.add(new Piece.Contents(catalog));
-      file.publish();
-    }
-  }
-
-  private static Catalog readOne(Path folder, String name) {
     List<Piece> pieces = new ArrayList<>();
-    FrameReader.readWhole(folder, name, pieces::add);
+    new OldFile(files, name).read(Selection.ALL, pieces::add);
+    return catalogIn(name, pieces);
+  }
+
+  private Catalog catalogIn(String name, List<Piece> pieces) {
     if (pieces.size() == 1 && pieces.getFirst() instanceof Piece.Contents(Catalog catalog)) {
       return catalog;
     }
-    throw new BadFile(folder.resolve(name), "is not a backup's catalog");
+    throw files.bad(name, "is not a backup's catalog");
+  }
+
+  private boolean hasOld(String name) {
+    return files.storage().size(name).isPresent();
+  }
+
+  private long newest() {
+    return highestOf(files.storage().list(FOLDER).keySet());
+  }
+
+  private static long highestOf(Collection<String> names) {
+    return names.stream()
+        .filter(GENERATION.asMatchPredicate())
+        .mapToLong(name -> Long.parseLong(name.substring(0, DIGITS)))
+        .max()
+        .orElse(0);
+  }
+
+  private static String nameOf(long generation) {
+    return String.format(Locale.ROOT, "%s/%0" + DIGITS + "d", FOLDER, generation);
   }
 }

@@ -1,8 +1,9 @@
 package winnow.backup.folder;
 
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import winnow.backup.Workers;
+import winnow.backup.storage.BadFile;
 
 /**
  * What a reading of all a backup's files has found.
@@ -12,20 +13,21 @@ import java.util.List;
  */
 public record FolderCheck(Catalog proven, List<String> flaws) {
   /** It changes nothing, and the backup may be running. */
-  public static FolderCheck of(Path folder) {
-    Catalog catalog = Catalog.read(folder);
+  public static FolderCheck of(BackupFiles files) {
+    Catalog catalog = Catalog.read(files);
     List<Stretch> checked = new ArrayList<>();
     List<String> flaws = new ArrayList<>();
     for (Stretch stretch : catalog.stretches()) {
       try {
         if (!stretch.damaged()) {
-          new StretchFiles(folder, stretch, catalog.partitions()).readBack(_ -> {}, () -> {});
+          new StretchFiles(files, stretch, catalog.partitions())
+              .readBack(Workers.READERS, _ -> {}, () -> {});
         }
         checked.add(stretch);
       } catch (BadFile e) {
         checked.add(stretch.withDamage());
         // It may have expired meanwhile.
-        if (Catalog.read(folder).countsAsSound(stretch)) {
+        if (Catalog.read(files).countsAsSound(stretch)) {
           flaws.add(String.valueOf(e.getMessage()));
         }
       }

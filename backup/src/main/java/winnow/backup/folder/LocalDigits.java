@@ -1,23 +1,22 @@
 package winnow.backup.folder;
 
-import java.nio.file.Path;
 import java.util.stream.Collectors;
-import winnow.platform.Folders;
+import winnow.backup.storage.Storage;
 
 /** Format 1 numbered its files with the digits of the writer's locale, such as Arabic ones. */
 final class LocalDigits {
   private LocalDigits() {}
 
   /** The name that a stretch's file has in this folder. If it is missing, the one that is given. */
-  static String find(Path folder, String name) {
+  static String find(Storage storage, String name) {
     int slash = name.indexOf('/');
-    if (slash < 0 || Folders.exists(folder.resolve(name))) {
+    if (slash < 0 || storage.size(name).isPresent()) {
       return name;
     }
-    return Folders.list(folder).stream()
+    return storage.list("").keySet().stream()
         .filter(entry -> withZero('0', entry).equals(name.substring(0, slash)))
         .map(entry -> entry + withZero(zeroOf(entry.charAt(0)), name.substring(slash)))
-        .filter(local -> Folders.exists(folder.resolve(local)))
+        .filter(local -> storage.size(local).isPresent())
         .findFirst()
         .orElse(name);
   }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import winnow.store.BulkCalls;
@@ -19,7 +20,7 @@ import winnow.store.objects.OldList;
  * answer, and this turns nearly all of those into a {@link Piece.Sequel}. Each object's pages must
  * come in order, and those of different objects may come from several threads.
  */
-public final class LoggedLists {
+final class LoggedLists {
   private static final int LEAST_REFS = 64;
   private static final long MOST_BYTES = 64 << 20;
 
@@ -44,7 +45,7 @@ public final class LoggedLists {
   private final AtomicLong sequelBytes = new AtomicLong();
 
   /** Before a step that appends to a file's durable part. */
-  public void begin(String file, Extent durable) {
+  void begin(String file, Extent durable) {
     if (!new Place(file, durable).equals(place) || sequelBytes.get() > MOST_SEQUEL_BYTES) {
       lists.clear();
       sequelBytes.set(0);
@@ -53,12 +54,12 @@ public final class LoggedLists {
   }
 
   /** After a step that counts. */
-  public void end(String file, Extent durable) {
+  void end(String file, Extent durable) {
     place = new Place(file, durable);
   }
 
   /** Adds a store's answer to the file. */
-  public void write(Piece.Edited answer, FrameWriter file) {
+  void write(Piece.Edited answer, Consumer<Piece> file) {
     Piece.Versions page = answer.page();
     List<BulkCalls.Version> newest = answer.through(Long.MAX_VALUE).versions();
     var byBase = answer.edits().stream().collect(Collectors.groupingBy(BulkCalls.Edit::base));
@@ -77,7 +78,7 @@ public final class LoggedLists {
               .flatMap(last -> editBetween(last, version.item()));
       if (change.isPresent()) {
         own.addFirst(new BulkCalls.Edit(0, version.version(), change.get()));
-        file.add(new Piece.Sequel(id, own));
+        file.accept(new Piece.Sequel(id, own));
         own.forEach(
             it -> sequelBytes.addAndGet(BYTES_AN_EDIT + (long) Long.BYTES * it.change().size()));
       } else {
@@ -85,12 +86,12 @@ public final class LoggedLists {
         wholes.add(version);
         writtenWhole.add(id);
       }
-      if (file.takesSequels() && sound && newest.get(i).item().refs().length >= LEAST_REFS) {
+      if (sound && newest.get(i).item().refs().length >= LEAST_REFS) {
         lists.put(id, newest.get(i).item());
       }
     }
     var rest = new Piece.Versions(wholes, page.lost(), page.next());
-    file.add(edits.isEmpty() ? rest : new Piece.Edited(rest, edits));
+    file.accept(edits.isEmpty() ? rest : new Piece.Edited(rest, edits));
   }
 
   /** Empty unless a small edit leads from the one to the other. */

@@ -12,7 +12,7 @@ import winnow.model.codec.Tag;
 import winnow.store.BulkCalls;
 import winnow.store.objects.OldList;
 
-/** What one frame of a backup's file holds. A change here changes the folder's format. */
+/** What a backup's files hold. A change here changes the backup's format. */
 public sealed interface Piece {
   /** Hands over every version that it has of the wanted objects, and perhaps others. */
   default void forEachPage(LongPredicate wanted, Consumer<Versions> receiver) {
@@ -21,7 +21,9 @@ public sealed interface Piece {
     }
   }
 
-  /** Comes first in every file: its path in the folder, which no other backup's file has. */
+  /**
+   * Came first in every {@link OldFile}: its path in the folder, which no other backup's file has.
+   */
   @Tag(0)
   record Label(String name) implements Piece {}
 
@@ -77,8 +79,7 @@ public sealed interface Piece {
 
   /**
    * Further edits of the object's last version in the same file of the log. Their {@code base}
-   * means nothing. A reader never gets this piece, since {@link Sequels} adds them to that
-   * version's page.
+   * means nothing. {@link Sequels} adds them to that version's page.
    */
   @Tag(101)
   @Since(5)
@@ -88,18 +89,23 @@ public sealed interface Piece {
   @Tag(2)
   record Reclaimed(long after, IdSet ids) implements Piece {}
 
-  /** Comes last in a scan's files, so that one which was cut short is noticed. */
+  /** Came last in an {@link OldFile} that is not of the log. */
   @Tag(3)
   record End() implements Piece {}
 
   @Tag(4)
   record Contents(Catalog catalog) implements Piece {}
 
-  /** In a scan's file: an fsync has confirmed all that comes before. */
+  /** Marked where an {@link OldFile} was synced. Readers pass over it. */
   @Tag(5)
   record Synced() implements Piece {}
 
-  /** See {@link SeenFile}. */
+  /** One entry in the index of an {@link IndexedFile}. */
+  @Tag(102)
+  @Since(6)
+  record Indexed(Part part) implements Piece {}
+
+  /** Before format 5, an assistant left this for the backup. Nothing reads it now. */
   @Tag(100)
   record Seen(List<Position> bounds) implements Piece {}
 }

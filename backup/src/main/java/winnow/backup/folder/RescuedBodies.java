@@ -1,16 +1,16 @@
 package winnow.backup.folder;
 
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import winnow.backup.storage.BadFile;
 import winnow.model.IdSet;
-import winnow.platform.Folders;
 import winnow.store.BulkCalls;
 
 /**
@@ -34,26 +34,15 @@ public final class RescuedBodies {
   }
 
   private final Set<Key> wanted = new HashSet<>();
-  private boolean anyIsImported;
 
   RescuedBodies() {}
-
-  /**
-   * They take the place of the same versions in the base's other files. Usually there are none. A
-   * missing file stops no restore, which then names those bodies as lost.
-   */
-  public static void read(Path folder, Stretch base, Consumer<Piece> receiver) {
-    if (Folders.exists(folder.resolve(base.rescuedFile()))) {
-      FrameReader.readWhole(folder, base.rescuedFile(), receiver);
-    }
-  }
 
   /**
    * Hands over the sound copy of each of these lost versions that any stretch has, and returns the
    * rest. The oldest are searched first, since a running backup moves bodies to newer ones.
    */
   public static Collection<BulkCalls.Version> search(
-      Path folder,
+      BackupFiles files,
       Catalog catalog,
       List<BulkCalls.Version> lost,
       Consumer<BulkCalls.Item> receiver) {
@@ -62,26 +51,25 @@ public final class RescuedBodies {
     Consumer<Piece> taker = taking(left.keySet(), sound -> receiver.accept(sound.forExport()));
     for (Stretch stretch : catalog.stretches()) {
       if (!left.isEmpty()) {
-        new StretchFiles(folder, stretch, catalog.partitions())
+        new StretchFiles(files, stretch, catalog.partitions())
             .readWhatMayHave(left.values(), taker);
       }
     }
     return left.values();
   }
 
-  /** Takes each piece of the base's scan. */
-  void noteLost(Piece piece) {
+  /** Takes each piece of the base's scan, on any thread. */
+  synchronized void noteLost(Piece piece) {
     if (piece instanceof Piece.Versions page) {
       page.versions().stream().filter(page::isLost).map(Key::new).forEach(wanted::add);
-      anyIsImported |= page.versions().stream().anyMatch(it -> it.item().originalVersion() != 0);
     }
   }
 
   /** The first file that has each of the lost bodies. {@code goOn} may throw, to give up. */
-  List<StretchFiles.Listed> holdersAmong(List<StretchFiles.Listed> files, Runnable goOn) {
+  List<BackupFile> holdersAmong(List<BackupFile> files, Runnable goOn) {
     Set<Key> left = new HashSet<>(wanted);
-    List<StretchFiles.Listed> holders = new ArrayList<>();
-    for (StretchFiles.Listed file : files) {
+    List<BackupFile> holders = new ArrayList<>();
+    for (BackupFile file : files) {
       if (!left.isEmpty() && takeFrom(file, left, goOn, _ -> {})) {
         holders.add(file);
       }
@@ -89,11 +77,12 @@ public final class RescuedBodies {
     return holders;
   }
 
-  void save(Path folder, Stretch base, List<StretchFiles.Listed> holders, Runnable goOn) {
-    try (FrameWriter file =
-        FrameWriter.unpublished(folder, base.rescuedFile(), Extent.NONE, anyIsImported)) {
+  void save(BackupFiles files, Stretch base, List<BackupFile> holders, Runnable goOn) {
+    String key = HexFormat.of().toHexDigits(BackupFiles.newNameKey());
+    PartWriter file = new PartWriter(files, base.rescuedFolder() + "/" + key);
+    try {
       holders.forEach(holder -> takeFrom(holder, wanted, goOn, version -> copy(version, file)));
-      file.publishChecked(goOn);
+      file.publish();
     } catch (WriteFailed e) {
       throw e.problem;
     }
@@ -105,12 +94,11 @@ public final class RescuedBodies {
 
   /** Hands over the versions among {@code left} that the file has, and returns whether any. */
   private static boolean takeFrom(
-      StretchFiles.Listed file,
-      Set<Key> left,
-      Runnable goOn,
-      Consumer<BulkCalls.Version> receiver) {
+      BackupFile file, Set<Key> left, Runnable goOn, Consumer<BulkCalls.Version> receiver) {
     int before = left.size();
-    file.readWhatIsSound(taking(left, receiver).andThen(_ -> goOn.run()));
+    file.readWhatIsSound(
+        Selection.ofBlocks(Summary.blocksOf(idsOf(left))),
+        taking(left, receiver).andThen(_ -> goOn.run()));
     return left.size() < before;
   }
 
@@ -129,7 +117,7 @@ public final class RescuedBodies {
             });
   }
 
-  private static void copy(BulkCalls.Version version, FrameWriter file) {
+  private static void copy(BulkCalls.Version version, PartWriter file) {
     try {
       file.add(new Piece.Versions(List.of(version), new IdSet(), 0));
     } catch (BadFile e) {

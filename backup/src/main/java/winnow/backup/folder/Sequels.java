@@ -5,32 +5,38 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import winnow.store.BulkCalls;
 
 /** Takes a log file's pieces, newest first, and joins each {@link Piece.Sequel} to its page. */
 final class Sequels implements Consumer<Piece> {
+  private final LongPredicate wanted;
   private final Consumer<Piece> receiver;
 
   /** By object, newest first: the edits whose page has not come yet. */
   private final Map<Long, List<BulkCalls.Edit>> waiting = new HashMap<>();
 
-  Sequels(Consumer<Piece> receiver) {
+  /** The sequels of objects that are not wanted are handed over as they are. */
+  Sequels(LongPredicate wanted, Consumer<Piece> receiver) {
+    this.wanted = wanted;
     this.receiver = receiver;
   }
 
   @Override
   public void accept(Piece piece) {
     switch (piece) {
-      case Piece.Sequel(long id, var edits) ->
+      case Piece.Sequel(long id, var edits) when wanted.test(id) ->
           waiting.computeIfAbsent(id, _ -> new ArrayList<>()).addAll(edits.reversed());
-      case Piece.Versions page when !areAllJoined() -> join(page, List.of());
+      case Piece.Versions page when !waiting.isEmpty() -> join(page, List.of());
       case Piece.Edited(var page, var edits) -> join(page, edits);
       default -> receiver.accept(piece);
     }
   }
 
-  boolean areAllJoined() {
-    return waiting.isEmpty();
+  void requireAllJoined(BackupFiles files, String name) {
+    if (!waiting.isEmpty()) {
+      throw files.bad(name, "has edits of a list that it lacks");
+    }
   }
 
   private void join(Piece.Versions page, List<BulkCalls.Edit> own) {

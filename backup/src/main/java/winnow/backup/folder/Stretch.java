@@ -1,8 +1,8 @@
 package winnow.backup.folder;
 
+import com.google.errorprone.annotations.FormatMethod;
 import java.util.List;
 import java.util.Locale;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import winnow.ledger.BackupCalls;
 import winnow.model.Position;
@@ -72,13 +72,25 @@ public record Stretch(
    * @param seen sums up where the stores stood when they gave what the scan's files keep
    * @param marker the TID as of which it lists the reclaimed ids; 0 until it is done
    * @param clockMs the ledger's own clock at its end
+   * @param key is in the name of its file of reclaimed ids; 0 before format 5
+   * @param bytes the size of its objects before compression; 0 before format 5
    */
-  public record Scan(List<Position> seen, long marker, long clockMs) {
-    static final Scan NONE = new Scan(List.of(), 0, 0);
+  public record Scan(
+      List<Position> seen, long marker, long clockMs, @Since(6) long key, @Since(6) long bytes) {
+    static final Scan NONE = new Scan(List.of(), 0, 0, 0, 0);
   }
 
-  /** It holds commits after a TID. */
-  public record LogFile(long after, long begunMs, Extent durable) {}
+  /**
+   * It holds commits after a TID.
+   *
+   * @param key is in its name; 0 before format 5, when it had no parts
+   */
+  public record LogFile(
+      long after, long begunMs, Extent durable, @Since(6) long key, @Since(6) int parts) {
+    boolean isOld() {
+      return key == 0;
+    }
+  }
 
   public boolean isScanned() {
     return wholeFrom != 0;
@@ -92,12 +104,11 @@ public record Stretch(
 
   public Stretch scanning(List<Position> seen) {
     return new Stretch(
-        start, wholeFrom, scannedMs, head, log, new Scan(seen, 0, 0), damaged, hasRescued);
+        start, wholeFrom, scannedMs, head, log, new Scan(seen, 0, 0, 0, 0), damaged, hasRescued);
   }
 
-  public Stretch scanned(long from, long nowMs, long marker, long clockMs) {
-    return new Stretch(
-        start, from, nowMs, head, log, new Scan(List.of(), marker, clockMs), damaged, hasRescued);
+  public Stretch scanned(long from, long nowMs, Scan done) {
+    return new Stretch(start, from, nowMs, head, log, done, damaged, hasRescued);
   }
 
   public Stretch logged(Head newHead, List<LogFile> newLog) {
@@ -124,14 +135,14 @@ public record Stretch(
     return scan.marker() != 0 ? scan.marker() : scannedMs * 1_000;
   }
 
-  /** The files of a scan that is done. */
-  List<String> scanFiles(int partitions) {
-    if (!isScanned()) {
-      return List.of();
-    }
-    Stream<String> objects =
-        IntStream.range(0, hasObjects() ? partitions : 0).mapToObj(this::objectsFile);
-    return Stream.concat(objects, Stream.of(reclaimedFile())).toList();
+  /** Whether all its files have {@link Summary summaries}, as they do from format 5 on. */
+  public boolean hasSummaries() {
+    return !hasOldScan() && log.stream().noneMatch(LogFile::isOld);
+  }
+
+  /** A scan that an earlier release left unfinished is taken again from its start. */
+  boolean hasOldScan() {
+    return isScanned() && scan.key() == 0;
   }
 
   public Pass pass() {
@@ -148,19 +159,45 @@ public record Stretch(
         Locale.ROOT, "%06d-%s-%016x", start.number(), start.base() ? "base" : "more", start.key());
   }
 
+  /** The file that is there once the scan has the partition: its index, or all of it. */
   public String objectsFile(int partition) {
-    return folder() + String.format(Locale.ROOT, "/objects-%04d", partition);
+    return hasOldScan()
+        ? path("objects-%04d", partition)
+        : objectsFolder(partition) + IndexedFile.INDEX;
   }
 
+  /** The same for the reclaimed ids. */
   public String reclaimedFile() {
-    return folder() + "/reclaimed";
+    return hasOldScan() ? path("reclaimed") : reclaimedFolder(scan.key()) + IndexedFile.INDEX;
   }
 
-  String rescuedFile() {
-    return folder() + "/rescued";
-  }
-
+  /** The folder of its parts, or the file itself. */
   public String logFile(int number) {
-    return folder() + String.format(Locale.ROOT, "/log-%06d", number);
+    return logFile(number, log.get(number));
+  }
+
+  public String reclaimedFolder(long key) {
+    return path("scan/reclaimed-%016x", key);
+  }
+
+  public String rescuedFolder() {
+    return path("lost-bodies");
+  }
+
+  String oldRescuedFile() {
+    return path("rescued");
+  }
+
+  String objectsFolder(int partition) {
+    return path("scan/objects-%04d", partition);
+  }
+
+  String logFile(int number, LogFile file) {
+    return file.isOld() ? path("log-%06d", number) : path("log/%06d-%016x", number, file.key());
+  }
+
+  @FormatMethod
+  private String path(String form, Object... numbers) {
+    return folder() + "/" + String.format(Locale.ROOT, form, numbers);
   }
 }

@@ -1,121 +1,125 @@
 package winnow.backup.folder;
 
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import winnow.backup.Workers;
+import winnow.backup.storage.BadFile;
+import winnow.model.IdSet;
 import winnow.model.Ids;
-import winnow.platform.Folders;
 import winnow.store.BulkCalls;
 
-/** Checks the files that the catalog lists for a stretch. A flaw is a {@link BadFile}. */
-record StretchFiles(Path folder, Stretch stretch, int partitions) {
-  /** One of the files, and the way to read all its pieces. */
-  record Listed(Path path, Consumer<Consumer<Piece>> reading) {
-    /** Passes over the rest of a file that is damaged. */
-    void readWhatIsSound(Consumer<Piece> receiver) {
-      unlessDamaged(() -> reading.accept(receiver));
-    }
+/** The files that the catalog lists for a stretch. A flaw is a {@link BadFile}. */
+public record StretchFiles(BackupFiles files, Stretch stretch, int partitions) {
+  private static final int GLANCES_AT_ONCE = 64;
 
-    void delete() {
-      try {
-        Files.deleteIfExists(path);
-      } catch (IOException e) {
-        throw new BadFile(path, e);
-      }
-    }
+  public BackupFile objects(int partition) {
+    return stretch.hasOldScan()
+        ? new OldFile(files, stretch.objectsFile(partition))
+        : new IndexedFile(files, stretch.objectsFolder(partition));
   }
 
-  /** Each is there, with its label and its length. */
-  void glance() {
-    endedFiles().forEach(name -> FrameReader.requireEnded(folder, name));
-    for (int i = 0; i < stretch.log().size(); i++) {
-      FrameReader.requireLength(folder, stretch.logFile(i), stretch.log().get(i).durable());
-    }
+  public BackupFile reclaimed() {
+    return stretch.hasOldScan()
+        ? new OldFile(files, stretch.reclaimedFile())
+        : new IndexedFile(files, stretch.reclaimedFolder(stretch.scan().key()));
+  }
+
+  public BackupFile log(int number) {
+    Stretch.LogFile listed = stretch.log().get(number);
+    return listed.isOld()
+        ? new OldFile(files, stretch.logFile(number), Optional.of(listed.durable()))
+        : new LogParts(files, stretch.logFile(number), listed);
   }
 
   /**
-   * Every frame is sound on the disk itself. {@code scanned} gets the pieces of the scan. The files
-   * are read in random order, so that readings which are cut short do not all miss the same ones.
+   * Those files of {@link RescuedBodies} that are there, which is usually none. They take the place
+   * of the same versions in the scan.
    */
-  void readBack(Consumer<Piece> scanned, Runnable goOn) {
-    List<Runnable> readings = new ArrayList<>();
-    for (String name : endedFiles()) {
-      readings.add(() -> readBack(name, scanned.andThen(_ -> goOn.run())));
-    }
-    IntStream.range(0, stretch.log().size())
-        .forEach(number -> readings.add(() -> readLogBack(number, goOn)));
-    Collections.shuffle(readings);
-    readings.forEach(Runnable::run);
+  public List<BackupFile> rescued() {
+    Stream<BackupFile> old =
+        Stream.of(stretch.oldRescuedFile())
+            .filter(name -> files.storage().size(name).isPresent())
+            .map(name -> new OldFile(files, name));
+    Stream<IndexedFile> inParts =
+        files.storage().list(stretch.rescuedFolder()).keySet().stream()
+            .map(key -> new IndexedFile(files, stretch.rescuedFolder() + "/" + key))
+            .filter(IndexedFile::isWhole);
+    return Stream.concat(old, inParts).toList();
   }
 
-  private void readBack(String name, Consumer<Piece> receiver) {
-    String actual = LocalDigits.find(folder, name);
-    FrameReader.readBack(folder.resolve(actual), actual, receiver);
+  /** Each is there, at its length. */
+  void glance() {
+    List<BackupFile> all = requireAll();
+    Workers.each(all.size(), GLANCES_AT_ONCE, i -> all.get(i).glance());
   }
 
-  private void readLogBack(int number, Runnable goOn) {
-    String name = stretch.logFile(number);
-    FrameReader.dropFromPageCache(folder.resolve(LocalDigits.find(folder, name)));
-    FrameReader.readBackwards(folder, name, stretch.log().get(number).durable(), _ -> goOn.run());
+  /**
+   * Every piece is sound on the medium itself. The files are read in random order, so that readings
+   * which are cut short do not all miss the same ones.
+   *
+   * @param scanned gets the pieces of the scan
+   * @param goOn is run after each piece, and may wait, or throw to give up
+   */
+  void readBack(int atOnce, Consumer<Piece> scanned, Runnable goOn) {
+    List<BackupFile> all = new ArrayList<>(requireAll());
+    Collections.shuffle(all);
+    Set<BackupFile> logs = Set.copyOf(logs());
+    Consumer<Piece> pace = _ -> goOn.run();
+    Workers.each(
+        all.size(),
+        atOnce,
+        i -> all.get(i).readBack(logs.contains(all.get(i)) ? pace : scanned.andThen(pace)));
   }
 
-  /** All but the log. */
-  private List<String> endedFiles() {
-    List<String> names = new ArrayList<>(stretch.scanFiles(partitions));
-    if (stretch.hasRescued() || Folders.exists(folder.resolve(stretch.rescuedFile()))) {
-      names.add(stretch.rescuedFile());
+  List<BackupFile> all() {
+    List<BackupFile> all = new ArrayList<>();
+    if (stretch.isScanned()) {
+      IntStream.range(0, stretch.hasObjects() ? partitions : 0).forEach(p -> all.add(objects(p)));
+      all.add(reclaimed());
     }
-    return names;
-  }
-
-  List<Listed> all() {
-    List<Listed> all = new ArrayList<>();
-    for (String name : endedFiles()) {
-      all.add(new Listed(folder.resolve(name), to -> FrameReader.readWhole(folder, name, to)));
-    }
-    for (int i = 0; i < stretch.log().size(); i++) {
-      String name = stretch.logFile(i);
-      Extent durable = stretch.log().get(i).durable();
-      all.add(
-          new Listed(
-              folder.resolve(name), to -> FrameReader.readBackwards(folder, name, durable, to)));
-    }
+    all.addAll(rescued());
+    all.addAll(logs());
     return all;
   }
 
   /** Hands over the sound pieces of those files that may have one of these versions. */
   void readWhatMayHave(Collection<BulkCalls.Version> wanted, Consumer<Piece> receiver) {
-    unlessDamaged(() -> RescuedBodies.read(folder, stretch, receiver));
+    IdSet ids = IdSet.of(wanted.stream().mapToLong(it -> it.item().id()).toArray());
+    Selection some = Selection.ofBlocks(Summary.blocksOf(ids));
+    rescued().forEach(file -> file.readWhatIsSound(some, receiver));
     if (stretch.isScanned() && stretch.hasObjects()) {
       wanted.stream()
           .filter(it -> it.version() <= stretch.start().tid())
-          .map(it -> stretch.objectsFile(Ids.partition(it.item().id(), partitions)))
+          .map(it -> Ids.partition(it.item().id(), partitions))
           .distinct()
           .toList()
-          .forEach(name -> unlessDamaged(() -> FrameReader.readWhole(folder, name, receiver)));
+          .forEach(partition -> objects(partition).readWhatIsSound(some, receiver));
     }
     List<Stretch.LogFile> log = stretch.log();
     for (int i = 0; i < log.size(); i++) {
-      String name = stretch.logFile(i);
-      Stretch.LogFile file = log.get(i);
+      long after = log.get(i).after();
       long through = i + 1 < log.size() ? log.get(i + 1).after() : stretch.head().through();
-      if (wanted.stream().anyMatch(it -> file.after() < it.version() && it.version() <= through)) {
-        unlessDamaged(() -> FrameReader.readBackwards(folder, name, file.durable(), receiver));
+      if (wanted.stream().anyMatch(it -> after < it.version() && it.version() <= through)) {
+        log(i).readWhatIsSound(some, receiver);
       }
     }
   }
 
-  private static void unlessDamaged(Runnable reading) {
-    try {
-      reading.run();
-    } catch (BadFile e) {
-      // Another file may have what is wanted.
+  private List<BackupFile> requireAll() {
+    if (stretch.hasRescued() && rescued().isEmpty()) {
+      throw files.bad(stretch.rescuedFolder(), BadFile.MISSING);
     }
+    return all();
+  }
+
+  private List<BackupFile> logs() {
+    return IntStream.range(0, stretch.log().size()).mapToObj(this::log).toList();
   }
 }

@@ -3,6 +3,7 @@ package winnow.backup.continuous;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,13 +15,18 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import winnow.backup.FailingStorage;
+import winnow.backup.folder.BackupFiles;
 import winnow.backup.folder.BackupFolder;
-import winnow.backup.folder.Extent;
-import winnow.backup.folder.FrameWriter;
+import winnow.backup.folder.LogWriter;
+import winnow.backup.folder.PartWriter;
 import winnow.backup.folder.Piece;
+import winnow.backup.folder.ScanWriter;
 import winnow.backup.folder.Stretch;
+import winnow.backup.folder.Summary;
 import winnow.ledger.BackupCalls;
 import winnow.model.IdSet;
+import winnow.model.PositionsSeen;
 import winnow.store.BulkCalls;
 import winnow.store.objects.OldList;
 
@@ -30,11 +36,15 @@ class BackedUpStateTest {
 
   @TempDir Path path;
 
+  private FailingStorage disk;
+  private BackupFiles files;
   private BackupFolder folder;
 
   @BeforeEach
   void open() {
-    folder = BackupFolder.open(path, 1, 1, _ -> {});
+    disk = new FailingStorage(path);
+    files = disk.files();
+    folder = BackupFolder.open(files, 1, 1, _ -> {});
     folder.beginAnew(head(10), 0);
     scan(0, 10, 11, false);
     log(30, draftAt(20));
@@ -53,7 +63,7 @@ class BackedUpStateTest {
     scan(2, 80, 90, true);
     scan(1, 80, 95, true);
 
-    BackedUpState state = new LastStateWith(path, folder.catalog(), DRAFT).find();
+    BackedUpState state = new LastStateWith(files, folder.catalog(), DRAFT).find();
 
     assertThat(state.tid()).isEqualTo(50);
     assertThat(state.read(_ -> {}).objects().contains(DRAFT)).isTrue();
@@ -64,8 +74,8 @@ class BackedUpStateTest {
     log(70, new Piece.Reclaimed(60, IdSet.of(DRAFT)));
     scan(1, 55, 65, true);
 
-    BackedUpState atDetach = BackedUpState.of(path, folder.catalog(), OptionalLong.of(58));
-    BackedUpState last = new LastStateWith(path, folder.catalog(), DRAFT).find();
+    BackedUpState atDetach = BackedUpState.of(files, folder.catalog(), OptionalLong.of(58));
+    BackedUpState last = new LastStateWith(files, folder.catalog(), DRAFT).find();
 
     assertThat(atDetach.read(_ -> {}).objects().contains(DRAFT)).isTrue();
     assertThat(last.tid()).isEqualTo(60);
@@ -84,7 +94,7 @@ class BackedUpStateTest {
 
     assertThat(new Restore(path, OptionalLong.of(50), (_, _, _) -> {}).reclaimed())
         .isEqualTo(IdSet.of(DRAFT, DRAFT + 1));
-    assertThat(new LastStateWith(path, folder.catalog(), DRAFT).find().tid()).isEqualTo(40);
+    assertThat(new LastStateWith(files, folder.catalog(), DRAFT).find().tid()).isEqualTo(40);
   }
 
   @Test
@@ -96,8 +106,9 @@ class BackedUpStateTest {
         new Piece.Reclaimed(60, IdSet.of(DRAFT)),
         new Piece.Reclaimed(40, IdSet.of(DRAFT + 1)),
         new Piece.Reclaimed(55, IdSet.of(DRAFT + 2)));
-    List<Stretch> sources = BackedUpState.of(path, folder.catalog(), OptionalLong.of(50)).sources();
-    var state = new BackedUpState(path, folder.catalog(), sources, 50, Long.MAX_VALUE);
+    List<Stretch> sources =
+        BackedUpState.of(files, folder.catalog(), OptionalLong.of(50)).sources();
+    var state = new BackedUpState(files, folder.catalog(), sources, 50, Long.MAX_VALUE);
 
     BackedUpState found = state.withReclaimed(count -> count == 2).orElseThrow();
 
@@ -119,14 +130,14 @@ class BackedUpStateTest {
   void expiredFilesMakeRoomBeforeABodyIsRescuedAndOnlyItsOwnFileWaits() throws IOException {
     scanWithTheDraftLost(30);
     Stretch old = folder.catalog().stretches().getFirst();
-    Stretch base = folder.catalog().stretches().getLast();
-    Path obstacle = Files.createDirectory(path.resolve(base.folder() + "/rescued.partial"));
+    disk.refuseWrites(name -> name.contains("lost-bodies"));
 
-    assertThatThrownBy(() -> folder.expire(_ -> true, () -> {})).hasMessageContaining("rescued");
+    assertThatThrownBy(() -> folder.expire(_ -> true, () -> {}))
+        .hasMessageContaining("lost-bodies");
 
     assertThat(path.resolve(old.objectsFile(0))).doesNotExist();
     assertThat(folder.catalog().coverage()).noneMatch(it -> it.has(20));
-    Files.delete(obstacle);
+    disk.refuseWrites(_ -> false);
     folder.expire(_ -> true, () -> {});
     assertThat(path.resolve(old.folder())).doesNotExist();
     assertTheNewestStateHasTheDraft();
@@ -143,9 +154,39 @@ class BackedUpStateTest {
     log(200, new Piece.Edited(page, edits));
     List<Revision> history = new ArrayList<>();
 
-    BackedUpState.of(path, folder.catalog(), OptionalLong.empty()).readHistory(history::add);
+    BackedUpState.of(files, folder.catalog(), OptionalLong.empty())
+        .readHistory(_ -> true, history::add);
 
     assertThat(history.stream().mapToInt(it -> it.refs().length).sum()).isEqualTo(10_100);
+  }
+
+  @Test
+  void aFewObjectsAreReadFromOnlyThePartsThatHaveThem() {
+    scan(1, 30, 31, false);
+    LogWriter writer = new LogWriter(files);
+    for (long tid = 40; tid < 80; tid++) {
+      Stretch last = folder.catalog().stretches().getLast();
+      var item = new BulkCalls.Item(tid << 20, new long[] {(tid - 1) << 20}, new byte[0]);
+      long through = tid;
+      try (LogWriter.Step step = writer.begin(last)) {
+        step.add(new Piece.Versions(List.of(new BulkCalls.Version(item, tid, 0)), new IdSet(), 0));
+        step.finish(log -> folder.update(last, it -> it.logged(head(through), log)));
+      }
+    }
+    BackedUpState state = BackedUpState.of(files, folder.catalog(), OptionalLong.of(70));
+    IdSet wanted = IdSet.of(50L << 20);
+    disk.readWhole.clear();
+
+    assertThat(state.readBlocks(Summary.blocksOf(wanted), _ -> {}).objects()).isEqualTo(wanted);
+    try (FormerHolders holders = new FormerHolders(state)) {
+      assertThat(holders.of(wanted)).isEqualTo(IdSet.of(51L << 20));
+    }
+    assertThat(state.highestId()).isEqualTo(70L << 20);
+
+    assertThat(disk.readWhole)
+        .filteredOn(name -> !name.endsWith("/index"))
+        .map(name -> name.substring(name.lastIndexOf('/')))
+        .containsExactly("/000010", "/000011");
   }
 
   @Test
@@ -155,7 +196,7 @@ class BackedUpStateTest {
     folder.beginBase();
     loseTheLogOfABaseWithoutTheDraft();
 
-    assertThat(new LastStateWith(path, folder.catalog(), DRAFT).find().tid()).isEqualTo(60);
+    assertThat(new LastStateWith(files, folder.catalog(), DRAFT).find().tid()).isEqualTo(60);
   }
 
   @Test
@@ -181,13 +222,13 @@ class BackedUpStateTest {
   private void loseTheLogOfABaseWithoutTheDraft() throws IOException {
     log(90, new Piece.Reclaimed(80, new IdSet()));
     scan(2, 70, 75, true);
-    Files.delete(path.resolve(folder.catalog().stretches().getLast().logFile(0)));
+    MoreFiles.deleteRecursively(path.resolve(folder.catalog().stretches().getLast().logFile(0)));
     folder.inspect();
   }
 
   private void assertNoLastStateIsGuessed() {
-    assertThatThrownBy(() -> new LastStateWith(path, folder.catalog(), DRAFT).find())
-        .hasMessageContainingAll("log-000000 is missing", "--at");
+    assertThatThrownBy(() -> new LastStateWith(files, folder.catalog(), DRAFT).find())
+        .hasMessageContainingAll("/000000 is missing", "--at");
   }
 
   @Test
@@ -196,7 +237,7 @@ class BackedUpStateTest {
     scan(1, 30, 35, false);
     damage(folder.catalog().stretches().getLast().reclaimedFile());
 
-    assertThat(new LastStateWith(path, folder.catalog(), DRAFT).find().tid()).isEqualTo(60);
+    assertThat(new LastStateWith(files, folder.catalog(), DRAFT).find().tid()).isEqualTo(60);
   }
 
   @Test
@@ -206,10 +247,10 @@ class BackedUpStateTest {
     folder.beginBase();
     log(60, new Piece.Reclaimed(50, new IdSet()));
     scan(2, 50, 55, false);
-    List<String> files =
+    List<String> bases =
         folder.catalog().stretches().stream().map(it -> it.objectsFile(0)).toList();
-    damage(files.get(1));
-    damage(files.get(2));
+    damage(bases.get(1));
+    damage(bases.get(2));
 
     Restore restore = new Restore(path, OptionalLong.empty(), (_, _, _) -> {});
 
@@ -217,11 +258,11 @@ class BackedUpStateTest {
     List<BulkCalls.Item> items = new ArrayList<>();
     restore.read(items::addAll);
     assertThat(items).map(BulkCalls.Item::id).containsExactly(DRAFT);
-    assertThat(String.join("\n", restore.notes())).contains(files.get(1), files.get(2));
+    assertThat(String.join("\n", restore.notes())).contains(bases.get(1), bases.get(2));
 
-    damage(files.get(0));
+    damage(bases.get(0));
     assertThatThrownBy(() -> new Restore(path, OptionalLong.empty(), (_, _, _) -> {}))
-        .hasMessageContaining(files.get(2));
+        .hasMessageContaining(bases.get(2));
   }
 
   @Test
@@ -265,9 +306,9 @@ class BackedUpStateTest {
   @Test
   void aBodyThatIsLostBetweenTwoReadingsIsNotGivenAsEmpty() throws IOException {
     scanWithTheDraftLost(30);
-    BackedUpState state = BackedUpState.of(path, folder.catalog(), OptionalLong.empty());
+    BackedUpState state = BackedUpState.of(files, folder.catalog(), OptionalLong.empty());
     IdSet lost = state.read(_ -> {}).lost();
-    Files.delete(path.resolve(folder.catalog().stretches().getFirst().logFile(0)));
+    MoreFiles.deleteRecursively(path.resolve(folder.catalog().stretches().getFirst().logFile(0)));
 
     List<BulkCalls.Item> items = new ArrayList<>();
     assertThatThrownBy(() -> state.readAgain(Share.ALL, lost, items::addAll))
@@ -277,16 +318,15 @@ class BackedUpStateTest {
 
   private void scanWithTheDraftLost(long tid) {
     int index = folder.catalog().stretches().size() - 1;
-    scan(index, tid, tid, false);
     var empty = new BulkCalls.Item(DRAFT, new long[0], new byte[0]);
-    publish(
-        folder.catalog().stretches().get(index).objectsFile(0),
-        new Piece.Versions(List.of(new BulkCalls.Version(empty, 20, 0)), IdSet.of(DRAFT), -1));
+    var page =
+        new Piece.Versions(List.of(new BulkCalls.Version(empty, 20, 0)), IdSet.of(DRAFT), -1);
+    scan(index, tid, tid, false, page);
   }
 
   private void assertTheNewestStateHasTheDraft() {
     List<BulkCalls.Item> items = new ArrayList<>();
-    BackedUpState state = BackedUpState.of(path, folder.catalog(), OptionalLong.empty());
+    BackedUpState state = BackedUpState.of(files, folder.catalog(), OptionalLong.empty());
     assertThat(state.read(items::addAll).lost().isEmpty()).isTrue();
     assertThat(items).map(BulkCalls.Item::body).containsExactly(new byte[] {1});
   }
@@ -295,11 +335,11 @@ class BackedUpStateTest {
   void aFileOfRescuedBodiesIsInspected() throws IOException {
     scan(1, 30, 30, false);
     Stretch base = folder.catalog().stretches().getLast();
-    publish(base.folder() + "/rescued", draftAt(20));
+    publish(base.rescuedFolder() + "/1", draftAt(20));
     folder.inspect();
     assertThat(folder.catalog().stretches()).noneMatch(Stretch::damaged);
 
-    Files.writeString(path.resolve(base.folder() + "/rescued"), "damaged");
+    Files.writeString(path.resolve(base.rescuedFolder() + "/1/000000"), "damaged");
     folder.inspect();
 
     assertThat(folder.catalog().stretches().getLast().damaged()).isTrue();
@@ -309,7 +349,8 @@ class BackedUpStateTest {
   void aFileOfRescuedBodiesIsMissedOnceItIsRemoved() throws IOException {
     scanWithTheDraftLost(30);
     folder.expire(_ -> true, () -> {});
-    Files.delete(path.resolve(folder.catalog().stretches().getFirst().folder() + "/rescued"));
+    MoreFiles.deleteRecursively(
+        path.resolve(folder.catalog().stretches().getFirst().rescuedFolder()));
 
     folder.inspect();
 
@@ -320,10 +361,10 @@ class BackedUpStateTest {
   @Test
   void soIsOneThatAnEarlierReleaseDidNotList() throws IOException {
     scan(1, 30, 30, false);
-    String name = folder.catalog().stretches().getLast().folder() + "/rescued";
+    String name = folder.catalog().stretches().getLast().rescuedFolder() + "/1";
     publish(name, draftAt(20));
     folder.inspect();
-    Files.delete(path.resolve(name));
+    MoreFiles.deleteRecursively(path.resolve(name));
 
     folder.inspect();
 
@@ -342,32 +383,36 @@ class BackedUpStateTest {
   }
 
   private IdSet lostAt(long tid) {
-    return BackedUpState.of(path, folder.catalog(), OptionalLong.of(tid)).read(_ -> {}).lost();
+    return BackedUpState.of(files, folder.catalog(), OptionalLong.of(tid)).read(_ -> {}).lost();
   }
 
   private void log(long through, Piece... pieces) {
     Stretch last = folder.catalog().stretches().getLast();
-    try (FrameWriter file = FrameWriter.after(path, last.logFile(0), Extent.NONE)) {
-      Stream.of(pieces).forEach(file::add);
-      var listed = new Stretch.LogFile(last.start().tid(), 0, file.sync());
-      folder.update(last, it -> it.logged(head(through), List.of(listed)));
+    try (LogWriter.Step step = new LogWriter(files).begin(last)) {
+      Stream.of(pieces).forEach(step::add);
+      step.finish(log -> folder.update(last, it -> it.logged(head(through), log)));
     }
   }
 
   private void scan(int index, long wholeFrom, long marker, boolean draftHasGone) {
+    scan(index, wholeFrom, marker, draftHasGone, new Piece.Versions(List.of(), new IdSet(), -1));
+  }
+
+  private void scan(
+      int index, long wholeFrom, long marker, boolean draftHasGone, Piece.Versions page) {
     Stretch stretch = folder.catalog().stretches().get(index);
-    publish(stretch.objectsFile(0), new Piece.Versions(List.of(), new IdSet(), -1));
+    new ScanWriter(files, stretch, 0, new PositionsSeen()).add(page);
     publish(
-        stretch.reclaimedFile(),
+        stretch.reclaimedFolder(1),
         new Piece.Reclaimed(wholeFrom, draftHasGone ? IdSet.of(DRAFT) : new IdSet()));
-    folder.update(stretch, it -> it.scanned(wholeFrom, 1, marker, 1));
+    var done = new Stretch.Scan(List.of(), marker, 1, 1, 0);
+    folder.update(stretch, it -> it.scanned(wholeFrom, 1, done));
   }
 
   private void publish(String name, Piece piece) {
-    try (FrameWriter file = FrameWriter.unpublished(path, name, Extent.NONE)) {
-      file.add(piece);
-      file.publishChecked(() -> {});
-    }
+    PartWriter file = new PartWriter(files, name);
+    file.add(piece);
+    file.publish();
   }
 
   private static Piece draftAt(long tid) {

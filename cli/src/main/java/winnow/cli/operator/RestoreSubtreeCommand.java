@@ -18,11 +18,13 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import winnow.backup.continuous.EarlierCopies;
 import winnow.backup.continuous.Subtree;
 import winnow.backup.continuous.SubtreeRestore;
+import winnow.backup.folder.BackupFiles;
 import winnow.backup.folder.Catalog;
 import winnow.client.WinnowClient;
 import winnow.client.WinnowException;
@@ -52,9 +54,11 @@ public final class RestoreSubtreeCommand extends ClusterCommand {
   @Option(
       names = "--from",
       required = true,
-      paramLabel = "FOLDER",
-      description = "The folder that 'backup' writes.")
-  Path folder = Path.of("");
+      paramLabel = "PLACE",
+      description = "The folder or s3://BUCKET/PREFIX that 'backup' writes.")
+  BackupPlace place = BackupPlace.NONE;
+
+  @Mixin BackupPlace.Access access = new BackupPlace.Access();
 
   @Option(
       names = "--under",
@@ -135,18 +139,18 @@ public final class RestoreSubtreeCommand extends ClusterCommand {
       }
     }
     OptionalLong tid = at == null ? OptionalLong.empty() : OptionalLong.of(at);
-    Catalog catalog = Catalog.read(folder, note -> screen.note("winnow: " + note));
+    BackupFiles files = access.open(place, note -> screen.note("winnow: " + note));
+    Catalog catalog = Catalog.read(files, note -> screen.note("winnow: " + note));
     if (catalog.founded() != client.status().getFounded() && !restoredFromIt) {
       return screen.refuse(
-          folder
+          files
               + " holds the backup of another database, whose ids may mean other objects. If this"
               + " database was restored from that one, add --restored-from-it");
     }
     Subtree subtree =
         screen.whileWaiting(
             "reading the backup",
-            () ->
-                new Subtree(client, folder, catalog, tid, IdSet.of(Longs.toArray(without)), tops));
+            () -> new Subtree(client, files, catalog, tid, IdSet.of(Longs.toArray(without)), tops));
     subtree.notes().forEach(note -> screen.note("winnow: " + note));
     if (at == null && isOfALostHistory(client, subtree.tid())) {
       return screen.refuse(

@@ -14,6 +14,11 @@ public final class GivenPaths {
 
   /** Refuses what Java would take as a place in the working directory, where none was meant. */
   public static Path parse(String text) {
+    return parse(text, "local paths");
+  }
+
+  /** The same, for an option that takes other places too. Its errors name what is supported. */
+  public static Path parse(String text, String supported) {
     if (text.isBlank()) {
       throw new IllegalArgumentException("the path is empty. Write . for the working directory");
     }
@@ -25,8 +30,8 @@ public final class GivenPaths {
     if (ELSEWHERE.matcher(text).lookingAt()) {
       // The rest may hold a password.
       throw new IllegalArgumentException(
-          "%s: begins a URL or names another machine, and only local paths are supported. Mount it, or begin the path with ./ if it is one"
-              .formatted(text.substring(0, text.indexOf(':'))));
+          "%s: begins a URL or names another machine, and only %s are supported. Mount it, or begin the path with ./ if it is one"
+              .formatted(text.substring(0, text.indexOf(':')), supported));
     }
     return Path.of(text);
   }

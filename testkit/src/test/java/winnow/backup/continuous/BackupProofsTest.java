@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +17,6 @@ import java.util.OptionalLong;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterAll;
@@ -27,13 +26,17 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.backup.DirectClient;
+import winnow.backup.folder.BackupFiles;
 import winnow.backup.folder.BackupFolder;
 import winnow.backup.folder.Catalog;
-import winnow.backup.folder.LoggedLists;
-import winnow.backup.folder.ScanClaim;
-import winnow.backup.folder.SeenFile;
+import winnow.backup.folder.LogWriter;
+import winnow.backup.folder.Piece;
+import winnow.backup.folder.ScanWriter;
+import winnow.backup.folder.Selection;
 import winnow.backup.folder.Stretch;
+import winnow.backup.folder.StretchFiles;
 import winnow.client.WinnowClient;
+import winnow.model.IdSet;
 import winnow.model.Position;
 import winnow.model.PositionsSeen;
 import winnow.model.message.LedgerCalls;
@@ -86,8 +89,7 @@ class BackupProofsTest {
         folder ->
             folder.update(
                 catalog().stretches().get(1),
-                it ->
-                    it.scanned(it.wholeFrom(), earlier, it.scan().marker(), it.scan().clockMs())));
+                it -> it.scanned(it.wholeFrom(), earlier, it.scan())));
 
     runOnce(Backup.Retention.STANDARD);
 
@@ -122,7 +124,7 @@ class BackupProofsTest {
     try (Backup backup = new Backup(visit, path, Backup.Retention.STANDARD, notes::add)) {
       commit();
       assertThat(backup.catchUpWithin(Duration.ofMinutes(2))).isTrue();
-      Path file = path.resolve(catalog().stretches().getLast().logFile(0));
+      Path file = path.resolve(catalog().stretches().getLast().logFile(0) + "/000000");
       Files.delete(file);
       long tid = commit();
 
@@ -134,7 +136,7 @@ class BackupProofsTest {
 
   @Test
   void oneRunFindsAFlippedBitAndTakesANewBase() throws IOException {
-    Path file = flipABit(catalog().stretches().getFirst().objectsFile(0));
+    Path file = flipABit(firstPartOfTheFirstBase());
 
     runOnce(Backup.Retention.STANDARD);
 
@@ -147,7 +149,7 @@ class BackupProofsTest {
     try (Backup backup = new Backup(visit, path, Backup.Retention.STANDARD, notes::add)) {
       long tid = commit();
       assertThat(backup.catchUpWithin(Duration.ofMinutes(2))).isTrue();
-      Path file = flipABit(catalog().stretches().getLast().logFile(0));
+      Path file = flipABit(catalog().stretches().getLast().logFile(0) + "/000000");
 
       for (int i = 0; i < 600 && backup.catalog().stretches().size() == 1; i++) {
         Thread.sleep(100);
@@ -164,7 +166,7 @@ class BackupProofsTest {
     long first = catalog().coverage().getFirst().from();
     long tid = commit();
     runOnce(new Backup.Retention(Duration.ofDays(7), Duration.ZERO));
-    flipABit(catalog().stretches().getFirst().objectsFile(0));
+    flipABit(firstPartOfTheFirstBase());
 
     runOnce(Backup.Retention.STANDARD);
 
@@ -172,18 +174,15 @@ class BackupProofsTest {
     assertThat(catalog().stretches()).map(Stretch::damaged).containsExactly(true, false);
   }
 
-  /** In the first frame after the label, which a look at the file's two ends does not read. */
+  private String firstPartOfTheFirstBase() {
+    return catalog().stretches().getFirst().objectsFile(0).replace("index", "0".repeat(16));
+  }
+
+  /** In a part, of which an inspection sees only the length. */
   private Path flipABit(String name) throws IOException {
-    Path path = this.path.resolve(name);
-    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
-      file.seek(15);
-      long offset = 15 + 8 + file.readInt() + 8L;
-      file.seek(offset);
-      int sound = file.read();
-      file.seek(offset);
-      file.write(sound ^ 1);
-    }
-    return path;
+    byte[] bytes = Files.readAllBytes(path.resolve(name));
+    bytes[bytes.length - 1] ^= 1;
+    return Files.write(path.resolve(name), bytes);
   }
 
   @Test
@@ -222,7 +221,7 @@ class BackupProofsTest {
   }
 
   @Test
-  void aWideListIsInALogFileOnceAndRestoresAtEveryTid() throws IOException {
+  void aWideListIsInALogFileOnceAndRestoresAtEveryTid() {
     WinnowClient client = live.client();
     List<Long> zeros = Collections.nCopies(50_000, 0L);
     long wide = client.transact(tx -> tx.create(zeros, ByteString.EMPTY)).value();
@@ -263,13 +262,19 @@ class BackupProofsTest {
           assertThat(item.body()).isEqualTo(expected.getData().toByteArray());
         });
     // It is whole at first, with the new body, and where a write repeats a reference.
-    assertThat(Files.size(path.resolve(catalog().stretches().getLast().logFile(0))))
-        .isLessThan(16L * 50_000);
+    List<BulkCalls.Version> whole = new ArrayList<>();
+    new StretchFiles(files(), catalog().stretches().getLast(), catalog().partitions())
+        .log(0)
+        .read(
+            Selection.ALL,
+            piece -> piece.forEachPage(_ -> false, page -> whole.addAll(page.versions())));
+    assertThat(whole.stream().filter(it -> it.item().id() == wide).count()).isBetween(1L, 15L);
   }
 
   @Test
   void aDamagedCatalogIsNamedAndItsCopyTakesItsPlace() throws IOException {
-    Files.writeString(path.resolve("catalog"), "damaged");
+    Path contents = path.resolve("contents");
+    Files.writeString(contents.resolve(Folders.list(contents).getFirst()), "damaged");
     assertThat(restore(OptionalLong.empty()).notes()).singleElement().asString().contains("copy");
 
     runOnce(Backup.Retention.STANDARD);
@@ -309,7 +314,7 @@ class BackupProofsTest {
         folder -> {
           folder.beginBase();
           folder.update(catalog().stretches().getLast(), it -> it.scanning(List.of(lost)));
-          ScanTaker scans = new ScanTaker(visit, folder, notes::add, () -> {});
+          ScanTaker scans = new ScanTaker(visit, folder, ReadLimit.NONE, notes::add, () -> {});
           assertThatThrownBy(() -> scans.take(catalog().stretches().getLast()))
               .hasMessageContaining("history changed");
         });
@@ -326,60 +331,67 @@ class BackupProofsTest {
     withFolder(BackupFolder::beginBase);
     Stretch base = catalog().stretches().getLast();
 
-    new Assistant(visit, path, notes::add).copyWhatIsLeft();
+    new Assistant(visit, files(), ReadLimit.NONE, notes::add).copyWhatIsLeft();
     var copiedAt = Files.getLastModifiedTime(path.resolve(base.objectsFile(1)));
     runOnce(new Backup.Retention(Duration.ZERO, Duration.ofDays(1)));
 
     assertThat(catalog().stretches()).map(Stretch::start).containsExactly(base.start());
     assertThat(Files.getLastModifiedTime(path.resolve(base.objectsFile(1)))).isEqualTo(copiedAt);
-    assertThat(path.resolve(base.folder())).isDirectoryNotContaining("glob:**.{seen,lock}");
     assertThat(restore(OptionalLong.empty()).tid()).isGreaterThanOrEqualTo(tid);
     assertThat(restore(OptionalLong.empty()).objects())
         .isEqualTo(1 + live.client().read(0).getRefsCount());
   }
 
   @Test
-  void aScanWaitsForAnAssistantAndDoesNotCountIfThatReadALostHistory() {
+  void aScanDoesNotCountIfAnAssistantReadALostHistory() {
     PositionsSeen lost = new PositionsSeen();
     lost.add(new Position(newest().position(), newest().term() + 1));
     withFolder(BackupFolder::beginBase);
     Stretch base = catalog().stretches().getLast();
-    var scan =
-        new FutureTask<>(
+    new ScanWriter(files(), base, 0, lost).add(new Piece.Versions(List.of(), new IdSet(), -1));
+
+    assertThatThrownBy(
             () ->
-                withFolder(folder -> new ScanTaker(visit, folder, notes::add, () -> {}).take(base)),
-            true);
+                withFolder(
+                    folder ->
+                        new ScanTaker(visit, folder, ReadLimit.NONE, notes::add, () -> {})
+                            .take(base)))
+        .hasMessageContaining("history changed");
 
-    new PartitionScan(visit, path, base.pass(), notes::add, () -> {})
-        .copy(
-            0,
-            base.objectsFile(0),
-            () -> {
-              Thread.startVirtualThread(scan);
-              Time.await(
-                  Duration.ofMinutes(2),
-                  () -> "the other partition",
-                  () -> Folders.exists(path.resolve(base.objectsFile(1))));
-              new SeenFile(path, base, 0).add(lost);
-            });
+    runOnce(Backup.Retention.STANDARD);
+    assertThat(catalog().stretches()).map(Stretch::isScanned).containsExactly(true, false, true);
+  }
 
-    assertThatThrownBy(scan::get).hasMessageContaining("history changed");
+  @Test
+  void aScanThatCannotGoOnFromItsFilesGivesWayToANewBase() throws IOException {
+    withFolder(BackupFolder::beginBase);
+    Stretch base = catalog().stretches().getLast();
+    new Assistant(visit, files(), ReadLimit.NONE, notes::add).copyWhatIsLeft();
+    Path file = flipABit(base.objectsFile(0));
+
+    runOnce(Backup.Retention.STANDARD);
+
+    assertThat(notes).anyMatch(note -> note.startsWith(file + " is damaged"));
+    assertThat(catalog().stretches()).map(Stretch::isScanned).containsExactly(true, false, true);
   }
 
   @Test
   void aStepOfTheLogIsBoundedInBytes() {
     long id = live.client().transact(tx -> tx.create(List.of(), ByteString.EMPTY)).value();
     runOnce(Backup.Retention.STANDARD);
-    ByteString body = ByteString.copyFrom(new byte[1 << 20]);
+    Random random = new Random(1);
     for (int i = 0; i < 20; i++) {
-      live.client().update(tx -> tx.write(id, List.of(), body));
+      byte[] body = new byte[1 << 20];
+      random.nextBytes(body);
+      live.client().update(tx -> tx.write(id, List.of(), ByteString.copyFrom(body)));
     }
     long last = commit();
 
     withFolder(
         folder -> {
           var log =
-              new LogTaker(visit, folder, notes::add, new LoggedLists(), new StepSize(3 << 20));
+              new LogTaker(
+                  visit, folder, notes::add, new LogWriter(files()), new StepSize(3 << 20));
           for (boolean done = false; !done; ) {
             long before = loggedBytes(folder);
             done = log.step(newest());
@@ -401,14 +413,12 @@ class BackupProofsTest {
   void aBaseIsDoneWithoutAnAssistantThatHangs() {
     withFolder(folder -> new LogTaker(visit, folder, notes::add).beginAnew());
 
-    ScanClaim.publishOnce(
-        path,
-        catalog().stretches().getLast().objectsFile(0),
-        () -> {
-          try (Backup backup = new Backup(visit, path, Backup.Retention.STANDARD, notes::add)) {
-            assertThat(backup.catchUpWithin(Duration.ofMinutes(2))).isTrue();
-          }
-        });
+    Stretch base = catalog().stretches().getLast();
+    assertThat(new ScanWriter(files(), base, 0, new PositionsSeen()).claim()).isTrue();
+
+    try (Backup backup = new Backup(visit, path, Backup.Retention.STANDARD, notes::add)) {
+      assertThat(backup.catchUpWithin(Duration.ofMinutes(2))).isTrue();
+    }
   }
 
   @Test
@@ -446,9 +456,13 @@ class BackupProofsTest {
 
   private void withFolder(Consumer<BackupFolder> action) {
     try (BackupFolder folder =
-        BackupFolder.open(path, catalog().founded(), catalog().partitions(), notes::add)) {
+        BackupFolder.open(files(), catalog().founded(), catalog().partitions(), notes::add)) {
       action.accept(folder);
     }
+  }
+
+  private BackupFiles files() {
+    return BackupFiles.in(path);
   }
 
   private Catalog catalog() {
