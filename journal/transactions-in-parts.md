@@ -1,5 +1,7 @@
 # Transactions in parts
 
+[A later design](large-transactions.md) lifts the limit of this one.
+
 ## The problem
 
 Pasting 1,685 items in Plone takes 88,262 writes and 38.7 MB, and a commit may have 32 MiB. Three quarters of a large delete's writes are rewrites, so a client cannot split either.

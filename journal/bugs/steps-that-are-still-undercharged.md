@@ -5,12 +5,9 @@ Independent testers (models) and earlier readings of the code found these. No fi
 | what goes wrong | cause | what a fix needs | test |
 | --- | --- | --- | --- |
 | An edit that drops an id, or adds an existing object, costs more in a wider list | A store searches the whole list, and keeps only a 24th of its heap for those | An index of each list on disk that also gives an id's place, which old versions and undo need. [Adding new objects is fixed](edits-loaded-whole-lists.md) | `droppingFromAWideListLoadsNoList` |
-| The largest transaction in parts stops other commits for up to 2.6 s | It is logged whole at the prepare and at the finish | [Stores that stage the bodies](../transactions-in-parts.md#what-the-aim-needs) | `preparingATransactionDoesNotLogItsPartsAgain` |
 | Two damaged tables do not mend each other if the third copy is gone | A new copy takes rows only from peers | Reading the sound rows of its own old generation too | `TableDamageStoriesTest.twoTablesThatAreDamagedInDifferentRowsMendWithoutAThird` |
 
-Three of the largest transactions in a row stopped another client for 2.6, 0.9 and 0.9 s, with eight nodes on three crowded cores. There was no election.
-The same script later gave 1.45, 1.19 and 0.94 s on four quiet cores, in one run, which is inside its limit of 2 s. Nothing had been done for it.
-A prepare that only named its parts would remove one of the two stops, and leave the other as long.
+The largest transaction in parts was on this list, since it was logged whole twice. [That is fixed](../large-transactions.md).
 
 A copy's old generation stops before the position at which the new one starts, so its rows may be out of date, and the peer cannot read the row that would tell.
 Two damaged tables do mend once there is a third store, even an empty one (`twoDamagedTablesMendOnceAStoreIsAdded`).

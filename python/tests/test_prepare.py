@@ -34,7 +34,7 @@ def test_what_it_read_is_locked_until_its_block_ends(client: winnow.Client) -> N
 
 
 def test_large_work_goes_in_parts(client: winnow.Client, monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr("winnow._parts._COMMIT_BYTES", 4000)
+    monkeypatch.setattr("winnow._parts._WEIGHT_OF_A_REQUEST", 1500)
     with mock.patch.object(client, "stage", wraps=client.stage) as stage:
         prepared = client.prepare_work(lambda it: [it.create(bytes(900)) for _ in range(5)])
     assert prepared.renew()
@@ -45,7 +45,7 @@ def test_large_work_goes_in_parts(client: winnow.Client, monkeypatch: pytest.Mon
 def test_a_refused_part_keeps_what_the_others_link(
     client: winnow.Client, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr("winnow._parts._COMMIT_BYTES", 4000)
+    monkeypatch.setattr("winnow._parts._WEIGHT_OF_A_REQUEST", 1500)
     old = publish(client, b"")
     writes = [api.Write(id=client.new_id(), data=bytes(900)) for _ in range(5)]
     writes[-1].refs.extend([writes[0].id, old])
@@ -57,6 +57,16 @@ def test_a_refused_part_keeps_what_the_others_link(
         client.stage_all(client.new_request_id(), writes)
     keep.assert_called_once_with([old])
     assert refusal.value.__cause__ is None
+
+
+def test_work_past_the_limits_is_refused_before_any_is_sent(client: winnow.Client) -> None:
+    checks = [api.Check()] * 2_500_001
+    with (
+        mock.patch.object(client, "stage") as stage,
+        pytest.raises(winnow.TooLargeError, match="2500000 writes and as many checks"),
+    ):
+        client.stage_all(client.new_request_id(), [], checks)
+    stage.assert_not_called()
 
 
 def test_a_lease_ends(client: winnow.Client) -> None:

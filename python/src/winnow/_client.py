@@ -32,7 +32,8 @@ ROOT = 0
 _LEASE = timedelta(seconds=30)
 
 # How long a sound gateway may take to check and log a transaction in parts.
-_JOINING_SECONDS = 60
+_SECONDS_FOR_PARTS = 60
+_SECONDS_A_PART = 0.1
 
 # Well inside the 10 minutes for which the cluster recognises a repeated commit.
 _MAX_TIMEOUT = 8 * 60
@@ -207,7 +208,7 @@ class Client:
             edits=edits,
             after=after,
         )
-        may_take = _JOINING_SECONDS if request.parts else 0
+        may_take = _SECONDS_FOR_PARTS + _SECONDS_A_PART * len(request.parts) if request.parts else 0
         return self._calls.call(
             "prepare", request, api.PrepareReply, writes=True, may_take=may_take
         )

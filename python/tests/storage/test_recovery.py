@@ -77,7 +77,7 @@ def test_a_loss_is_noticed_before_the_next_commit_and_by_a_transaction_in_parts(
         copier.root["shipped"]["order"] = PersistentMapping(copier.root["paid"])
         go_back(cluster, tmp_path / "older")
 
-        monkeypatch.setattr("winnow._parts._COMMIT_BYTES", 4)
+        monkeypatch.setattr("winnow._parts._WEIGHT_OF_A_REQUEST", 4)
         with pytest.raises(ReadConflictError):
             copier.manager.commit()
     shutil.rmtree(tmp_path)

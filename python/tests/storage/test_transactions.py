@@ -348,7 +348,9 @@ def test_a_transaction_past_the_limits_is_refused_before_a_partner_votes(
     partner.assert_not_called()
 
 
-@pytest.mark.parametrize(("limit", "value"), [("_COMMIT_OBJECTS", 40), ("_COMMIT_BYTES", 4000)])
+@pytest.mark.parametrize(
+    ("limit", "value"), [("_WEIGHT_OF_AN_OBJECT", 100_000), ("_WEIGHT_OF_A_REQUEST", 4000)]
+)
 def test_a_transaction_in_parts_resolves_conflicts_and_has_one_tid(
     databases: Databases, monkeypatch: pytest.MonkeyPatch, limit: str, value: int
 ) -> None:

@@ -14,16 +14,23 @@ import winnow.v1.Write;
 
 /** Stages a transaction that is too large for one request. */
 final class PartWriter {
-  private static final int MOST_OBJECTS = 100_000;
-  private static final long MOST_BYTES = 32 << 20;
+  private static final int MOST_IDS_KEPT = 100_000;
 
-  /** A part holds up other commits while it is logged, so it gets an eighth of what it may have. */
-  private static final int PARTS_A_REQUEST = 8;
+  /** The limits of a transaction. The cluster would say so only after all that had been sent. */
+  private static final long MOST_BYTES = 2L << 30;
+
+  private static final int MOST_OBJECTS = 2_500_000;
+
+  /** A request holds up other commits while it is logged, and the smallest node must hold it. */
+  private static final long WEIGHT_OF_A_REQUEST = 4 << 20;
+
+  private static final long WEIGHT_OF_A_PART = 1 << 20;
+  private static final int WEIGHT_OF_AN_OBJECT = 200;
 
   private final WinnowClient client;
   private final PrepareRequest.Builder prepare;
   private final StageRequest.Builder part;
-  private long bytes;
+  private long weight;
 
   private PartWriter(WinnowClient client, PrepareRequest whole) {
     this.client = client;
@@ -34,8 +41,24 @@ final class PartWriter {
 
   /** Prepares a transaction, in parts if need be, and returns the request that renews it. */
   static PrepareRequest prepare(WinnowClient client, PrepareRequest whole) {
-    if (Math.max(whole.getWritesCount(), whole.getChecksCount()) <= MOST_OBJECTS
-        && whole.getWritesList().stream().mapToLong(PartWriter::bytesOf).sum() <= MOST_BYTES) {
+    long bytes = whole.getWritesList().stream().mapToLong(PartWriter::bytesOf).sum();
+    if (bytes > MOST_BYTES
+        || Math.max(whole.getWritesCount(), whole.getChecksCount()) > MOST_OBJECTS) {
+      throw new WinnowException(
+          Failure.newBuilder()
+              .setError(Failure.Error.TOO_LARGE)
+              .setMessage(
+                  "%d bytes, %d writes and %d checks in one transaction; the limit is %d bytes, %d writes and as many checks"
+                      .formatted(
+                          bytes,
+                          whole.getWritesCount(),
+                          whole.getChecksCount(),
+                          MOST_BYTES,
+                          MOST_OBJECTS))
+              .build());
+    }
+    long objects = (long) whole.getWritesCount() + whole.getChecksCount();
+    if (bytes + WEIGHT_OF_AN_OBJECT * objects <= WEIGHT_OF_A_REQUEST) {
       client.prepare(whole);
       return whole;
     }
@@ -84,9 +107,9 @@ final class PartWriter {
             .mapToLong(id -> id)
             .toArray();
     try {
-      for (int at = 0; at < ids.length; at += MOST_OBJECTS) {
+      for (int at = 0; at < ids.length; at += MOST_IDS_KEPT) {
         KeepRequest.Builder some = KeepRequest.newBuilder();
-        Arrays.stream(ids).skip(at).limit(MOST_OBJECTS).forEach(some::addIds);
+        Arrays.stream(ids).skip(at).limit(MOST_IDS_KEPT).forEach(some::addIds);
         client.keep(some.build());
       }
     } catch (WinnowException e) {
@@ -95,19 +118,17 @@ final class PartWriter {
   }
 
   private StageRequest.Builder partWithRoomFor(long more) {
-    int objects = part.getWritesCount() + part.getChecksCount();
-    if (objects >= MOST_OBJECTS / PARTS_A_REQUEST
-        || (objects > 0 && bytes + more > MOST_BYTES / PARTS_A_REQUEST)) {
+    if (weight >= WEIGHT_OF_A_PART || (weight > 0 && weight + more > WEIGHT_OF_A_REQUEST)) {
       send();
     }
-    bytes += more;
+    weight += more + WEIGHT_OF_AN_OBJECT;
     return part;
   }
 
   private void send() {
     prepare.addParts(client.stage(part.build()).getPart());
     part.clearWrites().clearChecks();
-    bytes = 0;
+    weight = 0;
   }
 
   private static long bytesOf(Write write) {

@@ -76,7 +76,7 @@ public final class Gateway implements Database {
             reads,
             tuning);
 
-    parts = new Parts(cluster, commits);
+    parts = new Parts(loop, cluster, commits);
     feed = new ChangeFeed(loop, cluster, newestPosition::ask, feedTuning);
     orders = new OrderForwarder(loop, cluster, stalls);
     evidence = new RescueEvidence(loop, cluster, newestPosition);

@@ -116,18 +116,24 @@ public final class RequestChecks {
     LongOpenHashSet written = new LongOpenHashSet(transaction.writes().size());
     for (Api.Put put : transaction.writes()) {
       if (!written.add(put.id())) {
-        throw invalid("object " + put.id() + " is written twice in one commit", put.id());
+        throw writtenTwice(put.id());
       }
     }
     for (Api.Edit edit : transaction.edits()) {
       if (!written.add(edit.id())) {
-        throw invalid(
-            "object "
-                + edit.id()
-                + " has two edits, or an edit and a write, in one commit; make them one",
-            edit.id());
+        throw editedTwice(edit.id());
       }
     }
+  }
+
+  public static Refusal writtenTwice(long id) {
+    return invalid("object " + id + " is written twice in one commit", id);
+  }
+
+  public static Refusal editedTwice(long id) {
+    return invalid(
+        "object " + id + " has two edits, or an edit and a write, in one commit; make them one",
+        id);
   }
 
   public static void checkLease(long leaseMs) {

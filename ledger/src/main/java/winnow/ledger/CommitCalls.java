@@ -70,6 +70,22 @@ public final class CommitCalls {
           0);
     }
 
+    public Propose with(Commit other, boolean growsInAll) {
+      return new Propose(
+          other,
+          validatedAt,
+          term,
+          expected,
+          versions,
+          linked,
+          growsInAll,
+          rescues,
+          byOperator,
+          presumesCreates,
+          edits,
+          after);
+    }
+
     /** The same commit, as an operator's undo or relink. */
     public Propose asRescue() {
       return new Propose(

@@ -23,6 +23,14 @@ public final class CommitMemory {
   /** Of the largest commit, with what queues and caches hold of those before it. */
   private static final int COPIES = 18;
 
+  /** Of a large transaction's graph: as it is kept, joined, analysed and sent. */
+  private static final int GRAPH_COPIES = 6;
+
+  private static final long MAX_GRAPH_BYTES = 128 << 20;
+
+  /** With two references that change. */
+  private static final int GRAPH_BYTES_A_WRITE = 37;
+
   private long small;
   private long large;
 
@@ -86,9 +94,9 @@ public final class CommitMemory {
   }
 
   /**
-   * The same for a transaction in parts, which nodes hold whole like a commit. It gets as much heap
-   * for each byte, write or check as the largest commit does. It must pass {@link #excess} too, as
-   * it has to when it is prepared.
+   * The same for parts that a node holds together, as all do below cluster version 6. It gets as
+   * much heap for each byte, write or check as the largest commit does. It must pass {@link
+   * #excess} too, as it has to when it is prepared.
    */
   public static Optional<String> excessInParts(Amount amount, String node, long heapBytes) {
     long objects = Math.max(amount.writes(), amount.checks());
@@ -118,6 +126,41 @@ public final class CommitMemory {
                     ? " (counting " + BYTES_PER_WRITE + " more for each write)"
                     : "",
                 most * Api.MAX_WRITES / Api.MAX_COMMIT_BYTES));
+  }
+
+  /** The same for a transaction whose bodies stay on disk. Nodes hold only its graph whole. */
+  public static Optional<String> excessOnDisk(Amount amount, String node, long heapBytes) {
+    long most = Math.min(Api.MAX_TRANSACTION_WRITES, largestGraph(heapBytes) / GRAPH_BYTES_A_WRITE);
+    if (amount.bytes() <= Api.MAX_TRANSACTION_BYTES
+        && Math.max(amount.writes(), amount.checks()) <= most) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "%d bytes, %d writes and %d checks in one transaction; %s %d bytes, %d writes and as many checks"
+            .formatted(
+                amount.bytes(),
+                amount.writes(),
+                amount.checks(),
+                most == Api.MAX_TRANSACTION_WRITES
+                    ? "the limit is"
+                    : "until its memory-mib is raised, " + node + " can take",
+                Api.MAX_TRANSACTION_BYTES,
+                most));
+  }
+
+  /** Only validation finds how many references a transaction adds and drops. */
+  public static Optional<String> excessOfGraph(long graphBytes, String node, long heapBytes) {
+    long most = largestGraph(heapBytes);
+    return graphBytes <= most
+        ? Optional.empty()
+        : Optional.of(
+            "the transaction changes too many references: counting 8 bytes for each that it adds or drops and 21 for a write, %s can take %d%s"
+                .formatted(
+                    node, most, most < MAX_GRAPH_BYTES ? " until its memory-mib is raised" : ""));
+  }
+
+  private static long largestGraph(long heapBytes) {
+    return Math.clamp((heapBytes - IDLE_HEAP_BYTES) / GRAPH_COPIES, LARGE_BYTES, MAX_GRAPH_BYTES);
   }
 
   private static long largestCommit(long heapBytes) {

@@ -134,7 +134,10 @@ public final class LedgerMember implements Consensus.Listener {
     if (state.topology().version() != topology) {
       stream.topology(state.topology());
     }
-    if (!batch.entries().isEmpty()) {
+    if (batch.hasCommitInParts()) {
+      // Its bodies are on disk, so it is served from there.
+      stream.restart(state.newest().end());
+    } else if (!batch.entries().isEmpty()) {
       stream.append(batch);
     }
     if (!sawLogGrow && hasFellows() && consensus.proven()) {

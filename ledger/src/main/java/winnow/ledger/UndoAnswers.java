@@ -45,6 +45,7 @@ final class UndoAnswers {
     Router router = new Router(host.network(loop), host.addressing(), leader, current);
     router.serve(UndoCalls.GetWritten.class, UndoCalls.GetWritten::need, answers::written);
     router.serve(PartCalls.GetPart.class, _ -> 0, (_, request) -> leader.get().readPart(request));
+    router.serve(PartCalls.GetIds.class, _ -> 0, (_, request) -> leader.get().readIds(request));
     CommitLists lists = new CommitLists(loop);
     router.serve(FeedCalls.ListCommits.class, FeedCalls.ListCommits::through, lists::list);
     router.serve(FeedCalls.GetMetadata.class, FeedCalls.GetMetadata::need, lists::metadata);

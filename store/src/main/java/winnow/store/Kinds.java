@@ -79,4 +79,7 @@ public final class Kinds {
   public static final char COMPACTION_DUE = 'b';
 
   private Kinds() {}
+
+  /** One empty row, from a share of a commit in parts until the notice that follows the commit. */
+  public static final char INSIDE_A_COMMIT = '(';
 }

@@ -16,6 +16,8 @@ import winnow.replica.PartitionState;
 import winnow.replica.Replica;
 import winnow.replica.RescueCalls;
 import winnow.runtime.Gauge;
+import winnow.runtime.KeyValueReader;
+import winnow.runtime.Keys;
 import winnow.runtime.Network;
 import winnow.store.bulk.ImportReceiver;
 import winnow.store.bulk.ListSource;
@@ -47,6 +49,8 @@ import winnow.store.repair.Scrub;
  * bodies, and the cleaner sets them aside, before it is due.
  */
 final class Store implements PartitionState<StoreKind.Writes> {
+  private static final byte[] INSIDE_A_COMMIT = Keys.of(Kinds.INSIDE_A_COMMIT);
+
   private final Replica replica;
   private final Contents contents;
   private final UnknownLists unknownLists;
@@ -60,6 +64,7 @@ final class Store implements PartitionState<StoreKind.Writes> {
   private final Gauge objects;
   private final Gauge liveBytes;
   private boolean erasing;
+  private boolean insideACommit;
 
   /** A plan takes a header for its object's last, which it may not be while the copy catches up. */
   private boolean planning;
@@ -78,7 +83,16 @@ final class Store implements PartitionState<StoreKind.Writes> {
     files = new FileCheck(replica, contents);
     objects = new Gauge(replica.counters(), "store_objects");
     liveBytes = new Gauge(replica.counters(), "store_live_bytes");
+    insideACommit = mayBeInsideACommit(replica.rows());
     showTotals();
+  }
+
+  /**
+   * Whether these rows may have versions above their position. Copying and catching up divide
+   * versions by a position, so neither may start from there.
+   */
+  static boolean mayBeInsideACommit(KeyValueReader rows) {
+    return rows.get(INSIDE_A_COMMIT) != null;
   }
 
   void start() {
@@ -151,7 +165,12 @@ final class Store implements PartitionState<StoreKind.Writes> {
   }
 
   @Override
-  public void apply(long tid, StoreKind.Writes share) {
+  public void apply(long position, StoreKind.Writes share) {
+    long tid = Math.max(position, share.aheadOf());
+    if (tid > position && !insideACommit) {
+      insideACommit = true;
+      replica.rows().put(INSIDE_A_COMMIT, new byte[0]);
+    }
     if (share.isPlain() && replica.cluster().topology().clusterVersion() >= 6) {
       contents.oldVersions().notePlain(tid);
     }
@@ -191,6 +210,10 @@ final class Store implements PartitionState<StoreKind.Writes> {
 
   @Override
   public void notice(long tid, Notice notice) {
+    if (insideACommit) {
+      insideACommit = false;
+      replica.rows().delete(INSIDE_A_COMMIT);
+    }
     if (notice instanceof Notice.Loading loading) {
       importReceiver.begin(tid, loading);
     } else if (notice instanceof Notice.Base base) {

@@ -10,6 +10,7 @@ import winnow.model.Ids;
 import winnow.model.Role;
 import winnow.model.codec.Since;
 import winnow.model.log.Commit;
+import winnow.model.log.CommitPart;
 import winnow.model.log.LogRecord;
 import winnow.model.log.Write;
 import winnow.model.message.StoreCalls;
@@ -21,6 +22,7 @@ import winnow.replica.partition.CopyCalls;
 import winnow.runtime.Heap;
 import winnow.runtime.KeyValueReader;
 import winnow.runtime.RowPage;
+import winnow.runtime.Unavailable;
 import winnow.store.bulk.ReplicaBackfill;
 import winnow.store.objects.EditableLists;
 
@@ -31,8 +33,14 @@ public final class StoreKind implements ReplicaKind<StoreKind.Writes> {
    *
    * @param isPlain whether the whole commit is known to drop no reference, so that no undo needs
    *     what it replaced once its window has ended
+   * @param aheadOf 0, or the TID of the commit in parts to which these belong. That is their
+   *     version, so no snapshot shows them until the copy has applied all its parts
    */
-  public record Writes(List<Write> writes, @Since(6) boolean isPlain) {}
+  public record Writes(List<Write> writes, @Since(6) boolean isPlain, @Since(6) long aheadOf) {
+    public Writes(List<Write> writes, boolean isPlain) {
+      this(writes, isPlain, 0);
+    }
+  }
 
   private final EditableLists lists;
 
@@ -62,15 +70,23 @@ public final class StoreKind implements ReplicaKind<StoreKind.Writes> {
   @Override
   public void split(LogRecord record, int partitions, Shares<Writes> shares) {
     if (record instanceof Commit commit) {
-      Map<Integer, List<Write>> byPartition = new TreeMap<>();
-      for (Write write : commit.writes()) {
-        int partition = Ids.partition(write.id(), partitions);
-        byPartition.computeIfAbsent(partition, _ -> new ArrayList<>()).add(write);
-      }
       boolean isPlain = shares.schema() >= 6 && !commit.dropsAReference();
-      byPartition.forEach(
-          (partition, writes) -> shares.add(partition, new Writes(writes, isPlain)));
+      byPartition(commit.writes(), partitions)
+          .forEach((partition, writes) -> shares.add(partition, new Writes(writes, isPlain)));
+    } else if (record instanceof CommitPart(long commit, boolean isPlain, List<Write> all)) {
+      byPartition(all, partitions)
+          .forEach(
+              (partition, writes) -> shares.add(partition, new Writes(writes, isPlain, commit)));
     }
+  }
+
+  private static Map<Integer, List<Write>> byPartition(List<Write> writes, int partitions) {
+    Map<Integer, List<Write>> byPartition = new TreeMap<>();
+    for (Write write : writes) {
+      int partition = Ids.partition(write.id(), partitions);
+      byPartition.computeIfAbsent(partition, _ -> new ArrayList<>()).add(write);
+    }
+    return byPartition;
   }
 
   @Override
@@ -82,12 +98,15 @@ public final class StoreKind implements ReplicaKind<StoreKind.Writes> {
 
   @Override
   public List<RowPage.Row> seedOfACopy(KeyValueReader rows) {
+    if (Store.mayBeInsideACommit(rows)) {
+      throw new Unavailable("this copy is applying a commit in parts; ask again");
+    }
     return List.of(Totals.seed(rows));
   }
 
   @Override
   public boolean canCatchUp(KeyValueReader rows, List<RowPage.Row> seed) {
-    return !new Totals(rows).missesAnImport(seed.getFirst());
+    return !Store.mayBeInsideACommit(rows) && !new Totals(rows).missesAnImport(seed.getFirst());
   }
 
   @Override

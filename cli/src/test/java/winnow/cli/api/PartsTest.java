@@ -1,7 +1,6 @@
 package winnow.cli.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.cli.SharedCluster.command;
 
 import com.google.protobuf.ByteString;
@@ -21,7 +20,7 @@ import winnow.v1.StageRequest;
 import winnow.v1.StoredObject;
 import winnow.v1.Write;
 
-/** Transactions in parts, on nodes with the least memory that the manual allows for each. */
+/** Transactions in parts, on nodes that could not hold one whole. */
 class PartsTest {
   private static final Duration LEASE = Duration.ofMinutes(5);
   private static final int FAN_OUT = 8;
@@ -31,7 +30,7 @@ class PartsTest {
   /** The figures are those of pasting 1,685 items in Plone. */
   @Test
   void aLargePasteShowsAtOneTid() {
-    try (TestCluster cluster = start(1200);
+    try (TestCluster cluster = start(512);
         WinnowClient client = patientClient(cluster)) {
       long before = client.status().getTid();
       var prepared = client.prepare(LEASE, it -> paste(it, 88_262, 431));
@@ -50,15 +49,13 @@ class PartsTest {
   }
 
   @Test
-  void aBackupRestoresTheLargestTransactionAndNothingOfAStagedOne() {
+  void aBackupRestoresALargeTransactionAndNothingOfAStagedOne() {
     Path folder = scratch.resolve("backup");
     long staged;
-    try (TestCluster cluster = start(1900);
+    try (TestCluster cluster = start(768);
         WinnowClient client = patientClient(cluster)) {
       Object[] backUp = {"backup", "--once", "--dir", cluster.local().dir(), "--to", folder};
       assertThat(command(backUp).exitCode()).isZero();
-      assertThatThrownBy(() -> client.prepare(LEASE, it -> paste(it, 200_001, 0)))
-          .hasMessageContaining("TOO_LARGE");
       client.prepare(LEASE, it -> paste(it, 200_000, 327)).finish();
       staged = client.newId();
       client.stage(

@@ -13,6 +13,8 @@ import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.log.CollectorRecord;
 import winnow.model.log.Commit;
+import winnow.model.log.CommitPart;
+import winnow.model.log.GraphChange;
 import winnow.model.log.JudgeRecord;
 import winnow.model.log.LogRecord;
 import winnow.replica.ReplicaKind;
@@ -23,7 +25,8 @@ public final class Analyser {
 
   public static void split(LogRecord record, int partitions, ReplicaKind.Shares<Share> shares) {
     switch (record) {
-      case Commit commit -> CommitAnalysis.split(commit, partitions, shares);
+      case Commit commit -> split(commit.graph(), partitions, shares);
+      case CommitPart _ -> {}
       case CollectorRecord.Suspect suspect ->
           suspect
               .ids()
@@ -45,6 +48,11 @@ public final class Analyser {
       case CollectorRecord.StartRanks _ -> {}
       default -> throw new IllegalArgumentException("the index has no share of " + record);
     }
+  }
+
+  /** For one whole commit. */
+  public static void split(GraphChange commit, int partitions, ReplicaKind.Shares<Share> shares) {
+    CommitAnalysis.split(commit, partitions, shares);
   }
 
   private static <T> Map<Integer, List<T>> byPartition(

@@ -1,6 +1,5 @@
 package winnow.collector.rebuild;
 
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -14,9 +13,7 @@ import winnow.collector.index.CollectorTuning;
 import winnow.collector.index.WindowReplay;
 import winnow.model.Role;
 import winnow.model.codec.Codec;
-import winnow.model.log.Commit;
-import winnow.model.log.RequestKey;
-import winnow.model.log.Write;
+import winnow.model.log.GraphChange;
 import winnow.model.message.BuildCalls;
 import winnow.model.view.StoreView.Edit;
 import winnow.model.view.StoreView.Edits;
@@ -42,7 +39,6 @@ import winnow.runtime.Unavailable;
 final class WindowSender {
   private static final char EDIT = 'e';
   private static final Codec<Edit> EDITS = Codec.of(Edit.class);
-  private static final RequestKey NO_REQUEST = new RequestKey(0, 0, 0);
   private static final int LINKS_AN_EDIT = 4;
   private static final int TRIES_TO_FETCH = 4;
 
@@ -177,13 +173,13 @@ final class WindowSender {
       Edit edit = read(scan);
       for (long links = 0; edit != null && links < limits.storage().runEdges(); ) {
         long tid = edit.tid();
-        List<Write> writes = new ArrayList<>();
+        var commit = new GraphChange.Builder(1, 0);
         for (; edit != null && edit.tid() == tid; edit = read(scan)) {
-          writes.add(toWrite(edit));
+          commit.add(edit.id(), edit.creates(), edit.size(), edit.diff());
           links += weight(edit);
         }
         Analyser.split(
-            new Commit(NO_REQUEST, writes),
+            commit.build(),
             partitions,
             (partition, share) ->
                 steps
@@ -204,12 +200,5 @@ final class WindowSender {
 
   private static @Nullable Edit read(KeyValueReader.Scan scan) {
     return scan.next() ? EDITS.decode(scan.value()) : null;
-  }
-
-  /** The analyser reads only the difference, so the references that stayed are left out. */
-  private static Write toWrite(Edit edit) {
-    var undo = new Write.Splice(0, edit.diff().dropped(), 0);
-    return new Write(
-        edit.id(), edit.creates(), edit.diff().added(), undo, edit.size(), new byte[0]);
   }
 }

@@ -293,7 +293,12 @@ public final class Commits {
       @Nullable Newest fresh,
       boolean askedForLocks) {
     Runnable watch =
-        () -> cluster.askLedger(new CommitCalls.Watch(key, Validation.expectedIds(transaction)));
+        () -> {
+          // A watch stands for all the objects of its request.
+          if (purpose.pieceOf().isEmpty()) {
+            cluster.askLedger(new CommitCalls.Watch(key, Validation.expectedIds(transaction)));
+          }
+        };
     ReplacedRefs.Pass<Answer> pass =
         (maxRefs, keepOnly) -> {
           Refusal refusal = null;
@@ -313,13 +318,13 @@ public final class Commits {
                 fresh == null
                     ? firstValidation(resolved, edited, maxRefs, watch)
                     : finalValidation(resolved, edited, fresh, maxRefs, watch);
-            proposal = validation.run(key, edited.premises());
+            proposal = validation.run(key, edited.premises(), purpose.pieceOf());
             if (!edited.areOfTerm(proposal.term())) {
               throw new Unavailable("the ledger's leader changed");
             }
             long held = CommitMemory.Size.of(proposal.commit()).replaced() + edited.bytes();
             keepOnly.accept(Math.min(maxRefs, held / Long.BYTES));
-            request = purpose.ifValid(proposal);
+            request = purpose.ifValid(proposal, validation.growth());
           } catch (Refusal e) {
             if (e.code() == Refusal.Code.TOO_LARGE && maxRefs < Api.MAX_REPLACED_REFS) {
               return Optional.empty();

@@ -13,23 +13,20 @@ import winnow.gateway.Refusal;
 import winnow.gateway.RequestChecks;
 import winnow.ledger.CommitCalls;
 import winnow.ledger.PartCalls;
-import winnow.model.codec.Codec;
+import winnow.ledger.PrepareCalls;
 import winnow.model.log.Amount;
+import winnow.model.log.PartContent;
 import winnow.model.log.RequestKey;
 import winnow.model.message.Api;
 import winnow.model.message.RequestIds;
 import winnow.replica.Cluster;
+import winnow.runtime.Loop;
 
 /**
- * Stages the parts of a transaction in the ledger, and puts them together again to prepare it. From
- * there on it is an ordinary transaction. In a fiber.
+ * Stages the parts of a transaction in the ledger, and prepares it {@link PartByPart}. Below
+ * cluster version 6 it puts them together again, as an ordinary transaction. In a fiber.
  */
-public record Parts(Cluster cluster, Commits commits) {
-  private static final Codec<Content> CONTENT = Codec.of(Content.class);
-
-  /** A part as the ledger keeps it. */
-  record Content(List<Api.Put> writes, List<Api.Check> checks) {}
-
+public record Parts(Loop loop, Cluster cluster, Commits commits) {
   public Api.Staged stage(Api.Transaction part, long leaseMs) {
     RequestChecks.checkCommit(part);
     RequestChecks.checkLease(leaseMs);
@@ -40,7 +37,7 @@ public record Parts(Cluster cluster, Commits commits) {
         new PartCalls.Stage(
             hashes.withContent(name),
             Amount.of(part),
-            CONTENT.encodeVersioned(new Content(part.writes(), part.checks())),
+            new PartContent(part.writes(), part.checks()).encode(),
             leaseMs,
             RequestIds.dateOf(part));
     vouchFor(part, hashes);
@@ -86,18 +83,39 @@ public record Parts(Cluster cluster, Commits commits) {
           return switch (cluster.askLedger(gather)) {
             case PartCalls.Decided(CommitCalls.Verdict verdict) ->
                 Commits.voteFor(commits.madeFinal(verdict, key, RequestIds.dateOf(own)));
-            case PartCalls.Ready(Amount total) ->
-                room.within(total, () -> prepareWhole(own, gather, lease));
+            case PartCalls.Ready ready when ready.partsAtOnce() == 0 ->
+                room.within(ready.total(), () -> prepareWhole(own, gather, lease));
+            case PartCalls.Ready ready ->
+                room.within(ready.atOnce(), () -> prepareByParts(own, gather, lease, ready));
           };
         });
+  }
+
+  private Api.Vote prepareByParts(
+      Api.Transaction own, PartCalls.Gather gather, Api.Lease lease, PartCalls.Ready ready) {
+    if (ready.total().writes() == 0) {
+      commits.checkDated(own, gather::request);
+    }
+    try {
+      Api.Vote vote = new PartByPart(this, own, gather, lease, ready.partsAtOnce()).prepare();
+      return keepingParts(vote, gather);
+    } catch (Refusal refusal) {
+      if (!lease.keepLocks()) {
+        cluster.askLedger(new PrepareCalls.Unlock(gather.request()));
+      }
+      throw refusal;
+    }
   }
 
   private Api.Vote prepareWhole(Api.Transaction own, PartCalls.Gather gather, Api.Lease lease) {
     Api.Transaction whole = join(own, gather);
     RequestChecks.checkWrittenOnce(whole);
     commits.checkDated(whole, gather::request);
-    Api.Vote vote =
-        commits.submit(whole, new Purpose.Prepare(whole, lease, true), gather.request());
+    return keepingParts(
+        commits.submit(whole, new Purpose.Prepare(whole, lease, true), gather.request()), gather);
+  }
+
+  private Api.Vote keepingParts(Api.Vote vote, PartCalls.Gather gather) {
     if (vote instanceof Api.Conflicts) {
       // The parts must last as long as the locks that were kept.
       cluster.askLedger(gather);
@@ -110,7 +128,7 @@ public record Parts(Cluster cluster, Commits commits) {
     List<Api.Check> checks = new ArrayList<>();
     for (long part : gather.parts()) {
       byte[] bytes = cluster.askLedger(new PartCalls.GetPart(gather.request(), part)).bytes();
-      Content content = CONTENT.decodeVersioned(bytes, "a staged part");
+      PartContent content = PartContent.decode(bytes);
       writes.addAll(content.writes());
       checks.addAll(content.checks());
     }

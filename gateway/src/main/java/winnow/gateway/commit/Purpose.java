@@ -1,13 +1,19 @@
 package winnow.gateway.commit;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+import java.util.Optional;
 import winnow.gateway.Refusal;
 import winnow.ledger.CommitCalls;
 import winnow.ledger.CommitCalls.Propose;
 import winnow.ledger.CommitCalls.Verdict;
+import winnow.ledger.Growth;
+import winnow.ledger.PartCalls;
 import winnow.ledger.PrepareCalls;
+import winnow.model.IdSet;
 import winnow.model.ReferenceSet;
 import winnow.model.SortedIds;
+import winnow.model.log.Commit.Part;
 import winnow.model.log.RequestKey;
 import winnow.model.log.Write;
 import winnow.model.message.Api;
@@ -16,7 +22,15 @@ import winnow.model.message.Request;
 /** What differs between a transaction that is to commit and one that is to be prepared. */
 public sealed interface Purpose {
   /** What to ask the ledger for a transaction that has passed validation. */
-  Request<Verdict> ifValid(Propose proposal);
+  Request<Verdict> ifValid(Propose proposal, Growth growth);
+
+  /**
+   * If what is validated is only a piece of its transaction: all that the whole one writes. It has
+   * the locks, and links to those need no check.
+   */
+  default Optional<IdSet> pieceOf() {
+    return Optional.empty();
+  }
 
   /** The same for one that has failed on answers that may be stale. */
   default Request<Verdict> ifDoubted(RequestKey key, long after, Refusal refusal) {
@@ -46,7 +60,7 @@ public sealed interface Purpose {
   /** A commit of the very request that is prepared finishes it. */
   record Commit() implements Purpose {
     @Override
-    public Request<Verdict> ifValid(Propose proposal) {
+    public Request<Verdict> ifValid(Propose proposal, Growth growth) {
       return proposal;
     }
   }
@@ -54,14 +68,14 @@ public sealed interface Purpose {
   /** An operator's undo or relink. */
   record Relink(ReferenceSet watched, long since) implements Purpose {
     @Override
-    public Request<Verdict> ifValid(Propose proposal) {
+    public Request<Verdict> ifValid(Propose proposal, Growth growth) {
       return CommitCalls.Relink.of(proposal.asRescue(), since, watched);
     }
   }
 
   record Prepare(Api.Transaction transaction, Api.Lease lease, boolean inParts) implements Purpose {
     @Override
-    public Request<Verdict> ifValid(Propose proposal) {
+    public Request<Verdict> ifValid(Propose proposal, Growth growth) {
       LongArrayList kept = new LongArrayList(proposal.expected());
       kept.addElements(kept.size(), proposal.linked());
       for (Write write : proposal.commit().writes()) {
@@ -107,6 +121,55 @@ public sealed interface Purpose {
     @Override
     public boolean keepsLocksAfter(Refusal refusal) {
       return lease.keepLocks() && refusal.code() == Refusal.Code.CONFLICT;
+    }
+  }
+
+  /** A piece of a transaction that has taken its locks already. */
+  sealed interface Piece extends Purpose {
+    Api.Lease lease();
+
+    IdSet written();
+
+    @Override
+    default Optional<IdSet> pieceOf() {
+      return Optional.of(written());
+    }
+
+    @Override
+    default Request<Verdict> ifPrepared(RequestKey key) {
+      return new PrepareCalls.Renew(key, lease().ms(), 0);
+    }
+
+    @Override
+    default Api.Vote ifRefused(Refusal refusal) {
+      if (lease().keepLocks() && refusal.code() == Refusal.Code.CONFLICT) {
+        return new Api.Conflicts(refusal.ids());
+      }
+      throw refusal;
+    }
+  }
+
+  record ValidatePart(long name, PartCalls.Replaced left, Api.Lease lease, IdSet written)
+      implements Piece {
+    @Override
+    public Request<Verdict> ifValid(Propose proposal, Growth growth) {
+      return new PartCalls.Validate(
+          proposal.with(proposal.commit().withoutBodies(), false), name, left, growth, lease.ms());
+    }
+  }
+
+  /** The prepare's own content, once all its parts are valid. */
+  record PrepareWithParts(Prepare own, List<Part> parts, Growth ofParts, IdSet written)
+      implements Piece {
+    @Override
+    public Api.Lease lease() {
+      return own.lease();
+    }
+
+    @Override
+    public Request<Verdict> ifValid(Propose proposal, Growth growth) {
+      Growth all = growth.plus(ofParts);
+      return own.ifValid(proposal.with(proposal.commit().naming(parts), all.grows()), all);
     }
   }
 }

@@ -30,7 +30,9 @@ record RefusedLinkReport(Loop loop, Cluster cluster, NewestPosition newestPositi
    */
   void send(CommitCalls.Propose refused) {
     List<Write> writes = refused.commit().writes();
-    boolean unseen = writes.stream().anyMatch(Write::creates) && !changesWhatTheRootReaches(writes);
+    boolean unseen =
+        refused.commit().isInParts()
+            || (writes.stream().anyMatch(Write::creates) && !changesWhatTheRootReaches(writes));
     report(refused.linked(), unseen);
   }
 

@@ -7,10 +7,13 @@ import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import winnow.gateway.GatewayTuning;
 import winnow.gateway.Refusal;
 import winnow.gateway.Refusal.Code;
 import winnow.ledger.CommitCalls;
+import winnow.ledger.Growth;
+import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.ReferenceDiff;
 import winnow.model.SortedIds;
@@ -28,14 +31,6 @@ import winnow.model.message.StoreCalls.State;
 public final class Validation {
   public static final int MAX_IDS_NAMED = 1_000;
 
-  /** A body that holds ids grows by a name or a key for each object that is linked again. */
-  private static final int BODY_BYTES_A_LINK = 4_096;
-
-  /**
-   * A detach may leave a small object in the place of a large one, as emptying an attachment does.
-   */
-  private static final int BYTES_A_DETACH_MAY_ADD = 128;
-
   private final HeadLookup inspector;
   private final Api.Transaction transaction;
   private final long nextId;
@@ -44,6 +39,8 @@ public final class Validation {
 
   /** No IdSet: that is slow for ids far apart, and these are still whatever the client sent. */
   private final Map<Code, LongArrayList> faults = new EnumMap<>(Code.class);
+
+  private Growth growth = Growth.NONE;
 
   Validation(
       HeadLookup inspector,
@@ -62,8 +59,10 @@ public final class Validation {
    * In a fiber: the proposal for the ledger, or a {@link Refusal}.
    *
    * @param edits for the transaction's last writes, which stand for {@link EditedObjects}
+   * @param pieceOf see {@link Purpose#pieceOf}
    */
-  CommitCalls.Propose run(RequestKey key, List<CommitCalls.Premise> edits) {
+  CommitCalls.Propose run(
+      RequestKey key, List<CommitCalls.Premise> edits, Optional<IdSet> pieceOf) {
     List<Api.Put> puts = transaction.writes();
     List<Api.Check> checks = transaction.checks();
     long[] expected = expectedIds(transaction);
@@ -74,7 +73,10 @@ public final class Validation {
 
     Head[] heads =
         inspector.inspect(
-            Longs.concat(expected, certainLinks(expected)), versions, puts.size(), presumesCreates);
+            Longs.concat(expected, outside(certainLinks(expected), pieceOf)),
+            versions,
+            puts.size(),
+            presumesCreates);
     for (int i = 0; i < expected.length; i++) {
       compare(expected[i], versions[i], heads[i], i < puts.size());
     }
@@ -111,8 +113,11 @@ public final class Validation {
 
     // What the commit writes exists, and the ledger watches it anyway.
     long[] linked =
-        SortedIds.minus(
-            SortedIds.of(added.toLongArray()), SortedIds.of(Arrays.copyOf(expected, puts.size())));
+        outside(
+            SortedIds.minus(
+                SortedIds.of(added.toLongArray()),
+                SortedIds.of(Arrays.copyOf(expected, puts.size()))),
+            pieceOf);
     Head[] targets = inspector.inspect(linked, new long[0], 0, false);
     for (int i = 0; i < linked.length; i++) {
       if (targets[i].state() != State.PRESENT) {
@@ -120,15 +125,9 @@ public final class Validation {
       }
     }
     refuseOnFaults();
-    // A replaced version stays for a window, so even a rewrite of the same size takes space.
-    boolean shrinks =
-        writtenBytes <= (drops ? replacedBytes + BYTES_A_DETACH_MAY_ADD : replacedBytes / 2);
     // A client keeps its upload from the collector by creating an empty object that links it.
     boolean keepsAlive = puts.size() == 1 && puts.getFirst().body().length == 0;
-    boolean relinks =
-        (!creates || keepsAlive)
-            && !added.isEmpty()
-            && writtenBytes - replacedBytes <= (long) BODY_BYTES_A_LINK * added.size();
+    growth = new Growth(writtenBytes, replacedBytes, added.size(), drops, creates && !keepsAlive);
     return new CommitCalls.Propose(
         new Commit(key, writes, transaction.metadata()),
         inspector.position(),
@@ -136,12 +135,23 @@ public final class Validation {
         expected,
         versions,
         linked,
-        !shrinks && !relinks,
+        growth.grows(),
         /* rescues= */ false,
         /* byOperator= */ false,
         presumesCreates,
         edits,
         transaction.after());
+  }
+
+  private static long[] outside(long[] ids, Optional<IdSet> written) {
+    return written.isEmpty()
+        ? ids
+        : Arrays.stream(ids).filter(id -> !written.get().contains(id)).toArray();
+  }
+
+  /** Once it has run. */
+  Growth growth() {
+    return growth;
   }
 
   /** The written ids, then the edited, and then the checked. */

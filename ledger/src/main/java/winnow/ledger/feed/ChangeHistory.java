@@ -8,7 +8,6 @@ import winnow.model.log.Batch;
 import winnow.model.log.Commit;
 import winnow.model.log.Entry;
 import winnow.model.log.Notice;
-import winnow.model.log.Write;
 import winnow.runtime.KeyValueReader;
 import winnow.runtime.KeyValues;
 import winnow.runtime.Keys;
@@ -53,8 +52,7 @@ public final class ChangeHistory {
     long before = recent.through();
     for (Entry entry : batch.entries()) {
       if (entry.record() instanceof Commit commit) {
-        long[] written = commit.writes().stream().mapToLong(Write::id).toArray();
-        recent.commits().add(new ChangePage.Change(entry.tid(), written));
+        recent.commits().add(new ChangePage.Change(entry.tid(), commit.writtenIds()));
       } else if (entry.record() instanceof Notice.Base) {
         // An import makes objects without commits, so no subscriber may pass over it.
         recent = startAfter(entry.tid());

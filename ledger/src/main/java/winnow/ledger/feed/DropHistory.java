@@ -26,6 +26,7 @@ import winnow.model.codec.Since;
 import winnow.model.log.Batch;
 import winnow.model.log.Commit;
 import winnow.model.log.Entry;
+import winnow.model.log.GraphChange;
 import winnow.model.log.Write;
 import winnow.model.message.LaterWorkCalls;
 import winnow.model.message.UndoCalls;
@@ -74,7 +75,42 @@ public final class DropHistory {
       this(tid, rewritten, dropped, unexamined, new int[0], new long[0], new long[0]);
     }
 
-    /** Empty if the commit drops nothing. */
+    /** Empty if the commit drops nothing. One that is in parts must have its graph. */
+    public static Optional<Drop> of(long tid, Commit commit, int clusterVersion) {
+      if (!commit.isInParts()) {
+        return of(tid, commit.writes(), clusterVersion);
+      }
+      return commit.dropsAReference() ? Optional.of(of(tid, commit.graph())) : Optional.empty();
+    }
+
+    private static Drop of(long tid, GraphChange graph) {
+      int[] rewrites =
+          IntStream.range(0, graph.writes()).filter(it -> !graph.creates(it)).toArray();
+      long[] rewritten = new long[rewrites.length];
+      int[] counts = new int[rewrites.length];
+      LongArrayList dropped = new LongArrayList();
+      for (int i = 0; i < rewrites.length; i++) {
+        int from = graph.droppedFrom(rewrites[i]);
+        rewritten[i] = graph.ids()[rewrites[i]];
+        counts[i] = graph.droppedTo(rewrites[i]) - from;
+        dropped.addElements(dropped.size(), graph.targets(), from, counts[i]);
+      }
+      long[] all = dropped.toLongArray();
+      IdSet wanted = IdSet.of(all);
+      LongArrayList moved = new LongArrayList();
+      LongArrayList movedTo = new LongArrayList();
+      for (int write = 0; write < graph.writes(); write++) {
+        for (int at = graph.addedFrom(write); at < graph.droppedFrom(write); at++) {
+          if (wanted.contains(graph.targets()[at])) {
+            moved.add(graph.targets()[at]);
+            movedTo.add(graph.ids()[write]);
+          }
+        }
+      }
+      return new Drop(
+          tid, rewritten, all, false, counts, moved.toLongArray(), movedTo.toLongArray());
+    }
+
     public static Optional<Drop> of(long tid, List<Write> writes, int clusterVersion) {
       long replaced = 0;
       for (Write write : writes) {
@@ -218,7 +254,7 @@ public final class DropHistory {
   public void apply(Batch batch, int clusterVersion) {
     for (Entry entry : batch.entries()) {
       if (entry.record() instanceof Commit commit) {
-        Drop.of(entry.tid(), commit.writes(), clusterVersion).ifPresent(recent::add);
+        Drop.of(entry.tid(), commit, clusterVersion).ifPresent(recent::add);
       }
     }
   }

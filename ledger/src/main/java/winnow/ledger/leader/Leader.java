@@ -15,6 +15,7 @@ import winnow.ledger.leader.commit.Backpressure;
 import winnow.ledger.leader.commit.LeasePauses;
 import winnow.ledger.leader.commit.LockHolders;
 import winnow.ledger.leader.commit.Locks;
+import winnow.ledger.leader.commit.PartValidation;
 import winnow.ledger.leader.commit.PreparedOutcomes;
 import winnow.ledger.leader.commit.RecentChanges;
 import winnow.ledger.leader.commit.Staging;
@@ -81,6 +82,7 @@ public final class Leader {
   private final LockHolders holders;
   private final PreparedOutcomes prepared;
   private final Staging staging;
+  private final PartValidation parts;
   private final NewsRing news;
   private final ReadAnswers reads;
   private final ClusterController controller;
@@ -116,6 +118,9 @@ public final class Leader {
         PrepareCalls.Abort.class, (it, call) -> it.prepared.abort(call.request(), call.after()));
     router.serve(PrepareCalls.Unlock.class, (it, call) -> it.prepared.unlock(call.request()));
     router.serve(PartCalls.Stage.class, (it, call) -> it.staging.stage(call));
+    router.serve(PartCalls.Lock.class, (it, call) -> it.parts.lock(call));
+    router.serve(PartCalls.GetProgress.class, (it, call) -> it.parts.progress(call));
+    router.serve(PartCalls.Validate.class, (it, call) -> it.parts.validated(call));
     router.serve(PartCalls.Gather.class, (it, call) -> it.staging.gather(call));
     router.serve(CommitCalls.GetChanges.class, (it, request) -> it.reads.changes(request.ids()));
     router.serve(CommitCalls.GetUnproven.class, (it, request) -> it.reads.unproven(request));
@@ -274,7 +279,9 @@ public final class Leader {
     staging =
         new Staging(
             loop, sequencer, state, admission, backpressure, timekeeper::nowMs, host.counters());
-
+    parts =
+        new PartValidation(
+            sequencer, state, admission, holders, sweeps, backpressure, timekeeper::nowMs);
     reads = new ReadAnswers(sequencer, state, recent, admission, leadership, news);
     lags = new Lags(state, roster);
     controller =
@@ -307,7 +314,14 @@ public final class Leader {
             staging.expire(state.clockMs());
           }
         });
-    every(RecentChanges.GENERATION_MS, () -> recent.age(sequencer.newest()));
+    every(
+        RecentChanges.GENERATION_MS,
+        () -> {
+          // Stores that are behind can answer for all that the memory shows to be unchanged.
+          if (!backpressure.expectsLag()) {
+            recent.age(sequencer.newest());
+          }
+        });
     every(
         Heartbeat.INTERVAL_MS,
         () -> {
@@ -343,6 +357,11 @@ public final class Leader {
   /** In a fiber. It reads the member's table. */
   public PartCalls.Content readPart(PartCalls.GetPart request) {
     return staging.read(request);
+  }
+
+  /** The same. */
+  public PartCalls.Ids readIds(PartCalls.GetIds request) {
+    return staging.ids(request);
   }
 
   /** Throws Unavailable unless the caller knows this leader's history. */

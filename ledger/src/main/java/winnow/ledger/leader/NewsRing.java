@@ -130,7 +130,7 @@ final class NewsRing {
     for (Entry entry : batch.entries()) {
       if (entry.record() instanceof Commit commit) {
         item.bytes += BYTES_A_RECORD + (long) Long.BYTES * commit.writes().size();
-        if (item.bytes > tuning.keptBytes()) {
+        if (item.bytes > tuning.keptBytes() || commit.isInParts()) {
           return false;
         }
         long allowed = contentAllowance;

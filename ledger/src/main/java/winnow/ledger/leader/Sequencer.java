@@ -108,7 +108,9 @@ public final class Sequencer {
   }
 
   public Appended append(LogRecord record) {
-    return append(_ -> record);
+    // A commit's parts are served under the TIDs just below its own.
+    int reserved = record instanceof Commit commit ? commit.parts().named().size() : 0;
+    return appendAbove(newest + reserved, _ -> record);
   }
 
   /** Appends a record that names its own TID. */
@@ -211,6 +213,7 @@ public final class Sequencer {
           case Commit commit -> commit.bytes();
           case LedgerRecord.Prepared prepared -> prepared.bytes();
           case LedgerRecord.Staged part -> part.content().length;
+          case LedgerRecord.Validated part -> part.bytes();
           case SweepRecord.Condemn condemn -> condemn.ids().bytes();
           case SweepRecord.Spare spare -> spare.ids().bytes();
           case JudgeRecord.Verdict verdict -> 32 * verdict.entries();

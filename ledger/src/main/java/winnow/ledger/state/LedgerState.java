@@ -15,6 +15,7 @@ import winnow.model.codec.Since;
 import winnow.model.log.Batch;
 import winnow.model.log.CollectorRecord;
 import winnow.model.log.Commit;
+import winnow.model.log.CommitPart;
 import winnow.model.log.Entry;
 import winnow.model.log.JudgeRecord;
 import winnow.model.log.JudgeRecord.Judged;
@@ -195,7 +196,7 @@ public final class LedgerState {
               new Totals(totals.commits() + 1, totals.objectsReclaimed(), totals.bytesReclaimed());
           rememberCommit(commit.request());
           prepared.end(commit.request());
-          staged.end(commit.request());
+          staged.committed(position, commit);
           metadata.add(position, commit.metadata());
         }
         case SweepRecord record -> apply(record);
@@ -205,7 +206,7 @@ public final class LedgerState {
           index.apply(verdict, topology().clusterVersion());
           questions.judged(position, verdict, clockMs());
         }
-        case CollectorRecord _ -> {}
+        case CollectorRecord _, CommitPart _ -> {}
       }
     }
   }
@@ -279,9 +280,12 @@ public final class LedgerState {
       case LedgerRecord.Allocate allocate -> ids.apply(allocate);
       case LedgerRecord.Refused refusal -> requests.add(refusal, position);
       case LedgerRecord.Staged part -> staged.add(position, part);
+      case LedgerRecord.Validated part -> staged.add(position, part);
       case LedgerRecord.Prepared transaction -> {
         prepared.add(position, transaction);
-        staged.end(transaction.commit().request());
+        if (!transaction.commit().isInParts()) {
+          staged.end(transaction.commit().request());
+        }
       }
       case LedgerRecord.Renewed lease -> {
         prepared.renew(lease);

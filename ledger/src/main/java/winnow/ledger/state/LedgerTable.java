@@ -104,7 +104,7 @@ public final class LedgerTable {
     boolean isOfOldRelease = head.state().approvals().limit().isEmpty();
     dropsMissingThrough = isOfOldRelease ? head.state().lastCommit() : 0;
     oldVerdicts = new ExpiringRows(table, 'v');
-    log = new RetainedLog(consensus, table, head.log());
+    log = new RetainedLog(consensus, table, state.staged().rows(), head.log());
     long heldAfter = head.heldAfter() != 0 ? head.heldAfter() : head.log().marks().getFirst().tid();
     held = new HeldBodies(state, heldAfter, head.floors());
   }
@@ -117,7 +117,8 @@ public final class LedgerTable {
     return place;
   }
 
-  public void apply(Place at, Batch batch, int bytes) {
+  public void apply(Place at, Batch logged, int bytes) {
+    Batch batch = state.staged().withGraphs(logged);
     state.apply(batch);
     changes.apply(batch);
     held.apply(batch);
@@ -174,7 +175,7 @@ public final class LedgerTable {
     state.requests().save(state.clockMs(), rows::add);
     state.openSets().save(rows::add);
     state.prepared().save(state.clockMs(), rows::add);
-    state.staged().save(state.clockMs(), rows::add);
+    state.staged().save(state.clockMs(), head.log().marks().getFirst().tid(), rows::add);
     state.metadata().save(expiredMetadata, state.clockMs(), rows::add);
     changes.save(rows::add);
     drops.save(rows::add);

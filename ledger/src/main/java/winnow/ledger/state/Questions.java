@@ -195,6 +195,7 @@ public final class Questions {
 
   void apply(Entry entry, long clockMs) {
     switch (entry.record()) {
+      case Commit commit when commit.isInParts() -> mostObjects += commit.graph().creates();
       case Commit commit -> {
         for (Write write : commit.writes()) {
           mostObjects += write.creates() ? 1 : 0;

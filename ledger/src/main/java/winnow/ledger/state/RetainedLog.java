@@ -72,13 +72,15 @@ final class RetainedLog implements History {
 
   private final Consensus consensus;
   private final KeyValues table;
+  private final PartRows parts;
   private final ConcurrentSkipListMap<Long, Mark> marks = new ConcurrentSkipListMap<>();
   private volatile Mark end;
   private volatile long archivedAfter;
   private volatile long bodiesThrough;
   private long unmarkedBytes;
 
-  RetainedLog(Consensus consensus, KeyValues table, Saved saved) {
+  RetainedLog(Consensus consensus, KeyValues table, PartRows parts, Saved saved) {
+    this.parts = parts;
     this.consensus = consensus;
     this.table = table;
     saved.marks().forEach(mark -> marks.put(mark.tid(), mark));
@@ -122,7 +124,7 @@ final class RetainedLog implements History {
 
   @Override
   public @Nullable List<Batch> after(long tid, boolean bodies, int maxBytes) {
-    List<Batch> logged = fromLog(tid, Long.MAX_VALUE, maxBytes);
+    List<Batch> logged = fromLog(tid, Long.MAX_VALUE, bodies, maxBytes);
     return logged != null ? logged : fromArchive(tid, bodies);
   }
 
@@ -134,7 +136,7 @@ final class RetainedLog implements History {
 
   private void archive(long after, long through) {
     while (after < through) {
-      List<Batch> batches = fromLog(after, through, PAGE_BYTES);
+      List<Batch> batches = fromLog(after, through, false, PAGE_BYTES);
       if (batches == null || batches.isEmpty()) {
         return; // This member has lost that part. Readers will see the gap, and ask another.
       }
@@ -176,7 +178,7 @@ final class RetainedLog implements History {
     archivedAfter = tid;
   }
 
-  private @Nullable List<Batch> fromLog(long after, long through, int maxBytes) {
+  private @Nullable List<Batch> fromLog(long after, long through, boolean bodies, int maxBytes) {
     Mark last = end;
     if (after >= last.tid()) {
       return List.of();
@@ -185,11 +187,10 @@ final class RetainedLog implements History {
     if (from == null) {
       return null;
     }
-    List<Batch> batches = new ArrayList<>();
-    long bytes = 0;
+    PartExpansion stretch = new PartExpansion(parts, after, bodies, maxBytes);
     try {
       for (long index = from.getValue().index();
-          index < last.index() && bytes < maxBytes;
+          index < last.index() && !stretch.isFull();
           index++) {
         byte[] entry = consensus.read(index);
         if (entry == null) {
@@ -199,15 +200,12 @@ final class RetainedLog implements History {
         if (batch.previous() >= through) {
           break;
         }
-        if (batch.last() > after && !batch.entries().isEmpty()) {
-          batches.add(batch);
-          bytes += Math.max(entry.length, batch.setBytes());
-        }
+        stretch.add(batch, entry.length);
       }
     } catch (Unavailable e) {
       return null;
     }
-    return batches;
+    return stretch.batches();
   }
 
   private @Nullable List<Batch> fromArchive(long after, boolean bodies) {

@@ -1,32 +1,42 @@
 package winnow.ledger.state;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import winnow.model.codec.Codec;
 import winnow.model.codec.Since;
 import winnow.model.log.Amount;
+import winnow.model.log.Batch;
+import winnow.model.log.Commit;
+import winnow.model.log.Entry;
 import winnow.model.log.LedgerRecord;
+import winnow.model.log.LedgerRecord.Validated;
 import winnow.model.log.RequestKey;
 import winnow.runtime.KeyValues;
 import winnow.runtime.Keys;
 import winnow.runtime.Loop;
 
 /**
- * The parts of transactions that are not yet prepared, as a function of the log.
+ * The parts of transactions, as a function of the log.
  *
- * <p>A part's content is in memory only until the next save. Then it has a row, which is removed
- * and erased once its transaction is prepared or has ended.
+ * <p>The contents are in {@link PartRows}, since the log is cut without regard to them. A commit
+ * only names its parts, so their rows stay until the log is cut past it. Then they are removed and
+ * erased, like those of a transaction that was aborted.
  */
 public final class StagedParts {
-  private static final char CONTENTS = 's';
   private static final byte[] SUMMARY_KEY = Keys.of('w');
   private static final Codec<Summary> SUMMARY = Codec.of(Summary.class);
 
@@ -43,34 +53,54 @@ public final class StagedParts {
     }
   }
 
-  private record Summary(
-      long newest, List<Open> open, long unerasedSinceMs, @Since(5) long namedFrom) {}
+  /** The rows of a commit's parts. */
+  private record Committed(long tid, long[] rows) {}
 
-  private final KeyValues table;
+  /** A part's newest validation. */
+  private record Found(long tid, Validated record) {}
+
+  private record Summary(
+      long newest,
+      List<Open> open,
+      long unerasedSinceMs,
+      @Since(5) long namedFrom,
+      @Since(6) long[] validated,
+      @Since(6) List<Committed> committed) {}
+
+  private final PartRows rows;
   private final RowErasure erasure;
   private final Map<RequestKey, Open> open = new LinkedHashMap<>();
 
-  /** By TID, the contents that are not yet known to be durable. */
-  private final NavigableMap<Long, byte[]> unsaved = new TreeMap<>();
+  /** By request id, and then by the part's name. */
+  private final Map<RequestKey, Map<Long, Found>> validated = new LinkedHashMap<>();
 
-  private final List<Part> obsolete = new ArrayList<>();
+  private final List<Committed> committed = new ArrayList<>();
+  private final LongArrayList obsolete = new LongArrayList();
   private long newest;
+  private long newestRow;
   private long namedFrom;
   private long savedThrough;
   private boolean changed;
 
   StagedParts(KeyValues table) {
-    this.table = table;
+    rows = new PartRows(table);
     erasure = new RowErasure(table);
     byte[] row = table.get(SUMMARY_KEY);
     if (row != null) {
       Summary summary = SUMMARY.decodeVersioned(row, "the staged parts");
       summary.open().forEach(each -> open.put(each.request(), each));
+      Arrays.stream(summary.validated()).forEach(tid -> note(tid, rows.validated(tid)));
+      committed.addAll(summary.committed());
       erasure.removedAt(summary.unerasedSinceMs());
       newest = summary.newest();
+      newestRow = Arrays.stream(summary.validated()).reduce(newest, Math::max);
       namedFrom = summary.namedFrom();
-      savedThrough = newest;
+      savedThrough = newestRow;
     }
+  }
+
+  PartRows rows() {
+    return rows;
   }
 
   public Collection<Open> all() {
@@ -95,14 +125,59 @@ public final class StagedParts {
 
   /** In a fiber. It is empty if the part has gone meanwhile. */
   public Optional<byte[]> content(Part part, Loop loop) {
-    byte[] key = Keys.of(CONTENTS, part.tid());
-    return Optional.ofNullable(unsaved.get(part.tid()))
-        .or(() -> loop.offload(() -> Optional.ofNullable(table.get(key))).await());
+    return rows.inMemory(part.tid()).or(() -> loop.offload(() -> rows.get(part.tid())).await());
   }
 
-  /** What it holds in memory. */
+  /** What it holds in memory until the next save. */
   public long unsavedBytes() {
-    return unsaved.values().stream().mapToLong(content -> content.length).sum();
+    return rows.unsavedBytes();
+  }
+
+  /** What the graphs of this request's other parts take. */
+  public long graphBytes(RequestKey request, long besideName) {
+    return validatedOf(request).entrySet().stream()
+        .filter(it -> it.getKey() != besideName)
+        .mapToLong(it -> it.getValue().record().graph().bytes())
+        .sum();
+  }
+
+  /** The same for all other requests. */
+  public long graphBytesBeside(RequestKey request) {
+    return validated.keySet().stream()
+        .filter(other -> !other.equals(request.withoutContent()))
+        .mapToLong(other -> graphBytes(other, -1))
+        .sum();
+  }
+
+  /** What was found for the parts of a prepared commit, by TID, without the splices. */
+  public Map<Long, Validated> validatedFor(Commit commit) {
+    Map<Long, Validated> all = new HashMap<>();
+    validatedOf(commit.request()).values().forEach(it -> all.put(it.tid(), it.record()));
+    return Maps.toMap(
+        Lists.transform(commit.parts().named(), Commit.Part::validated),
+        tid -> Objects.requireNonNull(all.get(tid)));
+  }
+
+  /** For a prepared commit in parts, which has got this TID. */
+  public Commit withGraph(long tid, Commit commit) {
+    Map<Long, Validated> parts = validatedFor(commit);
+    return rows.withGraph(tid, commit, at -> Objects.requireNonNull(parts.get(at)).graph());
+  }
+
+  /** Call it before the batch is applied. Its commits' parts were validated in earlier ones. */
+  Batch withGraphs(Batch batch) {
+    if (!batch.hasCommitInParts()) {
+      return batch;
+    }
+    return new Batch(
+        batch.previous(),
+        batch.entries().stream()
+            .map(
+                entry ->
+                    entry.record() instanceof Commit commit && commit.isInParts()
+                        ? new Entry(entry.tid(), withGraph(entry.tid(), commit))
+                        : entry)
+            .toList());
   }
 
   /** The TID of the last part that was staged, or 0. */
@@ -119,12 +194,34 @@ public final class StagedParts {
     List<Part> parts = new ArrayList<>(find(request).map(Open::parts).orElse(List.of()));
     parts.add(new Part(record.request().content(), tid, record.amount()));
     open.put(request, new Open(request, record.sinceMs(), record.untilMs(), parts));
-    unsaved.put(tid, record.content());
+    rows.put(tid, record.content());
     newest = tid;
+    newestRow = tid;
     changed = true;
   }
 
-  /** Call it for each commit from cluster version 5 on, before {@link #end}. */
+  void add(long tid, Validated record) {
+    if (find(record.request()).isPresent()) {
+      Optional.ofNullable(validatedOf(record.request()).get(record.request().content()))
+          .ifPresent(older -> discard(older.tid()));
+      note(tid, record);
+      rows.put(tid, record);
+      newestRow = tid;
+      changed = true;
+    }
+  }
+
+  private void note(long tid, Validated record) {
+    validated
+        .computeIfAbsent(record.request().withoutContent(), _ -> new LinkedHashMap<>())
+        .put(record.request().content(), new Found(tid, record.withoutUndo()));
+  }
+
+  private Map<Long, Found> validatedOf(RequestKey request) {
+    return validated.getOrDefault(request.withoutContent(), Map.of());
+  }
+
+  /** Call it for each commit from cluster version 5 on, before {@link #committed}. */
   long[] namesAtCommit(long tid, RequestKey request, Optional<LedgerRecord.Prepared> prepared) {
     boolean named = prepared.map(LedgerRecord.Prepared::namesItsParts).orElse(true);
     if (namedFrom == 0 || !named) {
@@ -143,40 +240,88 @@ public final class StagedParts {
     }
   }
 
+  void committed(long tid, Commit commit) {
+    if (commit.isInParts()) {
+      long[] named =
+          commit.parts().named().stream()
+              .flatMapToLong(part -> LongStream.of(part.staged(), part.validated()))
+              .toArray();
+      committed.add(new Committed(tid, named));
+      end(commit.request(), LongSet.of(named));
+    } else {
+      end(commit.request());
+    }
+  }
+
   /** It does nothing unless something is staged under the request's id. */
   void end(RequestKey request) {
+    end(request, LongSet.of());
+  }
+
+  private void end(RequestKey request, LongSet rowsKept) {
     Open ended = open.isEmpty() ? null : open.remove(request.withoutContent());
     if (ended != null) {
-      ended.parts().forEach(part -> unsaved.remove(part.tid()));
-      ended.parts().stream().filter(part -> part.tid() <= savedThrough).forEach(obsolete::add);
+      LongStream.concat(
+              ended.parts().stream().mapToLong(Part::tid),
+              validatedOf(request).values().stream().mapToLong(Found::tid))
+          .filter(tid -> !rowsKept.contains(tid))
+          .forEach(this::discard);
+      validated.remove(request.withoutContent());
       changed = true;
     }
   }
 
-  /** Hands over the changes to the rows. {@link #madeDurable} must follow their write. */
-  void save(long clockMs, Consumer<KeyValues.Change> rows) {
+  private void discard(long row) {
+    rows.forget(row);
+    if (row <= savedThrough) {
+      obsolete.add(row);
+    }
+  }
+
+  /**
+   * Hands over the changes to the rows. {@link #madeDurable} must follow their write.
+   *
+   * @param cutThrough no commit up to this TID is served from the consensus log any more
+   */
+  void save(long clockMs, long cutThrough, Consumer<KeyValues.Change> changes) {
+    while (!committed.isEmpty() && committed.getFirst().tid() <= cutThrough) {
+      for (long row : committed.removeFirst().rows()) {
+        rows.forget(row);
+        obsolete.add(row);
+      }
+      changed = true;
+    }
     if (changed) {
-      for (Part part : obsolete) {
-        rows.accept(new KeyValues.Change(Keys.of(CONTENTS, part.tid()), null));
+      for (long row : obsolete.toLongArray()) {
+        changes.accept(new KeyValues.Change(Keys.of(PartRows.KIND, row), null));
         erasure.removedAt(clockMs);
       }
       obsolete.clear();
-      unsaved.forEach(
-          (tid, content) -> rows.accept(new KeyValues.Change(Keys.of(CONTENTS, tid), content)));
-      var summary = new Summary(newest, List.copyOf(open.values()), erasure.sinceMs(), namedFrom);
-      rows.accept(new KeyValues.Change(SUMMARY_KEY, SUMMARY.encodeVersioned(summary)));
-      savedThrough = newest;
+      rows.save(changes);
+      var summary =
+          new Summary(
+              newest,
+              List.copyOf(open.values()),
+              erasure.sinceMs(),
+              namedFrom,
+              validated.values().stream()
+                  .flatMap(parts -> parts.values().stream())
+                  .mapToLong(Found::tid)
+                  .toArray(),
+              List.copyOf(committed));
+      changes.accept(new KeyValues.Change(SUMMARY_KEY, SUMMARY.encodeVersioned(summary)));
+      savedThrough = newestRow;
       changed = false;
     }
   }
 
   void madeDurable() {
-    unsaved.headMap(savedThrough, true).clear();
+    rows.madeDurable(savedThrough);
   }
 
   /** See {@link RowErasure#runIfDue}. */
   void erase(Loop loop, long clockMs) {
-    if (erasure.runIfDue(loop, clockMs, Keys.of(CONTENTS), Keys.after(CONTENTS))) {
+    if (erasure.runIfDue(loop, clockMs, Keys.of(PartRows.KIND), Keys.after(PartRows.KIND))) {
       changed = true;
     }
   }

@@ -28,10 +28,12 @@ class RetainedLogTest {
 
   private final Consensus consensus =
       Reflection.newProxy(Consensus.class, (_, _, index) -> batch((long) index[0]).encode());
+  private final KeyValues rows = new World(1).machine("a").disk().openKeyValues("ledger");
   private final RetainedLog log =
       new RetainedLog(
           consensus,
-          new World(1).machine("a").disk().openKeyValues("ledger"),
+          rows,
+          new PartRows(rows),
           new RetainedLog.Saved(List.of(new RetainedLog.Mark(0, 1)), 0, 0));
 
   @Test
@@ -62,7 +64,10 @@ class RetainedLogTest {
         Codec.of(FirstSaved.class).encode(new FirstSaved(List.of(new RetainedLog.Mark(1, 2)), 0));
     var upgraded =
         new RetainedLog(
-            consensus, table, Codec.of(RetainedLog.Saved.class).read(new Decoder(old, 1)));
+            consensus,
+            table,
+            new PartRows(table),
+            Codec.of(RetainedLog.Saved.class).read(new Decoder(old, 1)));
 
     upgraded.cut(new LedgerRecord.Cut(0, 0));
     assertThat(upgraded.after(0, true, 1)).hasSize(1);

@@ -51,6 +51,15 @@ public record Batch(long previous, List<Entry> entries) {
     return bytes;
   }
 
+  public boolean hasCommitInParts() {
+    for (Entry entry : entries) {
+      if (entry.record() instanceof Commit commit && commit.isInParts()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   public byte[] encode() {
     Encoder out = new Encoder(4096).writeSchema(StoredSchema.get());
     CODEC.write(out, this);
@@ -70,6 +79,9 @@ public record Batch(long previous, List<Entry> entries) {
                 entry ->
                     switch (entry.record()) {
                       case Commit commit -> new Entry(entry.tid(), commit.withoutBodies());
+                      case CommitPart part -> new Entry(entry.tid(), part.withoutBodies());
+                      case LedgerRecord.Validated part ->
+                          new Entry(entry.tid(), part.withoutContent());
                       case LedgerRecord.Prepared prepared ->
                           new Entry(entry.tid(), prepared.withoutBodies());
                       case LedgerRecord.Staged part -> new Entry(entry.tid(), part.withoutBodies());

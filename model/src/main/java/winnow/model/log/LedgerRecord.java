@@ -1,5 +1,6 @@
 package winnow.model.log;
 
+import java.util.ArrayList;
 import java.util.List;
 import winnow.model.IdSet;
 import winnow.model.SweepLimit;
@@ -7,6 +8,7 @@ import winnow.model.Topology;
 import winnow.model.codec.Codec;
 import winnow.model.codec.Since;
 import winnow.model.codec.Tag;
+import winnow.model.message.Api;
 import winnow.model.message.DetachCalls;
 import winnow.model.message.InUseCalls;
 
@@ -70,15 +72,55 @@ public sealed interface LedgerRecord extends LogRecord {
   }
 
   /**
-   * One part of a transaction, which the content of {@code request} names. Only gateways can read
-   * it. All parts under a request id share a lease, and go when it is prepared, committed or
-   * aborted.
+   * One part of a transaction, which the content of {@code request} names, as a {@link
+   * PartContent}. All parts under a request id share a lease. They go when it is aborted, or once
+   * the stores have its commit.
    */
   @Tag(108)
   record Staged(RequestKey request, Amount amount, byte[] content, long sinceMs, long untilMs)
       implements LedgerRecord {
     Staged withoutBodies() {
       return new Staged(request, amount, new byte[0], sinceMs, untilMs);
+    }
+  }
+
+  /**
+   * What the validation of a staged part found, which the content of {@code request} names. It
+   * replaces any earlier one of that part. Writes and checks that the prepare replaces are left
+   * out.
+   *
+   * @param undo for each write of the graph
+   */
+  @Since(6)
+  @Tag(140)
+  record Validated(RequestKey request, GraphChange graph, List<Write.Splice> undo, long[] checked)
+      implements LedgerRecord {
+    public List<Write> writesOf(PartContent content) {
+      List<Write> writes = new ArrayList<>(graph.writes());
+      for (Api.Put put : content.writes()) {
+        int at = writes.size();
+        if (at < graph.writes() && graph.ids()[at] == put.id()) {
+          byte[] body = put.body();
+          writes.add(
+              new Write(put.id(), graph.creates(at), put.refs(), undo.get(at), body.length, body));
+        }
+      }
+      return writes;
+    }
+
+    public Validated withoutUndo() {
+      return new Validated(request, graph, List.of(), checked);
+    }
+
+    Validated withoutContent() {
+      return new Validated(request, GraphChange.of(List.of()), List.of(), new long[0]);
+    }
+
+    /** About what it takes in memory. */
+    public long bytes() {
+      return graph.bytes()
+          + (long) Long.BYTES * checked.length
+          + undo.stream().mapToLong(it -> 48 + Write.bytes(it.middle(), 0)).sum();
     }
   }
 

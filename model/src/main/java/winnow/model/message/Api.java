@@ -23,12 +23,18 @@ public final class Api {
   public static final long MAX_REPLACED_REFS = 4_000_000;
 
   /**
-   * A transaction in parts may have the bytes, writes and checks of so many commits. It is still
-   * one record, behind which all others wait; see journal/transactions-in-parts.md.
+   * Until the upgrade from 0.4.0 is finalized, nodes hold a transaction in parts whole. It may then
+   * have the bytes, writes and checks of so many commits.
    */
   public static final int COMMITS_IN_PARTS = 2;
 
-  public static final int MAX_PARTS = 256;
+  public static final int MAX_PARTS = 4_096;
+
+  /** Of a transaction in parts, whose bodies no node holds together. */
+  public static final long MAX_TRANSACTION_BYTES = 2L << 30;
+
+  /** Its writes, and as many checks. */
+  public static final int MAX_TRANSACTION_WRITES = 2_500_000;
 
   public static final int MAX_REQUEST_ID_CHARS = 1_000;
   public static final int MAX_METADATA_BYTES = 64 << 10;

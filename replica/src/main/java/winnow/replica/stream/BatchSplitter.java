@@ -15,6 +15,7 @@ import winnow.model.codec.StoredSchema;
 import winnow.model.log.Batch;
 import winnow.model.log.CollectorRecord;
 import winnow.model.log.Commit;
+import winnow.model.log.CommitPart;
 import winnow.model.log.Entry;
 import winnow.model.log.LedgerRecord;
 import winnow.model.log.Notice;
@@ -124,7 +125,8 @@ public final class BatchSplitter<S> {
       long tid = entry.tid();
       entryTid = tid;
       switch (entry.record()) {
-        case Commit _, CollectorRecord _ -> kind.split(entry.record(), partitions, this);
+        case Commit _, CommitPart _, CollectorRecord _ ->
+            kind.split(entry.record(), partitions, this);
         case Notice notice -> NOTICES.write(begin(Piece.NOTICES, tid, NOTICE), notice);
         case SweepRecord record -> addSweep(tid, record);
         case LedgerRecord _ -> {}

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import winnow.model.log.Batch;
 import winnow.model.log.CollectorRecord;
 import winnow.model.log.Commit;
+import winnow.model.log.CommitPart;
 import winnow.model.log.Entry;
 import winnow.model.log.JudgeRecord;
 import winnow.model.log.LedgerRecord;
@@ -55,7 +56,10 @@ final class SplitBatch {
       weight += weigh(entry.record());
     }
     this.wakesAll = urgent;
-    this.hasCommit = batch.entries().stream().anyMatch(entry -> entry.record() instanceof Commit);
+    this.hasCommit =
+        batch.entries().stream()
+            .anyMatch(
+                entry -> entry.record() instanceof Commit || entry.record() instanceof CommitPart);
     this.bytes = weight;
     this.clockMs = clock;
   }
@@ -127,12 +131,11 @@ final class SplitBatch {
     long weight = 100;
     switch (record) {
       case Commit commit -> {
-        weight += commit.metadata().length;
-        for (Write write : commit.writes()) {
-          weight += 120 + write.body().length;
-          weight += 8L * (write.refs().length + write.undo().middle().length);
-        }
+        weight += commit.metadata().length + weigh(commit.writes());
+        weight += commit.isInParts() ? commit.graph().bytes() : 0;
       }
+      case CommitPart part -> weight += weigh(part.writes());
+      case LedgerRecord.Validated part -> weight += part.bytes();
       case LedgerRecord.Prepared prepared ->
           weight += prepared.bytes() + 120L * prepared.locked().length;
       case LedgerRecord.Staged part -> weight += part.content().length;
@@ -142,6 +145,15 @@ final class SplitBatch {
       case JudgeRecord.Verdict verdict -> weight += 100L * verdict.entries();
       case JudgeRecord.Piece piece -> weight += piece.setBytes();
       default -> {}
+    }
+    return weight;
+  }
+
+  private static long weigh(List<Write> writes) {
+    long weight = 0;
+    for (Write write : writes) {
+      weight += 120 + write.body().length;
+      weight += 8L * (write.refs().length + write.undo().middle().length);
     }
     return weight;
   }

@@ -19,6 +19,7 @@ import winnow.model.Topology;
 import winnow.model.log.Batch;
 import winnow.model.log.CollectorRecord;
 import winnow.model.log.Commit;
+import winnow.model.log.CommitPart;
 import winnow.model.log.Entry;
 import winnow.model.log.JudgeRecord;
 import winnow.model.log.LedgerRecord;
@@ -37,6 +38,7 @@ public final class Oracle {
   /** What has been reclaimed over the database's life. */
   public record Total(long objects, long bytes) {}
 
+  private final LoggedParts parts = new LoggedParts();
   private final Graph graph = new Graph();
   private final JudgeOracle verdicts =
       new JudgeOracle(
@@ -202,17 +204,20 @@ public final class Oracle {
 
   private void judge(LogRecord record) {
     awaited.apply(record);
+    parts.note(position, record);
     if (record instanceof LedgerRecord order) {
       detaches.apply(order);
       protections.apply(order);
     }
     switch (record) {
-      case Commit commit -> judgeCommit(graph.withWholeLists(commit));
+      case Commit commit -> judgeCommit(graph.withWholeLists(parts.whole(commit)));
+      case CommitPart _ -> throw new Violation(BROKEN_LOG, "the log holds a part's bodies again");
       case Notice notice -> judgeNotice(notice);
       case SweepRecord _ when importing -> {} // Ids that were reclaimed in another database.
       case SweepRecord step -> judgeSweep(step);
       case CollectorRecord work -> judgeCollector(work);
-      case LedgerRecord.Prepared prepared -> requests.prepared(position, prepared);
+      case LedgerRecord.Prepared prepared ->
+          requests.prepared(position, prepared, parts.whole(prepared.commit()));
       case LedgerRecord.Staged part -> twoSteps.staged(part);
       case LedgerRecord.Renewed renewed -> twoSteps.renewed(renewed);
       case LedgerRecord.Aborted aborted -> twoSteps.aborted(aborted);

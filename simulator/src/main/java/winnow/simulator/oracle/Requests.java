@@ -89,8 +89,8 @@ final class Requests {
     }
   }
 
-  void prepared(long tid, LedgerRecord.Prepared record) {
-    twoSteps.prepared(admitted(tid, graph.withWholeLists(record.commit())).transaction, record);
+  void prepared(long tid, LedgerRecord.Prepared record, Commit whole) {
+    twoSteps.prepared(admitted(tid, graph.withWholeLists(whole)).transaction, record);
   }
 
   /** An answer to a finish or an abort: the TID of the request id's commit, or 0 for none ever. */

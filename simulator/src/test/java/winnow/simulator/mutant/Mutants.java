@@ -127,11 +127,7 @@ final class Mutants {
           new Mutant(
               "queue_created",
               swap("collector/analyser/Use", "> 0 || kind == Kind.CREATED_ADRIFT", "> 0")),
-          new Mutant(
-              "tops_of_cycles",
-              drop(
-                  "collector/analyser/CommitAnalysis",
-                  "writes.forEach(this::makeTopIfUnvisited);")),
+          new Mutant("tops_of_cycles", drop("collector/analyser/Parents", "makeTopsInCycles();")),
           new Mutant(
               "queue_on_release",
               drop(SUSPECT_APPLIER, "queue.addReleased(tid, queued, dueMs(dues));")),

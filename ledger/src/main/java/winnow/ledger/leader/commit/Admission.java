@@ -3,6 +3,7 @@ package winnow.ledger.leader.commit;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -245,14 +246,15 @@ public final class Admission {
     }
     RecentRequests.Known refused = refusal.known();
     if (refused != null) {
-      Ground ground = GROUNDS.get((int) refused.content());
-      return refusing(
-          key, undated, ground, new CommitCalls.RefusedBefore(ground, refused.atFault()));
+      return refusingAgain(key, undated, refused);
     }
     if (inFlight.contains(idOf(key.ofRefusal()))) {
       return recall(key, earlier);
     }
 
+    if (proposal.commit().isInParts() && !holders.hasValidated(proposal.commit())) {
+      return new CommitCalls.Overloaded("the transaction lost its locks while it was validated");
+    }
     String objection = backpressure.objectionTo(proposal);
     if (!objection.isEmpty()) {
       if (backpressure.lacksDiskRoomFor(proposal)) {
@@ -441,7 +443,19 @@ public final class Admission {
         : new CommitCalls.IdReused(open.tid());
   }
 
-  private boolean stillValid(Propose proposal) {
+  /** In a fiber: the refusal that the log has for this very request, given again. */
+  Optional<Verdict> repeatRefusal(RequestKey key, boolean undated) {
+    RecentRequests.Lookup refusal = state.requests().lookUp(key.ofRefusal());
+    refusal.readRows(loop);
+    return Optional.ofNullable(refusal.known()).map(known -> refusingAgain(key, undated, known));
+  }
+
+  private Verdict refusingAgain(RequestKey key, boolean undated, RecentRequests.Known refused) {
+    Ground ground = GROUNDS.get((int) refused.content());
+    return refusing(key, undated, ground, new CommitCalls.RefusedBefore(ground, refused.atFault()));
+  }
+
+  boolean stillValid(Propose proposal) {
     for (Write write : proposal.commit().writes()) {
       if (write.id() >= state.nextId()) {
         return false;
@@ -458,7 +472,14 @@ public final class Admission {
   Verdict admit(Commit commit) {
     Sequencer.Appended appended = appendInFlight(commit.request(), commit);
     backpressure.admitted(commit);
-    drops.admitted(appended.tid(), commit);
+    drops.admitted(
+        appended.tid(),
+        () -> commit.isInParts() ? state.staged().withGraph(appended.tid(), commit) : commit);
+    if (commit.isInParts()) {
+      IdSet written = holders.setsOf(commit.request()).written();
+      written.forEach(unusedIds::written);
+      recent.written(written, appended.tid());
+    }
     unusedIds.admitted(commit);
     for (Write write : commit.writes()) {
       recent.written(write, appended.tid());

@@ -42,6 +42,7 @@ public final class Backpressure {
   private final RefusedLinkKeeper refusedLinks;
   private final CommitMemory memory = new CommitMemory();
   private final DiskRoom disks = new DiskRoom();
+  private final ExpectedLag expectedLag = new ExpectedLag();
   private final AwaitedStores awaited = new AwaitedStores();
   private final RequestPace pace = new RequestPace();
   private final StallLog stalls = new StallLog(LOG::warn);
@@ -147,9 +148,20 @@ public final class Backpressure {
         () -> CommitMemory.Size.of(proposal.commit()), heap.node(), heap.bytes());
   }
 
-  /** The same for a transaction in parts, which any gateway may have to put together. */
+  /** The same for all parts of a transaction. */
   Optional<String> excess(Amount amount) {
+    return state.topology().clusterVersion() >= 6
+        ? CommitMemory.excessOnDisk(amount, heap.node(), heap.bytes())
+        : excessAtOnce(amount);
+  }
+
+  /** The same for parts that any gateway may have to hold together. */
+  Optional<String> excessAtOnce(Amount amount) {
     return CommitMemory.excessInParts(amount, anyHeap.node(), anyHeap.bytes());
+  }
+
+  Optional<String> excessOfGraph(long bytes) {
+    return CommitMemory.excessOfGraph(bytes, heap.node(), heap.bytes());
   }
 
   /** In a fiber, which waits only to refuse. Counts a part, or says why there is no room for it. */
@@ -260,6 +272,14 @@ public final class Backpressure {
 
   void admitted(Commit commit) {
     disks.admitted(commit);
+    if (commit.isInParts()) {
+      expectedLag.committed(commit, state.clockMs());
+    }
+  }
+
+  /** Whether the stores may still be busy with a commit in parts. */
+  public boolean expectsLag() {
+    return expectedLag.lastsAt(state.clockMs());
   }
 
   /**
@@ -270,14 +290,18 @@ public final class Backpressure {
     partitionLagsMs = new long[state.topology().partitions()];
     storeLagMs = 0;
     unservedPartitions = 0;
+    long slowestMs = state.clockMs();
     for (int partition = 0; partition < state.topology().partitions(); partition++) {
       LongList clocks = roster.servingClocksMs(state.topology(), Role.STORE, partition);
       if (clocks.isEmpty()) {
         unservedPartitions++;
       } else {
-        partitionLagsMs[partition] = state.clockMs() - clocks.getLong(clocks.size() / 2);
+        long storeMs = clocks.getLong(clocks.size() / 2);
+        slowestMs = Math.min(slowestMs, storeMs);
+        partitionLagsMs[partition] = expectedLag.lagMs(storeMs, state.clockMs());
         storeLagMs = Math.max(storeLagMs, partitionLagsMs[partition]);
       }
     }
+    expectedLag.observe(slowestMs, state.clockMs());
   }
 }

@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import winnow.ledger.CommitCalls.Propose;
 import winnow.ledger.placement.NodeReports;
 import winnow.model.Role;
@@ -157,7 +158,7 @@ final class DiskRoom {
    * After a transaction's {@link #reserve}: counts its record, and learns how wide its lists are.
    */
   void prepared(Propose proposal) {
-    admitted += bytesOnDisk(proposal.commit());
+    admitted += bytesOnDisk(proposal.commit().naming(List.of()));
     unmeasuredEdits.setCount(proposal.commit().request(), 0);
     keepForLists(proposal.commit(), EditedLists.wholeBytes(proposal));
   }
@@ -229,8 +230,11 @@ final class DiskRoom {
       return Optional.empty();
     }
     boolean isSmall = admitted + lists.keptBytes() + mostBytes(proposal) <= FIRST_BYTES_OF_A_TERM;
-    return proposal.commit().writes().stream()
-        .map(write -> topology.partitionOf(write.id()))
+    Stream<Integer> written =
+        proposal.commit().isInParts()
+            ? uncounted.stream().boxed()
+            : proposal.commit().writes().stream().map(write -> topology.partitionOf(write.id()));
+    return written
         .filter(uncounted::get)
         .filter(
             it -> !isSmall || topology.copies(Role.STORE, it).stream().noneMatch(Topology.Node::up))
@@ -279,8 +283,12 @@ final class DiskRoom {
   }
 
   /** Changing an object writes its whole page of headers again, and only stores know its size. */
-  private static long bytesOnDisk(Commit commit) {
-    return commit.bytes() + HeaderPage.mostBytesRewrittenBy(commit.writes());
+  static long bytesOnDisk(Commit commit) {
+    long bytes = commit.bytes() + HeaderPage.mostBytesRewrittenBy(commit.writes());
+    for (Commit.Part part : commit.parts().named()) {
+      bytes += part.diskBytes();
+    }
+    return bytes;
   }
 
   private boolean isNeeded(Heartbeat node) {

@@ -45,9 +45,9 @@ final class DropWatches {
     }
   }
 
-  void admitted(long tid, Commit commit) {
+  void admitted(long tid, Supplier<Commit> commit) {
     if (!watches.isEmpty()) {
-      DropHistory.Drop.of(tid, commit.writes(), Codec.SCHEMA)
+      DropHistory.Drop.of(tid, commit.get(), Codec.SCHEMA)
           .ifPresent(drop -> watches.forEach(it -> it.note(drop)));
     }
   }

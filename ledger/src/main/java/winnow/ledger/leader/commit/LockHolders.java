@@ -2,22 +2,27 @@ package winnow.ledger.leader.commit;
 
 import com.google.common.collect.EvictingQueue;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import winnow.gate.OpenSet;
 import winnow.ledger.CommitMemory;
+import winnow.ledger.LockSets;
 import winnow.ledger.PrepareCalls.Prepare;
 import winnow.ledger.state.LedgerState;
 import winnow.ledger.state.PreparedRecords;
 import winnow.model.IdSet;
+import winnow.model.log.Commit;
 import winnow.model.log.LedgerRecord.Prepared;
 import winnow.model.log.LedgerRecord.Renewed;
+import winnow.model.log.LedgerRecord.Validated;
 import winnow.model.log.RequestKey;
 import winnow.model.message.Api;
 import winnow.model.message.LedgerCalls;
@@ -63,18 +68,72 @@ public final class LockHolders {
   /** For a holder, the latest sweeps that had members which it names. */
   private final Map<RequestKey, Queue<Long>> keptFrom = new HashMap<>();
 
+  /** By request id, for the holders that are in parts. */
+  private final Map<RequestKey, ValidatedParts> inParts = new HashMap<>();
+
   public LockHolders(LedgerState state, Locks locks, Backpressure backpressure) {
     this.locks = locks;
     this.backpressure = backpressure;
     for (PreparedRecords.Open open : state.prepared().all()) {
       Prepared record = open.record();
       RequestKey request = record.commit().request();
-      hold(
-          record,
-          locks.claim(request, record.locked(), record.commit().writes().size()),
-          open.untilMs(),
-          open.pausedMs());
+      Locks.Claim claim =
+          record.commit().isInParts()
+              ? takeOver(record, state.staged().validatedFor(record.commit()).values())
+              : locks.claim(request, record.locked(), record.commit().writes().size());
+      hold(record, claim, open.untilMs(), open.pausedMs());
     }
+  }
+
+  private Locks.Claim takeOver(Prepared record, Collection<Validated> parts) {
+    RequestKey request = record.commit().request();
+    int written = record.commit().writes().size();
+    long[] own = record.locked();
+    var sets =
+        new LockSets(
+            IdSet.of(Arrays.copyOf(own, written)),
+            IdSet.of(Arrays.copyOfRange(own, written, own.length)));
+    ValidatedParts validated = new ValidatedParts();
+    for (Validated part : parts) {
+      Arrays.stream(part.graph().ids()).forEach(sets.written()::add);
+      Arrays.stream(part.checked()).forEach(sets.checked()::add);
+      validated.keep(part);
+    }
+    inParts.put(request.withoutContent(), validated);
+    return locks.claim(request, sets);
+  }
+
+  /** For a transaction in parts that is not prepared. */
+  Locks.Claim claim(RequestKey request, LockSets sets) {
+    if (locks.claimsOthers(request, sets)) {
+      end(request);
+    }
+    return locks.claim(request, sets);
+  }
+
+  /** If the request keeps this claim, its parts may now be validated, and no other content's. */
+  void beginParts(RequestKey request, Locks.Claim claim) {
+    Holder holder = holders.get(request.withoutContent());
+    if (holder != null && holder.record() == null && holder.claim().equals(claim)) {
+      inParts
+          .computeIfAbsent(request.withoutContent(), _ -> new ValidatedParts())
+          .beginFor(request);
+    }
+  }
+
+  /** Empty unless this very request has its locks, and is not prepared. */
+  Optional<ValidatedParts> validatedParts(RequestKey request) {
+    return Optional.ofNullable(inParts.get(request.withoutContent()))
+        .filter(parts -> parts.areFor(request) && find(request).isEmpty());
+  }
+
+  boolean hasValidated(Commit commit) {
+    return validatedParts(commit.request()).filter(parts -> parts.hasAll(commit)).isPresent();
+  }
+
+  /** The request must hold its locks in parts. */
+  LockSets setsOf(RequestKey request) {
+    return Objects.requireNonNull(holders.get(request.withoutContent())).claim().sets();
   }
 
   /** Joins the queues. Locks that the request has kept serve it only if they are the same. */
@@ -107,12 +166,17 @@ public final class LockHolders {
   /** Takes the place of the locks that it has kept. Returns false if there is no memory for it. */
   boolean add(Prepared record, Locks.Claim claim) {
     claim.share();
-    end(record.commit().request());
+    RequestKey id = record.commit().request().withoutContent();
+    ValidatedParts parts = inParts.get(id);
+    end(id);
     if (!hasRoomFor(weigh(record.bytes(), claim))) {
       claim.release();
       return false;
     }
     hold(record, claim, record.untilMs(), 0);
+    if (record.commit().isInParts()) {
+      inParts.put(id, Objects.requireNonNull(parts));
+    }
     return true;
   }
 
@@ -159,6 +223,7 @@ public final class LockHolders {
     Holder holder = holders.isEmpty() ? null : holders.remove(request.withoutContent());
     if (holder != null) {
       keptFrom.remove(request.withoutContent());
+      inParts.remove(request.withoutContent());
       holder.claim().release();
       memory.giveBack(holder.weight());
       if (holder.record() != null) {
@@ -185,6 +250,9 @@ public final class LockHolders {
         (request, holder) -> {
           IdSet own =
               membersAmong(holder.record() == null ? new long[0] : holder.record().kept(), set);
+          if (inParts.containsKey(request)) {
+            own.addAll(set.membersAmong(inParts.get(request).kept()));
+          }
           if (!own.isEmpty()) {
             found.addAll(own);
             keptFrom
@@ -253,8 +321,7 @@ public final class LockHolders {
         weight, heapBytes == SmallestHeap.UNKNOWN.bytes() ? SMALL_HEAP_BYTES : heapBytes);
   }
 
-  /** An object counts twice: for its write, and for its lock. */
   private static long weigh(long bytes, Locks.Claim claim) {
-    return CommitMemory.weigh(BYTES_EACH + bytes, 2 * claim.size());
+    return BYTES_EACH + bytes + claim.weight();
   }
 }

@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 import winnow.ledger.CommitCalls;
@@ -35,9 +37,29 @@ public final class RecentChanges {
   private static final long BYTES_A_WATCHED_ID = 40;
 
   private record Generation(
-      long after, Long2LongOpenHashMap written, IdSet reclaimed, List<IdSet> bursts) {
+      long after,
+      Long2LongOpenHashMap written,
+      NavigableMap<Long, IdSet> writtenInParts,
+      IdSet reclaimed,
+      List<IdSet> bursts) {
     Generation(long after, int expectedWrites) {
-      this(after, new Long2LongOpenHashMap(expectedWrites), new IdSet(), new ArrayList<>());
+      this(
+          after,
+          new Long2LongOpenHashMap(expectedWrites),
+          new TreeMap<>(),
+          new IdSet(),
+          new ArrayList<>());
+    }
+
+    /** 0 if there was none. */
+    long lastWrite(long id) {
+      long tid = written.get(id);
+      if (!writtenInParts.isEmpty()) {
+        for (Map.Entry<Long, IdSet> commit : writtenInParts.tailMap(tid, false).entrySet()) {
+          tid = commit.getValue().contains(id) ? commit.getKey() : tid;
+        }
+      }
+      return tid;
     }
 
     boolean hasReclaimed(long id) {
@@ -67,7 +89,7 @@ public final class RecentChanges {
       List<IdSet> sets = new ArrayList<>(older.bursts());
       sets.add(older.reclaimed());
       long bytes = sets.stream().mapToLong(IdSet::bytes).sum();
-      watches.values().forEach(watch -> watch.keep(older.written(), sets, bytes));
+      watches.values().forEach(watch -> watch.keep(older::lastWrite, sets, bytes));
     }
     edits.age();
     older = newer;
@@ -122,6 +144,11 @@ public final class RecentChanges {
 
   void written(long id, long tid) {
     newer.written().put(id, tid);
+  }
+
+  /** For a commit in parts. The set must not change afterwards. */
+  void written(IdSet ids, long tid) {
+    newer.writtenInParts().put(tid, ids);
   }
 
   /** The set must not change afterwards. */
@@ -196,8 +223,8 @@ public final class RecentChanges {
   }
 
   private long lastWrite(long id) {
-    long tid = newer.written().get(id);
-    return tid != 0 ? tid : older.written().get(id);
+    long tid = newer.lastWrite(id);
+    return tid != 0 ? tid : older.lastWrite(id);
   }
 
   public boolean wasReclaimed(long id) {

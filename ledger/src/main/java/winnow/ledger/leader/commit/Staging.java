@@ -1,9 +1,12 @@
 package winnow.ledger.leader.commit;
 
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
@@ -20,6 +23,7 @@ import winnow.ledger.state.StagedParts.Open;
 import winnow.ledger.state.StagedParts.Part;
 import winnow.model.log.Amount;
 import winnow.model.log.LedgerRecord;
+import winnow.model.log.PartContent;
 import winnow.model.log.RequestKey;
 import winnow.model.message.Api;
 import winnow.runtime.Counters;
@@ -27,16 +31,21 @@ import winnow.runtime.Loop;
 import winnow.runtime.Unavailable;
 
 /**
- * Takes the parts of transactions, and gives them to the gateway that prepares one. A part is only
- * bytes to the ledger: it locks nothing and keeps nothing from a sweep, since the whole transaction
- * is validated when it is prepared.
+ * Takes the parts of transactions, and gives them to the gateway that prepares one. A part locks
+ * nothing and keeps nothing from a sweep until its {@link PartValidation}.
  *
  * <p>Each request id has at most one record of this class on its way into the log, so all is
  * decided from the committed state.
  */
 public final class Staging {
   /** Of all transactions together. Their list is one row. */
-  private static final int MOST_PARTS = 4_096;
+  private static final int MOST_PARTS = 2 * Api.MAX_PARTS;
+
+  private static final int MOST_PARTS_AT_ONCE = 4;
+  private static final long MOST_BYTES_AT_ONCE = 16 << 20;
+
+  /** Release 0.4.0 reads no more. */
+  private static final int MAX_PARTS_HELD_WHOLE = 256;
 
   private final Loop loop;
   private final Sequencer sequencer;
@@ -125,11 +134,10 @@ public final class Staging {
     if (!awaitUndecided(key)) {
       return new PartCalls.Decided(admission.recall(key));
     }
+    Map<Long, Part> byName =
+        Maps.uniqueIndex(staged.find(key).map(Open::parts).orElse(List.of()), Part::name);
     List<Part> parts =
-        Arrays.stream(call.parts())
-            .mapToObj(name -> find(key, name))
-            .flatMap(Optional::stream)
-            .toList();
+        Arrays.stream(call.parts()).mapToObj(byName::get).filter(Objects::nonNull).toList();
     if (parts.size() < call.parts().length) {
       // The parts of a transaction that has committed are gone too.
       Ground ground =
@@ -139,14 +147,46 @@ public final class Staging {
               key, /* undated= */ true, ground, new CommitCalls.RefusedBefore(ground)));
     }
     Amount total = sum(parts, call.own());
-    Optional<String> excess = backpressure.excess(total);
+    PartCalls.Ready ready = ready(parts, total);
+    Optional<String> excess =
+        backpressure.excess(total).or(() -> backpressure.excessAtOnce(ready.atOnce()));
     if (excess.isPresent()) {
       return new PartCalls.Decided(
           admission.refusing(
               key, /* undated= */ true, Ground.TOO_LARGE, new CommitCalls.TooLarge(excess.get())));
     }
     renew(key, call.leaseMs());
-    return new PartCalls.Ready(total);
+    return ready;
+  }
+
+  private PartCalls.Ready ready(List<Part> parts, Amount total) {
+    if (state.topology().clusterVersion() < 6) {
+      return new PartCalls.Ready(total, Amount.NONE, 0);
+    }
+    Amount largest = parts.stream().map(Part::amount).reduce(Amount.NONE, Amount::max);
+    Amount atOnce = largest;
+    int count = 1;
+    for (; count < Math.min(parts.size(), MOST_PARTS_AT_ONCE); count++) {
+      Amount more = atOnce.plus(largest);
+      if (more.bytes() > MOST_BYTES_AT_ONCE || backpressure.excessAtOnce(more).isPresent()) {
+        break;
+      }
+      atOnce = more;
+    }
+    return new PartCalls.Ready(total, atOnce, count);
+  }
+
+  /** In a fiber. */
+  public PartCalls.Ids ids(PartCalls.GetIds call) {
+    byte[] bytes = read(new PartCalls.GetPart(call.request(), call.part())).bytes();
+    return loop.offload(
+            () -> {
+              PartContent part = PartContent.decode(bytes);
+              return new PartCalls.Ids(
+                  part.writes().stream().mapToLong(Api.Put::id).toArray(),
+                  part.checks().stream().mapToLong(Api.Check::id).toArray());
+            })
+        .await();
   }
 
   /** In a fiber. */
@@ -209,10 +249,13 @@ public final class Staging {
       return renew(key, call.leaseMs());
     }
     List<Part> earlier = staged.find(key).map(Open::parts).orElse(List.of());
+    int most = state.topology().clusterVersion() >= 6 ? Api.MAX_PARTS : MAX_PARTS_HELD_WHOLE;
     Optional<String> excess =
-        earlier.size() < Api.MAX_PARTS
-            ? backpressure.excess(sum(earlier, call.amount()))
-            : Optional.of("a transaction may have at most " + Api.MAX_PARTS + " parts");
+        earlier.size() < most
+            ? backpressure
+                .excess(sum(earlier, call.amount()))
+                .or(() -> backpressure.excessAtOnce(call.amount()))
+            : Optional.of("a transaction may have at most " + most + " parts");
     if (excess.isPresent()) {
       return new CommitCalls.TooLarge(excess.get());
     }

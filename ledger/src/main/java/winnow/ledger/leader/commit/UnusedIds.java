@@ -30,9 +30,13 @@ final class UnusedIds {
 
   void admitted(Commit commit) {
     for (Write write : commit.writes()) {
-      if (knows(write.id())) {
-        unused.clear(slot(write.id()));
-      }
+      written(write.id());
+    }
+  }
+
+  void written(long id) {
+    if (knows(id)) {
+      unused.clear(slot(id));
     }
   }
 

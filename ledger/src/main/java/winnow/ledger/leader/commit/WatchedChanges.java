@@ -1,9 +1,9 @@
 package winnow.ledger.leader.commit;
 
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import winnow.model.IdSet;
 
 /**
@@ -25,10 +25,11 @@ final class WatchedChanges {
   }
 
   /** The sets are shared with other watches, and no longer change. */
-  void keep(Long2LongMap writes, List<IdSet> sets, long bytesOfSets) {
+  void keep(LongUnaryOperator lastWrite, List<IdSet> sets, long bytesOfSets) {
     for (long id : ids) {
-      if (writes.containsKey(id)) {
-        written.put(id, writes.get(id));
+      long tid = lastWrite.applyAsLong(id);
+      if (tid != 0) {
+        written.put(id, tid);
       }
     }
     reclaimed.addAll(sets);

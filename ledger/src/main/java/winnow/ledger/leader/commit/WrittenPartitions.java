@@ -11,6 +11,7 @@ final class WrittenPartitions {
 
   static BitSet of(Commit commit, int partitions) {
     BitSet written = new BitSet(partitions);
+    written.set(0, partitions, commit.isInParts());
     for (Write write : commit.writes()) {
       written.set(Ids.partition(write.id(), partitions));
     }

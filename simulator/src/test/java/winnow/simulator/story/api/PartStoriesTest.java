@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.simulator.story.Story.ROOT;
 
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import winnow.ledger.CommitMemory;
@@ -19,7 +20,7 @@ import winnow.simulator.story.Story;
 class PartStoriesTest {
   private static final Api.Lease LEASE = new Api.Lease(120_000, true);
 
-  private final Story story = new Story();
+  private Story story = new Story();
 
   @Test
   void partsReferToEachOtherAndOutliveLogCutsStateCopiesAndRestarts() {
@@ -127,7 +128,8 @@ class PartStoriesTest {
 
   /** Such a heap has room for 2 MiB. */
   @Test
-  void theSmallestHeapBoundsAllPartsTogether() {
+  void beforeAnUpgradeIsFinalizedTheSmallestHeapBoundsAllPartsTogether() {
+    story = Story.beforeFinalizing();
     story.world.host("gateway-2").counters().get(CommitMemory.HEAP_COUNTER).add(116 << 20);
     story.world.runFor(1_000);
     Api.Transaction whole = story.transaction(800_000, draft -> draft.create(story.newIds(3)));
@@ -147,7 +149,8 @@ class PartStoriesTest {
 
   /** The three bodies fit in 2 MiB, but not with what such a node counts for each write. */
   @Test
-  void aPartIsRefusedIfASmallNodeWouldRefuseTheWhole() {
+  void andAPartIsRefusedIfASmallNodeWouldRefuseTheWhole() {
+    story = Story.beforeFinalizing();
     story.world.host("store-1").counters().get(CommitMemory.HEAP_COUNTER).add(116 << 20);
     story.world.runFor(1_000);
     Api.Transaction whole = story.transaction(699_000, draft -> draft.create(story.newIds(3)));
@@ -158,6 +161,29 @@ class PartStoriesTest {
     assertThatThrownBy(() -> new Rewind(story).ask(it -> it.stage(third, LEASE.ms())))
         .hasMessageContainingAll("store-1 can take 2097152 bytes", "200 more for each write");
     assertThat(prepare(two, parts)).isInstanceOf(Api.Prepared.class);
+  }
+
+  @Test
+  void afterwardsItBoundsEachPartAndTheNumberOfObjects() {
+    story.world.host("store-1").counters().get(CommitMemory.HEAP_COUNTER).add(116 << 20);
+    story.world.runFor(1_000);
+    Api.Transaction whole = story.transaction(800_000, draft -> draft.create(story.newIds(4)));
+    List<Api.Check> checks = Collections.nCopies(6_000, new Api.Check(ROOT, 1));
+
+    assertThat(prepare(whole, stageEachWrite(whole, LEASE.ms()))).isInstanceOf(Api.Prepared.class);
+
+    var large = new Api.Transaction("large", whole.writes(), List.of());
+    assertThatThrownBy(() -> new Rewind(story).ask(it -> it.stage(large, LEASE.ms())))
+        .hasMessageContaining("store-1 can take 2097152 bytes");
+    story.fleet.dismissOracle();
+    assertThatThrownBy(
+            () -> {
+              for (int i = 0; i < 30; i++) {
+                var part = new Api.Transaction("many", List.of(), checks.subList(i, checks.size()));
+                new Rewind(story).ask(it -> it.stage(part, LEASE.ms()));
+              }
+            })
+        .hasMessageContainingAll("store-1 can take", "170039 writes");
   }
 
   @Test

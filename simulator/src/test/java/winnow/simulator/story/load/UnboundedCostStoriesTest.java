@@ -53,9 +53,6 @@ class UnboundedCostStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A transaction in parts is logged whole, and all other commits wait behind it",
-      withExceptions = AssertionError.class)
   void preparingATransactionDoesNotLogItsPartsAgain() {
     int partBytes = 100_000;
     Api.Transaction whole = story.transaction(partBytes, draft -> draft.create(story.newIds(8)));

@@ -1,0 +1,213 @@
+package winnow.simulator.story.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static winnow.simulator.story.Story.ROOT;
+
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import winnow.ledger.PartCalls;
+import winnow.model.Role;
+import winnow.model.log.LedgerRecord;
+import winnow.model.message.Api;
+import winnow.model.message.Order;
+import winnow.replica.stream.StreamCalls;
+import winnow.runtime.Promise;
+import winnow.simulator.cluster.Node;
+import winnow.simulator.story.Story;
+
+/** A transaction that no node holds whole: its validation, its locks, and its way to the stores. */
+class LargeTransactionStoriesTest {
+  private static final Api.Lease LEASE = new Api.Lease(200_000, true);
+
+  /** Each is a stretch of its own, so a store takes the commit in many steps. */
+  private static final int BODY_BYTES = 1_100_000;
+
+  private final Story story = new Story();
+  private final long[] folder = story.folder(12, 16);
+  private Api.Transaction whole = story.transaction(16, draft -> draft.create(folder));
+  private long[] parts = {};
+
+  @Test
+  void itsLocksAndBodiesOutliveEveryLedgerMemberAndLeaveTheirDisksAfterwards() {
+    long before = story.diskBytes(Role.LEDGER);
+    stage(BODY_BYTES);
+    assertThat(prepare()).isInstanceOf(Api.Prepared.class);
+    story.replaceEveryLedgerMember();
+
+    assertThatThrownBy(() -> story.commit(draft -> draft.write(folder[5])))
+        .hasMessageContaining("locked");
+    long tid = finish();
+
+    assertAllHave(tid);
+    story.world.runFor(120_000);
+    assertThat(story.diskBytes(Role.LEDGER)).isLessThan(before + (3 << 20));
+  }
+
+  @Test
+  void whatAValidatedPartLinksIsKeptAlsoUnderTheNextLeader() {
+    long orphan = story.child(ROOT);
+    story.unlink(ROOT, orphan);
+    whole = story.transaction(16, draft -> draft.link(folder[1], orphan));
+    parts = stageInTwos();
+    prepare();
+
+    story.world.runFor(3 * Story.GRACE_MS);
+    story.restart(story.fleet.nodes(Role.LEDGER));
+    story.world.runFor(3 * Story.GRACE_MS);
+
+    finish();
+    assertThat(story.present(orphan)).containsExactly(orphan);
+  }
+
+  @Test
+  void afterAConflictOnlyThePartThatItWasInIsValidatedAgain() {
+    stage(16);
+    long version = story.commit(draft -> draft.write(folder[3]));
+    assertThat(prepare())
+        .isInstanceOfSatisfying(
+            Api.Conflicts.class, it -> assertThat(it.ids()).containsExactly(folder[3]));
+    List<Long> validated = new ArrayList<>();
+    story.oracle.watch(
+        entry -> {
+          if (entry.record() instanceof LedgerRecord.Validated part) {
+            validated.add(part.request().content());
+          }
+        });
+
+    var resolved = new Api.Put(folder[3], version, new long[0], new byte[3]);
+    List<Api.Put> all = Lists.transform(whole.writes(), it -> it.id() == folder[3] ? resolved : it);
+    whole = with(List.copyOf(all));
+    story.ask(() -> story.client.prepare(whole, with(List.of(resolved)), parts, LEASE));
+
+    assertThat(validated).hasSize(1);
+    assertAllHave(finish());
+  }
+
+  @Test
+  void aLeaderThatChangesBetweenTwoPartsHasAllValidatedAgain() {
+    stage(16);
+    int[] seen = {0};
+    story
+        .world
+        .wires()
+        .delay(it -> it.request() instanceof PartCalls.Validate && ++seen[0] > 8 ? 500 : 0);
+    Promise<Api.Vote> vote = story.client.loop().fork(() -> story.client.insist(this::sendPrepare));
+    story.world.runFor(300);
+    assertThat(vote.isDone()).isFalse();
+
+    story.restart(story.fleet.nodes(Role.LEDGER));
+
+    assertThat(story.ask(vote::await)).isInstanceOf(Api.Prepared.class);
+    assertAllHave(finish());
+  }
+
+  /** One that stays away for so long finds the log cut, and must fetch what it missed. */
+  @ParameterizedTest
+  @ValueSource(ints = {1_000, 150_000})
+  void aStoreThatStopsBetweenTwoPartsEndsLikeTheOthers(int downMs) {
+    story.order(new Order.SetGrace(600_000));
+    long first = story.oracle.lastCommit();
+    stage(BODY_BYTES);
+    prepare();
+    slowTheStoresPulls();
+    long tid = finish();
+    story.world.runFor(2_600);
+    Node stopped = story.fleet.nodes(Role.STORE).getFirst();
+    stopped.machine().crash();
+    story.world.wires().delay(_ -> 0);
+    long second = story.commit(draft -> draft.create(folder));
+
+    story.world.runFor(downMs);
+    stopped.start();
+    long third = story.commit(draft -> draft.create(folder));
+    story.world.runFor(30_000);
+
+    story.fleet.nodes(Role.STORE).stream().skip(1).forEach(it -> it.machine().crash());
+    for (long at : List.of(first, tid, second, third)) {
+      assertThat(story.ask(() -> story.client.read(folder, at)).objects()).hasSize(folder.length);
+    }
+  }
+
+  @Test
+  void otherCommitsAreNotSlowedWhileTheStoresTakeIt() {
+    stage(BODY_BYTES);
+    prepare();
+    slowTheStoresPulls();
+    finish();
+    story.world.runFor(3_500);
+
+    long startMs = story.client.loop().millis();
+    story.commit(draft -> draft.create(story.newId()));
+
+    assertThat(story.client.loop().millis() - startMs).isLessThan(100);
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/large-transactions.md", withExceptions = AssertionError.class)
+  void norIsAReadOfWhatTheyWrote() {
+    long other = story.child(ROOT);
+    stage(BODY_BYTES);
+    prepare();
+    slowTheStoresPulls();
+    finish();
+    story.commit(draft -> draft.write(other));
+
+    long startMs = story.client.loop().millis();
+    story.ask(() -> story.client.listVersions(other, 0, 1));
+
+    assertThat(story.client.loop().millis() - startMs).as("two pulls").isLessThan(2_000);
+  }
+
+  private void slowTheStoresPulls() {
+    story
+        .world
+        .wires()
+        .delay(
+            it ->
+                it.reply() == null
+                        && it.request() instanceof StreamCalls.Pull pull
+                        && pull.audience() == Role.STORE
+                    ? 900
+                    : 0);
+  }
+
+  private void stage(int bodyBytes) {
+    whole = story.transaction(bodyBytes, draft -> draft.create(folder));
+    parts = stageInTwos();
+  }
+
+  private long[] stageInTwos() {
+    return Lists.partition(whole.writes(), 2).stream()
+        .mapToLong(some -> story.ask(() -> story.client.stage(with(some), LEASE.ms())))
+        .toArray();
+  }
+
+  private Api.Vote prepare() {
+    return story.ask(this::sendPrepare);
+  }
+
+  private Api.Vote sendPrepare() {
+    return story.client.prepare(whole, with(List.of()), parts, LEASE);
+  }
+
+  private long finish() {
+    return story.ask(() -> story.client.finish(whole.requestId()));
+  }
+
+  /** The oracle compares the bodies. */
+  private void assertAllHave(long version) {
+    assertThat(story.ask(() -> story.client.read(folder, 0)).objects())
+        .hasSize(folder.length)
+        .allMatch(it -> it.version() == version);
+  }
+
+  private Api.Transaction with(List<Api.Put> puts) {
+    return new Api.Transaction(whole.requestId(), puts, List.of());
+  }
+}
