@@ -23,6 +23,10 @@ _CHUNKS_A_CALL = 4
 _MANIFEST = b"winnow-attachment/1 "
 
 
+def is_manifest(body: bytes) -> bool:
+    return body.startswith(_MANIFEST)
+
+
 class Readable(Protocol):
     def read(self, size: int, /) -> bytes: ...
 
@@ -80,7 +84,7 @@ class Attachments:
     def open(self, id: int) -> io.BufferedReader:
         """Streams an attachment. If it is not whole, that is an `OSError`, never an early end."""
         manifest = self._client.get(id)
-        if not manifest.data.startswith(_MANIFEST):
+        if not is_manifest(manifest.data):
             state = StoredObject.State.Name(manifest.state)
             raise OSError(f"object {id} is not a finished attachment; it is {state}")
         return io.BufferedReader(_Download(self._client, manifest))

@@ -23,6 +23,8 @@ class Section(BaseConfig):
             )
         settings = {key: getattr(section, key) for key in _SETTINGS.split()}
         given = {key: value for key, value in settings.items() if value is not None}
+        if self._operator_token():
+            given["operator_token"] = self._operator_token
         return WinnowStorage(gateways, self._token, **given)
 
     def _token(self) -> str:
@@ -31,6 +33,11 @@ class Section(BaseConfig):
             return Path(self.config.token_file).read_text().strip()
         cluster = self._cluster()
         return str(self.config.token or cluster.get("applicationToken") or cluster.get("token", ""))
+
+    def _operator_token(self) -> str:
+        if self.config.operator_token_file:
+            return Path(self.config.operator_token_file).read_text().strip()
+        return str(self._cluster().get("token", ""))
 
     def _cluster(self) -> Any:
         try:

@@ -25,6 +25,7 @@ from winnow_zodb._errors import UnfinishedCommitError, translated
 from winnow_zodb._exports import report_failed_loads
 from winnow_zodb._finishing import LONGEST_LEASE_SECONDS
 from winnow_zodb._history import Entry, part_of, revisions, transactions
+from winnow_zodb._iteration import Listing, Transactions
 from winnow_zodb._neighbours import refuse_outside_references
 from winnow_zodb._paths import local_path
 from winnow_zodb._reader import Reader
@@ -39,6 +40,8 @@ from winnow_zodb._undo import undo
     interfaces.IMultiCommitStorage,
     interfaces.IBlobStorage,
     interfaces.IStorageUndoable,
+    interfaces.IStorageIteration,
+    interfaces.IStorageCurrentRecordIteration,
     interfaces.ReadVerifyingStorage,
 )
 class WinnowStorage(UndoLogCompatible):
@@ -51,6 +54,7 @@ class WinnowStorage(UndoLogCompatible):
     lease: for how many seconds a process that dies after its vote keeps its locks.
     allow_outside_references: works beside a database that may store references into this one,
         although they keep nothing from being reclaimed.
+    operator_token: lets an iteration hold its snapshot. Without it, one must end within the window.
     """
 
     @translated
@@ -68,6 +72,7 @@ class WinnowStorage(UndoLogCompatible):
         lease: float = 30,
         trust: str | os.PathLike[str] | ssl.SSLContext | None = None,
         allow_outside_references: bool = False,
+        operator_token: str | Callable[[], str] = "",
     ) -> None:
         if not 1 <= lease <= LONGEST_LEASE_SECONDS:
             raise ValueError(f"the lease must be from 1 to {LONGEST_LEASE_SECONDS} s")
@@ -87,6 +92,11 @@ class WinnowStorage(UndoLogCompatible):
         except BaseException:
             self._client.close()
             raise
+        self._holder = (
+            winnow.Client(urls, operator_token, timeout=timeout, trust=trust)
+            if operator_token
+            else None
+        )
         self._name = name or f"Winnow at {', '.join(urls)}"
         self._allows_outside_references = allow_outside_references
         self._begin_instance(first=True)
@@ -95,6 +105,8 @@ class WinnowStorage(UndoLogCompatible):
         self._first = first
         self._reader = Reader(self._client, self._database.cache)
         self._commit: Commit | None = None
+        self._listings: list[Listing] = []
+        self._by_oid: Listing | None = None
         self._lock = threading.Lock()
         self._commit_ended = threading.Condition(self._lock)
 
@@ -105,11 +117,15 @@ class WinnowStorage(UndoLogCompatible):
 
     def release(self) -> None:
         self._reader.release()
+        while self._listings:
+            self._listings.pop().close()
 
     def close(self) -> None:
         self.release()
         if self._first:
             self._database.close()
+            if self._holder:
+                self._holder.close()
 
     # The database as a whole.
 
@@ -196,6 +212,37 @@ class WinnowStorage(UndoLogCompatible):
             raise POSException.POSKeyError(oid)
         return record.data
 
+    # Everything, as of one snapshot.
+
+    @translated
+    def iterator(self, start: bytes | None = None, stop: bytes | None = None) -> Transactions:
+        """Gives what a pack would leave: each object's current record, under its own serial."""
+        if start not in (None, NO_SERIAL) or stop is not None:
+            raise POSException.Unsupported(
+                "Winnow keeps no history, so an iteration or a copy must take the whole database"
+            )
+        return Transactions(self._new_listing())
+
+    @translated
+    def record_iternext(
+        self, next: bytes | None = None
+    ) -> tuple[bytes, bytes, bytes, bytes | None]:
+        """It takes a new snapshot whenever it starts from the beginning."""
+        start = id_of(next or NO_SERIAL)
+        if self._by_oid and not start:
+            self._by_oid.close()
+        if not (self._by_oid and self._by_oid.is_open):
+            self._by_oid = self._new_listing()
+        return self._by_oid.record_from(start)
+
+    def copyTransactionsFrom(self, other: object, verbose: bool = False) -> None:
+        raise POSException.Unsupported("copy a database into Winnow with winnow-zodb-migrate")
+
+    def _new_listing(self) -> Listing:
+        listing = Listing(self._client, self._holder.operator if self._holder else None)
+        self._listings = [*(it for it in self._listings if it.is_open), listing]
+        return listing
+
     # Blobs.
 
     @translated
@@ -206,6 +253,9 @@ class WinnowStorage(UndoLogCompatible):
         record = self._reader.load_serial(id, serial)
         if record is None or not record.refs:
             self._reader.refuse_old_snapshot()
+            for listing in self._listings:  # A copy would take a POSKeyError for "no blob".
+                if listing.is_open:
+                    listing.refuse_if_too_old()
             raise POSException.POSKeyError(oid, serial)
         try:
             with self._client.open_blob(record.refs[0]) as content:

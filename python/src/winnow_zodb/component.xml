@@ -6,6 +6,7 @@
     <multikey name="gateway" attribute="gateways"/>
     <key name="token"/>
     <key name="token-file" datatype="existing-file"/>
+    <key name="operator-token-file" datatype="existing-file"/>
     <key name="trust" datatype="existing-file"/>
     <key name="name"/>
     <key name="read-only" datatype="boolean"/>

@@ -48,7 +48,7 @@ DIFFERENCES = {
     "testLen": (AssertionError, "expects no root, and counts objects that it does not reach"),
 }
 SKIPS = {
-    "testTransactionalUndoIterator": "does nothing without an iterator, and there is none",
+    "testTransactionalUndoIterator": "expects the iterator to give replaced records too",
     "test_race_external_invalidate_vs_disconnect": "ZODB too leaves it out as long; set $ZODB_LONG",
 }
 
