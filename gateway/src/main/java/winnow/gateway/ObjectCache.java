@@ -47,10 +47,10 @@ public final class ObjectCache {
   /**
    * No answer may depend on these, so the simulator draws them.
    *
-   * @param generationMs twice this must be well inside the ten minutes in which bodies are erased
+   * @param generationMs twice this must be inside the ten minutes in which bodies are erased
    */
   public record Tuning(long mostBytes, long generationMs) {
-    public static final Tuning STANDARD = new Tuning(512 << 20, 120_000);
+    public static final Tuning STANDARD = new Tuning(512 << 20, 240_000);
   }
 
   private static final int PARTS_OF_THE_HEAP = 6;
@@ -128,18 +128,22 @@ public final class ObjectCache {
     return position;
   }
 
-  /** Takes a leader's answer to a question that named the position {@code asked}. */
-  synchronized void hear(Position asked, CommitCalls.Changes changes, News news) {
+  /**
+   * Takes a leader's answer to a question that named the position {@code asked}. Returns false if
+   * its news do not join on to those heard so far.
+   */
+  synchronized boolean hear(Position asked, CommitCalls.Changes changes, News news) {
     Newest end = changes.newest();
     boolean sameTerm = end.term() == position.term();
     if (sameTerm && end.position() <= position.tid()) {
-      return;
+      return true;
     }
 
     if (news.whole()) {
-      if (sameTerm && asked.term() == end.term() && asked.tid() <= position.tid()) {
-        follow(news, end);
+      if (!sameTerm || news.after() > position.tid()) {
+        return false;
       }
+      follow(news, end);
     } else if (asked.equals(position)) {
       if (!sameTerm || changes.lastImport().open()) {
         newer = new Generation();
@@ -150,6 +154,7 @@ public final class ObjectCache {
       isFollowing = false;
       forgetCreated(changes.lastImport().open() ? Long.MAX_VALUE : end.nextId());
     }
+    return true;
   }
 
   private void follow(News news, Newest end) {

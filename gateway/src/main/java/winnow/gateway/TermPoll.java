@@ -31,6 +31,7 @@ final class TermPoll {
   private final ObjectCache cache;
   private List<String> followers = List.of();
   private int firstAsked;
+  private long listener;
 
   TermPoll(Loop loop, Network network, Cluster cluster, ObjectCache cache) {
     this.loop = loop;
@@ -75,10 +76,16 @@ final class TermPoll {
   /** What has committed is true whoever tells of it, so the news need no proof. */
   private CommitCalls.Unproven askLeader(long[] ids) {
     Position heard = cache.position();
-    boolean getsNews = cluster.topology().clusterVersion() >= 6;
+    listener = listener == 0 ? loop.random().nextLong() : listener;
+    long number = listener;
     CommitCalls.Unproven answer =
-        cluster.askLedger(new CommitCalls.GetUnproven(ids, getsNews ? heard : Position.START));
-    cache.hear(heard, answer.changes(), answer.news());
+        cluster.askLedger(
+            cluster.topology().clusterVersion() >= 6
+                ? new CommitCalls.GetUnproven(ids, heard, number)
+                : new CommitCalls.GetUnproven(ids, Position.START, 0));
+    if (!cache.hear(heard, answer.changes(), answer.news()) && number == listener) {
+      listener = 0;
+    }
     return answer;
   }
 

@@ -29,7 +29,7 @@ class ObjectCacheTest {
   void aStoresAnswerThatTheNewsHaveOvertakenIsNotKept() {
     cache.expect(new long[] {1, 2, 3});
     var commit = new News.Written(15, NONE, new long[] {1}, List.of());
-    hear(20, new News(true, List.of(commit), List.of(IdSet.of(2))));
+    hear(20, new News(true, 10, List.of(commit), List.of(IdSet.of(2))));
     cache.expect(new long[] {2});
 
     assertThat(LongStream.of(1, 2, 3).filter(id -> cache.note(object(id, 1), at(12))))
@@ -42,7 +42,7 @@ class ObjectCacheTest {
     cache.expect(ids);
     var contents =
         LongStream.of(ids).mapToObj(id -> new News.Content(id, NONE, new byte[1_000])).toList();
-    hear(20, new News(true, List.of(new News.Written(15, NONE, NONE, contents)), List.of()));
+    hear(20, new News(true, 10, List.of(new News.Written(15, NONE, NONE, contents)), List.of()));
     assertThat(cache.bytes()).isLessThanOrEqualTo(100_000);
 
     for (long id = 1_000; id < 2_000; id++) {
@@ -57,7 +57,7 @@ class ObjectCacheTest {
     cache.expect(new long[] {1});
     cache.note(object(1, 1), at(10));
     for (long tid = 11; tid <= 12; tid++) {
-      hear(tid, new News(true, List.of(), List.of()));
+      hear(tid, new News(true, 10, List.of(), List.of()));
       assertThat(cache.sighting(1, at(tid))).isNotNull();
       cache.age();
     }
@@ -68,12 +68,22 @@ class ObjectCacheTest {
   @Test
   void anIdIsKnownToBeUnusedOnlyIfItWasGivenOutSinceTheLastGap() {
     var commit = new News.Written(15, new long[] {501}, NONE, List.of());
-    hear(20, new News(true, List.of(commit), List.of()));
+    hear(20, new News(true, 10, List.of(commit), List.of()));
 
     assertThat(
             LongStream.of(499, 500, 501).filter(id -> cache.sightingOrAbsence(id, at(20)) != null))
         .containsExactly(500L);
     assertThat(cache.sightingOrAbsence(500, at(21))).isNull();
+  }
+
+  @Test
+  void newsThatDoNotJoinOnAreNotTaken() {
+    cache.expect(new long[] {1});
+    cache.note(object(1, 1), at(10));
+
+    hear(20, new News(true, 15, List.of(), List.of()));
+
+    assertThat(cache.sighting(1, at(11))).isNull();
   }
 
   private void hear(long end, News news) {

@@ -277,9 +277,11 @@ public final class CommitCalls {
    * The same, for a caller that proves for itself that the member which answers still leads.
    *
    * @param heard where the caller's {@link News} end
+   * @param listener a random number. News that were sent to it before are left out, since they are
+   *     usually on their way. A caller that has missed some takes a new number
    */
   @RequestId(0x0a314dad37f32d49L)
-  public record GetUnproven(long[] ids, @Since(6) Position heard) implements Request<Unproven> {}
+  public record GetUnproven(long[] ids, @Since(6) Position heard, @Since(6) long listener) implements Request<Unproven> {}
 
   /**
    * An answer that counts once enough {@code followers} to make a majority with its sender have

@@ -10,10 +10,11 @@ import winnow.model.IdSet;
  * cache current.
  *
  * @param whole false if the leader cannot tell, or will not. The lists are then empty
+ * @param after where they begin. They end where the log does
  * @param commits oldest first
  */
-public record News(boolean whole, List<Written> commits, List<IdSet> reclaimed) {
-  public static final News GAP = new News(false, List.of(), List.of());
+public record News(boolean whole, long after, List<Written> commits, List<IdSet> reclaimed) {
+  public static final News GAP = new News(false, 0, List.of(), List.of());
 
   /** One commit. Each object that it wrote is in exactly one of the three lists. */
   public record Written(long tid, long[] created, long[] replaced, List<Content> contents) {

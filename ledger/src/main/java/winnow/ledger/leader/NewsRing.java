@@ -1,5 +1,6 @@
 package winnow.ledger.leader;
 
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -25,6 +26,7 @@ final class NewsRing {
   private static final long KEPT_MS = 10_000;
 
   private static final long BYTES_A_RECORD = 100;
+  private static final int MOST_LISTENERS = 1_024;
 
   private static final class Item {
     final long end;
@@ -46,6 +48,7 @@ final class NewsRing {
   private final News.Tuning tuning;
   private final ArrayDeque<Item> items = new ArrayDeque<>();
   private final ArrayDeque<Execute> uncommitted = new ArrayDeque<>();
+  private final Long2LongOpenHashMap sentThrough = new Long2LongOpenHashMap();
   private long start;
   private long bytes;
   private long lastCommit;
@@ -94,15 +97,20 @@ final class NewsRing {
   }
 
   /** What happened between a position that a leader has reported, and the state's. */
-  News after(Position position) {
-    if (!isWanted() || position.term() != state.topology().term() || position.tid() < start) {
+  News after(Position heard, long listener) {
+    long from = Math.max(heard.tid(), sentThrough.get(listener));
+    if (!isWanted() || heard.term() != state.topology().term() || from < start) {
       return News.GAP;
     }
+    if (sentThrough.size() >= MOST_LISTENERS) {
+      sentThrough.clear();
+    }
+    sentThrough.put(listener, state.position());
 
     ArrayDeque<Item> missed = new ArrayDeque<>();
     long missedBytes = 0;
     for (Item item : items.reversed()) {
-      if (item.end <= position.tid()) {
+      if (item.end <= from) {
         break;
       }
       missed.addFirst(item);
@@ -118,7 +126,7 @@ final class NewsRing {
     if (missedBytes > tuning.answerBytes()) {
       commits.replaceAll(News.Written::withoutContents);
     }
-    return new News(true, commits, reclaimed);
+    return new News(true, from, commits, reclaimed);
   }
 
   /** Returns whether the item now has every write of the batch. */

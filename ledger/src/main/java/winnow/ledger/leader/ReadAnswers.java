@@ -46,7 +46,7 @@ final class ReadAnswers {
         lookUp(request.ids()),
         sequencer.term(),
         leadership.followers(),
-        news.after(request.heard()));
+        news.after(request.heard(), request.listener()));
   }
 
   private CommitCalls.Changes lookUp(long[] ids) {

@@ -1,5 +1,8 @@
 package winnow.simulator.story.api;
 
+import winnow.world.Wires;
+import winnow.ledger.CommitCalls;
+import winnow.model.HistoryId;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.simulator.story.Story.ROOT;
@@ -74,6 +77,49 @@ class GatewayCacheStoriesTest {
     }
 
     assertThat(read().state()).as("the state read").isEqualTo(State.RECLAIMED);
+  }
+
+  @Test
+  void roundsThatOverlapAreToldOfACommitOnce() {
+    begin();
+    List<Long> told = new ArrayList<>();
+    long tid = rewrite(new byte[] {7});
+    Wires wires = story.world.wires();
+    wires.delay(it -> it.reply() instanceof CommitCalls.Unproven ? 20 : 0);
+    wires.watch(
+        it -> {
+          if (it.reply() instanceof CommitCalls.Unproven answer) {
+            answer.news().commits().forEach(commit -> told.add(commit.tid()));
+          }
+        });
+
+    Database lane = story.fleet.node("gateway-1").lanes().getFirst();
+    for (int i = 0; i < 5; i++) {
+      lane.loop().spawn(() -> lane.read(new long[] {id}, 0));
+      story.world.runFor(2);
+    }
+    story.world.runFor(100);
+
+    assertThat(told).containsOnlyOnce(tid);
+  }
+
+  @Test
+  void newsThatWereLostAreSentAgain() {
+    begin();
+    long tid = rewrite(new byte[] {7});
+    Wires wires = story.world.wires();
+    wires.drop(it -> it.reply() instanceof CommitCalls.Unproven);
+    Database lane = story.fleet.node("gateway-1").lanes().getFirst();
+    var _ = lane.loop().fork(() -> lane.versions(new long[0], 0, HistoryId.NONE));
+    story.world.runFor(20);
+    wires.heal();
+
+    assertThat(read().version()).as("the version read").isEqualTo(tid);
+    read();
+    storeCalls.clear();
+    long next = rewrite(new byte[] {8});
+    assertThat(read().version()).as("the version read").isEqualTo(next);
+    assertThat(storeCalls).isEmpty();
   }
 
   @Test
