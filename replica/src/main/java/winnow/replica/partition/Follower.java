@@ -19,10 +19,20 @@ import winnow.runtime.Promise;
  * <p>With no reader waiting it lingers between pulls, and is woken only by its own records. When
  * requests for recent positions come close together, each buys a few eager pulls. So a busy store
  * has the newest position before it is asked, while the messages still follow the requests and not
- * the size of the fleet.
+ * the size of the fleet. No client waits for a collector, so those buy none.
  */
 final class Follower<S> {
   private static final long LINGER_MS = 25;
+
+  /**
+   * A pull costs every copy a step, however little it brings. So they begin this far apart, unless
+   * that would hold up a store's readers. See journal/stream-pulls.md.
+   */
+  private static final long LAZY_PERIOD_MS = 100;
+
+  /** A store applies a longer answer for so long that its readers notice. */
+  private static final long SHORT_ANSWER_BYTES = 32 << 10;
+
   private static final long BUSY_GAP_NANOS = 3_000_000;
   private static final int PULLS_BOUGHT = 2;
   private static final int MOST_PULLS_IN_HAND = 8;
@@ -37,6 +47,8 @@ final class Follower<S> {
   private final List<LocalReplica<S>> replicas = new ArrayList<>();
   private Promise<Boolean> roused = new Promise<>();
   private int eagerPulls;
+  private long lingerMs = LINGER_MS;
+  private boolean wasCutShort;
   private long recent;
   private long demandedAt;
   private long demandGapNanos = BUSY_GAP_NANOS;
@@ -77,7 +89,7 @@ final class Follower<S> {
       long now = loop.nanos();
       demandGapNanos += (Math.min(now - demandedAt, 8 * BUSY_GAP_NANOS) - demandGapNanos) / 8;
       demandedAt = now;
-      if (demandGapNanos < BUSY_GAP_NANOS) {
+      if (demandGapNanos < BUSY_GAP_NANOS && role == Role.STORE) {
         eagerPulls = Math.min(eagerPulls + PULLS_BOUGHT, MOST_PULLS_IN_HAND);
       }
     }
@@ -96,8 +108,8 @@ final class Follower<S> {
       roused = new Promise<>();
       if (replicas.isEmpty()) {
         roused.await();
-      } else if (!isEager()) {
-        roused.doneWithin(LINGER_MS);
+      } else if (!isEager() && !wasCutShort) {
+        roused.doneWithin(lingerMs);
       }
       replicas.removeIf(LocalReplica::isStopped);
       if (!replicas.isEmpty()) {
@@ -136,15 +148,24 @@ final class Follower<S> {
     }
     boolean eager = isEager();
     eagerPulls = Math.max(0, eagerPulls - 1);
+    long askedMs = loop.millis();
+    wasCutShort = false;
     switch (upstream.pull(role, eager, partitions, positions)) {
       case Records records -> {
         recent = positions.getFirst().tid();
         apply(records, group);
+        wasCutShort = records.through() < records.head();
+        boolean mayBeLazy = role != Role.STORE || (!roused.isDone() && isShort(records));
+        lingerMs = Math.max(LINGER_MS, mayBeLazy ? askedMs + LAZY_PERIOD_MS - loop.millis() : 0);
       }
       case StreamCalls.Gone(long position) ->
           stop(group, position, LocalReplica.Stop.BEHIND_THE_LOG);
       case StreamCalls.Diverged(long position) -> stop(group, position, LocalReplica.Stop.DIVERGED);
     }
+  }
+
+  private static boolean isShort(Records records) {
+    return records.pieces().stream().mapToLong(it -> it.bytes().length).sum() <= SHORT_ANSWER_BYTES;
   }
 
   private void apply(Records records, List<LocalReplica<S>> group) {
