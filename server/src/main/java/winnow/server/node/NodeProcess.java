@@ -154,7 +154,7 @@ public final class NodeProcess {
             new RealHost.Settings(
                 node.dir(),
                 new Transport.Settings(node.address(), secret, identity, Transport.TICK_MS),
-                node.share().lanes(),
+                node.share().lanes(node.role()),
                 (long) node.share().tablesMib(node.role()) << 20,
                 NodeProcess::halt));
     // No commit waits for a collector's loops, and its purge waits for its compactions.

@@ -29,9 +29,12 @@ public record Share(int cores, int memoryMib) {
         Math.clamp(memoryMib * 8L / 10 / nodes, LEAST_MEMORY_MIB, 8192));
   }
 
-  /** Half the cores run deciding code. The rest are for sockets, disks and the JVM's own work. */
-  int lanes() {
-    return Math.max(1, cores / 2);
+  /**
+   * Half the cores run deciding code. The rest are for sockets, disks and the JVM's own work. A
+   * gateway's lanes serve their own sockets, and so get more.
+   */
+  int lanes(Role role) {
+    return role == Role.GATEWAY ? Math.ceilDiv(3 * cores, 4) : Math.max(1, cores / 2);
   }
 
   /** RocksDB's block cache and write buffers, together. */
