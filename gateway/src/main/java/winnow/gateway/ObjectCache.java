@@ -56,6 +56,7 @@ public final class ObjectCache {
   private static final int PARTS_OF_THE_HEAP = 6;
   private static final long BYTES_AN_ENTRY = 160;
   private static final int PARTS_FOR_CREATED = 16;
+  private static final int CREATED_A_WEIGHING = 1_024;
 
   /** TIDs are near microseconds, and only speed depends on that. */
   private static final long LEADERS_MEMORY_TIDS =
@@ -104,6 +105,7 @@ public final class ObjectCache {
   private long firstUnused = Long.MAX_VALUE;
 
   private IdSet created = new IdSet();
+  private int createdUnweighed;
 
   ObjectCache(long mostBytes, int largestObject, LongAdder supplied) {
     this.supplied = supplied;
@@ -167,8 +169,11 @@ public final class ObjectCache {
     position = end.end();
     isFollowing = true;
 
-    if (created.bytes() > mostBytes / PARTS_FOR_CREATED) {
-      forgetCreated(end.nextId());
+    if (createdUnweighed >= CREATED_A_WEIGHING) {
+      createdUnweighed = 0;
+      if (created.bytes() > mostBytes / PARTS_FOR_CREATED) {
+        forgetCreated(end.nextId());
+      }
     }
     keepWithinBounds();
   }
@@ -177,6 +182,7 @@ public final class ObjectCache {
     long tid = commit.tid();
     for (long id : commit.created()) {
       created.add(id);
+      createdUnweighed++;
       written(id, tid, null);
     }
     for (long id : commit.replaced()) {
