@@ -281,7 +281,8 @@ public final class CommitCalls {
    *     usually on their way. A caller that has missed some takes a new number
    */
   @RequestId(0x0a314dad37f32d49L)
-  public record GetUnproven(long[] ids, @Since(6) Position heard, @Since(6) long listener) implements Request<Unproven> {}
+  public record GetUnproven(long[] ids, @Since(6) Position heard, @Since(6) long listener)
+      implements Request<Unproven> {}
 
   /**
    * An answer that counts once enough {@code followers} to make a majority with its sender have

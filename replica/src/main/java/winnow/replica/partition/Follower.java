@@ -19,7 +19,7 @@ import winnow.runtime.Promise;
  * <p>With no reader waiting it lingers between pulls, and is woken only by its own records. When
  * requests for recent positions come close together, each buys a few eager pulls. So a busy store
  * has the newest position before it is asked, while the messages still follow the requests and not
- * the size of the fleet. No client waits for a collector, so those buy none.
+ * the size of the fleet.
  */
 final class Follower<S> {
   private static final long LINGER_MS = 25;
@@ -89,7 +89,7 @@ final class Follower<S> {
       long now = loop.nanos();
       demandGapNanos += (Math.min(now - demandedAt, 8 * BUSY_GAP_NANOS) - demandGapNanos) / 8;
       demandedAt = now;
-      if (demandGapNanos < BUSY_GAP_NANOS && role == Role.STORE) {
+      if (demandGapNanos < BUSY_GAP_NANOS) {
         eagerPulls = Math.min(eagerPulls + PULLS_BOUGHT, MOST_PULLS_IN_HAND);
       }
     }

@@ -1,8 +1,5 @@
 package winnow.simulator.story.api;
 
-import winnow.world.Wires;
-import winnow.ledger.CommitCalls;
-import winnow.model.HistoryId;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.simulator.story.Story.ROOT;
@@ -13,12 +10,15 @@ import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import winnow.gateway.Database;
 import winnow.gateway.ObjectCache;
+import winnow.ledger.CommitCalls;
+import winnow.model.HistoryId;
 import winnow.model.message.Api;
 import winnow.model.message.Request;
 import winnow.model.message.StoreCalls;
 import winnow.model.message.StoreCalls.State;
 import winnow.model.message.StoreCalls.Stored;
 import winnow.simulator.story.Story;
+import winnow.world.Wires;
 
 /** The first gateway reads, and the second writes behind its back. */
 class GatewayCacheStoriesTest {
