@@ -36,3 +36,12 @@ loops for each batch. Batches now wait in a queue unless a pull is being held.
 **Telling a stalled feed from a quiet one** needs no extra message: the log ticks every 100 ms, so a feed that has nothing
 new after a 200 ms hold is cut off. A silent feed's pull stays open while the next is asked, since a plain timeout short
 enough for failover could never deliver a 32 MiB commit to a one-core node.
+
+## Ten pulls a second where no reader waits
+
+On 64 machines a store got 190 shares a second, in 40 pulls, and each pull cost each of its 12 copies a step. Pulls now begin 100 ms apart on a collector, and on a store whose last answer was short and had no reader waiting.
+The time counts from the start of the last pull, so a quiet node, whose pulls are held, behaves as before. A waiting reader still rouses the follower at once. A detach shows in the trash up to 75 ms later.
+
+A longer pause would have capped a lane at one answer of 1 MiB for each, 10 MB/s, until it was a second behind. So a follower no longer pauses after an answer that was cut short.
+
+**Tried and dropped.** Letting no request buy a collector eager pulls, and counting the same position asked of several partitions as one request. With either, a large detach beside a slow collector took 5.3 s to judge in the simulator, not 4.6.
