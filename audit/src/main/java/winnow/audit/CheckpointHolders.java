@@ -104,7 +104,7 @@ final class CheckpointHolders {
       if (!copy.hasFailed() || all(role, copy.partition()).stream().allMatch(Witness::hasFailed)) {
         throw e;
       }
-      LOG.info("the audit goes on without a copy: {}", e.getMessage());
+      LOG.warn("the audit goes on without a copy: {}", e.getMessage());
       return Optional.empty();
     }
   }

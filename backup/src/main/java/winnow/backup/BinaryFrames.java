@@ -115,8 +115,8 @@ final class BinaryFrames implements Format {
           "a frame of %s bytes; the limit is %d"
               .formatted(Integer.toUnsignedString(length), MAX_RECORD_BYTES));
     }
-    byte[] records = file.readNBytes(length);
-    if (records.length < length) {
+    byte[] records = new byte[length];
+ if (file.readNBytes(records, 0, length) < length) {
       throw cutShort(offset);
     }
     if (checksum(records) != head.getInt()) {

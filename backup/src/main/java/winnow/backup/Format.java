@@ -29,10 +29,18 @@ interface Format {
   /** Whole records, not parsed yet. {@code place} is where they start. */
   record Chunk(long place, byte[] bytes) {}
 
-  /** A record, where to look for it, and its {@link Part#digest}, which a parser's thread takes. */
+  /**
+   * A record, and where to look for it.
+   *
+   * @param digest its {@link Part#digest} in a file's first reading, and otherwise 0
+   */
   record Placed(long place, Part part, long digest) {
     Placed(long place, Part part) {
-      this(place, part, part.digest());
+      this(place, part, 0);
+    }
+
+    Placed digested() {
+      return new Placed(place, part, part.digest());
     }
   }
 

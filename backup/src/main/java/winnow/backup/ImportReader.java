@@ -135,8 +135,11 @@ final class ImportReader {
     }
   }
 
-  private static Parsed parse(Format format, Format.Chunk chunk) {
-    return new Parsed(Hashing.murmur3_128().hashBytes(chunk.bytes()).asLong(), format.parse(chunk));
+  private Parsed parse(Format format, Format.Chunk chunk) {
+    List<Format.Placed> records = format.parse(chunk);
+    return new Parsed(
+        Hashing.murmur3_128().hashBytes(chunk.bytes()).asLong(),
+        readBefore ? records : records.stream().map(Format.Placed::digested).toList());
   }
 
   private static Stream<Format.Chunk> chunks(Format.Cutter cutter) {

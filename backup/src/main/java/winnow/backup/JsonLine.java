@@ -36,7 +36,7 @@ final class JsonLine {
   private static final String EXAMPLE = "{\"id\": \"7\", \"refs\": [\"8\"], \"data\": \"aGk=\"}";
   private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(StandardCharsets.UTF_8);
 
-  private static final CharMatcher LINE_BREAKS = CharMatcher.anyOf("\r\n");
+  
 
   private final long line;
   private final JsonParser json;
@@ -243,7 +243,7 @@ final class JsonLine {
   private byte[] base64() throws IOException {
     try {
       if (json.hasToken(JsonToken.VALUE_STRING)) {
-        String text = LINE_BREAKS.removeFrom(json.getText());
+        String text = json.getText().replace("\r", "").replace("\n", "");
         return Base64.getDecoder().decode(text.replace('-', '+').replace('_', '/'));
       }
     } catch (IllegalArgumentException e) {

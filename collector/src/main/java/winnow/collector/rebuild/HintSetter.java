@@ -37,6 +37,9 @@ import winnow.runtime.Unavailable;
  */
 public final class HintSetter {
   private static final long FORGET_CHECK_MS = 5_000;
+  /** Each level waits for a call to every partition, and each of those calls is small. */
+  private static final int SMALL_CALLS_AS_ONE = 8;
+
   private static final Stepped NO_LEVEL = new Stepped(0, new long[0], false);
 
   /** Each id was reached from the parent beside it, and belongs to this level. */
@@ -136,7 +139,8 @@ public final class HintSetter {
     this.replica = replica;
     this.index = index;
     limits = index.limits().storage().hinting();
-    fanout = new Fanout(replica.loop(), replica.network(), index.limits().sweeping().buildCalls());
+    int calls = index.limits().sweeping().buildCalls();
+    fanout = new Fanout(replica.loop(), replica.network(), SMALL_CALLS_AS_ONE * calls);
     steps = new DeduplicatedWork<>(replica.loop());
     batches = new DeduplicatedWork<>(replica.loop());
   }

@@ -92,7 +92,9 @@ public final class Encoder {
 
   private void reserve(int more) {
     if (buffer.length - size < more) {
-      buffer = Arrays.copyOf(buffer, Math.max(buffer.length * 2, size + more + 64));
+      // A large array is usually followed by a few more fields, which should not double the buffer.
+      int wanted = size + more + more / 16 + 64;
+      buffer = Arrays.copyOf(buffer, Math.max(buffer.length * 2, wanted));
     }
   }
 

@@ -327,7 +327,9 @@ final class RocksTable implements KeyValues {
 
     @Override
     public Scan scan(byte[] from, byte[] to) {
-      return part.use(db -> new RocksScan(handle, db, new ReadOptions(options), from, to));
+      // A pass over a whole snapshot would push the rows that commits need out of the cache.
+      return part.use(
+          db -> new RocksScan(handle, db, new ReadOptions(options).setFillCache(false), from, to));
     }
 
     @Override
