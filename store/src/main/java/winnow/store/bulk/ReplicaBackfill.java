@@ -1,5 +1,8 @@
 package winnow.store.bulk;
 
+import java.util.List;
+import winnow.store.objects.HeaderPage;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
@@ -246,9 +249,7 @@ public final class ReplicaBackfill {
                 false,
                 onlySmall));
     catchUpWith(answer.position());
-    new ObjectsAhead(replica, contents)
-        .headers(
-            answer.versions().stream().mapToLong(it -> it.item().id()).toArray(), Long.MAX_VALUE);
+    new ObjectsAhead(replica, contents).headers(oneOfEachPage(answer.versions()), Long.MAX_VALUE);
     long bytes = 0;
     for (BulkCalls.Version version : answer.versions()) {
       BulkCalls.Item item = version.item();
@@ -270,6 +271,17 @@ public final class ReplicaBackfill {
     }
     filling.took(bytes);
     return keyAfterHeaders(answer.next());
+  }
+
+  private static long[] oneOfEachPage(List<BulkCalls.Version> ascending) {
+    LongArrayList ids = new LongArrayList();
+    for (BulkCalls.Version version : ascending) {
+      long id = version.item().id();
+      if (ids.isEmpty() || HeaderPage.numberOf(ids.topLong()) != HeaderPage.numberOf(id)) {
+        ids.add(id);
+      }
+    }
+    return ids.toLongArray();
   }
 
   private static byte[] keyAfterHeaders(long nextId) {

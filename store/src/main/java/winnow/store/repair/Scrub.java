@@ -1,5 +1,7 @@
 package winnow.store.repair;
 
+import winnow.store.segments.Region;
+import winnow.store.objects.Body;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -107,13 +109,19 @@ public final class Scrub {
   }
 
   private void readAhead(long from, int limit) {
-    replica
-        .rows()
-        .readAhead(
-            () ->
-                currentBodies(from, limit)
-                    .headers()
-                    .forEach(it -> contents.space().touch(it.body())));
+    replica.rows().readAhead(() -> touchRegions(HeaderPage.scan(replica.rows(), _ -> true, from, limit)));
+  }
+
+  /** Neighbours mostly share a region. */
+  private void touchRegions(List<Header> headers) {
+    long touched = -1;
+    for (Header header : headers) {
+      Body body = header.body();
+      if (body.address() / Region.BYTES != touched || body.end() / Region.BYTES != touched) {
+        contents.space().touch(body);
+        touched = body.address() / Region.BYTES;
+      }
+    }
   }
 
   /** In a fiber: works on a batch once there is memory for its bodies. */
@@ -136,13 +144,14 @@ public final class Scrub {
 
   /** Reclaimed ids count toward the limit, or a slice could be as long as the purge's backlog. */
   private Batch currentBodies(long from, int limit) {
-    List<Header> listed = HeaderPage.scan(replica.rows(), _ -> true, from, limit);
+    contents.headers().flush();
+ List<Header> listed = HeaderPage.scan(replica.rows(), _ -> true, from, limit);
     List<Header> headers = new ArrayList<>();
     long bytes = 0;
     for (int i = 0; i < listed.size(); i++) {
-      long id = listed.get(i).id();
-      Header newest = contents.headers().get(id);
-      if (newest != null && !replica.reclaimed().contains(id)) {
+      Header newest = listed.get(i);
+ long id = newest.id();
+ if (!replica.reclaimed().contains(id)) {
         headers.add(newest);
         bytes += newest.body().size();
       }
