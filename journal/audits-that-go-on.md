@@ -52,7 +52,12 @@ Three more changes follow from reading the code, and **their gains were not meas
 ## Memory
 
 A machine of the large run has 94 million objects in each role, and 1,394 MiB for each, which is 67,000 objects a MiB.
-MEMORY
+`bench burst --import --size 450000 --live 39 --rate 100` put 18 million on each of three stores and collectors of 256 MiB, which is 70,000. No node died, and the build was made once, in 115 s.
+Nodes peaked at 446 MiB resident, so they needed 190 MiB beside their share. The burst was reclaimed and purged, and a later audit was clean. The benchmark's reading of every object was stopped for lack of time.
+**Only 64 of its 108 MB came back in five minutes,** because garbage that is a fortieth of every region is too dear to return at once. A run with two billion objects in that layout will meet the same.
+
+**Why a store was 5 GB resident with 0.7 GB in use.** On large nodes it is probably ZGC's heap, which grows to hold two seconds of allocation, and is given back slowly.
+In an audit a store of 8 GiB held 1,009 MiB for its heap and 200 for all else. Half a minute later that was unchanged, with 70 MiB in use, and after 90 s it was 483. Bulk work on more cores allocates several times as fast, but the 5 GB were not seen again here.
 
 ## What is left
 
