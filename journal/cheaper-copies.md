@@ -27,6 +27,6 @@ An export of 2.07 GB with the real mix of bodies took the importer 44 s of CPU, 
 | 22% was SHA-256, in both readings, though only the first adds the digests up | The second takes none |
 | Frames were read in pieces of 8 KiB and joined | They are read in place |
 
-IMPORT
+Together these took the importer to 35 s, and the stores to 36. What each gained alone was not measured, and other changes to the transport came between the two runs.
 
 **Not built: shares of one file in several processes,** and stores that forward a batch to each other. The importer still sends three copies, so a link of 10 Gbit/s allows 400 MB/s.

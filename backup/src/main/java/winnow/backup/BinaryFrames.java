@@ -116,7 +116,7 @@ final class BinaryFrames implements Format {
               .formatted(Integer.toUnsignedString(length), MAX_RECORD_BYTES));
     }
     byte[] records = new byte[length];
- if (file.readNBytes(records, 0, length) < length) {
+    if (file.readNBytes(records, 0, length) < length) {
       throw cutShort(offset);
     }
     if (checksum(records) != head.getInt()) {

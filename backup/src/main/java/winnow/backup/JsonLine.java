@@ -7,7 +7,6 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.google.common.base.Ascii;
-import com.google.common.base.CharMatcher;
 import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
@@ -35,8 +34,6 @@ final class JsonLine {
   private static final String ORIGINAL_VERSION = "originalVersion";
   private static final String EXAMPLE = "{\"id\": \"7\", \"refs\": [\"8\"], \"data\": \"aGk=\"}";
   private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(StandardCharsets.UTF_8);
-
-  
 
   private final long line;
   private final JsonParser json;

@@ -426,7 +426,9 @@ class ImportFileTest {
             Arrays.copyOfRange(sound, format instanceof BinaryFrames ? 8 : 0, sound.length);
         random.ints(2, 0, bytes.length).forEach(at -> bytes[at] = (byte) random.nextInt());
         try {
-          format.parse(new Format.Chunk(1, bytes)).stream().map(Format.Placed::digested).forEach(new Inventory()::add);
+          format.parse(new Format.Chunk(1, bytes)).stream()
+              .map(Format.Placed::digested)
+              .forEach(new Inventory()::add);
         } catch (Format.Flaw flaw) {
           refused++;
         }

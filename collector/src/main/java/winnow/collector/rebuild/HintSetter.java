@@ -37,6 +37,7 @@ import winnow.runtime.Unavailable;
  */
 public final class HintSetter {
   private static final long FORGET_CHECK_MS = 5_000;
+
   /** Each level waits for a call to every partition, and each of those calls is small. */
   private static final int SMALL_CALLS_AS_ONE = 8;
 

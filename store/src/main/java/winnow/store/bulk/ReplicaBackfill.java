@@ -1,9 +1,8 @@
 package winnow.store.bulk;
 
-import java.util.List;
-import winnow.store.objects.HeaderPage;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -27,6 +26,7 @@ import winnow.store.ObjectsAhead;
 import winnow.store.freeing.Purge;
 import winnow.store.objects.Body;
 import winnow.store.objects.Header;
+import winnow.store.objects.HeaderPage;
 import winnow.store.objects.OldVersions;
 
 /**

@@ -1,7 +1,5 @@
 package winnow.store.repair;
 
-import winnow.store.segments.Region;
-import winnow.store.objects.Body;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -17,10 +15,12 @@ import winnow.store.Kinds;
 import winnow.store.Metering.Job;
 import winnow.store.StoreTuning;
 import winnow.store.Totals;
+import winnow.store.objects.Body;
 import winnow.store.objects.Header;
 import winnow.store.objects.HeaderPage;
 import winnow.store.objects.OldRow;
 import winnow.store.objects.OldVersions;
+import winnow.store.segments.Region;
 
 /**
  * Reads bodies that nobody has asked for, so that damage is repaired while other copies are sound.
@@ -109,7 +109,9 @@ public final class Scrub {
   }
 
   private void readAhead(long from, int limit) {
-    replica.rows().readAhead(() -> touchRegions(HeaderPage.scan(replica.rows(), _ -> true, from, limit)));
+    replica
+        .rows()
+        .readAhead(() -> touchRegions(HeaderPage.scan(replica.rows(), _ -> true, from, limit)));
   }
 
   /** Neighbours mostly share a region. */
@@ -145,13 +147,13 @@ public final class Scrub {
   /** Reclaimed ids count toward the limit, or a slice could be as long as the purge's backlog. */
   private Batch currentBodies(long from, int limit) {
     contents.headers().flush();
- List<Header> listed = HeaderPage.scan(replica.rows(), _ -> true, from, limit);
+    List<Header> listed = HeaderPage.scan(replica.rows(), _ -> true, from, limit);
     List<Header> headers = new ArrayList<>();
     long bytes = 0;
     for (int i = 0; i < listed.size(); i++) {
       Header newest = listed.get(i);
- long id = newest.id();
- if (!replica.reclaimed().contains(id)) {
+      long id = newest.id();
+      if (!replica.reclaimed().contains(id)) {
         headers.add(newest);
         bytes += newest.body().size();
       }
