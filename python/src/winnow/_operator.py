@@ -128,7 +128,9 @@ class Operator:
 
     def set_maintenance(self, rack: str, length: timedelta) -> int:
         """Holds that repair back for the rack's nodes, for so long from now. Zero ends it."""
-        request = api.SetMaintenanceRequest(rack=rack, for_ms=milliseconds(length), ticket=self.ticket())
+        request = api.SetMaintenanceRequest(
+            rack=rack, for_ms=milliseconds(length), ticket=self.ticket()
+        )
         return self._order("set-maintenance", request)
 
     def forget_node(self, node: str) -> int:
