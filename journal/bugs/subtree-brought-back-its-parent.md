@@ -25,4 +25,4 @@ An independent tester (a model) restored a document whose folder had been delete
 The command now has each such object explained, and asks about those that the root is not known to reach. That costs one `explain` for each, and needs a collector. At first `--with-parents` needed one too, which another tester found. `norDoesOneThatIsStillInTheTrash` failed before.
 
 That tester also read that an `UNDECIDED` object was called "deleted too", with the advice to leave it out. That would drop a reference to what may be a live object. The command now says that it is not known.
-`SubtreeTest` failed before. On real processes, a live list of 90,000 did not give that answer.
+`DeletedAmongTest.anObjectIsCalledDeletedOnlyIfThatIsKnown` failed before. On real processes, a live list of 90,000 did not give that answer.

@@ -9,10 +9,15 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
@@ -20,9 +25,11 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import winnow.backup.Workers;
+import winnow.backup.continuous.Restore;
 import winnow.backup.folder.BackupFiles;
 import winnow.backup.folder.BackupFolder;
 import winnow.backup.folder.Catalog;
+import winnow.backup.folder.FolderCheck;
 import winnow.backup.folder.Stretch;
 import winnow.backup.storage.BadFile;
 import winnow.backup.storage.Storage;
@@ -130,6 +137,28 @@ class BucketStorageTest {
     } finally {
       careless.stop(0);
     }
+  }
+
+  @Test
+  void anEarlierReleasesFolderRestoresOnceItIsCopiedToABucket() throws IOException {
+    Storage bucket = server.storage(server.newBucket("earlier"));
+    Path fixture = Path.of("../backup/src/test/resources/backups/0.2.0.zip");
+    try (FileSystem zip = FileSystems.newFileSystem(fixture)) {
+      Path folder = zip.getPath("second");
+      for (Path file : BackedUpCluster.filesIn(folder)) {
+        bucket.create(folder.relativize(file).toString(), Files.readAllBytes(file));
+      }
+    }
+    BackupFiles files = new BackupFiles(bucket, Optional.empty());
+    List<String> bodies = new CopyOnWriteArrayList<>();
+
+    new Restore(files, OptionalLong.empty(), (_, _, _) -> {})
+        .read(
+            items ->
+                items.forEach(it -> bodies.add(new String(it.body(), StandardCharsets.UTF_8))));
+
+    assertThat(bodies).containsExactlyInAnyOrder("", "first", "second");
+    assertThat(FolderCheck.of(files).flaws()).isEmpty();
   }
 
   /** After three steps, the name that the slower one wants has been deleted again. */
