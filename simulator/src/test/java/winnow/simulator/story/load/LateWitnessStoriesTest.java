@@ -70,7 +70,7 @@ class LateWitnessStoriesTest {
     story.world.runFor(1_000);
     int[] calls = {0};
     Predicate<Wires.Message> follows =
-        it -> it.reply() == null && RequestNames.is("Follow", it.request());
+        it -> it.reply() == null && it.request().toString().contains("along=MEMBERS");
     story.world.wires().refuse(it -> follows.test(it) && ++calls[0] >= 2 && calls[0] < 5);
 
     story.link(ROOT, chain[0]);
