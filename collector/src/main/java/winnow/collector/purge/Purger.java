@@ -111,7 +111,7 @@ public final class Purger {
 
   /** Few rows wait for more, since most of a small round's cost is fixed. */
   private boolean mayWait(List<DeadRows.Batch> ready) {
-    long waitMs = Records.sweepPauseMs(replica) - Records.gatherMs(replica);
+    long waitMs = (Records.sweepPauseMs(replica) - Records.gatherMs(replica)) / 2;
     return index.dead().holdsAll()
         && ready.stream().mapToLong(DeadRows.Batch::size).sum() <= index.limits().sweepCandidates()
         && waitMs > 0

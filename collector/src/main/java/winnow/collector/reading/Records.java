@@ -10,16 +10,16 @@ public final class Records {
   private static final long LEAST_GATHER_MS = 200;
   private static final long MOST_GATHER_MS = 1_200;
 
-  private static final long MOST_SWEEP_PAUSE_MS = 3_000;
+  private static final long MOST_SWEEP_PAUSE_MS = 5_000;
 
   private Records() {}
 
   /**
    * How long a partition that keeps up waits between its small sweeps, and between their releases.
-   * Most of their cost is fixed, so a cluster makes about a hundred a second, whatever its size.
+   * Most of their cost is fixed, so a cluster makes about fifty a second, whatever its size.
    */
   public static long sweepPauseMs(Replica replica) {
-    return Math.clamp(replica.partitions() * 10L, LEAST_GATHER_MS, MOST_SWEEP_PAUSE_MS);
+    return Math.clamp((replica.partitions() - 8) * 20L, LEAST_GATHER_MS, MOST_SWEEP_PAUSE_MS);
   }
 
   /**

@@ -20,6 +20,11 @@ public final class Compaction {
 
   private static final long PAUSE_MS = 5_000;
 
+  /** Among many partitions sweeps come seconds apart, so it takes longer to tell that all is quiet. */
+  private static final int PARTITIONS_A_TURN = 64;
+
+  private static final int MOST_QUIET_TURNS = 4;
+
   /** Once all is quiet, one removed byte in this many is worth rewriting the table. */
   private static final int QUIET_SHARE = 100;
 
@@ -34,6 +39,7 @@ public final class Compaction {
   private final SavedDueTime due;
   private final Headers headers;
   private long removedBefore;
+  private long quietTurns;
   private long tableBytes;
   private long wideBytesMeasured;
 
@@ -75,7 +81,9 @@ public final class Compaction {
     wideBytesMeasured = wideBytes;
     tableGauge.show(tableBytes);
     long removed = totals.removedRowBytes;
-    boolean quiet = removed == removedBefore;
+    quietTurns = removed == removedBefore ? quietTurns + 1 : 0;
+    boolean quiet =
+        quietTurns >= Math.clamp(replica.partitions() / PARTITIONS_A_TURN, 1, MOST_QUIET_TURNS);
     long enough = quiet ? tableBytes / QUIET_SHARE : Math.max(tableBytes / 2, BUSY_BYTES);
     boolean wanted = due.isDue() || removed > enough;
     toShrink.show(wanted ? 1 : 0);

@@ -1,5 +1,6 @@
 package winnow.collector.index.dead;
 
+import winnow.collector.reading.Records;
 import winnow.collector.index.CollectorTuning;
 import winnow.collector.index.IndexHeader;
 import winnow.collector.index.RowTable;
@@ -15,6 +16,9 @@ import winnow.runtime.Keys;
 public final class Compaction {
   /** Purging has stopped once no row has gone for so long. */
   private static final long QUIET_MS = 5_000;
+
+  /** And for so many of the pauses between sweeps. */
+  private static final int QUIET_PAUSES = 4;
 
   /** Once purging has stopped, one removed row in this many is enough. */
   private static final int QUIET_RATIO = 100;
@@ -51,7 +55,8 @@ public final class Compaction {
       lastRemovalMs = nowMs;
     }
     boolean rested = nowMs - lastRunMs >= BUSY_PAUSE_MS;
-    int ratio = nowMs - lastRemovalMs >= QUIET_MS ? QUIET_RATIO : rested ? BUSY_RATIO : 0;
+    long quietMs = Math.max(QUIET_MS, QUIET_PAUSES * Records.sweepPauseMs(replica));
+    int ratio = nowMs - lastRemovalMs >= quietMs ? QUIET_RATIO : rested ? BUSY_RATIO : 0;
     if (census.removed() * ratio > census.rows()) {
       replica.rewriteAlone(
           () -> run(census.removed(), () -> replica.rows().compact(Keys.of('a'), Keys.after('z'))));

@@ -69,10 +69,10 @@ class PacingStoriesTest {
       wide.world.runFor(100);
     }
 
-    wide.world.runFor(Story.GRACE_MS + 3_000);
+    wide.world.runFor(Story.GRACE_MS + 4_000);
 
     assertThat(wide.counted("objects_swept")).isEqualTo(40);
-    assertThat(wide.counted("sweeps_executed")).isLessThanOrEqualTo(7);
+    assertThat(wide.counted("sweeps_executed")).isLessThanOrEqualTo(5);
   }
 
   private static void commitForTwoSeconds(Story story) {
