@@ -204,6 +204,19 @@ class PlanTest {
   }
 
   @Test
+  void aThinlyScatteredSetGivesItsSpaceBackToo() {
+    int ids = 160_000;
+    stores.fill(ids, 80);
+    long sweep = log.condemn(LongStream.range(0, ids).filter(id -> id % 50 == 0), WINDOW_MS);
+    stores.world.runFor(WINDOW_MS);
+
+    log.execute(sweep);
+    stores.world.runFor(2_000);
+
+    assertThat(ids * 80L - stores.fileBytes()).isGreaterThan(ids / 50 * 80L * 85 / 100);
+  }
+
+  @Test
   void longRunsOfDoomedPagesStayWhereTheyAre() {
     stores.fill(IDS, 512);
     long sweep = log.condemn(LongStream.range(0, IDS).filter(id -> id / 2_048 % 2 == 0), WINDOW_MS);

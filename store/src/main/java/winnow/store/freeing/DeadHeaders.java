@@ -33,6 +33,11 @@ final class DeadHeaders {
   /** Older headers wait for nothing and get no rests, so that they go within the ten minutes. */
   private static final long LATE_MS = 240_000;
 
+  /** The index is purged meanwhile, and what that gives back covers the table's growth. */
+  private static final long LONGEST_WAIT_MS = 60_000;
+
+  private static final int IDS_A_MS_OF_WAIT = 5;
+
   /** A pass is worth compactions of its own if it takes one header in so many. */
   private static final int LARGE_SHARE = 20;
 
@@ -98,7 +103,9 @@ final class DeadHeaders {
   }
 
   private void turn() {
-    if (purgeIsBusy.getAsBoolean() && !isLate()) {
+    long ageMs = replica.time().clockMs() - backlog.settledMs(replica.time().clockMs());
+    boolean isYoung = ageMs < Math.min(LONGEST_WAIT_MS, count / IDS_A_MS_OF_WAIT);
+    if ((isYoung || purgeIsBusy.getAsBoolean()) && !isLate()) {
       replica.loop().sleep(POLL_MS);
       return;
     }

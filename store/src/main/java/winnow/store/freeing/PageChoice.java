@@ -14,7 +14,10 @@ import java.util.BitSet;
  */
 final class PageChoice {
   /** The most bytes that may be written for each byte that comes back. */
-  private static final int WORTH_OF_A_BYTE = 32;
+  static final int USUAL_WORTH = 32;
+
+  /** The same for a plan with time to spare. At this, one dead page is worth writing a region. */
+  static final int WORTH_AT_LEISURE = 256;
 
   /** What a punch costs the disk, in bytes written. It hardly depends on the hole's size. */
   static final int PUNCH_BYTES = 24 << 10;
@@ -28,14 +31,14 @@ final class PageChoice {
    *
    * @param live for each page, the bytes that would have to move to another
    */
-  static BitSet among(BitSet movable, int[] live) {
+  static BitSet among(BitSet movable, int[] live, int worth) {
     // The best profit from the pages before each, if the last of those is emptied, and if it stays.
     long[] emptied = new long[PAGES + 1];
     long[] stays = new long[PAGES + 1];
     emptied[0] = NEVER;
     for (int page = 0; page < PAGES; page++) {
       boolean mayGo = movable.get(page);
-      long profit = (long) (PAGE - live[page]) * WORTH_OF_A_BYTE - live[page];
+      long profit = (long) (PAGE - live[page]) * worth - live[page];
       emptied[page + 1] =
           mayGo ? Math.max(emptied[page], stays[page] - PUNCH_BYTES) + profit : NEVER;
       stays[page + 1] = mayGo && live[page] == 0 ? NEVER : Math.max(emptied[page], stays[page]);

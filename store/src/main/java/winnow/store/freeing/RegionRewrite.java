@@ -38,6 +38,7 @@ final class RegionRewrite {
   private static final int BYTES_A_MOVE = 4 << 20;
 
   private static final int REGIONS_A_MOVE = 16;
+  private static final double ON_TIME_URGENCY = 0.25;
   private static final byte[] MARK_KEY = Keys.of(Kinds.MARKED);
   private static final Codec<long[]> MARK = Codec.of(long[].class);
 
@@ -112,8 +113,14 @@ final class RegionRewrite {
     change(List.of(region), before -> Repack.whole(before, segments.written()));
   }
 
-  /** Sets the doomed addresses aside. Returns how many of the regions it had room and time for. */
+  /**
+   * Sets the doomed addresses aside. Returns how many of the regions it had room and time for.
+   *
+   * <p>While its plan is on time it also takes those that are thinly scattered, and dear to move. A
+   * plan that falls behind passes over those, and so catches up.
+   */
   int prepare(List<Long> regions, LongFunction<Ranges> doomed) {
+    int worth = urgency < ON_TIME_URGENCY ? PageChoice.WORTH_AT_LEISURE : PageChoice.USUAL_WORTH;
     return change(
         regions,
         before ->
@@ -121,7 +128,7 @@ final class RegionRewrite {
                 before,
                 doomed.apply(before.number()),
                 segments.written(),
-                contents.tuning().planning().longRunPages(),
+                contents.tuning().planning().longRunPages(), worth,
                 pages -> takeArea(before.segment(), pages)));
   }
 

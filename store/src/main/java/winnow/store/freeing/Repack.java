@@ -62,7 +62,7 @@ final class Repack {
    */
   static Repack afterDeaths(Region before, Region rest, long written) {
     Repack repack = new Repack(before, rest, Ranges.NONE);
-    return repack.withSurvivorsOf(repack.choose(repack.movable(written)));
+    return repack.withSurvivorsOf(repack.choose(repack.movable(written), PageChoice.USUAL_WORTH));
   }
 
   /** Closes every gap, at any price, if that saves a page. */
@@ -82,6 +82,7 @@ final class Repack {
    * Sets doomed bytes aside. A region has one area, so an older one is emptied too.
    *
    * @param longRunPages so many doomed pages in a row stay where they are
+   * @param worth the most bytes that may be written for each that will come back
    * @param areas gives an area of so many pages, if there is room
    */
   static Repack beforeDeaths(
@@ -89,11 +90,12 @@ final class Repack {
       Ranges doomed,
       long written,
       int longRunPages,
+      int worth,
       IntFunction<Optional<Region.Area>> areas) {
     Repack repack = new Repack(region, region, doomed);
     BitSet movable = repack.movable(written).get(0, OWN_PAGES);
     repack.clearLongRuns(movable, longRunPages);
-    BitSet emptied = repack.choose(movable);
+    BitSet emptied = repack.choose(movable, worth);
     if (pagesFor(emptied, repack.doomedByPage) > 0) {
       emptied.set(OWN_PAGES, PAGES);
       if (repack.fits(emptied)) {
@@ -194,8 +196,8 @@ final class Repack {
     }
   }
 
-  private BitSet choose(BitSet movable) {
-    return ifItSavesAPage(PageChoice.among(movable, liveByPage));
+  private BitSet choose(BitSet movable, int worth) {
+    return ifItSavesAPage(PageChoice.among(movable, liveByPage, worth));
   }
 
   /** Survivors move only if that saves a page. */
