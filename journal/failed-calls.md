@@ -55,8 +55,8 @@ Now every outage costs under 40 rows more and no attempt. A dead judge costs und
 
 These remain. The first two lose one partition's share, and the others one climb, one repair or one proof.
 
-- Under the seal, one failed report still changes the witness, since commits are waiting.
-- A witness that meets a missing row drops what it has read.
+- Under the seal, one failed report changed the witness. That is [now mended](bugs/a-late-witness-held-up-a-set.md).
+- A witness that meets a missing row drops what it has read. A missing row also has the index rebuilt, so there is nothing to keep.
 - A climb that ends at a live object dismisses its workers before it has lowered the path. If a fetch then fails three times, or the judge dies, the climb is made again. So is an adopted one that ends so.
-- A failed call restarts the walk that spares the used part of a closed set.
+- A failed call restarted the walk that spares the used part of a closed set. That is mended too.
 - `Lookahead`'s proofs and sifts that are not spread live in the judge's memory, and die with it.

@@ -20,7 +20,9 @@ public final class Compaction {
 
   private static final long PAUSE_MS = 5_000;
 
-  /** Among many partitions sweeps come seconds apart, so it takes longer to tell that all is quiet. */
+  /**
+   * Among many partitions sweeps come seconds apart, so it takes longer to tell that all is quiet.
+   */
   private static final int PARTITIONS_A_TURN = 64;
 
   private static final int MOST_QUIET_TURNS = 4;

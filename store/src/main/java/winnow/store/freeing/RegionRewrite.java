@@ -128,7 +128,8 @@ final class RegionRewrite {
                 before,
                 doomed.apply(before.number()),
                 segments.written(),
-                contents.tuning().planning().longRunPages(), worth,
+                contents.tuning().planning().longRunPages(),
+                worth,
                 pages -> takeArea(before.segment(), pages)));
   }
 

@@ -1,10 +1,10 @@
 package winnow.collector.index.dead;
 
-import winnow.collector.reading.Records;
 import winnow.collector.index.CollectorTuning;
 import winnow.collector.index.IndexHeader;
 import winnow.collector.index.RowTable;
 import winnow.collector.index.block.BlockStore;
+import winnow.collector.reading.Records;
 import winnow.replica.Replica;
 import winnow.runtime.Disk;
 import winnow.runtime.Keys;
