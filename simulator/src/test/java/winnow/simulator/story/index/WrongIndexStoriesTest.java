@@ -196,7 +196,7 @@ class WrongIndexStoriesTest {
     story
         .world
         .wires()
-        .drop(
+        .refuse(
             it ->
                 it.reply() == null
                     && it.to().equals(first)

@@ -431,23 +431,42 @@ class JudgeStoriesTest extends SweepLimitStories {
 
   @Test
   void norDoesOneThatIsBackBeforeTheJudgeHasLooked() {
-    assertCycleGoes(() -> story.judge().machine().pause());
+    assertCycleGoes(
+        () -> {
+          long last = story.oracle.lastCommit();
+          boolean[] isSent = {false};
+          story
+              .world
+              .wires()
+              .delay(
+                  it -> {
+                    boolean isLate =
+                        it.request() instanceof LedgerCalls.Submit submit
+                            && submit.record() instanceof JudgeRecord.Verdict verdict
+                            && verdict.result().through() >= last;
+                    isSent[0] |= isLate;
+                    return isLate ? 1_000 : 0;
+                  });
+          story.world.runUntil(() -> isSent[0]);
+        });
   }
 
-  private void assertCycleGoes(Runnable betweenCommits) {
+  /** The parent moves up only in a verdict that ends while it hangs from the far object. */
+  private void assertCycleGoes(Runnable afterTheMove) {
     long parent = story.child(ROOT);
     long child = story.child(parent);
     long far = chain(60)[59];
     awaitVerdicts();
     Node judge = story.judge();
 
-    betweenCommits.run();
+    judge.machine().pause();
     story.unlink(parent, child);
     story.commit(draft -> draft.unlink(ROOT, parent).link(far, parent));
-    story.unlink(far, parent);
-    betweenCommits.run();
-    story.commit(draft -> draft.link(parent, child).link(child, parent));
     judge.machine().resume();
+    afterTheMove.run();
+    story.unlink(far, parent);
+    story.commit(draft -> draft.link(parent, child).link(child, parent));
+    story.world.wires().heal();
 
     story.settle();
   }
