@@ -20,6 +20,9 @@ import winnow.runtime.Loop;
 final class PastCommits {
   private static final int IDS_A_CALL = 1_000;
 
+  /** An undo is one plain commit, which leaves out only what this one created. */
+  private static final int MOST_WRITES_UNDONE = 2 * Api.MAX_WRITES;
+
   private final Loop loop;
   private final Cluster cluster;
   private final NewestPosition newestPosition;
@@ -60,6 +63,12 @@ final class PastCommits {
   private List<Earlier> inTheStores(long tid, boolean whole, Map<Long, Long> alike, long maxBytes) {
     long need = newestPosition.ask().position();
     long[] ids = written(tid, need).ids();
+    if (ids.length > MOST_WRITES_UNDONE) {
+      throw new Refusal(
+          Refusal.Code.TOO_LARGE,
+          "commit %d wrote %d objects, and an undo looks at no more than %d. Pause reclaiming, and link what it detached again, or restore a backup"
+              .formatted(tid, ids.length, MOST_WRITES_UNDONE));
+    }
     int partitions = cluster.topology().partitions();
     Allowance bytes =
         new Allowance(maxBytes, Math.clamp(ids.length, 1, partitions), () -> tooLarge(tid, whole));

@@ -43,6 +43,9 @@ record LogTaker(
     Consumer<String> notes,
     LogWriter writer,
     StepSize size) {
+  /** One commit may have millions. */
+  private static final int IDS_A_CALL = 1 << 16;
+
   private record Wanted(LongArrayList ids, LongArrayList tids) {
     /** Each object's versions then stand together, so a store can give most of them as edits. */
     void sort() {
@@ -182,10 +185,13 @@ record LogTaker(
       int partition, Wanted wanted, LogWriter.Step file, PositionsSeen seen, BooleanSupplier fits) {
     wanted.sort();
     while (!wanted.ids().isEmpty() && fits.getAsBoolean()) {
+      int asked = Math.min(wanted.ids().size(), IDS_A_CALL);
       BulkCalls.Written answer =
           cluster.askStore(
               new BulkCalls.GetWritten(
-                  partition, wanted.ids().toLongArray(), wanted.tids().toLongArray()));
+                  partition,
+                  wanted.ids().subList(0, asked).toLongArray(),
+                  wanted.tids().subList(0, asked).toLongArray()));
       seen.add(answer.position());
       size.took(
           answer.answered(), answer.versions().stream().mapToLong(it -> it.item().bytes()).sum());

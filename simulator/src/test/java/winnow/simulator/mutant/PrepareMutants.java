@@ -140,10 +140,24 @@ final class PrepareMutants {
               "the late checker"),
           new Told(
               new Mutant(
+                  "validated_parts_kept",
+                  drop(HOLDERS, "own.addAll(set.membersAmong(inParts.get(request).kept()));")),
+              "api.LargeTransactionStoriesTest",
+              "whatAValidatedPartLinksIsKeptAlsoUnderTheNextLeader",
+              "needs them"),
+          new Told(
+              new Mutant(
+                  "no_catching_up_inside_a_commit",
+                  never("store/Store", "rows.get(INSIDE_A_COMMIT) != null")),
+              "api.LargeTransactionStoriesTest",
+              "aStoreThatStopsBetweenTwoPartsAndFindsTheLogCutIsCopiedAnew",
+              "caught up in place"),
+          new Told(
+              new Mutant(
                   "staged_saved",
                   drop(
                       "ledger/state/LedgerTable",
-                      "state.staged().save(state.clockMs(), rows::add);")),
+                      "state.staged().save(state.clockMs(), head.log().marks().getFirst().tid(), rows::add);")),
               "api.PartStoriesTest",
               "partsReferToEachOtherAndOutliveLogCutsStateCopiesAndRestarts",
               "was not staged"),

@@ -57,7 +57,7 @@ final class UndoMutants {
               "takes back a later drop"),
           told(
               "drop_in_flight",
-              drop("ledger/leader/commit/Admission", "drops.admitted(appended.tid(), commit);"),
+              drop("ledger/leader/commit/Admission", "drops.admitted(appended.tid(), whole);"),
               "norDoesOneThatArrivesWithTheDetach",
               "takes back a later drop"),
           ofLaterWork(

@@ -472,9 +472,9 @@ public final class Admission {
   Verdict admit(Commit commit) {
     Sequencer.Appended appended = appendInFlight(commit.request(), commit);
     backpressure.admitted(commit);
-    drops.admitted(
-        appended.tid(),
-        () -> commit.isInParts() ? state.staged().withGraph(appended.tid(), commit) : commit);
+    Supplier<Commit> whole =
+        () -> commit.isInParts() ? state.staged().withGraph(appended.tid(), commit) : commit;
+    drops.admitted(appended.tid(), whole);
     if (commit.isInParts()) {
       IdSet written = holders.setsOf(commit.request()).written();
       written.forEach(unusedIds::written);

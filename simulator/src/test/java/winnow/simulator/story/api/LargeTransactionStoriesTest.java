@@ -8,8 +8,6 @@ import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.ledger.PartCalls;
 import winnow.model.Role;
@@ -26,7 +24,7 @@ class LargeTransactionStoriesTest {
   private static final Api.Lease LEASE = new Api.Lease(200_000, true);
 
   /** Each is a stretch of its own, so a store takes the commit in many steps. */
-  private static final int BODY_BYTES = 1_100_000;
+  private static final int BODY_BYTES = 1_050_000;
 
   private final Story story = new Story();
   private final long[] folder = story.folder(12, 16);
@@ -107,17 +105,39 @@ class LargeTransactionStoriesTest {
     assertAllHave(finish());
   }
 
-  /** One that stays away for so long finds the log cut, and must fetch what it missed. */
-  @ParameterizedTest
-  @ValueSource(ints = {1_000, 150_000})
-  void aStoreThatStopsBetweenTwoPartsEndsLikeTheOthers(int downMs) {
+  @Test
+  void aStoreThatStopsBetweenTwoPartsGoesOnFromThere() {
+    stopAStoreBetweenTwoParts(1_000);
+  }
+
+  @Test
+  void aStoreThatStopsBetweenTwoPartsAndFindsTheLogCutIsCopiedAnew() {
+    stopAStoreBetweenTwoParts(150_000);
+
+    assertThat(story.counted("replicas_caught_up"))
+        .as("copies that caught up in place")
+        .isLessThan(Story.PARTITIONS);
+  }
+
+  private void stopAStoreBetweenTwoParts(int downMs) {
     story.order(new Order.SetGrace(600_000));
     long first = story.oracle.lastCommit();
     stage(BODY_BYTES);
     prepare();
     slowTheStoresPulls();
     long tid = finish();
-    story.world.runFor(2_600);
+    story
+        .world
+        .wires()
+        .delay(
+            it ->
+                it.request() instanceof StreamCalls.Pull pull
+                        && pull.audience() == Role.STORE
+                        && pull.positions().stream()
+                            .anyMatch(at -> at.tid() > tid - 4 && at.tid() < tid)
+                    ? 20_000
+                    : 0);
+    story.world.runFor(18_000); // Long enough for a save.
     Node stopped = story.fleet.nodes(Role.STORE).getFirst();
     stopped.machine().crash();
     story.world.wires().delay(_ -> 0);
