@@ -1,5 +1,6 @@
 package winnow.gateway;
 
+import winnow.model.codec.Since;
 import java.util.Optional;
 import winnow.model.message.LedgerCalls.GetMoment;
 import winnow.model.message.LedgerCalls.Moment;
@@ -31,6 +32,11 @@ final class OrderForwarder {
 
   /** In a fiber. Returns the TID at which the order took effect. */
   long give(Optional<Order.Ticket> brought, Order order) {
+    Since since = order.getClass().getAnnotation(Since.class);
+    if (since != null && since.value() > cluster.topology().clusterVersion()) {
+      throw new Refusal(
+          Refusal.Code.INVALID, "this order needs a finalized upgrade; see 'winnow upgrade --finalize'");
+    }
     Order.Ticket ticket = brought.orElseGet(this::backdatedTicket);
     return switch (cluster.askLedger(new Order.Give(ticket, brought.isPresent(), order))) {
       case Order.CarriedOut done -> done.tid();
