@@ -33,6 +33,21 @@ Nodes that know of the change also refuse a founder that counts one member.
 `RestartRuleTest`'s model Raft now changes its members as Ratis does. Each history has 120 steps among six nodes, with about 80 attempts at a change, stale or shuffled seeds, and disks rolled back to any earlier time.
 In half of them disks also go bad in the middle of changes, and only safety is required. `RareHistoriesTest` scripts what chance seldom lines up, and `MemberChangeTest` runs the main stories on Ratis.
 
+| part removed | scripted stories that fail |
+| --- | --- |
+| Following the newest log's list | 2 |
+| A lone member's wait for its seeds | 1 |
+| Its second of listening | 1, once that story kept the leader's entries away. Before, they had arrived first and hidden the fault |
+
+Of 3,000 random histories with changes, none lost a commit, and one ended stuck. After its fix, 700 with changes and 1,400 without all passed.
+
+On processes, `winnow chaos --ledgers 1 --faults resize-ledger --rate 100` grew one member to five and shrank it to three, with a kill during each of the six changes. No promise was broken in 13,828 commits.
+Commits stood still for 10.2 s at most, as they must when the only member, or one of two, is killed and restarted on four crowded cores.
+Without kills, at about 90 commits a second, the longest gaps were 0.07 and 0.08 s for adding a fourth and a fifth member, against 0.06 s before. Removing the leader gave 0.7 and 0.6 s. Each is one run, and far below the real rate.
+
+That fault run also undid a wrong idea. The leader first waited two seconds for a newcomer to open its log, and then refused. By then the client had repeated the order through another gateway, and got a conflict.
+An order for a node that sends heartbeats is now accepted at once, and the status says what it waits for.
+
 The first 300 histories lost nothing, but six ended stuck. In five, a disk was wiped while a newcomer was not yet proven, which is two bad disks. A change is now refused while any other member that answers is unproven.
 Seed 680 then showed a node that stayed in its old seat, since the model did not check seats as the gate does. Reading it found a real fault: a log that ends in an abandoned change outranked the next invitation.
 

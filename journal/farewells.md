@@ -26,4 +26,9 @@ It must end at the member's next admission, even one that the keepers had no par
 
 We first planned a token on the member's disk against late messages. The second message does that work, and lets even an emptied member return.
 
+## Evidence
+
+The model's random histories include clean stops, half of them followed by a bad disk where that is allowed. Without the vouching leader's fence, or with a farewell that can be claimed twice, one story of `RareHistoriesTest` fails each time.
+On Ratis, each of three survivors of five is restarted in turn. On processes, `restart-in-bare-majority` stopped commits for 9.2 s, in which a node started on four crowded cores, and broke no promise.
+
 **What is left.** A member that is killed leaves no farewell, and a keeper that restarts has lost it. Commits then stop as before. We see no way to do better without trusting a clock or the disk.

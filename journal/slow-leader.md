@@ -35,6 +35,7 @@ Three members in network namespaces, 40 commits a second, on four cores of a cro
 
 In one fault run, with 100 commits a second, the leader gave up 5 s after its link thinned, 3 s after its disk slowed, and 3 s after its large packets were dropped. No promise was broken.
 With late timers counted, `starve-leader` took 11.1, 9.7, 2.7, 6.7 and 3.5 s. The machine's load reached 180, and that fault forks `kill` for each burst. We traced the 6.7 s: the leader had run freely for over a second, which begins the count again.
+Later one process sent the signals without forking, so that the leader ran for 10 ms in every 200. It gave up after 3.2 to 4.8 s in seven of seven trials, three of them under load, with the machine's load near 100. The rule was left as it is.
 
 ## Wrong guesses
 
@@ -48,3 +49,4 @@ With late timers counted, `starve-leader` took 11.1, 9.7, 2.7, 6.7 and 3.5 s. Th
 
 A member of 0.4.0 cannot rehearse, so a new leader needs a majority of new followers. A leader whose link is thin only toward gateways or stores is not judged, since its entries do not wait.
 An independent tester (a model) found [two cases that 0.4.0 had handled](bugs/slow-members-kept-the-lead.md).
+A handover could also [stop commits for five seconds](bugs/handover-stopped-commits-for-five-seconds.md).

@@ -13,4 +13,6 @@ Nobody could win until the 5 s were over and an election timeout of 0.5 to 0.9 s
 | Abstain for a second only | Two split votes would bring a slow leader back |
 | **End the abstention 300 ms after the first vote that it refuses** | Chosen. A candidate that can do without that vote has won by then |
 
+**Measured.** With larger appends, so that the old leader was needed in six of seven handovers, those took 0.9 to 1.3 s.
+
 **Test.** `AbstentionTest`.

@@ -1,7 +1,7 @@
 package winnow.gateway;
 
-import winnow.model.codec.Since;
 import java.util.Optional;
+import winnow.model.codec.Since;
 import winnow.model.message.LedgerCalls.GetMoment;
 import winnow.model.message.LedgerCalls.Moment;
 import winnow.model.message.Order;
@@ -35,7 +35,8 @@ final class OrderForwarder {
     Since since = order.getClass().getAnnotation(Since.class);
     if (since != null && since.value() > cluster.topology().clusterVersion()) {
       throw new Refusal(
-          Refusal.Code.INVALID, "this order needs a finalized upgrade; see 'winnow upgrade --finalize'");
+          Refusal.Code.INVALID,
+          "this order needs a finalized upgrade; see 'winnow upgrade --finalize'");
     }
     Order.Ticket ticket = brought.orElseGet(this::backdatedTicket);
     return switch (cluster.askLedger(new Order.Give(ticket, brought.isPresent(), order))) {

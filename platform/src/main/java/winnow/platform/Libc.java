@@ -31,6 +31,7 @@ public final class Libc {
 
   private static final int EINTR = 4;
   private static final int EAGAIN = 11;
+  private static final int EACCES = 13;
   private static final int ENODATA = 61;
   private static final int EOPNOTSUPP = 95;
   private static final long XATTR_SIZE_MAX = 65_536;
@@ -200,6 +201,14 @@ public final class Libc {
   public static void createForOwnerAlone() throws IOException {
     try (Arena arena = Arena.ofConfined()) {
       new Call("umask", JAVA_INT).make(arena, GROUP_AND_OTHERS);
+    }
+  }
+
+  /** For the calling thread and those that it starts, unless it is nicer already. */
+  public static void beNice(int niceness) throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      new Call("setpriority", JAVA_INT, JAVA_INT, JAVA_INT)
+          .makeAllowing(List.of(EACCES), arena, 0, 0, niceness);
     }
   }
 

@@ -17,7 +17,13 @@ class RareHistoriesTest {
     toggle("m1");
     toggle("m2");
 
+    history
+        .world
+        .wires()
+        .drop(it -> it.request() instanceof ModelRaft.Append && it.to().equals("m0"));
     history.restart("m0", alone, List.of("m0"));
+
+    assertThat(history.world.runUntil(history.run("m0")::proven, 10_000)).isFalse();
 
     history.recover();
     assertThat(history.run("m0").list().addresses()).hasSize(3);

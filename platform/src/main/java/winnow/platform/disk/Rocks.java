@@ -1,6 +1,7 @@
 package winnow.platform.disk;
 
 import com.google.common.io.MoreFiles;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -24,10 +25,16 @@ import org.rocksdb.TablePropertiesCollectorFactory;
 import org.rocksdb.UInt64AddOperator;
 import org.rocksdb.WALRecoveryMode;
 import org.rocksdb.WriteBufferManager;
+import winnow.platform.Libc;
 
 /** RocksDB's settings for the tens of tables in one node, and the memory that they all share. */
 final class Rocks implements AutoCloseable {
   private static final long MIB = 1 << 20;
+
+  private static final int JOBS = Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8);
+
+  /** RocksDB's own choice is 19, at which compactions on busy cores stall writes. */
+  private static final int COMPACTIONS_NICENESS = 5;
 
   static {
     loadLibrary();
@@ -49,7 +56,7 @@ final class Rocks implements AutoCloseable {
         // A log that power loss tore ends at its last whole write. So does a damaged one, which
         // HighWater tells apart.
         .setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery)
-        .setMaxBackgroundJobs(Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8))
+        .setMaxBackgroundJobs(JOBS)
         // Other fsyncs on the disk would wait behind a whole file that went out at once.
         .setBytesPerSync(MIB / 4)
         .setMaxFileOpeningThreads(2);
@@ -57,8 +64,19 @@ final class Rocks implements AutoCloseable {
     boundSpace();
   }
 
+  /** Call before a table is opened. The pool's threads inherit their starter's niceness. */
   static void lowerCompactionPriority() {
-    Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);
+    Uninterruptibles.joinUninterruptibly(Thread.ofPlatform().start(Rocks::startCompactionThreads));
+  }
+
+  /** As many as RocksDB would start: it leaves a quarter of its jobs to flushes. */
+  private static void startCompactionThreads() {
+    try {
+      Libc.beNice(COMPACTIONS_NICENESS);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    Env.getDefault().setBackgroundThreads(JOBS - Math.max(1, JOBS / 4), Priority.LOW);
   }
 
   Options options() {

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -112,6 +113,31 @@ class NodeProcessTest {
       URI url = URI.create("http://" + settings.get("probes") + path);
       return http.send(HttpRequest.newBuilder(url).build(), HttpResponse.BodyHandlers.ofString());
     }
+  }
+
+  @Test
+  void itsCompactionsYieldALittleButCannotBeStarved() throws Exception {
+    Path process = Path.of("/proc/" + running().pid());
+    List<Integer> compactions = new ArrayList<>();
+    try (Stream<Path> threads = Files.list(process.resolve("task"))) {
+      for (Path thread : threads.toList()) {
+        try {
+          if (Files.readString(thread.resolve("comm")).startsWith("rocksdb:low")) {
+            compactions.add(niceness(thread));
+          }
+        } catch (IOException ended) {
+          // Only other threads end.
+        }
+      }
+    }
+
+    assertThat(compactions).containsOnly(Math.max(5, niceness(process)));
+  }
+
+  private static int niceness(Path thread) throws IOException {
+    String stat = Files.readString(thread.resolve("stat"));
+    return Integer.parseInt(
+        Splitter.on(' ').splitToList(stat.substring(stat.lastIndexOf(')'))).get(17));
   }
 
   @Test

@@ -113,7 +113,8 @@ class ZoneStoriesTest {
   void beforeAnUpgradeIsFinalizedTheseOrdersAreRefused() {
     Story upgrading = Story.beforeFinalizing();
 
-    assertThatThrownBy(() -> upgrading.order(new Order.SetRepairAfter(10_000))).hasMessageContaining("--finalize");
+    assertThatThrownBy(() -> upgrading.order(new Order.SetRepairAfter(10_000)))
+        .hasMessageContaining("--finalize");
     assertThat(upgrading.status().resilience()).isEqualTo(Status.Resilience.UNKNOWN);
   }
 
