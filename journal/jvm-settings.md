@@ -52,6 +52,30 @@ is copying the feed's 10 s of batches, about 30 µs a commit over three ledger m
 A heap that starts at 128 MB is grown by the thread that allocates, which was a fifth of a collector's CPU in a bootstrap. It now starts at an
 eighth of its limit, up to 512 MB (`43217f1`).
 
+## A collector for each role
+
+A later profile charged 113 of a transaction's 1,220 µs to the JVM's collector. The copies of one cluster do the same work at the same moment, so each got other flags, which cancels the machine's noise.
+Nodes had 768 MiB, all shared four cores of a crowded machine, and the load was saturating. Each row is one run of 10 s; pauses are wall time, over 20 s.
+
+| role | flags | the collector's threads, µs a transaction | pauses: count, median |
+| --- | --- | --- | --- |
+| gateway | G1, a 10 ms goal (kept) | 15 | 56, 25 ms |
+| | a young generation of 160 MB | 10 | 13, 50 ms |
+| store | G1, a 10 ms goal (kept) | 9 | 74, 13 ms |
+| | a young generation of 120 MB | 1 to 2 | 16, 17 ms |
+| | Serial | 2 | 19, 11 ms |
+| collector | G1 | 8 and 11 | 45 and 52, 29 and 24 ms |
+| | Parallel | 1 | 13, 25 ms |
+| collector, a later run | G1 | 18 | 20, 18 ms |
+| | **G1, starting with half its heap** (chosen) | 3 | 5, 12 ms |
+| | Parallel | 2 | 5, 23 ms |
+| store, that run | G1, starting with half its heap | 11 | 27, 9 ms |
+
+We expected the kind of collector to matter. It was the young generation's size: G1 had kept the heap near its first eighth. So a collector now starts with half its heap, up to 512 MB, which gains nearly what Parallel does.
+Parallel and Serial would stop for the whole old generation, and a node that is silent for 2 s is taken for dead. The price is memory that is resident from the start, so heaps under 400 MB keep the eighth.
+
+Stores and gateways keep their goal, since clients wait for their pauses. A fixed young generation for stores is the closest call: about 20 µs over three copies, for pauses that are a third longer. The ledger's flags and ZGC were not tried again.
+
 ## Starting on two cores
 
 `taskset -c 30,31 ./winnow up`, a new default cluster each time, alternately. Other programs used the same two cores.

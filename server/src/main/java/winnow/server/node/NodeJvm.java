@@ -21,6 +21,7 @@ import winnow.platform.SetupFailure;
 public final class NodeJvm {
   private static final int CROWDED_NODES_A_CORE = 3;
   private static final int LARGEST_FIRST_HEAP_MIB = 512;
+  private static final int LEAST_ROOMY_HEAP_MIB = 400;
   private static final int LEAST_ZGC_MIB = 2048;
 
   /**
@@ -83,7 +84,7 @@ public final class NodeJvm {
         "--enable-native-access=ALL-UNNAMED",
         "--sun-misc-unsafe-memory-access=allow",
         "-Xmx" + heapMib + "m",
-        "-Xms" + Math.min(heapMib / 8, LARGEST_FIRST_HEAP_MIB) + "m",
+        "-Xms" + firstHeapMib(settings.role(), heapMib) + "m",
         // For the code cache and G1's heap. A miss in the TLB is dear on a virtual machine.
         "-XX:+UseTransparentHugePages",
         "-Xlog:pagesize=off",
@@ -97,6 +98,15 @@ public final class NodeJvm {
         "-XX:MaxDirectMemorySize=" + DirectMemoryWatch.JVM_LIMIT_IN_HEAPS * heapMib + "m",
         "-XX:ErrorFile=" + settings.log() + ".crash",
         "-XX:+PerfDisableSharedMem");
+  }
+
+  /**
+   * G1 keeps its young generation within the heap that it has. A collector can bear the longer
+   * pauses of a large one, and collects a quarter as often. See journal/jvm-settings.md.
+   */
+  private static int firstHeapMib(Role role, int heapMib) {
+    boolean startsLarge = role == Role.COLLECTOR && heapMib >= LEAST_ROOMY_HEAP_MIB;
+    return Math.min(heapMib / (startsLarge ? 2 : 8), LARGEST_FIRST_HEAP_MIB);
   }
 
   /** ZGC hardly pauses, but only while it has cores of its own and heap to spare. */
