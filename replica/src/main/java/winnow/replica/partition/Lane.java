@@ -68,7 +68,6 @@ public final class Lane<S> {
   /** The copies that a large commit has taken past their own limit of unsaved changes. */
   private final Set<LocalReplica<S>> overfull = new LinkedHashSet<>();
 
-  private final Set<Integer> waitingToCopy = new LinkedHashSet<>();
   private boolean copying;
   private @Nullable LocalReplica<S> rewriting;
 
@@ -162,30 +161,21 @@ public final class Lane<S> {
   }
 
   /**
-   * In a fiber: a lane fetches one partition at a time, which bounds the extra disk space. One that
-   * {@link Siblings#holdsUpTheLog} goes first.
+   * In a fiber: a lane fetches one partition at a time, which bounds the extra disk space.
    *
    * @param inPlace whether it catches up in place. It then begins at once, so that it can erase,
    *     and waits for {@link #awaitNoFilling} before it fetches objects
    */
-  public <T> T inCopyTurn(int partition, BooleanSupplier inPlace, Supplier<T> copy) {
-    waitingToCopy.add(partition);
-    while (copying || ((isFilling() || givesWay(partition)) && !inPlace.getAsBoolean())) {
+  public <T> T inCopyTurn(BooleanSupplier inPlace, Supplier<T> copy) {
+    while (copying || (isFilling() && !inPlace.getAsBoolean())) {
       loop.sleep(TURN_POLL_MS);
     }
-    waitingToCopy.remove(partition);
     copying = true;
     try {
       return copy.get();
     } finally {
       copying = false;
     }
-  }
-
-  private boolean givesWay(int partition) {
-    return role() == Role.STORE
-        && !Siblings.holdsUpTheLog(topology(), partition)
-        && waitingToCopy.stream().anyMatch(other -> Siblings.holdsUpTheLog(topology(), other));
   }
 
   /** In a fiber of {@code own}. */

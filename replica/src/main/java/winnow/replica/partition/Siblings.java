@@ -2,7 +2,6 @@ package winnow.replica.partition;
 
 import java.util.ArrayList;
 import java.util.List;
-import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.replica.pacing.SlowMachine;
 import winnow.replica.routing.RoutingCalls;
@@ -44,11 +43,6 @@ public final class Siblings {
 
   boolean includesSelf() {
     return holders().stream().anyMatch(this::isSelf);
-  }
-
-  /** Whether two of its stores are down. The log is then not cut until it has been copied. */
-  public static boolean holdsUpTheLog(Topology topology, int partition) {
-    return topology.copies(Role.STORE, partition).stream().filter(node -> !node.up()).count() >= 2;
   }
 
   /** In a fiber: the others that are serving. */

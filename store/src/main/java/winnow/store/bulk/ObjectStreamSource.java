@@ -12,10 +12,10 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import winnow.model.IdSet;
 import winnow.model.Position;
+import winnow.model.Role;
 import winnow.replica.MemoryUse;
 import winnow.replica.Reclaimed;
 import winnow.replica.Replica;
-import winnow.replica.partition.Siblings;
 import winnow.store.BulkCalls;
 import winnow.store.Contents;
 import winnow.store.Metering.Job;
@@ -89,8 +89,10 @@ public final class ObjectStreamSource {
     return new BulkCalls.Gone(reclaimed.from(request.from(), MAX_BLOCKS));
   }
 
+  /** With two of its stores down, a partition keeps the log from being cut until it is copied. */
   private void pace() {
-    if (Siblings.holdsUpTheLog(replica.cluster().topology(), replica.partition())) {
+    var holders = replica.cluster().topology().copies(Role.STORE, replica.partition());
+    if (holders.stream().filter(node -> !node.up()).count() >= 2) {
       replica.pace(0);
     } else {
       replica.paceIdly();

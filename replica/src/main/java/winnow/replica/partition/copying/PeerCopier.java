@@ -81,7 +81,6 @@ public final class PeerCopier {
    */
   public Generation.Opened copy(Stop reason, Generation.Opened stopped, LongConsumer pinLog) {
     return lane.inCopyTurn(
-        partition,
         () -> lane.role() == Role.STORE && isOnlyBehind(reason),
         () -> copyFromPeer(reason, stopped, pinLog));
   }

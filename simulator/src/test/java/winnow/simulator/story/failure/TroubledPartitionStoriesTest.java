@@ -4,19 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.simulator.story.Story.ROOT;
 
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import winnow.collector.index.CollectorTuning;
 import winnow.model.Ids;
 import winnow.model.Role;
-import winnow.model.message.Heartbeat;
 import winnow.model.message.LedgerCalls;
 import winnow.simulator.cluster.Layout;
 import winnow.simulator.story.Story;
-import winnow.store.BulkCalls;
 
 /** Trouble on some stores spares the partitions of the others. */
 class TroubledPartitionStoriesTest {
@@ -57,35 +52,6 @@ class TroubledPartitionStoriesTest {
     long beganMs = story.world.millis();
     grow(elsewhere);
     assertThat(story.world.millis() - beganMs).isLessThan(400);
-  }
-
-  @Test
-  void thePartitionsThatTwoLostStoresSharedAreCopiedFirst() {
-    List<String> lost = holders(0).subList(0, 2);
-    List<Integer> shared =
-        IntStream.range(0, PARTITIONS).filter(it -> holders(it).containsAll(lost)).boxed().toList();
-    story.child(ROOT);
-    story.world.runFor(30_000);
-    Map<Integer, Long> begunMs = new HashMap<>();
-    story
-        .world
-        .wires()
-        .delay(
-            message -> {
-              if (message.request() instanceof BulkCalls.GetObjects get) {
-                begunMs.putIfAbsent(get.partition(), story.world.millis());
-                return message.reply() == null ? 1_000 : 0;
-              }
-              return 0;
-            });
-
-    lost.forEach(name -> story.fleet.node(name).machine().crash());
-    story.world.runFor(Heartbeat.DEAD_MS + 40_000);
-
-    assertThat(begunMs).containsKeys(shared.toArray(Integer[]::new));
-    long lastSharedMs = shared.stream().mapToLong(begunMs::get).max().orElseThrow();
-    assertThat(begunMs.values().stream().filter(ms -> ms > lastSharedMs + 500))
-        .hasSizeGreaterThan((begunMs.size() - shared.size()) / 2);
   }
 
   private long grow(long id) {
