@@ -176,7 +176,8 @@ public final class LocalReplica<S> implements Replica, Saver.Source, Applier.Par
     return progress.hasCaughtUpOnce();
   }
 
-  boolean isWhole() {
+  @Override
+  public boolean isWhole() {
     return unfinished().isEmpty();
   }
 

@@ -28,11 +28,14 @@ public final class Saver {
   private static final Logger LOG = LoggerFactory.getLogger(Saver.class);
   private static final long ROOM_POLL_MS = 100;
   private static final long STALLED_MS = 10_000;
-  private static final long BUSY_INTERVAL_MS = 1_000;
+  private static final long PROMPT_INTERVAL_MS = 1_000;
   private static final long AWAITED_INTERVAL_MS = 200;
 
-  /** An idle copy saves only its position, without which the log could not be cut. */
-  private static final long IDLE_INTERVAL_MS = 5_000;
+  /**
+   * Each save writes every busy row again, so saves are few. An idle copy saves only its position,
+   * without which the log could not be cut.
+   */
+  private static final long INTERVAL_MS = 5_000;
 
   /** What a save needs from the copy. */
   interface Source {
@@ -50,6 +53,9 @@ public final class Saver {
     Optional<IndexRoom> indexRoom();
 
     Disk disk();
+
+    /** False while it is being filled from its peers, which the log could not do again. */
+    boolean isWhole();
   }
 
   private record Save(
@@ -70,6 +76,7 @@ public final class Saver {
   private long durable;
   private long durableMs;
   private long lastBegunAt;
+  private long busyIntervalMs = PROMPT_INTERVAL_MS;
   private long writingSince;
   private boolean lacksRoom;
   private boolean heldBack;
@@ -92,7 +99,7 @@ public final class Saver {
     this.durableMs = saved.time().clockMs();
     this.saves = counters.get("replica_saves");
     // Copies that open together should not save together.
-    this.lastBegunAt = loop.millis() - loop.random().nextLong(BUSY_INTERVAL_MS);
+    this.lastBegunAt = loop.millis() - loop.random().nextLong(PROMPT_INTERVAL_MS);
   }
 
   long durable() {
@@ -113,8 +120,8 @@ public final class Saver {
     long fresh = overlay.freshBytes();
     if (fresh > source.unsavedLimit() / 3
         || ((awaited != null || isFarAhead()) && waited >= AWAITED_INTERVAL_MS)
-        || (fresh > 0 && waited >= BUSY_INTERVAL_MS)
-        || (source.position() > durable && waited >= IDLE_INTERVAL_MS)) {
+        || (fresh > 0 && waited >= busyIntervalMs)
+        || (source.position() > durable && waited >= INTERVAL_MS)) {
       begin();
     }
   }
@@ -207,6 +214,9 @@ public final class Saver {
 
   private Save cut(Runnable files, boolean isAwaited, Promise<Boolean> written) {
     lastBegunAt = loop.millis();
+    // The ledger counts all that is unsaved against the room on a disk.
+    boolean mayWait = source.isWhole() && source.disk().space() == Heartbeat.Space.AMPLE;
+    busyIntervalMs = mayWait ? INTERVAL_MS : PROMPT_INTERVAL_MS;
     refusedBytes = 0;
     return new Save(
         source.position(), source.time().clockMs(), files, overlay.freeze(), isAwaited, written);
