@@ -112,7 +112,7 @@ public final class Index {
             replica, parked, rows, marks, List.of(dead, released), limits.purgeIds());
     commits = new CommitApplier(this, replica, rows, links, header, beforeUse);
     suspects = new SuspectApplier(this, replica, rows, links);
-    ahead = new IndexAhead(replica, rows, this);
+    ahead = new IndexAhead(replica, rows, links, this);
     Compaction compaction = new Compaction(replica, header, limits);
     new RowRemoval(
             replica,

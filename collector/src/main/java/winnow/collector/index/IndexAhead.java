@@ -24,14 +24,16 @@ public final class IndexAhead {
   private static final int MOST_READS = 4_096;
 
   /** New references gather in their row, but a dropped one is taken out of its chunk. */
-  private record Drop(LinkChunks chunks, long owner, long id) {}
+  private record Drop(boolean isReferrer, long owner, long id) {}
 
   private final Rows stored;
   private final RowTable rows;
+  private final RowLinks links;
   private final Index index;
   private final LongConsumer[] lookUps;
 
-  IndexAhead(Replica replica, RowTable rows, Index index) {
+  IndexAhead(Replica replica, RowTable rows, RowLinks links, Index index) {
+    this.links = links;
     this.rows = rows;
     this.index = index;
     stored = replica.rows();
@@ -96,8 +98,8 @@ public final class IndexAhead {
       case Share.Uses commit -> {
         for (Use use : commit.uses()) {
           ids.add(use.id());
-          addDrops(index.referents(), use.id(), use.referents().dropped(), drops);
-          addDrops(index.referrers(), use.id(), use.referrers().dropped(), drops);
+          addDrops(false, use.id(), use.referents().dropped(), drops);
+          addDrops(true, use.id(), use.referrers().dropped(), drops);
         }
       }
       case Share.Suspects suspects -> ids.addAll(suspects.ids());
@@ -132,16 +134,16 @@ public final class IndexAhead {
     }
   }
 
-  private static void addDrops(LinkChunks chunks, long owner, long[] ids, List<Drop> drops) {
+  private static void addDrops(boolean areReferrers, long owner, long[] ids, List<Drop> drops) {
     for (int i = 0; i < ids.length && drops.size() < MOST_READS; i++) {
-      drops.add(new Drop(chunks, owner, ids[i]));
+      drops.add(new Drop(areReferrers, owner, ids[i]));
     }
   }
 
   private void touch(Drop drop) {
     Row row = rows.peek(drop.owner());
     if (row != null && !(row.referents().isWhole() && row.referrers().isWhole())) {
-      drop.chunks().covering(drop.owner(), drop.id());
+      links.touch(drop.owner(), drop.isReferrer(), drop.id());
     }
   }
 

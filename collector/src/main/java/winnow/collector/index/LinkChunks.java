@@ -24,8 +24,57 @@ public final class LinkChunks {
   /** The bound of an owner's last chunk. No id is this high. */
   static final long UNBOUNDED = Long.MAX_VALUE;
 
-  /** Ascending ids, all at or below {@code bound}. */
-  record Chunk(long bound, long[] ids) {}
+  private static final byte[] NO_IDS = encode(new long[0]);
+
+  /** Ascending ids, all at or below {@code bound}: their count, and the step to each. */
+  record Chunk(long bound, byte[] bytes) {
+    int count() {
+      return new Decoder(bytes).count();
+    }
+
+    long first() {
+      Decoder in = new Decoder(bytes);
+      in.count();
+      return in.signed();
+    }
+
+    long[] ids() {
+      return decode(bytes);
+    }
+
+    /** Leaves out a range of the ascending ids. Only the step after each is encoded anew. */
+    Chunk without(long[] unwanted, int from, int to) {
+      Decoder in = new Decoder(bytes);
+      int count = in.count();
+      Encoder steps = new Encoder(bytes.length + Long.BYTES);
+      int copied = bytes.length - in.remaining();
+      long carried = 0;
+      int next = from;
+      for (long id = 0; in.remaining() > 0 && (next < to || carried != 0); ) {
+        int start = bytes.length - in.remaining();
+        long step = in.signed();
+        id += step;
+        while (next < to && unwanted[next] < id) {
+          next++;
+        }
+        boolean goes = next < to && unwanted[next] == id;
+        if (goes || carried != 0) {
+          steps.raw(bytes, copied, start - copied);
+          copied = bytes.length - in.remaining();
+          carried += step;
+          if (goes) {
+            count--;
+          } else {
+            steps.signed(carried);
+            carried = 0;
+          }
+        }
+      }
+      byte[] head = steps.toArray();
+      Encoder out = new Encoder(bytes.length + Long.BYTES).number(count).raw(head, 0, head.length);
+      return new Chunk(bound, out.raw(bytes, copied, bytes.length - copied).toArray());
+    }
+  }
 
   private final KeyValueReader stored;
   private final char kind;
@@ -87,15 +136,15 @@ public final class LinkChunks {
   Chunk covering(long owner, long id) {
     try (KeyValueReader.Scan scan = scan(owner, id)) {
       return scan.next()
-          ? new Chunk(Keys.number(scan.key(), 1), decode(scan.value()))
-          : new Chunk(UNBOUNDED, new long[0]);
+          ? new Chunk(Keys.number(scan.key(), 1), scan.value())
+          : new Chunk(UNBOUNDED, NO_IDS);
     }
   }
 
   /** The chunk with this bound, which is empty if it is not stored. */
   Chunk named(long owner, long bound) {
     byte[] value = stored.get(key(owner, bound));
-    return new Chunk(bound, value == null ? new long[0] : decode(value));
+    return new Chunk(bound, value == null ? NO_IDS : value);
   }
 
   byte[] key(long owner, long bound) {

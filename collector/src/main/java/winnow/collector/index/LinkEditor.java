@@ -17,21 +17,17 @@ import winnow.runtime.KeyValueReader;
  * most links to a hub touch no chunk, and none touches more than its own.
  */
 final class LinkEditor {
-  private static final int MOST_RANGES = 4_096;
-
-  private record ChunkName(long owner, long bound) {}
+  private static final int LEAST_RANGE_BYTES = 4_096;
 
   private final Rows stored;
   private final LinkChunks chunks;
   private final CollectorTuning limits;
-
-  /** For chunks that were edited lately, the lowest id that each is known to cover. */
-  private final NavigableMap<ChunkName, Long> ranges =
-      new TreeMap<>(Comparator.comparingLong(ChunkName::owner).thenComparingLong(ChunkName::bound));
+  private final ChunkRanges ranges;
 
   LinkEditor(Rows stored, char kind, CollectorTuning limits) {
     this.stored = stored;
     this.limits = limits;
+    ranges = new ChunkRanges(Math.max(LEAST_RANGE_BYTES, limits.cacheBytes()));
     chunks = new LinkChunks(stored, kind, limits);
   }
 
@@ -48,7 +44,7 @@ final class LinkEditor {
     if (inline.length <= limits.inlineLinks()) {
       return new Links(inline, links.spilled());
     }
-    long added = edit(owner, inline, SortedIds::union);
+    long added = addToChunks(owner, inline);
     return new Links(Links.NONE.inline(), links.spilled() + added);
   }
 
@@ -58,9 +54,9 @@ final class LinkEditor {
       return links;
     }
     long[] inline = SortedIds.minus(links.inline(), ids);
-    long change =
-        links.isWhole() ? 0 : edit(owner, SortedIds.minus(ids, links.inline()), SortedIds::minus);
-    return new Links(inline, links.spilled() + change);
+    long removed =
+        links.isWhole() ? 0 : removeFromChunks(owner, SortedIds.minus(ids, links.inline()));
+    return new Links(inline, links.spilled() - removed);
   }
 
   void clear(long owner, Links links) {
@@ -74,49 +70,63 @@ final class LinkEditor {
       }
     }
     keys.forEach(stored::delete);
-    ranges
-        .subMap(new ChunkName(owner, 0), true, new ChunkName(owner, LinkChunks.UNBOUNDED), true)
-        .clear();
+    ranges.forget(owner);
   }
 
-  /** Combines each chunk with its share of the ids, and returns by how many ids they grew. */
-  private long edit(long owner, long[] ids, BinaryOperator<long[]> combine) {
-    long growth = 0;
-    for (int from = 0; from < ids.length; ) {
+  /** Reads the chunk that an edit of this id would. It changes only caches. */
+  void touch(long owner, long id) {
+    var _ = covering(owner, id);
+  }
+
+  /** Returns how many of the ids were new. */
+  private long addToChunks(long owner, long[] ids) {
+    long added = 0;
+    for (int from = 0, to; from < ids.length; from = to) {
       LinkChunks.Chunk chunk = covering(owner, ids[from]);
-      int to = SortedIds.countThrough(ids, chunk.bound());
-      long[] after = combine.apply(chunk.ids(), Arrays.copyOfRange(ids, from, to));
-      if (after.length != chunk.ids().length) {
-        growth += after.length - chunk.ids().length;
+      to = SortedIds.countThrough(ids, chunk.bound());
+      long[] after = SortedIds.union(chunk.ids(), Arrays.copyOfRange(ids, from, to));
+      if (after.length > chunk.count()) {
+        added += after.length - chunk.count();
         write(owner, chunk.bound(), after);
       }
-      from = to;
     }
-    return growth;
+    return added;
   }
 
-  /** A chunk whose range is known takes a lookup, which costs much less than a seek. */
+  /** Returns how many of the ids were there. */
+  private long removeFromChunks(long owner, long[] ids) {
+    long removed = 0;
+    for (int from = 0, to; from < ids.length; from = to) {
+      LinkChunks.Chunk chunk = covering(owner, ids[from]);
+      to = SortedIds.countThrough(ids, chunk.bound());
+      LinkChunks.Chunk after = chunk.without(ids, from, to);
+      if (after.count() == chunk.count()) {
+        continue;
+      }
+      removed += chunk.count() - after.count();
+      if (after.count() == 0) {
+        ranges.forget(owner, chunk.bound());
+        stored.delete(chunks.key(owner, chunk.bound()));
+      } else {
+        stored.put(chunks.key(owner, chunk.bound()), after.bytes());
+      }
+    }
+    return removed;
+  }
+
   private LinkChunks.Chunk covering(long owner, long id) {
-    Map.Entry<ChunkName, Long> known = ranges.ceilingEntry(new ChunkName(owner, id));
-    if (known != null && known.getKey().owner() == owner && known.getValue() <= id) {
-      return chunks.named(owner, known.getKey().bound());
+    long bound = ranges.boundOf(owner, id);
+    if (bound != ChunkRanges.UNKNOWN) {
+      return chunks.named(owner, bound);
     }
     LinkChunks.Chunk chunk = chunks.covering(owner, id);
-    if (ranges.size() == MOST_RANGES) {
-      ranges.clear();
-    }
-    long lowest = chunk.ids().length == 0 ? id : Math.min(id, chunk.ids()[0]);
-    ranges.put(new ChunkName(owner, chunk.bound()), lowest);
+    ranges.note(owner, chunk.bound(), chunk.count() == 0 ? id : Math.min(id, chunk.first()));
     return chunk;
   }
 
   private void write(long owner, long bound, long[] ids) {
-    if (ids.length == 0 || ids.length > limits.chunkLinks()) {
-      ranges.remove(new ChunkName(owner, bound));
-    }
-    if (ids.length == 0) {
-      stored.delete(chunks.key(owner, bound));
-      return;
+    if (ids.length > limits.chunkLinks()) {
+      ranges.forget(owner, bound);
     }
     int pieces = Math.ceilDiv(ids.length, limits.chunkLinks());
     int each = Math.ceilDiv(ids.length, pieces);

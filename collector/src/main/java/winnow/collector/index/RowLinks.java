@@ -23,6 +23,11 @@ final class RowLinks {
     return referrers.chunks();
   }
 
+  /** Reads the chunk that dropping one of the owner's references would. */
+  void touch(long owner, boolean isReferrer, long id) {
+    (isReferrer ? referrers : referents).touch(owner, id);
+  }
+
   /** The row with the references that the use added, and without those that it dropped. */
   Row after(Use use, Row row) {
     long id = use.id();

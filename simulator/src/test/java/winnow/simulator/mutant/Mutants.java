@@ -142,7 +142,7 @@ final class Mutants {
           new Mutant("block_delta_read", never("collector/index/Block", "delta.seek(id)")),
           new Mutant(
               "chunk_range_forgotten",
-              drop("collector/index/LinkEditor", "ranges.remove(new ChunkName(owner, bound));")),
+              drop("collector/index/LinkEditor", "ranges.forget(owner, bound);")),
           new Mutant(
               "coverage_wording",
               drop("audit/Comparison", "willVisit.addAll(found.targets().and(toBeReleased));")),
