@@ -2,12 +2,7 @@ package winnow.collector.index;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
-import java.util.function.BinaryOperator;
 import winnow.model.SortedIds;
 import winnow.replica.Rows;
 import winnow.runtime.KeyValueReader;

@@ -2,12 +2,12 @@ package winnow.collector.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import winnow.model.SortedIds;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import winnow.model.SortedIds;
 
 class LinkEditorTest {
   private static final long OWNER = 7;
@@ -40,11 +40,14 @@ class LinkEditorTest {
     var random = new SplittableRandom(2);
     for (int round = 0; round < 2_000; round++) {
       long stride = random.nextBoolean() ? 1 : Long.MAX_VALUE / 13;
-      long[] ids = SortedIds.of(random.longs(random.nextInt(12), 0, 12).map(i -> i * stride).toArray());
-      long[] unwanted = SortedIds.of(random.longs(random.nextInt(12), 0, 13).map(i -> i * stride).toArray());
+      long[] ids =
+          SortedIds.of(random.longs(random.nextInt(12), 0, 12).map(i -> i * stride).toArray());
+      long[] unwanted =
+          SortedIds.of(random.longs(random.nextInt(12), 0, 13).map(i -> i * stride).toArray());
       int from = random.nextInt(unwanted.length + 1);
 
-      var after = new LinkChunks.Chunk(0, LinkChunks.encode(ids)).without(unwanted, from, unwanted.length);
+      var after =
+          new LinkChunks.Chunk(0, LinkChunks.encode(ids)).without(unwanted, from, unwanted.length);
 
       long[] left = SortedIds.minus(ids, Arrays.copyOfRange(unwanted, from, unwanted.length));
       assertThat(after.bytes()).isEqualTo(LinkChunks.encode(left));

@@ -13,6 +13,9 @@ import winnow.simulator.story.Story;
 class LongerWindowStoriesTest {
   private static final long LONGER_MS = 60_000;
 
+  /** The window's end shows at the next tick, and a refused sweep waits up to 3.2 s. */
+  private static final long TICK_AND_RETRY_MS = 3_400;
+
   private final Story story = new Story();
   private final long[] folder = story.folder(5, 1);
 
@@ -23,10 +26,12 @@ class LongerWindowStoriesTest {
     story.world.runFor(LONGER_MS / 2);
 
     assertThat(story.present(folder)).hasSize(folder.length);
-    assertThat(story.ask(() -> story.client.windowLeftMs(detach)))
-        .isBetween(LONGER_MS / 4, LONGER_MS / 2);
+    long leftMs = story.ask(() -> story.client.windowLeftMs(detach));
+    assertThat(leftMs).isBetween(LONGER_MS / 4, LONGER_MS / 2);
     assertThat(story.status().reclaimLagMs()).isZero();
-    story.world.runFor(LONGER_MS / 2);
+    story.world.runFor(leftMs - 500);
+    assertThat(story.present(folder)).hasSize(folder.length);
+    story.world.runFor(500 + TICK_AND_RETRY_MS);
     assertThat(story.present(folder)).isEmpty();
   }
 
