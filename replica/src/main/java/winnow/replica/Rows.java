@@ -27,12 +27,17 @@ public interface Rows extends KeyValueReader {
    */
   default void keepInRuns(char kind, BooleanSupplier packs) {}
 
+  /** The size of the copy's cache of rows, which may change. */
+  default long cacheBytes() {
+    return 2 << 20;
+  }
+
   /**
-   * Hands half of the copy's cache of rows to a caller that keeps these kinds in a form of its own.
-   * Returns how many bytes that is, which may change. Only one caller may do so.
+   * For the one caller that caches these kinds itself. Returns how much of {@link #cacheBytes} it
+   * may take: half, and whatever the other kinds leave.
    */
   default LongSupplier shareCache(char... kinds) {
-    return () -> 1 << 20;
+    return () -> 0;
   }
 
   /** In a fiber: gives back the space of rows in the range whose removal has been saved. */

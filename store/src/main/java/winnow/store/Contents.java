@@ -1,7 +1,6 @@
 package winnow.store;
 
 import java.util.Objects;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import winnow.model.log.Write;
 import winnow.replica.Replica;
@@ -42,11 +41,8 @@ public record Contents(
     Wakeup cleaner = new Wakeup();
     DeadRanges deaths = new DeadRanges(replica, tuning.cleaning(), cleaner);
     Damage damage = new Damage(replica);
-    LongSupplier shared = replica.rows().shareCache(Kinds.HEADERS);
-    LongSupplier cacheBytes = () -> shared.getAsLong() / 2;
-    Headers headers = new Headers(replica.rows(), totals, cacheBytes);
-    OldVersions oldVersions =
-        new OldVersions(replica, totals, deaths, tuning.purging(), cacheBytes);
+    Headers headers = new Headers(replica.rows(), totals);
+    OldVersions oldVersions = new OldVersions(replica, totals, deaths, tuning.purging());
     return new Contents(
         tuning,
         replica.rows(),

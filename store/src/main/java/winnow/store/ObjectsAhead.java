@@ -63,7 +63,8 @@ public record ObjectsAhead(Replica replica, Contents contents) {
             ids,
             replica.reclaimed()::contains,
             id -> {
-              contents.headers().touch(id);
+              // The few decoded pages may not last until they are needed.
+              HeaderPage.touch(replica.rows(), id);
               Optional.ofNullable(contents.at(id, snapshot)).ifPresent(further);
             });
   }

@@ -39,7 +39,7 @@ public final class RowTable {
   private static final int BYTES_A_ROW_AHEAD = 128;
 
   /** The cache may be so many times its least size, if the node has the memory. */
-  private static final int MOST_TIMES = 16;
+  private static final int MOST_TIMES = 256;
 
   private final Rows stored;
   private final BlockStore store;

@@ -23,8 +23,7 @@ import winnow.store.Totals;
  * each would multiply the work of a purge, and the tombstones that it leaves.
  *
  * <p>Most callers want one header of a page, or only some bodies, so a header is made when it is
- * asked for. A page is two arrays that change in place, so a cache of many costs the JVM's
- * collector nothing.
+ * asked for. A page is two arrays, which change in place.
  */
 public final class HeaderPage {
   private static final int BITS = 4;
@@ -53,8 +52,6 @@ public final class HeaderPage {
   private static final int SIZE_AND_CHECKSUM = 2;
   private static final int REFS_START_AND_END = 3;
   private static final int FIELDS = 4;
-
-  private static final int OWN_BYTES = 128;
 
   private final long number;
   private long[] fields = LongArrays.EMPTY_ARRAY;
@@ -218,11 +215,6 @@ public final class HeaderPage {
     return Integer.bitCount(present);
   }
 
-  /** About how much memory it takes. */
-  int weight() {
-    return OWN_BYTES + Long.BYTES * (fields.length + originalVersions.length) + refs.length;
-  }
-
   public @Nullable Header get(long id) {
     return has(slot(id)) ? header(slot(id)) : null;
   }
@@ -266,14 +258,14 @@ public final class HeaderPage {
   }
 
   /** Lets go of the row, and leaves room for so many more bytes of references. */
-  void packRefs(int room) {
+  private void packRefs(int room) {
     int bytes = room;
     for (int slot = 0; slot < SLOTS; slot++) {
       bytes += has(slot) ? refsLength(slot) : 0;
     }
     byte[] packed = new byte[bytes + bytes / 2];
     refsEnd = 0;
-    for (int slot = 0; slot < SLOTS && fields.length > 0; slot++) {
+    for (int slot = 0; slot < SLOTS; slot++) {
       int length = has(slot) ? refsLength(slot) : 0;
       System.arraycopy(refs, refsStart(slot), packed, refsEnd, length);
       fields[FIELDS * slot + REFS_START_AND_END] = pair(refsEnd, refsEnd + length);

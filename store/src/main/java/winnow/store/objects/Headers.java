@@ -2,7 +2,6 @@ package winnow.store.objects;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Objects;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import winnow.model.IdSet;
 import winnow.replica.Rows;
@@ -15,10 +14,6 @@ import winnow.store.Totals;
 /**
  * The newest header of every object that is not purged, behind a small cache of pages. Any call may
  * write a page back to the rows, so none may be made during a scan.
- *
- * <p>A page that was looked up alone also joins the {@link RecentPages}, which are many more. Both
- * hold the same object, and only the small cache has unwritten changes. Scans do not add to them,
- * so a purge or an import leaves the busy pages in memory.
  *
  * <p>In a cold table, it does not scan for the neighbours of a page that was read ahead, since they
  * would stop the loop.
@@ -45,13 +40,11 @@ public final class Headers {
   private final Totals totals;
   private final @Nullable HeaderPage[] cache = new HeaderPage[CACHED_PAGES];
   private final boolean[] changed = new boolean[CACHED_PAGES];
-  private final RecentPages recent;
   private long wideBytesWritten;
   private long lastFetched;
   private int missesInOrder;
 
-  public Headers(Rows rows, Totals totals, LongSupplier cacheBytes) {
-    recent = new RecentPages(cacheBytes);
+  public Headers(Rows rows, Totals totals) {
     this.totals = totals;
     this.rows = rows;
   }
@@ -201,13 +194,6 @@ public final class Headers {
         : HeaderPage.of(number, lookups.get(number));
   }
 
-  /** Reads the row of this id's page, unless the page will be in memory for a while. */
-  public void touch(long id) {
-    if (!recent.has(HeaderPage.numberOf(id))) {
-      HeaderPage.touch(rows, id);
-    }
-  }
-
   /** For a pass over the pages of these ids. */
   public RowsAhead ahead(IdSet ids) {
     return new RowsAhead(
@@ -216,21 +202,11 @@ public final class Headers {
 
   private void fetch(long id) {
     long number = HeaderPage.numberOf(id);
-    HeaderPage known = recent.get(number);
-    if (known != null) {
-      admit(known);
-      return;
-    }
     long step = number - lastFetched;
     missesInOrder = step > 0 && step <= MAX_STEP_PAGES ? missesInOrder + 1 : 0;
     if (missesInOrder < MISSES_IN_ORDER
         || rows.wasReadAhead(id, it -> HeaderPage.touch(rows, it))) {
-      HeaderPage page = HeaderPage.read(rows, number);
-      admit(page);
-      if (page.count() > 0) {
-        page.packRefs(0);
-        recent.add(page);
-      }
+      admit(HeaderPage.read(rows, number));
       lastFetched = number;
     } else {
       readAhead(number, READ_AHEAD_PAGES);
@@ -242,7 +218,7 @@ public final class Headers {
     int count = (int) Math.min(mostPages, CACHED_PAGES - number % CACHED_PAGES);
     for (HeaderPage page : HeaderPage.read(rows, number, count)) {
       if (!isCached(page.number())) {
-        admit(Objects.requireNonNullElse(recent.get(page.number()), page));
+        admit(page);
       }
     }
     lastFetched = number + count - 1;
@@ -261,11 +237,7 @@ public final class Headers {
 
   private void writeBack(int slot) {
     if (changed[slot]) {
-      HeaderPage page = Objects.requireNonNull(cache[slot]);
-      page.write(rows);
-      if (recent.has(page.number())) {
-        recent.add(page);
-      }
+      Objects.requireNonNull(cache[slot]).write(rows);
       changed[slot] = false;
     }
   }

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongPredicate;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import winnow.model.log.DroppedLinks;
@@ -44,6 +43,9 @@ import winnow.store.segments.Ranges;
  */
 public final class OldVersions {
   private static final long POLL_MS = 200;
+
+  /** The cache of rows is so many times the memory that the runs may take beside it. */
+  private static final int CACHE_TO_RUNS = 4;
 
   /** The pruning floor trails the window by less than this, unless something stops it. */
   private static final long STANDING_MS = 10_000;
@@ -90,17 +92,16 @@ public final class OldVersions {
   private long lastPlainCommit;
 
   public OldVersions(
-      Replica replica,
-      Totals totals,
-      DeadRanges deaths,
-      StoreTuning.Purging tuning,
-      LongSupplier memoryBytes) {
+      Replica replica, Totals totals, DeadRanges deaths, StoreTuning.Purging tuning) {
     this.tuning = tuning;
     lists = replica.tuning(ListTuning.STANDARD);
     this.replica = replica;
     this.rows = replica.rows();
     versions = new VersionRuns(rows);
-    runs = versions.new Editor(rows, replica.tuning(RunTuning.STANDARD), memoryBytes);
+    runs =
+        versions
+        .new Editor(
+            rows, replica.tuning(RunTuning.STANDARD), () -> rows.cacheBytes() / CACHE_TO_RUNS);
     this.totals = totals;
     this.deaths = deaths;
     int group = tuning.versionsAnItem();

@@ -130,7 +130,12 @@ public final class Overlay implements Rows {
     for (char kind : kinds) {
       kindsCachedElsewhere.set(kind);
     }
-    return this::ownCacheBytes;
+    return () -> cacheBytes() - Math.min(cache.bytes(), ownCacheBytes());
+  }
+
+  @Override
+  public long cacheBytes() {
+    return cacheBytes.getAsLong();
   }
 
   private long ownCacheBytes() {

@@ -54,6 +54,10 @@ final class RowCache {
     }
   }
 
+  long bytes() {
+    return bytes;
+  }
+
   /** Says whether the row was there. */
   boolean remove(byte[] key) {
     byte[] value = rows.remove(key);
