@@ -92,6 +92,11 @@ public record CollectorTuning(
         newStorage);
   }
 
+  /** Whether blocks also get the cache of rows. A small cache is meant to stay small. */
+  public boolean cacheMayGrow() {
+    return cacheBytes >= STANDARD.cacheBytes;
+  }
+
   /** After so many references of wide rows, a partition visits no more rows for one request. */
   public long followLinks() {
     return 16L * followRows;

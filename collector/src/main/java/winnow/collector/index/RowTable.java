@@ -38,9 +38,6 @@ public final class RowTable {
   /** The cache has this much for each block that is read ahead, which is over twice the largest. */
   private static final int BYTES_A_ROW_AHEAD = 128;
 
-  /** The cache may be so many times its least size, if the node has the memory. */
-  private static final int MOST_TIMES = 256;
-
   private final Rows stored;
   private final BlockStore store;
   private final CollectorTuning.Storage limits;
@@ -80,7 +77,8 @@ public final class RowTable {
     this.limits = limits.storage();
     store = new BlockStore(stored, this.limits.blockRows());
     cacheBytes = limits.cacheBytes();
-    sharedBytes = stored.shareCache(BlockStore.BASE, BlockStore.DELTA);
+    sharedBytes =
+        limits.cacheMayGrow() ? stored.shareCache(BlockStore.BASE, BlockStore.DELTA) : () -> 0;
     mostAhead = Math.min(MOST_READ_AHEAD, cacheBytes / BYTES_A_ROW_AHEAD / this.limits.blockRows());
   }
 
@@ -224,7 +222,7 @@ public final class RowTable {
   }
 
   private void shrink() {
-    long most = Math.clamp(sharedBytes.getAsLong(), cacheBytes, (long) MOST_TIMES * cacheBytes);
+    long most = Math.max(sharedBytes.getAsLong(), cacheBytes);
     while (cachedBytes > most + extraBytes) {
       Block oldest = cache.get(cache.firstLongKey());
       if (oldest.changes() > 0) {
