@@ -22,7 +22,7 @@ In a profiled 5M burst with a 45 s window, the verdict took 35 s, the condemning
 | At most 32 bytes were written for each byte returned, so a set among 40 times as many tiny bodies stayed for hours | 256, while a plan is on time. A plan that falls behind passes over such regions |
 
 Two clusters ran on the same four crowded cores, two minutes apart: 3M dead objects, one copy, 100 commits/s, a 40 s window, one run each. The verdict came at or after the window's end in both, so this is the worst case.
-The changes were not measured apart, and the last one only in `PlanTest`.
+The changes were not measured apart, and the last came later.
 
 | | before | after |
 | --- | --- | --- |
@@ -32,6 +32,7 @@ The changes were not measured apart, and the last one only in `PlanTest`.
 | The stores' largest rise | 42 MB | 114 MB |
 
 **A late plan now buys its time from the commits.** How much of that 9.9× was the crowded machine we cannot say. A 5M run on a still busier machine missed its window by more than the old code had, because the verdict took 55 s.
+With 120,000 dead among 39 times as many, the stores moved 17 bytes for each, and fell by 90% within 1 s. They had grown by 2 MB of the 9.6, so the goal was met only with the headers, after 18 s.
 Nothing was run at 20M, or on a quiet machine, and we did not look for a regression since 0.3.0.
 
 ## Pacing by what the gateways see

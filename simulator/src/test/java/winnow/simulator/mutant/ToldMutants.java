@@ -372,7 +372,7 @@ final class ToldMutants {
           new Told(
               new Mutant("mark_before_move", never(VISIT, "!markSaved")),
               PLANS,
-              "aCrashJustAfterAnEarlyMoveLeavesNoBytesBehind",
+              "aCrashInTheMiddleOfAnEarlyMoveLeavesNoBytesBehind",
               "bytes on disk"),
           new Told(
               new Mutant(

@@ -89,8 +89,24 @@ class PlanStoriesTest {
   }
 
   @Test
+  void aCrashInTheMiddleOfAnEarlyMoveLeavesNoBytesBehind() {
+    story.world.runUntil(() -> segmentBytes() > before * 110 / 100);
+    assertACrashLeavesNoBytesBehind();
+  }
+
+  @Test
   void aCrashJustAfterAnEarlyMoveLeavesNoBytesBehind() {
-    story.world.runUntil(() -> store.counter("store_set_aside_bytes") > 0);
+    MemoryDisk disk = store.machine().disk();
+    story.world.runUntil(
+        () ->
+            disk.files("").stream()
+                .anyMatch(it -> it.endsWith("-doomed.seg") && disk.allocatedBytes(it) > 0));
+    assertACrashLeavesNoBytesBehind();
+  }
+
+  /** The counters show a move only once its maps are on their way to the disk. */
+  private void assertACrashLeavesNoBytesBehind() {
+    assertThat(store.counter("store_set_aside_bytes")).isZero();
     store.machine().kill();
     story.link(ROOT, doomed[0]);
     story.world.runFor(GRACE_MS / 2);
