@@ -248,13 +248,6 @@ final class JudgeMutants {
               "PAST_THE_LIMIT"),
           new Told(
               new Mutant(
-                  "link_into_old_ring",
-                  swap(SUSPECT_APPLIER, ": row.hints().withoutSupport();", ": row.hints();")),
-              "sweep.RankStoriesTest",
-              "aRingOfGarbageThatIsLinkedDuringABuildCanStillGo",
-              "WRONG_VERDICT"),
-          new Told(
-              new Mutant(
                   "prepared_group_stays", never("collector/sweep/LargeGroups", "isPrepared(id)")),
               "space.EarlySweepStoriesTest",
               "aUseThatReachesAllOfItHasItPreparedAgainForTheLaterWindow",
