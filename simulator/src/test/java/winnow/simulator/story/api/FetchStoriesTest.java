@@ -109,6 +109,7 @@ class FetchStoriesTest {
     }
     // A gateway would have a smaller object in memory, and rightly answer.
     long at = story.commit(20_000, draft -> draft.write(folder[1]));
+    letEveryLoopHearFromTheLeader();
 
     for (int i = 0; i < 10; i++) {
       assertThatThrownBy(
