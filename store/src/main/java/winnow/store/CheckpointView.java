@@ -64,10 +64,14 @@ final class CheckpointView implements StoreView {
         _ -> true,
         Integer.MAX_VALUE,
         newest -> {
-          StoreView.Header header = reclaimed.contains(newest.id()) ? null : at(snapshot, newest);
+          if (reclaimed.contains(newest.id())) {
+            return true;
+          }
+          // One that was created later costs a look-up too, and there may be millions in a row.
+          rowsAndRefs[0]++;
+          StoreView.Header header = at(snapshot, newest);
           if (header != null) {
             visitor.accept(header);
-            rowsAndRefs[0]++;
             rowsAndRefs[1] += header.refs().length;
           }
           return rowsAndRefs[0] < limit && rowsAndRefs[1] < SCAN_REFS;

@@ -90,6 +90,17 @@ class SnapshotTest {
   }
 
   @Test
+  void aScanOfThePastCountsTheObjectsThatCameLater() {
+    long before = log.write(100, stores.body(1)).commit();
+    LongStream.range(0, 50).forEach(id -> log.write(id, stores.body(1)).commit());
+    stores.passWindow();
+
+    StoreView view = StoreKind.view(stores.replica().checkpoint(0)).asOf(before);
+    assertThat(view.scan(0, 10, _ -> {})).isEqualTo(10);
+    assertThat(view.scan(0, 10)).extracting(StoreView.Header::id).containsExactly(100L);
+  }
+
+  @Test
   void aReadPastItsLimitIsRefused() {
     long at = log.write(1, stores.body(100), 2, 3).commit();
 

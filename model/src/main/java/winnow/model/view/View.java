@@ -23,7 +23,9 @@ public interface View<R extends View.Item> {
   /** The same rows as a list, which is empty only at the end. */
   default List<R> scan(long from, int limit) {
     List<R> rows = new ArrayList<>();
-    scan(from, limit, rows::add);
+    for (long next = from; next >= 0 && rows.isEmpty(); ) {
+      next = scan(next, limit, rows::add);
+    }
     return rows;
   }
 }
