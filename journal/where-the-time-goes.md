@@ -70,3 +70,7 @@ While it searched, commits from before the detach were overtaken at nearly their
 
 - We expected the burst to be the hard part. One machine with four partitions cannot show a hot partition, since every node has it.
 - We measured a phase's end by the CPU beyond the rate before it. On machines that the load already fills, that is noise.
+
+## The second run
+
+The question: with the judge's pass, sweeps that spare a hub's partition, runs of waiting rows, lazy pulls and the gateways' memory, do the three hot machines keep up, and where does the time go then?
