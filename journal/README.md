@@ -25,6 +25,8 @@ Bugs have [an index of their own](bugs/README.md).
 - [Reading the past at any backlog](epochs-and-entries.md)
 - [Where the time goes on 64 machines](where-the-time-goes.md)
 - [A failed call loses only its own work](failed-calls.md)
+- [One pass judges an epoch](one-pass.md)
+- [Overtaking on every collector](overtaking.md)
 
 ## Reclaiming, and its pace
 
@@ -41,6 +43,9 @@ Bugs have [an index of their own](bugs/README.md).
 - [Slowing commits under overload](overload.md)
 - [What an object costs in a burst, and what commits pay](cheap-bursts.md)
 - [What a burst does to commit latency](burst-latency.md)
+- [Being ready when the window ends](ready-when-the-window-ends.md)
+- [Everyday reclaiming among many partitions](everyday-reclaiming.md)
+- [What a dead object costs, and what its index rows and headers add](cost-of-a-dead-object.md)
 
 ## The index and the audit
 
@@ -55,6 +60,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [A build starts at the floor and replays the window](window-replay.md)
 - [The audit compares sums, and marks where the data is](audit-by-sums.md)
 - [A build has one owner](build-owner.md)
+- [Audits and builds for two billion objects](audits-that-go-on.md)
 
 ## Stores and disk space
 
@@ -74,6 +80,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [A full disk is `UNAVAILABLE`](full-disk-error.md)
 - [What each step expands into](what-each-step-expands-into.md)
 - [One floor decides which versions outlast the window](pruning-floor.md)
+- [Data that only waits is written once](waiting-rows.md)
 
 ## The ledger
 
@@ -87,6 +94,9 @@ Bugs have [an index of their own](bugs/README.md).
 - [The grace window's clock](grace-clock.md)
 - [Orders that come late, and what pauses and holds protect](orders.md)
 - [A leader that is slow, and not dead](slow-leader.md)
+- [Changing the ledger's members](changing-members.md)
+- [A clean restart in a bare majority](farewells.md)
+- [Short appends go over the nodes' transport](direct-appends.md)
 
 ## Partitions and copies
 
@@ -101,6 +111,8 @@ Bugs have [an index of their own](bugs/README.md).
 - [Replicas pull the stream, and only busy ones pull eagerly](stream-pulls.md)
 - [A slow call is probed, not repeated](hedging.md)
 - [Traffic that grows with the cluster, and the cost of an idle copy](traffic-and-idle-cost.md)
+- [What copies and imports spend their time on](cheaper-copies.md)
+- [Trouble in one partition stays there](troubled-partitions.md)
 
 ## The API and the clients
 
@@ -122,6 +134,9 @@ Bugs have [an index of their own](bugs/README.md).
 - [Migrating a ZODB database](zodb-migration.md)
 - [Dated requests](dated-requests.md)
 - [Upgrades and lost commits in the random simulation](simulated-upgrades-and-losses.md)
+- [Gateways answer hot reads from memory](gateway-cache.md)
+- [Transactions that no node holds whole](large-transactions.md)
+- [A way out for ZODB](zodb-way-out.md)
 
 ## Operators' tools
 
@@ -140,6 +155,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [A question outlasts the index that asked it](lasting-questions.md)
 - [The ledger keeps what each commit orphaned](marks-in-the-ledger.md)
 - [An undo and the work of later commits](undo-and-later-work.md)
+- [Folders and buckets share one format, whose files never change](backups-in-buckets.md)
 
 ## The runtime and the code
 
@@ -153,6 +169,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [Which classes were split, and which mechanisms stay apart](splits-and-mechanisms.md)
 - [A short manual](short-manual.md)
 - [Rolling only from the last release](dropping-cluster-version-4.md)
+- [A gateway's call stays on one thread](one-thread.md)
 
 ## Tests and trials
 

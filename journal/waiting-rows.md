@@ -99,3 +99,8 @@ The gain of each change by itself, and the time to restart, were not measured.
 - A change to one object rewrites its page of 16 headers, and its block's delta. With keys far apart, compacting those is now RocksDB's largest cost. A log of changed headers would end that, but every scan of pages would have to merge it.
 - The cleaner's saves write each busy page about once a second, whatever the interval.
 - Stores and collectors are still some fifty times above their floor at this rate.
+
+## The corrected caches
+
+`7f8820a1`, which also has other changes to commits, ran beside `48025e1c` with a window of 10 s, at 588 and 525 transactions a second. It is one run on starved cores, with the JIT still at work.
+The stores took 791 µs against 852, and the collectors 435 against 560. RocksDB's look-ups took 29 against 31 in one store, and 1 against 4 in one collector. The median erasure lag was 9.3 s against 9.7.

@@ -83,6 +83,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [A repeated undo said that it had left out objects which it had restored](undo-repeat-called-restored-objects-left-out.md)
 - [An audit of a wide level never ended, and so neither did an import](wide-level-kept-an-import-from-ending.md)
 - [A backup to a URL went into a local folder](url-was-taken-for-a-folder.md)
+- [`restore-subtree` made a call for each object that it shared with the database](subtree-explained-each-shared-object.md)
 
 ## Preview, explain, undo and the status page
 
@@ -203,6 +204,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [Two waiting detaches that shared a subtree misled the status and the dialogs](shared-subtree-of-two-questions.md)
 - [A batch held every change of every hub](batch-held-every-hubs-changes.md)
 - [A wide edit was decoded for every row](wide-edit-decoded-for-every-row.md)
+- [Two judges undid each other's work](two-judges-undid-each-other.md)
 
 ## The window, lags and orders
 
@@ -273,6 +275,9 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [A small orphan waited for the walk of a long live list](small-orphan-waits-for-chain.md)
 - [A sweep that had to lower a long list failed for ever](way-down-never-ends.md)
 - [A quick sweep over many wide objects timed out for ever](wide-rows-time-out.md)
+- [A late witness held up a set that was ready](a-late-witness-held-up-a-set.md)
+- [The audit of a new index gathered every id on one collector](new-index-listed-every-id.md)
+- [A scan of the past had no bound](scan-of-the-past-had-no-bound.md)
 
 ## Disk space and erasure
 
@@ -306,6 +311,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [Stores that restarted swamped the leader](restarted-stores-swamped-the-leader.md)
 - [Versions that were kept for an undo hid all other late erasure](kept-versions-hid-late-erasure.md)
 - [A question kept the old bodies of objects that had been reclaimed](reclaimed-objects-kept-their-versions.md)
+- [Starved compactions stalled saves](starved-compactions-stalled-saves.md)
 
 ## Damage, copies and placement
 
@@ -344,6 +350,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [Three damaged tables never mended, and one bad row could stop a partition](three-damaged-tables-never-mended.md)
 - [Two drains never ended](two-drains-never-ended.md)
 - [The loss of a zone filled the other zones' disks](lost-zone-filled-the-others.md)
+- [Nodes that had gone left no trace, and two racks looked healthy](gone-nodes-left-no-trace.md)
 
 ## The ledger and its recovery
 
@@ -386,6 +393,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [A leader whose entries did not arrive kept the lead](half-dead-leader-kept-the-lead.md)
 - [A ledger member with a slow disk ran out of heap](slow-follower-ran-out-of-heap.md)
 - [Slow members kept the lead in two cases that 0.4.0 had handled](slow-members-kept-the-lead.md)
+- [A handover could stop commits for over five seconds](handover-stopped-commits-for-five-seconds.md)
 
 ## Gateways, clients and commits
 
@@ -539,3 +547,4 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [A Python test lost its ports while its cluster was down](python-test-lost-its-ports.md)
 - [The server's tests logged a leaked buffer](tests-leaked-buffers.md)
 - [Tests could skip in silence in CI](tests-skipped-in-silence.md)
+- [Two tests raced with what they tested](two-tests-raced.md)
