@@ -47,7 +47,7 @@ public final class Trace {
                   copies(topology, Role.COLLECTOR),
                   names(topology.nodes().stream().filter(node -> !node.up()).toList()));
       // An array prints as its address, which differs from run to run.
-      default -> record.toString().replaceAll(", \\w+=\\[[BIJ]@\\w+", "");
+      default -> record.toString().replaceAll("(, )?\\w+=\\[[BIJ]@\\w+", "");
     };
   }
 
