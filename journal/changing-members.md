@@ -25,7 +25,7 @@ Three things in Ratis were in the way.
 - **It refuses a vote to a candidate that its own log does not list.** With two members and one rolled back, nobody could ever win. The gate gives such a vote under the voter's own name.
 - **A leader elected during a change goes straight to the new list.** We had meant to accept half of an even list as evidence, since half meets every majority. It does not meet the next list's, so four members need all four to compare.
 
-**A member that was once alone** cannot be outvoted, since its old disk needs nobody. It runs alone only if every address in its `--ledgers` answers, and after listening for a second, in which proven members announce their list.
+**A member that was once alone** cannot be outvoted, since its old disk needs nobody. It runs alone only if every address in its `--ledgers` answers, and after listening for a second, in which the others announce their list.
 Nodes that know of the change also refuse a founder that counts one member.
 
 ## Evidence
@@ -55,5 +55,5 @@ Seed 680 then showed a node that stayed in its old seat, since the model did not
 
 - Disks may go bad only in a ledger of three or more whose last change is complete. Before that, an election inside the change, a cut and a rollback together could lose a commit.
 - If the leader's disk is lost when only the member that is being removed has the change, nobody can be elected. Stopping that member and forcing recovery should end it; that was not tried.
-- A founder's disk from when it was alone, with settings as old, leads by itself if no other member reaches it within a second. Nothing on that machine could tell. The status names members whose settings would allow it.
+- A founder's disk from when it was alone, with settings as old, leads by itself if no other member reaches it within a second. Nothing on that machine could tell. It [gives way](bugs/once-lone-member-undid-commits.md) once one does. The status names members whose settings would allow it.
 - Once the list has changed, the log holds the addresses. A member then moves by being added and removed, so all cannot move at once.

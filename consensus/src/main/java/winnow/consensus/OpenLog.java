@@ -150,6 +150,12 @@ final class OpenLog implements Closeable {
     }
   }
 
+  /** Blocks. It deposes this member, which stands again at once. */
+  boolean skipTerms(long count) {
+    fence(term() + count);
+    return candidacy.stand();
+  }
+
   private void endTerm(long term) {
     try {
       fence(term + 1);

@@ -25,6 +25,7 @@ import winnow.consensus.pace.LeaderPace;
 import winnow.consensus.restart.KnownMembers;
 import winnow.consensus.restart.LeaderExitWatch;
 import winnow.consensus.restart.LeaderHandover;
+import winnow.consensus.restart.LoneTerms;
 import winnow.consensus.restart.Losses;
 import winnow.consensus.restart.MemberCalls;
 import winnow.consensus.restart.MemberChange;
@@ -386,6 +387,9 @@ public final class RatisConsensus implements Consensus, Closeable {
     var reply = Blocking.await(loop, () -> open.appends().reconfigure(from, to));
     while (!reply.isDone() && open.isAlive()) {
       loop.sleep(UPKEEP_MS);
+    }
+    if (from.seats().size() == 1 && open.members().seats().size() > 1) {
+      Blocking.await(loop, () -> open.skipTerms(LoneTerms.LEAP));
     }
     if (reply.state() != Future.State.SUCCESS || !reply.resultNow().isSuccess()) {
       throw new Unavailable(

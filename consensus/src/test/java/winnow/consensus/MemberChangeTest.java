@@ -8,6 +8,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The members change under real Ratis servers, and disks come back with old lists or none. */
 class MemberChangeTest {
@@ -60,6 +62,39 @@ class MemberChangeTest {
       members.assertNoLeader();
 
       members.start(2);
+      members.commit("after the rollback");
+      members.awaitAgreement();
+    }
+  }
+
+  /** Its first term is the one in which the others went on. After three, it would be ahead. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void oneThatHasLedUnheardGivesWayToTheOthers(int terms) throws IOException {
+    try (Members members = Members.started(root, 1)) {
+      List<String> itself = List.copyOf(members.addresses);
+      members.stop(0);
+      Members.Backup alone = members.backUp(0);
+      members.start(0);
+      for (int i = 0; i < 20; i++) {
+        members.commit("alone " + i);
+      }
+      members.add();
+      members.add();
+      members.commit("among three");
+      members.awaitAgreement();
+      members.stopAll();
+      members.rollBack(alone);
+      for (int term = 0; term < terms; term++) {
+        members.stopAll();
+        members.start(0, itself);
+        members.commit("astray " + term);
+        members.acknowledged.removeLast();
+      }
+
+      members.startAll();
+
+      members.await("its return", () -> members.node(0).entries().contains("among three"));
       members.commit("after the rollback");
       members.awaitAgreement();
     }

@@ -89,6 +89,10 @@ public final class KnownMembers {
         && list.version() >= own.version() - (own.isChanging() ? 1 : 0);
   }
 
+  LedgerMembers announced() {
+    return announced;
+  }
+
   void announced(LedgerMembers list) {
     if (list.version() >= announced.version()) {
       announced = list;

@@ -48,6 +48,10 @@ public final class RestartRule {
   private final Participant participant;
 
   private volatile @Nullable RejoinTerms admission;
+
+  /** Whether it is proven only by having heard of no other member. It then obeys none. */
+  private volatile boolean alone;
+
   private boolean proven;
   private long complainAt;
   private long leaderlessSince;
@@ -77,6 +81,9 @@ public final class RestartRule {
     network.serve(
         MemberCalls.Fence.class,
         fence -> {
+          if (alone && fence.term() > 0) {
+            throw new Unavailable("this member leads by itself");
+          }
           farewells.forgetAll();
           participant.fence(fence.term(), fence.epochAbove());
           return participant.standing(proven);
@@ -94,9 +101,10 @@ public final class RestartRule {
     loop.repeat(POLL_MS, this::turn);
   }
 
-  /** Null while the member is shut. Any thread may ask. */
+  /** Null while the member is shut, or alone. Any thread may ask. */
   public @Nullable RejoinTerms admission() {
-    return admission;
+    RejoinTerms terms = admission;
+    return alone ? null : terms;
   }
 
   public boolean proven() {
@@ -110,6 +118,7 @@ public final class RestartRule {
     leaderlessSince = loop.millis();
     admission = null;
     proven = false;
+    alone = false;
   }
 
   /** In a fiber: shuts this member for good, and leaves word of all that it has promised. */
@@ -136,6 +145,15 @@ public final class RestartRule {
 
   private void turn() {
     seating.invitedTo().ifPresent(this::moveTo);
+    alone = alone && proven && seating.listsOnlyItself();
+    if (alone && seating.isOvertaken()) {
+      LOG.error(
+          "this member has led by itself, but its disk is an old copy, and the ledger's members are"
+              + " {}. It gives up all that it wrote, and rejoins them. Correct its --ledgers",
+          members.named());
+      forget();
+      participant.withdraw();
+    }
     if (proven || stopping) {
       return;
     }
@@ -148,7 +166,9 @@ public final class RestartRule {
     MemberPoll survey = seating.poll();
     seating.listedIn(survey.list()).ifPresent(this::moveTo);
     if (seating.isAlone(survey)) {
-      admit(new RejoinTerms(0, Place.START), 0, began);
+      alone = life == began;
+      admit(new RejoinTerms(survey.fenceTerm() + LoneTerms.skip(loop.random()), Place.START), 0, began);
+      var _ = network.call(self, new MemberCalls.Stand(), VOUCH_TIMEOUT_MS);
     } else if (survey.answers().containsKey(self) || members.isInvited()) {
       rejoin(survey, held, began);
     } else {
@@ -195,7 +215,7 @@ public final class RestartRule {
   }
 
   private void compare(MemberPoll first, long began) {
-    long term = first.fenceTerm();
+    long term = first.fenceTerm() + (first.list().everyone().size() == 2 ? LoneTerms.LEAP : 0);
     MemberPoll fenced =
         MemberPoll.take(network, first.list(), new MemberCalls.Fence(term, first.epochAbove()));
     if (suffices(fenced)) {

@@ -10,7 +10,8 @@ import winnow.runtime.Unavailable;
 
 /**
  * Finds a member the ledger's newest list, and its own seat in it. Its disk may hold an old list or
- * none, and so may its settings. So members that are proven keep telling the others theirs.
+ * none, and so may its settings. So members keep telling the others theirs. One that is not
+ * proven tells only a list that is in force or was, which is true of any disk.
  */
 final class Seating {
   private static final long ANNOUNCE_MS = 250;
@@ -42,7 +43,7 @@ final class Seating {
         ANNOUNCE_MS,
         () -> {
           LedgerMembers list = members.current();
-          if (rule.proven() && list.isChanged() && members.isMember()) {
+          if ((rule.proven() || !list.isChanging()) && list.isChanged() && members.isMember()) {
             list.addresses()
                 .forEach(to -> network.call(to, new MemberCalls.Announce(to, list), LISTEN_MS));
           }
@@ -81,16 +82,30 @@ final class Seating {
   /** No poll can outvote the old disk of a member that was once alone, so all must agree. */
   boolean isAlone(MemberPoll poll) {
     return poll.list().everyone().equals(List.of(members.self()))
+        && !isOvertaken()
         && poll.answers().containsKey(members.self())
         && poll.heardFrom().containsAll(members.named())
         && loop.millis() - startMs >= LISTEN_MS;
+  }
+
+  boolean listsOnlyItself() {
+    return members.current().everyone().equals(List.of(members.self()));
+  }
+
+  /** Whether a change has been completed that its log knows nothing of. */
+  boolean isOvertaken() {
+    LedgerMembers list = members.announced();
+    return !list.isChanging() && list.version() > members.current().version();
   }
 
   private Request.Done hear(MemberCalls.Announce announce) {
     if (!announce.to().equals(members.self())) {
       throw new Unavailable("this ledger node's address is " + members.self());
     }
-    members.announced(announce.list());
+    LedgerMembers list = announce.list();
+    if (list.seatOf(members.self()).isEmpty() || list.version() >= members.current().version()) {
+      members.announced(list);
+    }
     return new Request.Done();
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.consensus.restart.ModelRaft.Disk;
 
 /** Old lists and old farewells, lined up as random histories seldom do. */
@@ -27,6 +28,39 @@ class RareHistoriesTest {
 
     history.recover();
     assertThat(history.run("m0").list().addresses()).hasSize(3);
+  }
+
+  @Test
+  void itAlsoHearsOfThemFromOneThatIsNotProven() {
+    boot(1);
+    Disk alone = history.run("m0").disk();
+    toggle("m1");
+    toggle("m2");
+
+    history.world.wires().partition(List.of("m0", "m1"), List.of("m2"));
+    history.restart("m1", history.run("m1").disk());
+    history.restart("m0", alone, List.of("m0"));
+
+    assertStaysShut("m0");
+    assertThat(history.run("m0").proven()).isFalse();
+    history.recover();
+    assertThat(history.run("m0").list().addresses()).hasSize(3);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/once-lone-member-undid-commits.md",
+      withExceptions = AssertionError.class)
+  void itWaitsIfItIsCutOffFromThem() {
+    boot(1);
+    Disk alone = history.run("m0").disk();
+    toggle("m1");
+    toggle("m2");
+    history.world.wires().partition(List.of("m0"), List.of("m1", "m2"));
+
+    history.restart("m0", alone, List.of("m0"));
+
+    assertThat(history.world.runUntil(history.run("m0")::proven, 10_000)).isFalse();
   }
 
   @Test
@@ -76,6 +110,27 @@ class RareHistoriesTest {
 
     assertThat(history.world.runUntil(history.run("m0")::proven, 30_000)).isTrue();
     history.awaitCommit();
+  }
+
+  @Test
+  void aDiskThatIsRolledBackAfterACleanStopGivesNoVoteToAShorterLog() {
+    boot(5);
+    history.stop("m0");
+    Disk atEarlierStop = history.run("m0").disk();
+    history.restart("m0", atEarlierStop);
+    history.recover();
+    history.world.wires().partition(List.of("m0", "m3", "m4"), List.of("m1", "m2"));
+    history.world.runFor(10_000);
+    history.awaitCommit();
+    history.world.wires().heal();
+    history.world.wires().partition(List.of("m0", "m1", "m2"), List.of("m3", "m4"));
+
+    history.stop("m0");
+    history.restart("m0", atEarlierStop);
+
+    assertThat(history.world.runUntil(history.run("m0")::isAdmitted, 30_000)).isTrue();
+    assertThat(history.world.runUntil(history.run("m0")::proven, 30_000)).isFalse();
+    history.recover();
   }
 
   @Test
