@@ -1,4 +1,6 @@
+import os
 import pickle
+import signal
 import socket
 from datetime import timedelta
 from pathlib import Path
@@ -187,6 +189,60 @@ def test_orders_take_effect(client: winnow.Client) -> None:
         operator.drain("nobody")
     with pytest.raises(winnow.InvalidError, match="12345"):
         operator.approve_sweep(12345)
+
+
+def test_an_operator_holds_repairs_back(client: winnow.Client) -> None:
+    operator, before = client.operator, client.status()
+    operator.set_repair_after(timedelta(minutes=30))
+    operator.set_maintenance("store-1", timedelta(hours=2))
+
+    status = client.status()
+    assert status.repair_after_ms == 30 * 60_000
+    assert [(it.rack, round(it.remaining_ms / 3_600_000)) for it in status.maintenance] == [
+        ("store-1", 2)
+    ]
+
+    operator.set_maintenance("store-1", timedelta(0))
+    operator.set_repair_after(timedelta(milliseconds=before.repair_after_ms))
+    until(lambda: not client.status().maintenance)
+    with pytest.raises(winnow.InvalidError, match="10 seconds"):
+        operator.set_repair_after(timedelta(seconds=1))
+    with pytest.raises(winnow.InvalidError, match="nowhere"):
+        operator.set_maintenance("nowhere", timedelta(hours=1))
+
+
+def test_a_ledger_member_is_added_removed_and_forgotten(tmp_path: Path) -> None:
+    with Cluster(tmp_path, offset=50) as cluster, cluster.client(timeout=120) as client:
+
+        def names() -> dict[str, bool]:
+            return {node.name: node.up for node in client.status().nodes}
+
+        def have(*members: str) -> bool:
+            status = client.status()
+            return set(status.ledgers) == set(members) and not status.wanted_ledgers
+
+        def is_forgotten() -> bool:
+            try:
+                return client.operator.forget_node("ledger-2") > 0
+            except winnow.InvalidError as refusal:
+                if "is running" not in str(refusal):
+                    raise
+                return False
+
+        cluster.command("up", "--ledgers=2")
+        founder, second = (cluster.node(f"ledger-{number}")["address"] for number in (1, 2))
+        until(lambda: names().get("ledger-2"))
+        client.operator.add_ledger_member(second)
+        until(lambda: have(founder, second))
+        child = publish(client, b"among two")
+
+        client.operator.remove_ledger_member(second)
+        until(lambda: have(founder))
+        os.kill(cluster.node("ledger-2")["pid"], signal.SIGKILL)
+        until(is_forgotten)
+
+        assert "ledger-2" not in names()
+        assert client.get(child).data == b"among two"
 
 
 def test_an_operator_undoes_a_commit_or_its_drops(client: winnow.Client) -> None:

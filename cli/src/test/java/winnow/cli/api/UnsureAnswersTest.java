@@ -10,6 +10,9 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -18,6 +21,7 @@ import winnow.cli.SharedCluster;
 import winnow.cli.SharedCluster.Output;
 import winnow.v1.CommitReply;
 import winnow.v1.Done;
+import winnow.v1.DrainRequest;
 import winnow.v1.ExplainReply;
 import winnow.v1.ExplainRequest;
 import winnow.v1.OperatorGrpc;
@@ -38,6 +42,7 @@ class UnsureAnswersTest {
   private static final long REACHABLE = 9;
 
   private final List<String> calls = new CopyOnWriteArrayList<>();
+  private final Queue<StatusReply> statuses = new ConcurrentLinkedQueue<>();
   private volatile boolean previewIsComplete;
 
   private final Server gateway =
@@ -85,6 +90,19 @@ class UnsureAnswersTest {
     assertThat(calls).containsExactly("ticket", "status", "preview", "grace");
   }
 
+  @Test
+  void aDrainSaysOnceWhichStoresLackRoomAndWaits() {
+    var store = StatusReply.Node.newBuilder().setName("store-1").setRole("store").setCopies(4);
+    var blocked = StatusReply.newBuilder().addNodes(store).addStoresWithoutRoom("store-2").build();
+    statuses.addAll(List.of(blocked, blocked));
+
+    Output output = winnow("drain", "store-1");
+
+    assertThat(statuses).isEmpty();
+    assertThat(output.err()).containsOnlyOnce("would fill these stores past 85%: store-2.");
+    assertThat(output.out()).contains("can be stopped");
+  }
+
   private Output winnow(Object... words) {
     Stream<String> options =
         Stream.of("--url=http://127.0.0.1:" + gateway.getPort(), "--token=any", "--timeout=5s");
@@ -100,7 +118,8 @@ class UnsureAnswersTest {
     @Override
     public void status(StatusRequest request, StreamObserver<StatusReply> observer) {
       calls.add("status");
-      answer(observer, StatusReply.newBuilder().setGraceMs(600_000).build());
+      StatusReply usual = StatusReply.newBuilder().setGraceMs(600_000).build();
+      answer(observer, Objects.requireNonNullElse(statuses.poll(), usual));
     }
 
     @Override
@@ -131,6 +150,11 @@ class UnsureAnswersTest {
     public void preview(PreviewRequest request, StreamObserver<PreviewReply> observer) {
       calls.add("preview");
       answer(observer, PreviewReply.newBuilder().setComplete(previewIsComplete).build());
+    }
+
+    @Override
+    public void drain(DrainRequest request, StreamObserver<Done> observer) {
+      answer(observer, Done.newBuilder().setTid(1).build());
     }
 
     @Override

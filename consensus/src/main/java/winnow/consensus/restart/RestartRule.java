@@ -167,7 +167,10 @@ public final class RestartRule {
     seating.listedIn(survey.list()).ifPresent(this::moveTo);
     if (seating.isAlone(survey)) {
       alone = life == began;
-      admit(new RejoinTerms(survey.fenceTerm() + LoneTerms.skip(loop.random()), Place.START), 0, began);
+      admit(
+          new RejoinTerms(survey.fenceTerm() + LoneTerms.skip(loop.random()), Place.START),
+          0,
+          began);
       var _ = network.call(self, new MemberCalls.Stand(), VOUCH_TIMEOUT_MS);
     } else if (survey.answers().containsKey(self) || members.isInvited()) {
       rejoin(survey, held, began);

@@ -10,8 +10,8 @@ import winnow.runtime.Unavailable;
 
 /**
  * Finds a member the ledger's newest list, and its own seat in it. Its disk may hold an old list or
- * none, and so may its settings. So members keep telling the others theirs. One that is not
- * proven tells only a list that is in force or was, which is true of any disk.
+ * none, and so may its settings. So members keep telling the others theirs. One that is not proven
+ * tells only a list that is in force or was, which is true of any disk.
  */
 final class Seating {
   private static final long ANNOUNCE_MS = 250;
