@@ -42,8 +42,8 @@ def test_the_manual_runs_from_a_wheel_on_the_oldest_protobuf(
 ) -> None:
     run(sys.executable, "-m", "pip", "wheel", "--no-deps", "-w", tmp_path, sources / "python")
     shutil.rmtree(sources)
-    python = install(tmp_path, *tmp_path.glob("*.whl"), "protobuf==4.25.*")
-    assert_has_the_section_and_the_command(python)
+    (wheel,) = tmp_path.glob("*.whl")
+    python = install(tmp_path, wheel, "protobuf==4.25.*")
     manual = (CHECKOUT / "docs/applications.md").read_text()
     program = "".join(re.findall(r"```python\n(.*?)```", manual, re.DOTALL))
     (tmp_path / "manual.py").write_text(program.replace("~/winnow-data", str(cluster.folder)))
@@ -51,11 +51,15 @@ def test_the_manual_runs_from_a_wheel_on_the_oldest_protobuf(
     assert "Hello" in run(python, "manual.py", cwd=tmp_path)
     run(sys.executable, "-m", "mypy", "--strict", "manual.py", cwd=tmp_path)
 
+    run(python.with_name("pip"), "install", f"{wheel}[zodb]")
+    assert_has_the_section_and_the_command(python)
+
 
 def test_one_from_git_does_not_hide_stubs_for_the_stock_grpc_library(
     cluster: Cluster, sources: Path, tmp_path: Path
 ) -> None:
-    python = install(tmp_path, f"git+file://{sources}#subdirectory=python", "grpcio-tools")
+    package = f"winnowdb[zodb] @ git+file://localhost{sources}#subdirectory=python"
+    python = install(tmp_path, package, "grpcio-tools")
     outputs = "--python_out=.", "--grpc_python_out=."
     protoc = python, "-m", "grpc_tools.protoc", f"-I{sources / PROTOS}", *outputs
     run(*protoc, "winnow/v1/winnow.proto", cwd=tmp_path)
