@@ -175,7 +175,8 @@ public final class LedgerTable {
     state.requests().save(state.clockMs(), rows::add);
     state.openSets().save(rows::add);
     state.prepared().save(state.clockMs(), rows::add);
-    state.staged().save(state.clockMs(), head.log().marks().getFirst().tid(), rows::add);
+    long cutThrough = head.log().marks().getFirst().tid();
+    state.staged().save(state.clockMs(), state.history(), cutThrough, rows::add);
     state.metadata().save(expiredMetadata, state.clockMs(), rows::add);
     changes.save(rows::add);
     drops.save(rows::add);

@@ -283,8 +283,11 @@ public final class StagedParts {
    *
    * @param cutThrough no commit up to this TID is served from the consensus log any more
    */
-  void save(long clockMs, long cutThrough, Consumer<KeyValues.Change> changes) {
+  void save(
+      long clockMs, ClockHistory history, long cutThrough, Consumer<KeyValues.Change> changes) {
     while (!committed.isEmpty() && committed.getFirst().tid() <= cutThrough) {
+      // The cut may come long after these bodies have died.
+      erasure.removedAt(history.notBeforeMs(committed.getFirst().tid() - 1));
       for (long row : committed.removeFirst().rows()) {
         rows.forget(row);
         obsolete.add(row);

@@ -157,7 +157,7 @@ final class PrepareMutants {
                   "staged_saved",
                   drop(
                       "ledger/state/LedgerTable",
-                      "state.staged().save(state.clockMs(), head.log().marks().getFirst().tid(), rows::add);")),
+                      "state.staged().save(state.clockMs(), state.history(), cutThrough, rows::add);")),
               "api.PartStoriesTest",
               "partsReferToEachOtherAndOutliveLogCutsStateCopiesAndRestarts",
               "was not staged"),

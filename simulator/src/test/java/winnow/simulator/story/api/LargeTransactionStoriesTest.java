@@ -48,6 +48,28 @@ class LargeTransactionStoriesTest {
   }
 
   @Test
+  void theErasureLagCountsDeadBodiesInPartsUntilTheyHaveLeftTheLedgersDisks() {
+    long before = story.diskBytes(Role.LEDGER);
+    stage(BODY_BYTES);
+    prepare();
+    Node away = story.fleet.nodes(Role.STORE).getFirst();
+    away.machine().crash();
+    finish();
+    story.commit(draft -> draft.create(folder));
+    story.world.runFor(60_000);
+    away.start();
+
+    for (int second = 0; second < 120; second++) {
+      long lagMs = story.status().erasureLagMs();
+      if (story.diskBytes(Role.LEDGER) > before + (6 << 20)) {
+        assertThat(lagMs).as("after %d s", second).isGreaterThan(50_000);
+      }
+      story.world.runFor(1_000);
+    }
+    assertThat(story.diskBytes(Role.LEDGER)).isLessThan(before + (3 << 20));
+  }
+
+  @Test
   void whatAValidatedPartLinksIsKeptAlsoUnderTheNextLeader() {
     long orphan = story.child(ROOT);
     story.unlink(ROOT, orphan);

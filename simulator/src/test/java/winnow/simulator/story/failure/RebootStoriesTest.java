@@ -19,6 +19,7 @@ import winnow.model.message.Order;
 import winnow.model.message.StoreCalls;
 import winnow.replica.ReplicaTuning;
 import winnow.replica.partition.generation.SavedCopy;
+import winnow.replica.stream.StreamCalls;
 import winnow.runtime.Unavailable;
 import winnow.simulator.cluster.Layout;
 import winnow.simulator.cluster.Node;
@@ -122,6 +123,45 @@ class RebootStoriesTest {
     store.wipe();
     beginCatchingUp();
     editUntilWhole(snapshots);
+  }
+
+  @Test
+  void soAreThoseThatACommitInPartsIsReplacingWhenTheCopyEnds() {
+    story.order(new Order.Hold("keep", 3_600_000));
+    miss(() -> editEach(0));
+    store.wipe();
+    beginCatchingUp();
+    answerMs = 5_000;
+    long edited = editEach(1);
+    Api.Transaction whole =
+        story.transaction(
+            1_050_000, draft -> IntStream.range(0, 5).forEach(i -> draft.write(folder[400 - 40 * i])));
+    long[] parts =
+        whole.writes().reversed().stream()
+            .map(put -> new Api.Transaction(whole.requestId(), List.of(put), List.of()))
+            .mapToLong(part -> story.ask(() -> story.client.stage(part, 120_000)))
+            .toArray();
+    var own = new Api.Transaction(whole.requestId(), List.of(), List.of());
+    story.ask(() -> story.client.prepare(whole, own, parts, new Api.Lease(120_000, false)));
+    long tid = story.ask(() -> story.client.finish(whole.requestId()));
+
+    story
+        .world
+        .wires()
+        .delay(
+            it ->
+                it.request() instanceof StreamCalls.Pull pull
+                        && pull.audience() == Role.STORE
+                        && pull.positions().stream()
+                            .anyMatch(at -> at.tid() >= tid - parts.length && at.tid() < tid)
+                    ? 20_000
+                    : 0);
+    story.world.runFor(5_000);
+    assertThat(store.counter("replicas_copied")).as("copies that have ended").isOne();
+    story.world.wires().delay(_ -> 0);
+    awaitHealth();
+
+    assertReadsAlone(List.of(edited));
   }
 
   private void editUntilWhole(List<Long> snapshots) {
