@@ -52,6 +52,12 @@ The ledger now logs the time of such a refusal, and the floor waits where it was
 - **Bound.** An attempt that comes after an orphan's own window gives it no more time, since nothing tells it from any other upload. Only named links and `keep` do.
 - **Tests.** `WayBackStoriesTest.noWindowEndsWhileWorkWithUnseenLinksWaitsForRoom` failed first, and the one after it shows that the disk is freed. The test of `keep` now looks after that wait.
 
+## One refused upload stopped reclaiming for a whole window
+
+An independent tester (a model) saw that the floor stood for a whole window after room was made, which is three days in the guide for ZODB. A story with a window of 20 minutes showed it.
+Now the floor moves again once there has been room for ten minutes. It stays behind by as long as it stood, so each window that was open gains that time. Windows of ten minutes or less behave as before.
+That story took too long to keep, so `RefusedLinksTest` checks the rule. While the disk stays full, the floor still stands for up to a window and ten minutes, and an election begins the ten minutes again.
+
 ## A full disk in German
 
 A node looked for "No space left on device" in a failure. With `LANGUAGE=de` it did not find that, so it would have stopped where it should wait. A failed `fallocate` said only "errno 28", and was missed in every language.

@@ -44,6 +44,15 @@ public record RefusedLinks(List<Group> groups) {
     public boolean lastsAt(long clockMs, long fullAtMs, long graceMs) {
       return clockMs - graceMs < Math.clamp(fullAtMs, atMs, atMs + WAITS_MS);
     }
+
+    /**
+     * While it lasts, the floor waits where it was due at this time. Once there has been room for
+     * {@link #WAITS_MS}, that moves on, so each window has gained that much and the whole wait.
+     */
+    public long windowsOpenAtMs(long clockMs, long fullAtMs) {
+      long withRoomMs = clockMs - Math.max(fullAtMs, atMs);
+      return unseenAtMs == NEVER ? NEVER : unseenAtMs + Math.max(0, withRoomMs - WAITS_MS);
+    }
   }
 
   public long bytes() {

@@ -28,6 +28,20 @@ class RefusedLinksTest {
   }
 
   @Test
+  void unseenLinksStopTheFloorOnlyUntilThereHasBeenRoomForTenMinutes() {
+    long threeDaysMs = 3 * 86_400_000;
+    RefusedLinks.Group refusal =
+        RefusedLinks.NONE
+            .plus(new LinksRefused(new IdSet(), true), 5_000, threeDaysMs)
+            .groups()
+            .getFirst();
+
+    assertThat(refusal.windowsOpenAtMs(3_600_000, 3_600_000)).as("still full").isEqualTo(5_000);
+    assertThat(refusal.windowsOpenAtMs(700_000, 100_000)).isEqualTo(5_000);
+    assertThat(refusal.windowsOpenAtMs(760_000, 100_000)).isEqualTo(65_000);
+  }
+
+  @Test
   void tooManyIdsKeepEverythingForOneLife() {
     IdSet sparse = IdSet.of(LongStream.range(0, 300_000).map(i -> i << 20).toArray());
     RefusedLinks links = RefusedLinks.NONE.plus(new LinksRefused(sparse, false), 0, GRACE_MS);

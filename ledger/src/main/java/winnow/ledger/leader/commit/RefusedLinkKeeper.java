@@ -78,7 +78,10 @@ final class RefusedLinkKeeper {
 
   /** No window may end that was still open at this reading of the window's clock. */
   long unseenSinceMs() {
-    return lasting().mapToLong(RefusedLinks.Group::unseenAtMs).min().orElse(RefusedLinks.NEVER);
+    return lasting()
+        .mapToLong(group -> group.windowsOpenAtMs(state.clock().certainMs(), fullAtMs))
+        .min()
+        .orElse(RefusedLinks.NEVER);
   }
 
   IdSet keptAmong(OpenSet set) {

@@ -135,7 +135,8 @@ class RebootStoriesTest {
     long edited = editEach(1);
     Api.Transaction whole =
         story.transaction(
-            1_050_000, draft -> IntStream.range(0, 5).forEach(i -> draft.write(folder[400 - 40 * i])));
+            1_050_000,
+            draft -> IntStream.range(0, 5).forEach(i -> draft.write(folder[400 - 40 * i])));
     long[] parts =
         whole.writes().reversed().stream()
             .map(put -> new Api.Transaction(whole.requestId(), List.of(put), List.of()))
