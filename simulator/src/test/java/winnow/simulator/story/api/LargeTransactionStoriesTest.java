@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import winnow.gateway.Refusal;
 import winnow.ledger.PartCalls;
 import winnow.model.Role;
 import winnow.model.log.LedgerRecord;
@@ -204,6 +205,22 @@ class LargeTransactionStoriesTest {
     story.ask(() -> story.client.listVersions(other, 0, 1));
 
     assertThat(story.client.loop().millis() - startMs).as("two pulls").isLessThan(2_000);
+  }
+
+  @Test
+  void aLateUndoOfOneThatDroppedOnlyALinkToItselfIsNotCalledTooLarge() {
+    story.link(folder[1], folder[1]);
+    story.fleet.nodes(Role.COLLECTOR).forEach(it -> it.machine().crash());
+    whole = story.transaction(16, draft -> draft.unlink(folder[1], folder[1]));
+    parts = stageInTwos();
+    prepare();
+    long tid = finish();
+    story.world.runFor(310_000); // The stores wait five minutes for the collectors.
+
+    Order.Ticket ticket = story.ask(story.client::newTicket);
+    assertThatThrownBy(() -> story.ask(story.client.undo(ticket, tid, true)))
+        .hasMessageContaining("has left the grace window")
+        .isInstanceOf(Refusal.class);
   }
 
   private void slowTheStoresPulls() {
