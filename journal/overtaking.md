@@ -6,7 +6,7 @@ An independent tester (a model) saw ordinary orphans wait 73 to 94 s beside a st
 ## What we built
 
 `Overtaking` runs beside the judge. Whenever that is behind the window, it hands stretches of due TIDs to the collectors, one at a time to each, and the newest first.
-The rule for one commit, in `DueCommit`, has not changed. A commit first gets an eighth of its share. Those that need more are searched afterwards, if their partition is not resting from a search that found nothing.
+The rule for one commit, in `DueCommit`, has not changed. A commit first gets an eighth of its share. Those that need more are searched afterwards, by two partitions of a node at a time, unless theirs is resting from a search that found nothing.
 
 | option | built | verdict |
 | --- | --- | --- |

@@ -1,6 +1,7 @@
 package winnow.collector;
 
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import winnow.collector.analyser.Analyser;
 import winnow.collector.analyser.Share;
 import winnow.collector.explain.ReclaimHistory;
@@ -28,8 +29,12 @@ public final class IndexKind implements ReplicaKind<Share> {
   /** One part in so many of the heap is the copies' {@link SpareMemory}. */
   private static final int SPARE_PARTS = 8;
 
+  /** So many of a node's copies search overtaking commits at length. Each holds many rows. */
+  private static final int DEAR_SEARCHES = 2;
+
   private final CollectorTuning limits;
   private final SpareMemory spare;
+  private final Semaphore dearSearches = new Semaphore(DEAR_SEARCHES);
 
   /** For a node that only splits the log. */
   public IndexKind() {
@@ -62,7 +67,7 @@ public final class IndexKind implements ReplicaKind<Share> {
 
   @Override
   public PartitionState<Share> open(Replica replica) {
-    return new IndexPartition(replica, limits, spare);
+    return new IndexPartition(replica, limits, spare, dearSearches);
   }
 
   @Override

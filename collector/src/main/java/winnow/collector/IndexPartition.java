@@ -1,6 +1,7 @@
 package winnow.collector;
 
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import winnow.collector.analyser.Share;
 import winnow.collector.explain.ExplainService;
 import winnow.collector.explain.ReclaimHistory;
@@ -41,7 +42,8 @@ final class IndexPartition implements PartitionState<Share> {
   private final Judge judge;
   private final Purger purger;
 
-  IndexPartition(Replica replica, CollectorTuning limits, SpareMemory spare) {
+  IndexPartition(
+      Replica replica, CollectorTuning limits, SpareMemory spare, Semaphore dearSearches) {
     this.replica = replica;
     witness = new Witness(replica);
     ReclaimHistory history = new ReclaimHistory(replica, limits.paging().historyBytes());
@@ -57,7 +59,7 @@ final class IndexPartition implements PartitionState<Share> {
     copies = new IndexClient(replica, limits);
     witness.serve(index, copies);
     sweeper = new Sweeper(replica, index, copies, limits);
-    judge = Judge.start(replica, index, copies, sweeper.forOvertaking());
+    judge = Judge.start(replica, index, copies, sweeper.forOvertaking(), dearSearches);
     ExplainService.serve(replica, index, history, judge, sweeper.approvals());
     purger = new Purger(replica, index, copies, limits, sweeper::isBehind);
   }

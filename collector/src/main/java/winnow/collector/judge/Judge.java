@@ -3,6 +3,7 @@ package winnow.collector.judge;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -82,10 +83,19 @@ public final class Judge {
         new OrdinaryCommits(Math.min(DetachCalls.LEAST_LISTED, index.limits().early().objects()));
   }
 
-  /** Runs for as long as the copy lives. */
-  public static Judge start(Replica replica, Index index, IndexClient copies, Reclaimer reclaimer) {
+  /**
+   * Runs for as long as the copy lives.
+   *
+   * @param dearSearches the node's permits to search overtaking commits at length
+   */
+  public static Judge start(
+      Replica replica,
+      Index index,
+      IndexClient copies,
+      Reclaimer reclaimer,
+      Semaphore dearSearches) {
     Judge judge = new Judge(replica, index, copies);
-    Overtaker overtaker = new Overtaker(replica, index, copies, reclaimer);
+    Overtaker overtaker = new Overtaker(replica, index, copies, reclaimer, dearSearches);
     replica.network().serve(JudgeCalls.Overtake.class, replica.partition(), overtaker::take);
     if (replica.partition() == partition(replica.partitions())) {
       replica.loop().repeat(Records.gatherMs(replica) / 2, judge.failures.watching(judge::catchUp));

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import winnow.collector.index.Index;
 import winnow.collector.reading.IndexClient;
@@ -26,8 +27,8 @@ import winnow.runtime.Unavailable;
  * logs no verdict, and the judge will still come to those commits.
  *
  * <p>Each is a {@link DueCommit} of its own, and first gets a brief search. Those that need more
- * are searched afterwards, if this partition has time to spare, and are otherwise left to the
- * judge.
+ * are searched afterwards, if this partition and its node have time to spare, and are otherwise
+ * left to the judge.
  */
 final class Overtaker {
   /** Of the commits that need more than a brief search, so many are searched at a time. */
@@ -39,13 +40,22 @@ final class Overtaker {
   private final Index index;
   private final IndexClient copies;
   private final Judge.Reclaimer reclaimer;
+  private final Semaphore dearSearches;
   private boolean isOnDearCommits;
+  private long restsUntilMs = Long.MIN_VALUE;
 
-  Overtaker(Replica replica, Index index, IndexClient copies, Judge.Reclaimer reclaimer) {
+  Overtaker(
+      Replica replica,
+      Index index,
+      IndexClient copies,
+      Judge.Reclaimer reclaimer,
+      Semaphore dearSearches) {
     this.replica = replica;
     this.index = index;
     this.copies = copies;
     this.reclaimer = reclaimer;
+    this.dearSearches = dearSearches;
+    replica.whenStopped(this::endDearCommits);
   }
 
   /** In a fiber. */
@@ -55,6 +65,21 @@ final class Overtaker {
         .allowance()
         .map(allowance -> new Stretch(request, allowance).take())
         .orElse(new JudgeCalls.Overtaken(request.after(), 0));
+  }
+
+  private boolean beginDearCommits() {
+    if (isOnDearCommits || replica.loop().millis() < restsUntilMs) {
+      return false;
+    }
+    isOnDearCommits = dearSearches.tryAcquire();
+    return isOnDearCommits;
+  }
+
+  private void endDearCommits() {
+    if (isOnDearCommits) {
+      isOnDearCommits = false;
+      dearSearches.release();
+    }
   }
 
   private final class Stretch {
@@ -79,8 +104,7 @@ final class Overtaker {
       SearchMemory memory = new SearchMemory(index.limits().quickRows(), commits.size());
       List<Long> dear = search(commits, memory::share, true);
       reclaim();
-      if (!dear.isEmpty() && !isOnDearCommits) {
-        isOnDearCommits = true;
+      if (!dear.isEmpty() && beginDearCommits()) {
         replica.loop().spawn(() -> takeDear(dear));
       }
       return new JudgeCalls.Overtaken(Math.max(agenda.through(), agenda.large()), commits.size());
@@ -105,11 +129,10 @@ final class Overtaker {
         // They are left to the judge, which has most likely come to them.
       }
       if (!wasOfUse) {
-        replica
-            .loop()
-            .sleep((replica.loop().millis() - beganMs) * replica.partitions() * REST_TIMES);
+        long nowMs = replica.loop().millis();
+        restsUntilMs = nowMs + (nowMs - beganMs) * replica.partitions() * REST_TIMES;
       }
-      isOnDearCommits = false;
+      endDearCommits();
     }
 
     /** Searches the commits side by side, and returns those that need more than their share. */
