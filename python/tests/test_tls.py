@@ -51,8 +51,11 @@ def main(folder: Path) -> None:
             "memory-mib": 512,
         }
         flags = [f"--{name}={value}" for name, value in settings.items()]
-        with subprocess.Popen([CHECKOUT / "winnow", "node", *flags]) as gateway:
+        command = [str(CHECKOUT / "winnow"), "node", *flags]
+        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as gateway:
             try:
+                # On a busy machine it takes longer to start than a client waits.
+                assert any("listens on" in line for line in gateway.stdout or ())
                 check(cluster)
             finally:
                 gateway.terminate()
