@@ -295,19 +295,35 @@ class WayBackStoriesTest extends RescueStories {
     assertThatThrownBy(() -> story.rest.within("an answer", () -> story.client.stage(part, 5_000)))
         .hasMessageContaining("is full");
 
-    Supplier<?> keep =
+    keep(folder[1]);
+    story.unlink(parent, folder[3]);
+    story.world.runFor(400_000);
+    keep(folder[1]);
+    story.world.runFor(300_000);
+    assertThat(story.present(folder[1], folder[2], folder[3])).containsExactly(folder[1]);
+  }
+
+  @Test
+  void aKeepHoldsOnlyWhatWasAnOrphanAtTheTime() {
+    story.order(new Order.SetGrace(20_000));
+    story.commit(draft -> draft.unlink(parent, folder[1]).unlink(parent, folder[2]));
+    leaveFree(600_000);
+
+    keep(folder[1], folder[3]);
+    story.unlink(parent, folder[3]);
+    story.world.runFor(60_000);
+
+    assertThat(story.present(folder[1], folder[2], folder[3])).containsExactly(folder[1]);
+  }
+
+  private void keep(long... ids) {
+    story.ask(
         () ->
             story.client.unjudged(
                 database -> {
-                  database.keep(new long[] {folder[1]});
+                  database.keep(ids);
                   return true;
-                });
-    story.ask(keep);
-    story.unlink(parent, folder[3]);
-    story.world.runFor(400_000);
-    story.ask(keep);
-    story.world.runFor(300_000);
-    assertThat(story.present(folder[1], folder[2], folder[3])).containsExactly(folder[1]);
+                }));
   }
 
   /** What is refused comes ahead of its transaction, so the cluster never hears of the link. */
