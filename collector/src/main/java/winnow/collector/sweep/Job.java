@@ -30,6 +30,9 @@ record Job(
   private static final long FIRST_RETRY_MS = 100;
   private static final int MOST_DOUBLINGS = 4;
 
+  /** A job waits for between one and two times its {@link #delayMs}. */
+  static final long LONGEST_RETRY_MS = 2 * (FIRST_RETRY_MS << MOST_DOUBLINGS);
+
   static Job due(IdSet candidates) {
     return new Job(candidates, false, 0, 0, 0, false, 0, 0);
   }

@@ -24,15 +24,32 @@ record SearchContexts(Replica replica, Index index, IndexClient copies, Approval
 
   private static final int CALLS_A_SLICE = 16;
   private static final int CANDIDATES_A_SLICE = 64;
+  private static final long NEAR_MS = Job.LONGEST_RETRY_MS + 2_000;
+  private static final long WINDOW_POLL_MS = 200;
 
   /** In a fiber: for candidates that are due. */
   SearchContext forDue(Job job, Backlog.Ticket ticket) {
-    if (job.failures() > 0 && leftMs(index.horizon()) > 0) {
-      throw new Unavailable("the window has been lengthened, so the ledger would refuse the set");
+    if (job.failures() > 0) {
+      awaitLengthenedWindow();
     }
     LimitCalls.Allowance allowance = approvals.allowance();
     var view = new Viewpoint(replica.position(), index.horizon(), job.thorough(), ticket.dueMs);
     return make(view.under(allowance), newName(), ticket.after, () -> true);
+  }
+
+  /**
+   * The ledger refuses every due set until a lengthened window has ended. This waits for that if it
+   * may come before the job's next attempt would, and throws otherwise. The window's clock moves in
+   * steps and may stop, so it asks again and again, but not for ever.
+   */
+  private void awaitLengthenedWindow() {
+    long untilMs = replica.loop().millis() + 2 * NEAR_MS;
+    for (long leftMs = leftMs(index.horizon()); leftMs > 0; leftMs = leftMs(index.horizon())) {
+      if (leftMs > NEAR_MS || replica.loop().millis() > untilMs) {
+        throw new Unavailable("the window has been lengthened, so the ledger would refuse the set");
+      }
+      replica.loop().sleep(WINDOW_POLL_MS);
+    }
   }
 
   /**

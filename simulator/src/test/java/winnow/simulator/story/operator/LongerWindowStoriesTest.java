@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static winnow.simulator.story.Story.ROOT;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import winnow.model.log.SweepRecord;
 import winnow.model.message.Order;
 import winnow.model.message.SweepStep;
@@ -13,11 +15,8 @@ import winnow.simulator.story.Story;
 class LongerWindowStoriesTest {
   private static final long LONGER_MS = 60_000;
 
-  /** The window's end shows at the next tick, and a refused sweep waits up to 3.2 s. */
-  private static final long TICK_AND_RETRY_MS = 3_400;
-
-  private final Story story = new Story();
-  private final long[] folder = story.folder(5, 1);
+  private Story story = new Story();
+  private long[] folder = story.folder(5, 1);
 
   @Test
   void anOrphanWhoseWindowEndedInAPauseStaysAndThenGoes() {
@@ -31,7 +30,19 @@ class LongerWindowStoriesTest {
     assertThat(story.status().reclaimLagMs()).isZero();
     story.world.runFor(leftMs - 500);
     assertThat(story.present(folder)).hasSize(folder.length);
-    story.world.runFor(500 + TICK_AND_RETRY_MS);
+    story.world.runFor(LONGER_MS / 2 - (leftMs - 500));
+    assertThat(story.present(folder)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {2, 3, 4, 5, 6, 7})
+  void itGoesAsSoonAsTheLongerWindowEnds(long seed) {
+    story = new Story(seed, 3, 3);
+    folder = story.folder(5, 1);
+    long detach = lengthenInAPause();
+
+    story.world.runFor(story.ask(() -> story.client.windowLeftMs(detach)) + 500);
+
     assertThat(story.present(folder)).isEmpty();
   }
 
