@@ -46,6 +46,7 @@ A full run is sorted once, and written as pages of 64 with a Bloom filter of 2 b
 
 My first draft had one series of runs for all versions. In a pause, one version that waits for the pruning floor would then pin a run of 16,383 hidden ones, and a listing could skip millions in one step.
 Two series, one for each floor, leave at most one run each partly hidden.
+The run that is still gathering is written anew once half of it is hidden, since [a trickle of writes takes weeks to fill it](bugs/a-trickle-kept-pruned-references.md).
 
 The runs are bounded: 512 of them, in a quarter as much memory as the copy's cache of rows. Past that a version gets a plain row as before, so a long pause costs CPU and nothing else.
 A copy that is being filled writes plain rows too, since it may have to mend them.

@@ -69,6 +69,22 @@ final class OpenRun {
     tids.add(tid);
   }
 
+  /** Whether half of its versions or more were replaced through a TID. */
+  boolean isHalfThrough(long tid) {
+    return count() > 0 && tids.getLong((count() - 1) / 2) <= tid;
+  }
+
+  /** A run of the versions that were replaced after a TID. */
+  OpenRun after(long tid) {
+    OpenRun later = new OpenRun();
+    for (int number = 0; number < count(); number++) {
+      if (tids.getLong(number) > tid) {
+        later.add(ids.getLong(number), tids.getLong(number), row(number));
+      }
+    }
+    return later;
+  }
+
   /** A {@link VersionPage} of the versions whose numbers belong to a range of indexes. */
   byte[] page(int from, int to, IntUnaryOperator numbers) {
     VersionPage.Writer page = new VersionPage.Writer();
@@ -120,6 +136,10 @@ final class OpenRun {
     return Optional.of(new InOrder(all, low, from, prunedThrough));
   }
 
+  private byte[] row(int number) {
+    return Arrays.copyOfRange(rows, start(number), ends.getInt(number));
+  }
+
   private int start(int number) {
     return number == 0 ? 0 : ends.getInt(number - 1);
   }
@@ -157,7 +177,7 @@ final class OpenRun {
 
     @Override
     public byte[] row() {
-      return Arrays.copyOfRange(rows, start(number), ends.getInt(number));
+      return OpenRun.this.row(number);
     }
   }
 }

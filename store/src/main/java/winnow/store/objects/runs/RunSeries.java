@@ -13,7 +13,7 @@ import winnow.store.Kinds;
  * The runs of versions that wait for the same floor, so they go oldest first. The newest versions
  * gather in an {@link OpenRun}, of which each save appends the new part to a journal. A full one is
  * sorted into a {@link SealedRun}. Pruning only raises a TID that hides versions, and a run is
- * removed once all of it is hidden.
+ * removed once all of it is hidden. The open run sheds them once they are half of it.
  */
 final class RunSeries {
   // A key has the series, one of these, and the number of a row or a run.
@@ -98,6 +98,12 @@ final class RunSeries {
   }
 
   void flush(Rows rows) {
+    // A trickle of writes would take weeks to fill a run, and keep its hidden references so long.
+    if (open.isHalfThrough(prunedThrough)) {
+      OpenRun shown = open.after(prunedThrough);
+      dropOpenRun(rows);
+      open = shown;
+    }
     if (journalled < open.count()) {
       rows.put(key(JOURNAL, journalEnd++), open.page(journalled, open.count(), at -> at));
       journalled = open.count();

@@ -108,6 +108,25 @@ class VersionRunsTest {
   }
 
   @Test
+  void aTrickleOfWritesKeepsNoPrunedVersionInTheTable() {
+    open();
+    int window = 10;
+    for (long tid = 1; tid <= 500; tid++) {
+      add(tid, tid, true, new byte[100]);
+      prune(tid - window, true);
+      save();
+
+      int stored =
+          RowPage.read(table, new byte[0], Integer.MAX_VALUE).rows().stream()
+              .mapToInt(row -> row.value().length / 100)
+              .sum();
+      assertThat(stored).as("versions in the table").isLessThanOrEqualTo(2 * window);
+    }
+    open();
+    assertScan(new Place(0, 0), new Place(501, 0));
+  }
+
+  @Test
   void aMissingPageIsDamageAndNoAbsence() {
     tuning = new RunTuning(2, 2, 8);
     open();
