@@ -1,6 +1,7 @@
 package winnow.simulator.mutant;
 
 import static winnow.simulator.mutant.Edits.INDEX;
+import static winnow.simulator.mutant.Edits.SUSPECT_APPLIER;
 import static winnow.simulator.mutant.Edits.drop;
 import static winnow.simulator.mutant.Edits.swap;
 
@@ -32,6 +33,11 @@ final class PurgeMutants {
               "sweep.IndexPurgeStoriesTest",
               "theIndexIsCompactedAsItsDeadRowsGo",
               "the most disk use"),
+          told(
+              "park_large_sets",
+              swap(SUSPECT_APPLIER, "parking.park(tid, references, due)", "references"),
+              "eachBlockIsWrittenAboutOnce",
+              "blocks written"),
           told(
               "parked_on_read",
               swap(INDEX, "this::afterParkedReleases", "_ -> null"),

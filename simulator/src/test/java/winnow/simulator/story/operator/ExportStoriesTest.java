@@ -25,6 +25,7 @@ class ExportStoriesTest {
   @Test
   void spaceComesBackMeanwhileAndTheExportIsOneMomentThoughEveryStoreRestarts() {
     long[] doomed = story.folder(50, 10_000);
+    story.world.runUntil(() -> story.diskBytes(Role.STORE) > 3L * 50 * (10_000 + 1_000));
     story.world.runFor(5_000);
     long before = story.diskBytes(Role.STORE);
     Promise<Exported> export =
