@@ -112,7 +112,11 @@ class MemberChangeTest {
       members.stopAll();
       members.rollBack(alone);
 
-      members.startAll();
+      // Its folder contradicts its settings, and the member that could explain that starts late.
+      members.start(0);
+      members.assertNoLeader();
+      members.assertNoLeader();
+      members.start(1);
 
       members.commit("after the rollback");
       members.awaitAgreement();

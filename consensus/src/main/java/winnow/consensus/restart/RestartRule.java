@@ -250,6 +250,13 @@ public final class RestartRule {
           "this node is not one of the ledger's members. Stop it and delete its folder, or run"
               + " `winnow ledger add {}`",
           self);
+    } else if (listed.isEmpty() && members.seat().members() != 0) {
+      LOG.warn(
+          "this is the folder of {}, which does not fit --ledgers. Its disk may be from before a change"
+              + " of members, but of {} only {} answer. Start the others, or correct --ledgers",
+          members.seat(),
+          members.named(),
+          survey.heardFrom());
     } else if (listed.equals(List.of(self))) {
       LOG.warn(
           "this member's log says that it is the only one, but its disk may be an old copy, and of {}"

@@ -19,7 +19,10 @@ final class Seating {
   /** A member that seems to be the only one listens so long for word of others. */
   private static final long LISTEN_MS = 4 * ANNOUNCE_MS;
 
-  /** So long may settings contradict the folder, before that is taken for a mistake. */
+  /**
+   * So long may settings contradict the folder while all that they name answer, before that is
+   * taken for a mistake.
+   */
   private static final long DOUBT_MS = 3_000;
 
   private final Loop loop;
@@ -54,7 +57,9 @@ final class Seating {
   MemberPoll poll() {
     MemberPoll poll = MemberPoll.follow(network, members.founders(), members.toAsk());
     members.polled(poll.list());
-    if (!poll.list().seats().isEmpty() || members.seat().members() == 0) {
+    if (!poll.list().seats().isEmpty()
+        || members.seat().members() == 0
+        || !poll.heardFrom().containsAll(members.named())) {
       unlistedSinceMs = Long.MAX_VALUE;
     } else if (loop.millis() - DOUBT_MS > unlistedSinceMs) {
       participant.refuseSettings();
