@@ -7,7 +7,7 @@ Its files were appended to, cut back, renamed and locked, and a bucket can do no
 
 The code assumes four things of S3: an upload is whole or absent; `If-None-Match: *` lets only one writer take a name; reads and listings show all that was acknowledged; and a deletion by version removes the bytes.
 The conditions and the deletions were checked against Amazon's API pages, and the listings only against accounts of them. Every test ran against MinIO, and none against Amazon.
-`Storage` offers no more than that, and a folder gives the same with a hard link.
+`Storage` offers no more than that, and a folder gives the same with a hard link, or [a rename under a lock](bugs/backup-needed-hard-links.md).
 
 | option | why not, or why |
 | --- | --- |

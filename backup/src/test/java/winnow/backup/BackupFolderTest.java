@@ -170,6 +170,27 @@ class BackupFolderTest {
     assertThat(Catalog.read(path).describeCoverage()).endsWith("TIDs 45 to 60");
   }
 
+  @Test
+  void expiryGoesThroughAfterTheDiskFilledBetweenACatalogAndItsCopy() {
+    scanned(0, 10);
+    Path oldest = path.resolve(folder.catalog().stretches().getFirst().folder());
+    folder.beginBase();
+    scanned(1, 30);
+    folder.close();
+    FailingStorage disk = new FailingStorage(path);
+    disk.refuseWrites(
+        _ -> Folders.exists(oldest) && Folders.list(path.resolve("contents")).size() > 2);
+    folder = BackupFolder.open(disk.files(), 1, 4, _ -> {});
+    assertThatThrownBy(() -> logThrough(60)).hasMessageContaining("-copy cannot be used");
+    folder.close();
+
+    folder = BackupFolder.open(disk.files(), 1, 4, _ -> {});
+    folder.expire(_ -> true, () -> {});
+
+    assertThat(oldest).doesNotExist();
+    assertThat(Catalog.read(path).describeCoverage()).endsWith("TIDs 30 to 60");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"index", "0000000000000000"})
   void aScansFileThatIsCutAnywhereTakesItsTidsFromTheCoverage(String name) throws IOException {

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.cli.SharedCluster.await;
 import static winnow.cli.SharedCluster.command;
 
+import com.github.luben.zstd.ZstdInputStream;
 import com.google.protobuf.ByteString;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,6 +33,8 @@ import winnow.v1.StoredObject.State;
 
 /** The commands backup and restore, on real processes with a window of 2 s. */
 class ContinuousBackupTest extends BackedUpCluster {
+  private static final int COVER_LENGTH_AT = 16;
+
   @Test
   void editsOfAWideListCostTheLogLittleAndRestoreAtEachTid() throws IOException {
     client.operator().setGrace(LONG_GRACE);
@@ -49,7 +53,7 @@ class ContinuousBackupTest extends BackedUpCluster {
 
     long logBytes = 0;
     for (Path file : filesIn(folder)) {
-      logBytes += file.toString().contains("/log/") ? Files.size(file) : 0;
+      logBytes += file.toString().contains("/log/") ? expanded(file).size() : 0;
     }
     assertThat(logBytes).isBetween(1L, 60_000L);
     try (TestCluster earlier = restored("--at", middle)) {
@@ -257,10 +261,8 @@ class ContinuousBackupTest extends BackedUpCluster {
     }
 
     assertThat(Catalog.read(folder).coverage().getFirst().from()).isGreaterThan(first);
-    for (Path file : filesIn(folder)) {
-      assertThat(ByteString.copyFrom(Files.readAllBytes(file)).toStringUtf8())
-          .doesNotContain("a secret");
-    }
+    assertThat(filesThatHold("a secret")).isEmpty();
+    assertThat(filesThatHold("public")).isNotEmpty();
     assertThat(command("restore", "--check", "--from", folder).out())
         .contains("sound for 2 objects");
   }
@@ -293,6 +295,27 @@ class ContinuousBackupTest extends BackedUpCluster {
           });
     }
     return doomed;
+  }
+
+  private List<Path> filesThatHold(String body) throws IOException {
+    List<Path> holders = new ArrayList<>();
+    for (Path file : filesIn(folder)) {
+      if (!file.endsWith("claim") && expanded(file).toStringUtf8().contains(body)) {
+        holders.add(file);
+      }
+    }
+    return holders;
+  }
+
+  /** What follows the file's cover, without its compression. */
+  private static ByteString expanded(Path file) throws IOException {
+    try (var in = new DataInputStream(Files.newInputStream(file))) {
+      in.skipNBytes(COVER_LENGTH_AT);
+      in.skipNBytes((long) in.readInt() + Integer.BYTES);
+      try (var pieces = new ZstdInputStream(in)) {
+        return ByteString.readFrom(pieces);
+      }
+    }
   }
 
   private static List<Path> neededOnceTheCopyIsDeleted(Path backup) throws IOException {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.contentOf;
 import static winnow.cli.SharedCluster.await;
 import static winnow.cli.SharedCluster.command;
 
+import com.google.common.base.Preconditions;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.cli.Programs.Result;
 import winnow.client.WinnowClient;
 import winnow.model.codec.Codec;
@@ -90,6 +92,28 @@ class OlderReleasesTest {
       assertThat(contents(dir, Fixture.NODES)).as(start.output()).isEqualTo(upgraded);
       assertRefused(start, reason);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/backup-changed-format-before-finalizing.md",
+      withExceptions = AssertionError.class)
+  void theLastReleaseCanUseItsBackupUntilTheUpgradeIsFinalized() throws Exception {
+    Path dir = Files.createDirectory(folder.resolve("cluster"));
+    Fixture.unpack(Fixture.FOLDER.resolve("0.4.0.zip"), dir);
+    Path backup = dir.resolve(Fixture.BACKUP);
+    LocalCluster local = LocalCluster.up(dir, TestCluster.smallest());
+    try {
+      SharedCluster.Output run = command("backup", "--once", "--dir", dir, "--to", backup);
+      Preconditions.checkState(run.exitCode() == 0, run.err());
+    } finally {
+      local.down();
+    }
+
+    Result check =
+        OlderRelease.in(releases, OlderRelease.V_0_4_0).run("restore", "--check", "--from", backup);
+
+    assertThat(check.output()).doesNotContain("has format");
   }
 
   @Test

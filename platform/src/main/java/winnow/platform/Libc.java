@@ -26,14 +26,16 @@ public final class Libc {
   private static final int FADV_DONTNEED = 4;
   private static final int KEEP_SIZE = 0x01;
   private static final int KEEP_SIZE_AND_PUNCH_HOLE = KEEP_SIZE | 0x02;
+  public static final int EPERM = 1;
   public static final int ENOENT = 2;
   public static final int ENOSPC = 28;
+  public static final int ENOSYS = 38;
+  public static final int EOPNOTSUPP = 95;
 
   private static final int EINTR = 4;
   private static final int EAGAIN = 11;
   private static final int EACCES = 13;
   private static final int ENODATA = 61;
-  private static final int EOPNOTSUPP = 95;
   private static final long XATTR_SIZE_MAX = 65_536;
   private static final int RWF_NOWAIT = 8;
   private static final int RUSAGE_THREAD = 1;
@@ -74,7 +76,8 @@ public final class Libc {
     return new IOException(call + " failed with errno " + errno + ": " + describe(errno));
   }
 
-  private static String describe(int errno) {
+  /** The C library's words for an errno. */
+  public static String describe(int errno) {
     Linker linker = Linker.nativeLinker();
     MethodHandle strerror =
         linker.downcallHandle(

@@ -92,7 +92,10 @@ public final class Backup implements AutoCloseable {
   /** Until when the log pauses. One who waits for it to catch up ends the pause. */
   private final AtomicLong nextStepNanos = new AtomicLong(System.nanoTime());
 
-  private long nextInspectionNanos;
+  /** How often {@link #expire} has deleted something. */
+  private final AtomicLong expiries = new AtomicLong();
+
+  private long nextInspectionNanos = System.nanoTime();
   private long scrubbedNanos = System.nanoTime();
 
   /** Starts one in a folder, without a key or a limit. */
@@ -167,10 +170,18 @@ public final class Backup implements AutoCloseable {
       Uninterruptibles.sleepUninterruptibly(GLANCE);
     }
     catchUpWithin(forever);
-    if (!isRemote()) {
-      new FolderScrub(folder, this::requireRunning).roundAtFullSpeed();
+    try {
+      if (!isRemote()) {
+        new FolderScrub(folder, this::requireRunning).roundAtFullSpeed();
+      }
+      expire();
+    } catch (TransferFailure e) {
+      if (ended.isDone()) {
+        // This says why.
+        awaitEnd();
+      }
+      throw e;
     }
-    expire();
     // Reading files back may have found damage, which takes a new base to make up for.
     catchUpWithin(forever);
   }
@@ -202,17 +213,18 @@ public final class Backup implements AutoCloseable {
       // Any other write would end this run before it could make room.
       expire();
     }
-    inspect();
+    makingRoomFor(this::inspect);
     reporter.takeOver();
   }
 
-  private void inspect() {
+  private boolean inspect() {
     long began = System.nanoTime();
     folder.inspect();
     long restNanos = (System.nanoTime() - began) * INSPECTION_REST_FACTOR;
     nextInspectionNanos =
         System.nanoTime()
             + Math.clamp(restNanos, INSPECT_EVERY.toNanos(), LONGEST_INSPECTION_REST.toNanos());
+    return false;
   }
 
   /** A bucket is not scrubbed. It guards its files itself, and charges for reading them. */
@@ -319,7 +331,11 @@ public final class Backup implements AutoCloseable {
             .filter(it -> ageOnTheLedgersClockMs(it) >= keepMs)
             .map(Stretch::start)
             .collect(Collectors.toSet());
+    Stretch.Start first = catalog().stretches().getFirst().start();
     folder.expire(it -> old.contains(it.start()), this::requireRunning);
+    if (!catalog().stretches().getFirst().start().equals(first)) {
+      expiries.incrementAndGet();
+    }
   }
 
   /** Format 1 has no reading of that clock, and the ledger gives a lower bound instead. */
@@ -346,7 +362,7 @@ public final class Backup implements AutoCloseable {
 
   private boolean attempt(BooleanSupplier turn) {
     try {
-      return turn.getAsBoolean();
+      return makingRoomFor(turn);
     } catch (TransferFailure e) {
       if (!ended.isDone()) {
         notes.accept("Trying again, because " + e.getMessage() + ".");
@@ -356,6 +372,28 @@ public final class Backup implements AutoCloseable {
       ended.completeExceptionally(e);
     }
     return false;
+  }
+
+  /**
+   * A write that fails gives its room back, so the disk does not look full to the next run. If the
+   * failure ended each run before the slower expiry, nothing would ever be deleted.
+   */
+  private boolean makingRoomFor(BooleanSupplier turn) {
+    long before = expiries.get();
+    try {
+      return turn.getAsBoolean();
+    } catch (BadFile e) {
+      try {
+        expire();
+      } catch (RuntimeException also) {
+        e.addSuppressed(also);
+      }
+      if (expiries.get() == before) {
+        throw e;
+      }
+      notes.accept(e.getMessage() + ". Trying again, since older files have been deleted.");
+      return false;
+    }
   }
 
   private void requireRunning() {

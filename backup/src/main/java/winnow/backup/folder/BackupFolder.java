@@ -24,7 +24,12 @@ import winnow.backup.storage.Storage;
  */
 public final class BackupFolder implements AutoCloseable {
   private static final Set<String> BEFORE_A_CATALOG =
-      Set.of(FolderStorage.LOCK, CatalogFiles.FOLDER, CatalogFiles.OLD + ".partial", "lost+found");
+      Set.of(
+          FolderStorage.LOCK,
+          FolderStorage.NAMING_LOCK,
+          CatalogFiles.FOLDER,
+          CatalogFiles.OLD + ".partial",
+          "lost+found");
   private static final Pattern STRETCH =
       Pattern.compile("(\\p{Nd}{6,9})-(base|more)-\\p{XDigit}{16}");
 

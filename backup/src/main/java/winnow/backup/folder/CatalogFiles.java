@@ -69,17 +69,21 @@ final class CatalogFiles {
   void write(Catalog catalog) {
     writeFirst(catalog);
     create(nameOf(generation) + COPY, catalog);
-    deleteOlder();
+    endWrite();
   }
 
-  /** Gives the copy's room to a catalog that is smaller. The next write brings the copy back. */
+  /**
+   * Gives the room of the copy, and of what a failed write has left, to a catalog that is smaller.
+   * The next write brings the copy back.
+   */
   void writeOnAFullDisk(Catalog catalog) {
     String first = generation == 0 ? OLD : nameOf(generation);
     // The copy goes only if the first is sound.
     var _ = generation == 0 ? readOld(first) : readOne(first);
+    deleteOlder();
     files.storage().deleteStartingWith(first + COPY);
     writeFirst(catalog);
-    deleteOlder();
+    endWrite();
   }
 
   boolean bothHold(Catalog catalog) {
@@ -113,6 +117,10 @@ final class CatalogFiles {
         .filter(name -> name.compareTo(nameOf(generation)) < 0)
         .distinct()
         .forEach(files.storage()::deleteStartingWith);
+  }
+
+  private void endWrite() {
+    deleteOlder();
     if (!hasWritten) {
       replaceOld();
       hasWritten = true;

@@ -10,13 +10,16 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Arrays;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -28,11 +31,40 @@ import winnow.platform.TrustedPaths;
 
 /**
  * A folder on a mounted disk. A file is written under another name, read back from the disk, and
- * then linked to its own name. Unlike a rename, a link fails if the name is taken.
+ * then linked to its own name. Unlike a rename, a link fails if the name is taken. On a disk
+ * without hard links, such as exFAT, the file is renamed under a lock.
  */
-public record FolderStorage(Path root) implements Storage {
+public final class FolderStorage implements Storage {
   public static final String LOCK = "lock";
+
+  /** Each byte's lock stands for some names. Only a disk without hard links has this file. */
+  public static final String NAMING_LOCK = "naming-lock";
+
+  private static final List<Integer> NO_LINKS = List.of(Libc.EPERM, Libc.ENOSYS, Libc.EOPNOTSUPP);
   private static final long LITTLE_ROOM_BYTES = 1 << 20;
+
+  /** The calls in which disks differ. */
+  interface Disk {
+    default void dropFromCache(Path file) throws IOException {
+      Libc.dropFromPageCache(file);
+    }
+
+    default void link(Path name, Path file) throws IOException {
+      Files.createLink(name, file);
+    }
+  }
+
+  private final Path root;
+  private final Disk disk;
+
+  public FolderStorage(Path root) {
+    this(root, new Disk() {});
+  }
+
+  FolderStorage(Path root, Disk disk) {
+    this.root = root;
+    this.disk = disk;
+  }
 
   @Override
   public boolean create(String name, byte[] bytes) {
@@ -48,7 +80,7 @@ public record FolderStorage(Path root) implements Storage {
       Path draft = Files.createTempFile(folder, file.getFileName() + ".", ".partial");
       try {
         writeAndCheck(draft, bytes, name);
-        Files.createLink(file, draft);
+        giveName(draft, name);
         return true;
       } catch (FileAlreadyExistsException _) {
         return false;
@@ -61,12 +93,32 @@ public record FolderStorage(Path root) implements Storage {
     }
   }
 
+  private void giveName(Path draft, String name) throws IOException {
+    try {
+      disk.link(root.resolve(name), draft);
+    } catch (FileSystemException e) {
+      if (NO_LINKS.stream().noneMatch(errno -> Libc.reports(e, errno))) {
+        throw e;
+      }
+      renameUnlessTaken(root, draft, name);
+    }
+  }
+
+  /** One thread at a time, since closing a file ends all the locks that its process has on it. */
+  private static synchronized void renameUnlessTaken(Path root, Path draft, String name)
+      throws IOException {
+    try (FileChannel names = FileChannel.open(root.resolve(NAMING_LOCK), CREATE, WRITE);
+        FileLock _ = names.lock(name.hashCode() >>> 2, 1, /* shared= */ false)) {
+      Files.move(draft, root.resolve(name));
+    }
+  }
+
   private void writeAndCheck(Path draft, byte[] bytes, String name) throws IOException {
     try (FileChannel channel = FileChannel.open(draft, WRITE)) {
       Channels.newOutputStream(channel).write(bytes);
       channel.force(false);
     }
-    Libc.dropFromPageCache(draft);
+    disk.dropFromCache(draft);
     if (!Arrays.equals(Files.readAllBytes(draft), bytes)) {
       throw new BadFile(this, name, "is damaged as soon as it is written");
     }
@@ -139,7 +191,7 @@ public record FolderStorage(Path root) implements Storage {
   public void dropFromCache(String name) {
     try {
       if (size(name).isPresent()) {
-        Libc.dropFromPageCache(root.resolve(name));
+        disk.dropFromCache(root.resolve(name));
       }
     } catch (IOException e) {
       throw new BadFile(root.resolve(name), e);

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Longs;
+import com.google.common.reflect.Reflection;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -13,11 +16,16 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -35,6 +43,8 @@ import winnow.backup.folder.ScanWriter;
 import winnow.backup.folder.Selection;
 import winnow.backup.folder.Stretch;
 import winnow.backup.folder.StretchFiles;
+import winnow.backup.storage.BadFile;
+import winnow.backup.storage.Storage;
 import winnow.client.WinnowClient;
 import winnow.model.IdSet;
 import winnow.model.Position;
@@ -407,6 +417,75 @@ class BackupProofsTest {
     return folder.catalog().stretches().getLast().log().stream()
         .mapToLong(it -> it.durable().bytes())
         .sum();
+  }
+
+  /** The disk does not look full, since the part that failed gives its room back. */
+  @Test
+  void aPartThatDoesNotFitWaitsForWhatExpires() {
+    Path oldest = path.resolve(catalog().stretches().getFirst().folder());
+    commit();
+    runOnce(new Backup.Retention(Duration.ofDays(7), Duration.ZERO));
+    long tid = commit();
+    CountDownLatch refused = new CountDownLatch(1);
+    // Reading a base back takes longer than the first write does.
+    BackupFiles disk =
+        onADisk(
+            () -> Uninterruptibles.awaitUninterruptibly(refused),
+            () -> {
+              boolean isFull = Folders.exists(oldest);
+              refused.countDown();
+              return isFull;
+            });
+
+    try (Backup backup =
+        new Backup(
+            visit,
+            disk,
+            new Backup.Retention(Duration.ZERO, Duration.ofDays(1)),
+            ReadLimit.NONE,
+            notes::add)) {
+      assertThat(backup.catchUpWithin(Duration.ofMinutes(2))).isTrue();
+    }
+
+    assertThat(oldest).doesNotExist();
+    assertThat(restore(OptionalLong.empty()).tid()).isGreaterThanOrEqualTo(tid);
+  }
+
+  @Test
+  void oneRunNamesAFullDiskThatEndsItWhileItScrubs() {
+    AtomicReference<Runnable> duringTheScrub = new AtomicReference<>(() -> {});
+    AtomicBoolean isFull = new AtomicBoolean();
+    BackupFiles disk = onADisk(() -> duringTheScrub.get().run(), isFull::get);
+
+    try (Backup backup =
+        new Backup(visit, disk, Backup.Retention.STANDARD, ReadLimit.NONE, notes::add)) {
+      duringTheScrub.set(
+          () -> {
+            isFull.set(true);
+            commit();
+            assertThatThrownBy(backup::awaitEnd).isInstanceOf(BadFile.class);
+          });
+
+      assertThatThrownBy(backup::finishOneRun).hasMessageContaining("No space left");
+    }
+  }
+
+  /** {@code isFull} is asked before each part of the log is written. */
+  private BackupFiles onADisk(Runnable beforeReadingBack, BooleanSupplier isFull) {
+    Storage folder = files().storage();
+    InvocationHandler disk =
+        (_, call, arguments) -> {
+          if (call.getName().equals("dropFromCache")) {
+            beforeReadingBack.run();
+          } else if (call.getName().equals("create")
+              && arguments[0] instanceof String name
+              && name.contains("/log/")
+              && isFull.getAsBoolean()) {
+            throw new BadFile(folder, name, "cannot be used: No space left on device");
+          }
+          return call.invoke(folder, arguments);
+        };
+    return new BackupFiles(Reflection.newProxy(Storage.class, disk), Optional.empty());
   }
 
   @Test
