@@ -52,6 +52,8 @@ class ManyQuestionsStoriesTest extends SweepLimitStories {
     Arrays.stream(edits).forEach(Runnable::run);
     story.world.runFor(3_000);
     assertThat(waiting()).hasSize(10);
+    // Until the log is cut, an empty collector replays it, and nothing is rebuilt.
+    story.world.runFor(LONG_ENOUGH_MS);
     story.order(new Order.SetSweepLimit(1_000_000));
     List<Node> collectors = story.fleet.nodes(Role.COLLECTOR);
     collectors.forEach(node -> node.machine().crash());
