@@ -74,3 +74,41 @@ While it searched, commits from before the detach were overtaken at nearly their
 ## The second run
 
 The question: with the judge's pass, sweeps that spare a hub's partition, runs of waiting rows, lazy pulls and the gateways' memory, do the three hot machines keep up, and where does the time go then?
+
+**It passed its check, on `418868f5`. Time to space was 9.3 s, and it stayed from 17.8 s.** The limit is still about 0.3 s. There was no outage in this run.
+These were other machines, with a least round trip of 2 ms, and each commit has had one run. So the runs show that the failure has gone, but not what each change gained.
+
+| phase | took, s | limit, s | half, s | 90%, s | last, s | computing | kernel | disk | host | idle | idle for what; why the last were last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Import | 163 | 49 | 137 | 137 | 138 | 29% | 21% | 1% | 2% | 45% | The one sender |
+| Build | 369 | 10 | 348 | 351 | 355 | 40% | 18% | 0% | 6% | 33% | [It changed its owner five times](bugs/busy-owner-loses-its-build.md). The last was a slow machine |
+| Everyday reclaiming | | | | | | 28% | 16% | 1% | 3% | 50% | No work. The busiest machine was 19% idle |
+| The judge's walk † | 61 | 1.3 for all that follows | 50 | 50 | 55 | 41% | 21% | 0% | 6% | 28% | No tail |
+| From there to the verdict | 96 | | | | | 28% | 17% | 1% | 3% | 48% | The judge's one machine logs the pieces and checks the border. Even that was 20% idle |
+| Marking the set, and witnesses | 83 | | 70 | 74 | 75 | 42% | 19% | 0% | 4% | 31% | The pacer, as we read it. The set was ready 360 s early |
+| From the window's end until reclaimed | 0.9 | 0.1 | | | | | | | | | |
+| Stores free it | 8 | 0.2 | 2 | 4 | 6 | 64% | 22% | 0% | 7% | 3% | All are busy, and with the same work |
+| Collectors purge it, from 15 s after the window | 133 | | 49 | 90 | 132 | 44% | 22% | 1% | 4% | 26% | The last has the hot partition, and was 2% idle |
+
+| commits, with their read | typical, ms | slowest 1%, ms |
+| --- | --- | --- |
+| No orphan due yet | 37 | 174 |
+| Everyday reclaiming | 29 | 69 |
+| During the window | 43 | 117 |
+| While the set is purged. The slowest took 2.6 s | 50 | 954 |
+
+| | first run | second run | target |
+| --- | --- | --- | --- |
+| The verdict; ready, s after the detach | 725; about 875 | 157; 240 | 60; 120 |
+| The judge has caught up, s after its verdict | never | 246 | 30 |
+| Ordinary orphans at worst, s after their window | growing | 68 by the status | 10 |
+| Cores of all nodes, with everyday reclaiming | 35 | 27, and 21 at the end | 12 |
+| CPU for a dead object, µs | not measured | 134 | 10 |
+
+### What stands in the way
+
+1. **Stores compute for the 8 s of time to space.** Machines were 97% busy, at 64% in the nodes. That phase was not profiled. All but the unlinks could be done before the window ends.
+2. **Commits suffer about 15 s later,** in both runs: their p99 was 11 times that of a pause. In the first run the leader waited for stores that were behind. In the second it logged nothing.
+3. **One core takes 96 s from the walk to the verdict,** and then judges at only 1.0 to 2.3 times the commit rate. Over a quarter of its Java samples were insertions into sets of ids.
+4. **Builds take 37 times their limit,** and their owner is starved by the store beside it.
+5. **Gateways still take 3.4 cores,** though they answer from memory. On these machines the kernel and tunnels take as much again.

@@ -84,6 +84,9 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [An audit of a wide level never ended, and so neither did an import](wide-level-kept-an-import-from-ending.md)
 - [A backup to a URL went into a local folder](url-was-taken-for-a-folder.md)
 - [`restore-subtree` made a call for each object that it shared with the database](subtree-explained-each-shared-object.md)
+- [A backup could not get off a full disk](backup-stayed-on-a-full-disk.md)
+- [A backup's folder needed hard links](backup-needed-hard-links.md)
+- [A backup changes its format before the upgrade is finalized](backup-changed-format-before-finalizing.md)
 
 ## Preview, explain, undo and the status page
 
@@ -154,6 +157,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [Some orphans were offered only a rescue that had to fail](orphans-with-no-rescue.md)
 - [Relinking the preview's rows missed most tops](relinked-rows-missed-tops.md)
 - [The outcome of an undo did not say how it differed from its plan](undo-outcome-hid-differences.md)
+- [The late undo of a tiny commit in parts was refused as too large](undo-of-a-self-link-was-too-large.md)
 
 ## The sweep limit and the judge
 
@@ -205,6 +209,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [A batch held every change of every hub](batch-held-every-hubs-changes.md)
 - [A wide edit was decoded for every row](wide-edit-decoded-for-every-row.md)
 - [Two judges undid each other's work](two-judges-undid-each-other.md)
+- [Every resting overtaker held the rows of its last stretch](overtakers-held-their-rows.md)
 
 ## The window, lags and orders
 
@@ -278,6 +283,8 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [A late witness held up a set that was ready](a-late-witness-held-up-a-set.md)
 - [The audit of a new index gathered every id on one collector](new-index-listed-every-id.md)
 - [A scan of the past had no bound](scan-of-the-past-had-no-bound.md)
+- [A sweep overslept the end of a longer window](a-sweep-overslept-a-longer-window.md)
+- [A busy owner loses its build](busy-owner-loses-its-build.md)
 
 ## Disk space and erasure
 
@@ -312,6 +319,8 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [Versions that were kept for an undo hid all other late erasure](kept-versions-hid-late-erasure.md)
 - [A question kept the old bodies of objects that had been reclaimed](reclaimed-objects-kept-their-versions.md)
 - [Starved compactions stalled saves](starved-compactions-stalled-saves.md)
+- [The parts of a commit hid the erasure lag](parts-hid-the-erasure-lag.md)
+- [A trickle of writes kept pruned references](a-trickle-kept-pruned-references.md)
 
 ## Damage, copies and placement
 
@@ -394,6 +403,8 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [A ledger member with a slow disk ran out of heap](slow-follower-ran-out-of-heap.md)
 - [Slow members kept the lead in two cases that 0.4.0 had handled](slow-members-kept-the-lead.md)
 - [A handover could stop commits for over five seconds](handover-stopped-commits-for-five-seconds.md)
+- [A member that was once alone could spoil the ledger's log](once-lone-member-undid-commits.md)
+- [A member with an old disk stopped if the others were slow to start](old-disk-stopped-before-the-others-started.md)
 
 ## Gateways, clients and commits
 
