@@ -101,7 +101,7 @@ These were other machines, with a least round trip of 2 ms, and each commit has 
 | --- | --- | --- | --- |
 | The verdict; ready, s after the detach | 725; about 875 | 157; 240 | 60; 120 |
 | The judge has caught up, s after its verdict | never | 246 | 30 |
-| Ordinary orphans at worst, s after their window | growing | 68 by the status | 10 |
+| Ordinary orphans at worst, s after their window | growing | 33 during the window; 68 during the purge | 10 |
 | Cores of all nodes, with everyday reclaiming | 35 | 27, and 21 at the end | 12 |
 | CPU for a dead object, µs | not measured | 134 | 10 |
 

@@ -405,6 +405,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [A handover could stop commits for over five seconds](handover-stopped-commits-for-five-seconds.md)
 - [A member that was once alone could spoil the ledger's log](once-lone-member-undid-commits.md)
 - [A member with an old disk stopped if the others were slow to start](old-disk-stopped-before-the-others-started.md)
+- [A lock was held while a commit's parts were read](lock-held-while-parts-were-read.md)
 
 ## Gateways, clients and commits
 

@@ -69,15 +69,15 @@ final class PartRows {
   }
 
   /** Blocks: the commit at this TID, with its whole graph. */
-  synchronized Commit withGraph(long tid, Commit commit) {
+  Commit withGraph(long tid, Commit commit) {
     return withGraph(tid, commit, at -> validated(at).graph());
   }
 
   Commit withGraph(long tid, Commit commit, LongFunction<GraphChange> ofPart) {
     GraphChange whole = graphs.getIfPresent(tid);
     if (whole == null) {
-      whole = commit.joinGraphs(ofPart);
-      graphs.put(tid, whole);
+      // No lock is held while the disk is read, so two feeds may join the same graph.
+      whole = graphs.asMap().merge(tid, commit.joinGraphs(ofPart), (first, _) -> first);
     }
     return commit.with(whole);
   }
