@@ -68,9 +68,17 @@ final class PartRows {
     return validated(part.validated()).writesOf(PartContent.decode(require(part.staged())));
   }
 
-  /** Blocks: the commit at this TID, with its whole graph. */
+  /**
+   * Blocks: the commit at this TID, with its whole graph. It reads the same rows whether or not a
+   * shared copy is left, since Java's collector decides that, and a seed must replay exactly.
+   */
   Commit withGraph(long tid, Commit commit) {
-    return withGraph(tid, commit, at -> validated(at).graph());
+    GraphChange shared = graphs.getIfPresent(tid);
+    if (shared == null) {
+      return withGraph(tid, commit, at -> validated(at).graph());
+    }
+    commit.parts().named().forEach(part -> require(part.validated()));
+    return commit.with(shared);
   }
 
   Commit withGraph(long tid, Commit commit, LongFunction<GraphChange> ofPart) {
