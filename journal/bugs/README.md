@@ -235,6 +235,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [With `--json`, orders printed `{}`](orders-printed-empty-json.md)
 - [The purge lag grew for ever, with nothing left to purge](purge-lag-that-never-ended.md)
 - [A rebuild started every window again](rebuild-restarts-every-window.md)
+- [A sweep's late ranks hid an old orphan from the reclaim lag](late-ranks-hid-the-lag.md)
 - [A rebuild shortened the reclaim lag](rebuild-shortened-the-lag.md)
 - [A refused order acted later, and an old one was called refused](refused-order-acted-later.md)
 - [`resume 0` ended whichever pause stood](resume-zero-ends-any-pause.md)

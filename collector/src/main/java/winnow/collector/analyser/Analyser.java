@@ -38,7 +38,8 @@ public final class Analyser {
       case CollectorRecord.Rerank(
               long position,
               List<CollectorRecord.Lowered> lines,
-              long horizon) ->
+              long horizon,
+              _) ->
           byPartition(lines, CollectorRecord.Lowered::id, partitions)
               .forEach(
                   (partition, own) ->

@@ -31,7 +31,7 @@ final class LineLog implements RankLog {
   }
 
   @Override
-  public void submit(SearchContext context, List<CollectorRecord.Lowered> lines) {
+  public void submit(SearchContext context, List<CollectorRecord.Lowered> lines, long due) {
     waiting.addAll(lines);
     if (waiting.size() >= context.limits().paging().recordIds() / PARTS_OF_A_RECORD) {
       flush();

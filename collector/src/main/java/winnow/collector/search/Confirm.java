@@ -286,13 +286,21 @@ final class Confirm {
       Rank rank = slots.at(++depth);
       if (rank.isBelow(node.rank)) {
         lowering.lower(node.id, rank, support);
+        dateBy(node);
         node.rank = rank;
         node.kept = true;
       }
       support = node.id;
     }
     lowering.lower(start.id, start.rank, support);
+    dateBy(start);
     start.kept = true;
+  }
+
+  private void dateBy(Node lowered) {
+    if (lowered.row != null && !lowered.row.supported()) {
+      lowering.standsFor(lowered.row.due());
+    }
   }
 
   /** Each of the last pass's objects fell due with the latest of those that reach it. */

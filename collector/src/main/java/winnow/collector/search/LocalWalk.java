@@ -279,8 +279,10 @@ final class LocalWalk {
    */
   private void descendWithinFence(long id) {
     Row row = reading.dead(id);
-    mark(id);
-    if (row != null) {
+    if (row == null) {
+      mark(id);
+    } else {
+      markAsDead(row);
       for (long referent : row.referents().isWhole() ? row.referents().inline() : new long[] {id}) {
         boolean fenced = trail.fence().contains(referent);
         if (referent == id

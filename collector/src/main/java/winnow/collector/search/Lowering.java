@@ -10,9 +10,18 @@ import winnow.model.log.CollectorRecord;
 final class Lowering {
   private final SearchContext context;
   private final List<CollectorRecord.Lowered> lines = new ArrayList<>();
+  private long leastDue = Long.MAX_VALUE;
 
   Lowering(SearchContext context) {
     this.context = context;
+  }
+
+  /**
+   * Notes the due TID of a candidate on a path. If the path has been cut meanwhile, its lines queue
+   * another object in its place, and the reclaim lag must count from this until they have.
+   */
+  void standsFor(long due) {
+    leastDue = Math.min(leastDue, due);
   }
 
   /** Paths must come from the top down. The last object of one may keep its rank. */
@@ -26,7 +35,7 @@ final class Lowering {
    */
   void send() {
     for (var some : Lists.partition(lines, context.limits().paging().recordIds())) {
-      context.ranks().submit(context, List.copyOf(some));
+      context.ranks().submit(context, List.copyOf(some), leastDue);
       context.replica().counters().get("ranks_lowered").add(some.size());
     }
     lines.clear();

@@ -28,11 +28,12 @@ final class PathReranker {
   private @Nullable Placed arrival;
 
   /** The slots must be as many as the visited. */
-  PathReranker(SearchContext context, Slots slots, IdSet visited, long target) {
+  PathReranker(SearchContext context, Slots slots, IdSet visited, SearchCalls.Sketch target) {
     this.context = context;
     this.slots = slots;
-    this.target = target;
+    this.target = target.id();
     lowering = new Lowering(context);
+    lowering.standsFor(target.due());
     unplaced = visited.copy();
   }
 
@@ -65,6 +66,7 @@ final class PathReranker {
   }
 
   private @Nullable IdSet onward(SearchCalls.Followed reply) {
+    lowering.standsFor(reply.due());
     IdSet next = new IdSet();
     long[] pairs = reply.pairs();
     for (int i = 0; i < pairs.length && arrival == null; i += 2) {
@@ -88,6 +90,7 @@ final class PathReranker {
     }
     if (placed.size() >= context.limits().searching().pathIds()) {
       placed.values().forEach(each -> forgottenDepth = Math.max(forgottenDepth, each.depth()));
+      lowering.standsFor(0); // Some of their rows have not been read yet.
       lower(placed.values());
       placed.clear();
     }

@@ -5,14 +5,24 @@ import winnow.model.log.CollectorRecord;
 
 /** Where a search puts the new ranks and supports by which it keeps objects. */
 public interface RankLog {
-  /** In a fiber. Lines become durable in their order, and a sweep's before this returns. */
-  void submit(SearchContext context, List<CollectorRecord.Lowered> lines);
+  /**
+   * In a fiber. Lines become durable in their order, and a sweep's before this returns.
+   *
+   * @param due the least due TID of the candidates that they may settle
+   */
+  void submit(SearchContext context, List<CollectorRecord.Lowered> lines, long due);
 
   /** A sweep's lines, which change only the trash that is older than its horizon. */
   RankLog OF_SWEEPS =
-      (context, lines) -> {
+      (context, lines, due) -> {
+        long horizon = context.view().horizon();
+        boolean mayDate = context.replica().cluster().topology().clusterVersion() >= 6;
         var record =
-            new CollectorRecord.Rerank(context.view().position(), lines, context.view().horizon());
+            new CollectorRecord.Rerank(
+                context.view().position(),
+                lines,
+                horizon,
+                mayDate ? Math.clamp(due, 1, horizon + 1) : 0);
         context.copies().insistOn(() -> context.replica().cluster().submit(record));
       };
 }

@@ -116,7 +116,7 @@ final class UnboundedConfirm {
       }
     } while (halt == Halt.LOWER && !Slots.fit(slotsNeeded(), keeperRank, ceiling));
     if (halt.keeps()) {
-      lowerPath();
+      lowerPath(row);
     }
     return switch (halt) {
       case NONE -> Verdict.DEAD;
@@ -195,7 +195,7 @@ final class UnboundedConfirm {
     return halt == Halt.NONE ? reply.next().without(findings.members) : null;
   }
 
-  private void lowerPath() {
+  private void lowerPath(SearchCalls.Sketch row) {
 
     if (keeper == id && halt != Halt.ROOT) {
       findings.suspects.add(id);
@@ -210,7 +210,7 @@ final class UnboundedConfirm {
       lowerFoundPath(path.get(), slots);
       return;
     }
-    PathReranker way = new PathReranker(context, slots, visited, id);
+    PathReranker way = new PathReranker(context, slots, visited, row);
     if (halt == Halt.ROOT || halt == Halt.USED) {
       way.include(keeper, halt == Halt.ROOT ? Ids.ROOT : CollectorRecord.Lowered.NO_SUPPORT);
     }

@@ -56,11 +56,17 @@ public sealed interface CollectorRecord extends LogRecord
    * that has been detached since the horizon.
    *
    * @param position where its sweep began. An index that was built later ignores the record
-   * @param horizon its sweep's. An object that is lowered with no support was used after it
+   * @param horizon its sweep's. An object that is lowered with no support was used after it, or its
+   *     support has been released meanwhile
+   * @param due no orphan that a line may queue fell due before this TID; 0 if that is not stated
    */
   @Tag(33)
-  record Rerank(long position, List<Lowered> lines, @Since(3) long horizon)
+  record Rerank(long position, List<Lowered> lines, @Since(3) long horizon, @Since(6) long due)
       implements CollectorRecord {
+    public Rerank(long position, List<Lowered> lines, long horizon) {
+      this(position, lines, horizon, 0);
+    }
+
     public Rerank(long position, List<Lowered> lines) {
       this(position, lines, 0);
     }

@@ -246,7 +246,7 @@ final class Mutants {
               swap(CONFIRM, "? node.rank.isBelow(start.rank)", "? !start.rank.isBelow(node.rank)"),
               swap(SLOTS, "room - 1", "Math.max(0, room - 1)")),
           new Mutant("lower_the_path", drop(CONFIRM, "lowering.lower(node.id, rank, support);")),
-          new Mutant("lower_after_climb", drop(CLIMB, "lowerPath();")),
+          new Mutant("lower_after_climb", drop(CLIMB, "lowerPath(row);")),
           new Mutant(
               "lower_the_used",
               swap(
