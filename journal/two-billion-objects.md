@@ -43,3 +43,7 @@ Collectors, which we did not trim, reached 1,761 MiB in the audit. Fewer arenas 
 
 On these eight machines the import took 748 s, sending the objects 398 s, and writing the rows 338 s. No node died, and the build did not begin again.
 We stopped eight minutes into its audit, before any load.
+
+## The second attempt
+
+The questions are those at the top. Since then audits survive restarts, a new index no longer lists every id, and a busy owner keeps its build. One machine has shown that nodes survive [as many objects for each MiB](audits-that-go-on.md#memory).

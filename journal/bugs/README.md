@@ -285,7 +285,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [The audit of a new index gathered every id on one collector](new-index-listed-every-id.md)
 - [A scan of the past had no bound](scan-of-the-past-had-no-bound.md)
 - [A sweep overslept the end of a longer window](a-sweep-overslept-a-longer-window.md)
-- [A busy owner loses its build](busy-owner-loses-its-build.md)
+- [A busy owner lost its build](busy-owner-loses-its-build.md)
 
 ## Disk space and erasure
 

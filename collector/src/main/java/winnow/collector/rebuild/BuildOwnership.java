@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import winnow.model.Member;
 import winnow.model.log.LedgerRecord;
 import winnow.model.message.BuildCalls;
 import winnow.model.message.BuildCalls.Attempt;
@@ -49,6 +50,7 @@ final class BuildOwnership {
   private final Progress from;
   private final BuildCalls.Build build;
 
+  /** Its upper half tells the collector, and its lower half the turn. */
   private final long name;
 
   private State state = State.OWNED;
@@ -61,15 +63,22 @@ final class BuildOwnership {
    * @param others the collectors that could be its deputy, best first
    */
   BuildOwnership(
-      Loop loop, Network network, Cluster cluster, Supplier<List<String>> others, Progress from) {
+      Loop loop,
+      Network network,
+      Cluster cluster,
+      Member self,
+      Supplier<List<String>> others,
+      Progress from) {
     this.loop = loop;
     this.network = network;
     this.cluster = cluster;
     this.others = others;
     this.from = from;
     build = cluster.askLedger(new BuildCalls.GetBuild(from.marker()));
-
-    name = loop.random().nextLong() | 1;
+    name =
+        (long) self.name().hashCode() << Integer.SIZE
+            | loop.random().nextLong() >>> Integer.SIZE
+            | 1;
     deputy = others.get().stream().findFirst();
     cluster.submit(claim(false));
     askTheLedger();
@@ -81,6 +90,10 @@ final class BuildOwnership {
     return cluster.askLedger(new LedgerCalls.GetNewest()).rebuilding()
         ? Optional.of(cluster.askLedger(new BuildCalls.GetAttempt()))
         : Optional.empty();
+  }
+
+  static boolean isOf(Owner owner, Member collector) {
+    return owner.name() >> Integer.SIZE == collector.name().hashCode();
   }
 
   Progress from() {

@@ -21,8 +21,10 @@ import winnow.model.message.Request;
 import winnow.model.message.RequestId;
 import winnow.model.view.StoreView;
 import winnow.model.view.View;
+import winnow.replica.RefillCalls;
 import winnow.replica.Replica;
 import winnow.replica.Slices;
+import winnow.runtime.Network;
 
 /**
  * A store copy's part in a build. It sends each object and each reference, as of the build's base,
@@ -52,7 +54,15 @@ public final class GraphSender {
   private static final long FORGET_MS = 60_000;
 
   /** An index copy that is being built. */
-  record Receiver(int partition, String address, long session) {}
+  record Receiver(int partition, String address, long session) {
+    /** Renews their sessions, and waits for no answer. */
+    static void keep(Network network, List<Receiver> receivers) {
+      for (Receiver it : receivers) {
+        network.call(
+            it.address, new RefillCalls.Keep(it.partition, it.session), RefillCalls.LEASE_MS / 2);
+      }
+    }
+  }
 
   /**
    * Any copy may be asked, and several at once. Each ends the slice where it sees fit.

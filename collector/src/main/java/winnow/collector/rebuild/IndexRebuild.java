@@ -48,7 +48,6 @@ public final class IndexRebuild {
   private static final Logger LOG = LoggerFactory.getLogger(IndexRebuild.class);
   private static final long CHECK_MS = 1_000;
   private static final long SLOW_CHECK_MS = 5_000;
-  private static final long CALL_TIMEOUT_MS = 10_000;
   static final long SLICE_TIMEOUT_MS = 180_000;
   private static final long AUDIT_PATIENCE_MS = 600_000;
 
@@ -287,12 +286,7 @@ public final class IndexRebuild {
 
   private void keepSessions() {
     while (!written) {
-      for (Receiver receiver : receivers) {
-        network.call(
-            receiver.address(),
-            new RefillCalls.Keep(receiver.partition(), receiver.session()),
-            CALL_TIMEOUT_MS);
-      }
+      Receiver.keep(network, receivers);
       loop.sleep(RefillCalls.LEASE_MS / 5);
     }
   }

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import winnow.collector.rebuild.BuildOwnership.State;
+import winnow.collector.rebuild.GraphSender.Receiver;
 import winnow.model.Member;
 import winnow.model.Role;
 import winnow.model.Topology;
@@ -21,21 +22,22 @@ import winnow.model.message.RequestId;
 import winnow.replica.Cluster;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
+import winnow.runtime.Promise;
 
 /**
  * Decides when this collector starts a build, or goes on with another's.
  *
  * <p>The first collector that is up starts one, and reports its progress to a deputy, which takes
- * over if the reports stop. If no collector speaks for a build, the first takes it up from its
- * start. Silence thus never changes the marker: only an {@link BuildOwnership owner} that has found
- * the work lost asks for another.
+ * over if the reports stop, unless the owner is only busy. If no collector speaks for a build, the
+ * first takes it up from its start. Silence thus never changes the marker: only an {@link
+ * BuildOwnership owner} that has found the work lost asks for another.
  */
 final class RebuildScheduler {
   /** With the wait for answers, this must end well inside the copies' lease. */
   private static final long SILENCE_MS = 5_000;
 
-  /** Written copies need no lease, and the audit can keep a small machine from answering. */
-  private static final long SILENCE_ONCE_WRITTEN_MS = 30_000;
+  /** For an owner that the ledger still hears. It must end well inside the checkpoints' lease. */
+  private static final long BUSY_MS = 35_000;
 
   private static final long ASK_MS = 2_000;
   private static final int CANVASSES_UNTIL_ABANDONED = 10;
@@ -139,6 +141,10 @@ final class RebuildScheduler {
     if (!isSilent()) {
       return Optional.empty();
     }
+    if (ownerGoesOn(attempt)) {
+      reportedAtMs = loop.millis();
+      return Optional.empty();
+    }
     List<Part> roles = roles(attempt.marker());
     return reportOf(attempt.marker())
         .filter(_ -> isSilent() && roles.stream().noneMatch(Part::coordinates))
@@ -147,12 +153,33 @@ final class RebuildScheduler {
   }
 
   private boolean isSilent() {
-    boolean written = reported != null && reported.hinted();
-    return loop.millis() - reportedAtMs >= (written ? SILENCE_ONCE_WRITTEN_MS : SILENCE_MS);
+    return loop.millis() - reportedAtMs >= SILENCE_MS;
+  }
+
+  /** Waits for its answer while the ledger takes it to be up, and keeps the copies' sessions. */
+  private boolean ownerGoesOn(Attempt attempt) {
+    Optional<String> owner = ownerIfUp(attempt);
+    if (owner.isEmpty()) {
+      return false;
+    }
+    Promise<Part> answer = network.call(owner.get(), new AskRole(attempt.marker()), BUSY_MS);
+    while (!answer.doneWithin(ASK_MS) && ownerIfUp(attempt).isPresent()) {
+      reportOf(attempt.marker()).ifPresent(last -> Receiver.keep(network, last.receivers()));
+    }
+    return answer.succeeded() && answer.await().coordinates();
+  }
+
+  private Optional<String> ownerIfUp(Attempt attempt) {
+    return cluster.topology().nodes(Role.COLLECTOR).stream()
+        .filter(node -> node.up() && BuildOwnership.isOf(attempt.owner(), node.member()))
+        .map(node -> node.member().address())
+        .findFirst();
   }
 
   private Optional<BuildOwnership> takeUpIfAbandoned(Attempt attempt, int unansweredBefore) {
-    if (roles(attempt.marker()).stream().noneMatch(part -> part.coordinates() || part.standsBy())) {
+    if (!ownerGoesOn(attempt)
+        && roles(attempt.marker()).stream()
+            .noneMatch(part -> part.coordinates() || part.standsBy())) {
       unanswered = unansweredBefore + 1;
     }
     if (unanswered < CANVASSES_UNTIL_ABANDONED) {
@@ -171,7 +198,7 @@ final class RebuildScheduler {
 
   private BuildOwnership claim(Attempt attempt, Progress last) {
     Progress from = last.takenOver(attempt.owner().takeovers());
-    BuildOwnership claimed = new BuildOwnership(loop, network, cluster, this::others, from);
+    BuildOwnership claimed = new BuildOwnership(loop, network, cluster, self, this::others, from);
     own = claimed;
     reported = null;
     return claimed;

@@ -181,6 +181,32 @@ class BuildFaultStoriesTest {
     assertThat(build.built).isTrue();
   }
 
+  /** The longer delay outlasts the copies' lease. */
+  @ParameterizedTest
+  @ValueSource(longs = {10_000, 28_000})
+  void aBusyOwnerKeepsItsBuild(long lateMs) {
+    Build build = new Build(Story.PARTITIONS);
+    build.orderASlowOne();
+    String owner = build.collector(Victim.COORDINATOR).name();
+    List<String> late =
+        List.of("RebuildScheduler$Report", "RebuildScheduler$AskRole", "RefillCalls$Keep");
+    Predicate<Wires.Message> isLate =
+        it ->
+            it.from().equals(owner)
+                && late.stream().anyMatch(name -> RequestNames.is(name, it.request()));
+    build.wires.delay(
+        it ->
+            RequestNames.is("GraphSender$Send", it.request())
+                ? 20_000
+                : isLate.test(it) ? lateMs : 0);
+    List<String> finishers = build.watchSenders(Moment.FINISHING);
+    build.story.world.runUntil(() -> !finishers.isEmpty(), Build.PATIENCE_MS);
+    build.wires.delay(_ -> 0);
+
+    build.assertEndsUnderItsFirstMarker();
+    assertThat(finishers).as("who finished the build").containsOnly(owner);
+  }
+
   @Test
   void aDeadDeputyIsReplaced() {
     Build build = new Build(Story.PARTITIONS);

@@ -138,7 +138,7 @@ class RebuildStoriesTest {
   }
 
   @Test
-  void aCoordinatorThatWasOnlyBusyLetsItsSuccessorFinish() {
+  void aCoordinatorThatWasUnheardForLongLetsItsSuccessorFinish() {
     List<Long> attempts = story.watchBuildAttempts();
     String first =
         story.oracle.topology().orElseThrow().nodes(Role.COLLECTOR).getFirst().member().name();
@@ -151,14 +151,14 @@ class RebuildStoriesTest {
         .delay(
             message ->
                 isSlice(message)
-                    ? 20_000
+                    ? 40_000
                     : unheard.get() && speaksFor(first, message) ? 60_000 : 0);
     story.order(new Order.Rebuild());
     story.runUntil(record -> record instanceof Notice.Rebuild);
     story.world.runFor(2_000);
 
     unheard.set(true);
-    story.world.runFor(14_000);
+    story.world.runFor(49_000);
     unheard.set(false);
     story.runUntil(record -> record instanceof LedgerRecord.Rebuilt);
 
