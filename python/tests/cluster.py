@@ -67,12 +67,12 @@ class Cluster:
         self._copies = copies
         first = os.environ.get("WINNOW_TEST_PORT")
         self._guard = _reserve_ports()
-        self._port = int(first) + offset if first else self._guard.getsockname()[1] + 1
+        self.port = int(first) + offset if first else self._guard.getsockname()[1] + 1
 
     def __enter__(self) -> "Cluster":
         copies = f"--ledgers={self._copies}", f"--stores={self._copies}"
         sizes = *copies, "--collectors=1", "--partitions=4", "--memory-mib=768"
-        self.command("up", f"--port={self._port}", f"--grace={GRACE_SECONDS}s", *sizes)
+        self.command("up", f"--port={self.port}", f"--grace={GRACE_SECONDS}s", *sizes)
         self.urls: list[str] = self._file()["gateways"]
         self.ports = [int(url.rpartition(":")[2]) for url in self.urls]
         self.token: str = self._file()["token"]

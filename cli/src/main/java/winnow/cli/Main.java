@@ -50,6 +50,7 @@ import winnow.server.node.GivenPaths;
     footer = "%nIn a checkout, 'test' runs every test and 'release' builds the release archive.",
     subcommands = {
       DemoCommand.class,
+      ServeCommand.class,
       UpCommand.class,
       SimulateCommand.class,
       DownCommand.class,

@@ -50,7 +50,7 @@ class DeploymentTest {
   void systemdHasNoComplaintAboutTheUnit() throws Exception {
     SharedCluster.needs(SharedCluster.onPath("systemd-analyze").isPresent(), "systemd");
     run("cp", "-r", released("deploy").toString(), "units");
-    for (String name : List.of("winnow@.service", "winnow-backup.service")) {
+    for (String name : List.of("winnow.service", "winnow@.service", "winnow-backup.service")) {
       Path unit = folder.resolve("units").resolve(name);
       Files.writeString(
           unit, Files.readString(unit).replace("=/opt/winnow/winnow", "=" + released("winnow")));
@@ -62,6 +62,7 @@ class DeploymentTest {
             "SYSTEMD_UNIT_PATH=" + folder.resolve("units") + ":",
             "systemd-analyze",
             "verify",
+            "winnow.service",
             "winnow@collector.service",
             "winnow-backup.service");
 

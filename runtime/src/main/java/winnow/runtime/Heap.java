@@ -5,9 +5,15 @@ public record Heap(long bytes) {
   /** Buffers have their usual sizes from here up. */
   private static final long AMPLE_BYTES = 1L << 30;
 
-  /** Deciding code asks its {@link Host} instead, so that the simulator can choose. */
+  /** The system property that says how many nodes run in this JVM, if it is more than one. */
+  public static final String SHARED_BY = "winnow.nodes";
+
+  /**
+   * One node's part of it. Deciding code asks its {@link Host} instead, so that the simulator can
+   * choose.
+   */
   public static Heap ofThisJvm() {
-    return new Heap(Runtime.getRuntime().maxMemory());
+    return new Heap(Runtime.getRuntime().maxMemory() / Integer.getInteger(SHARED_BY, 1));
   }
 
   public boolean isSmall() {

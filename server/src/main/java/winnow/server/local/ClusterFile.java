@@ -33,7 +33,12 @@ public record ClusterFile(
     @Nullable String authority,
     List<Node> nodes) {
 
+  static final String FOR_APPLICATIONS = "application.json";
+
   private static final String NAME = "cluster.json";
+
+  /** The part of the file that an application needs, which is also written apart. */
+  record ForApplications(List<String> gateways, String applicationToken) {}
 
   /**
    * One node.
@@ -100,6 +105,7 @@ public record ClusterFile(
 
   /** Rewrites the file. A node that is not running keeps its last pid, since 0 means a group. */
   static void publish(Path dir, Layout layout, Secret secret, Map<String, ProcessHandle> running) {
+    boolean served = running.values().stream().anyMatch(new Processes(dir)::serves);
     Map<String, Long> pids = new HashMap<>();
     if (Folders.exists(dir.resolve(NAME))) {
       read(dir).nodes.forEach(node -> pids.put(node.name, node.pid));
@@ -116,15 +122,18 @@ public record ClusterFile(
                 pid,
                 dir.resolve(slot.name()).toString(),
                 slot.address().toString(),
-                Layout.log(dir, slot).toString(),
+                (served ? OneProcess.log(dir) : Layout.log(dir, slot)).toString(),
                 slot.joining()));
       }
     }
     List<Address> gateways = layout.of(Role.GATEWAY).stream().map(Layout.Slot::http).toList();
+    List<String> urls = gateways.stream().map(ClusterFile::url).toList();
+    JsonFiles.write(
+        dir.resolve(FOR_APPLICATIONS), new ForApplications(urls, secret.applicationToken()));
     JsonFiles.write(
         dir.resolve(NAME),
         new ClusterFile(
-            gateways.stream().map(ClusterFile::url).toList(),
+            urls,
             secret.token(),
             secret.applicationToken(),
             secret.monitoringToken(),

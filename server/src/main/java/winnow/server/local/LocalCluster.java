@@ -141,14 +141,32 @@ public final class LocalCluster {
    * takes commits and, unless that takes long, is healthy.
    */
   public static LocalCluster up(Path dir, Options options) {
+    LocalCluster cluster = create(dir);
+    cluster.bringUp(options);
+    return cluster;
+  }
+
+  /** Creates the cluster if there is none, and checks that all its nodes can start together. */
+  static LocalCluster prepareToServe(Path dir, Options options) {
+    LocalCluster cluster = create(dir);
+    cluster.exclusively(
+        () -> {
+          if (Folders.exists(dir.resolve(Layout.FILE))) {
+            OneProcess.requireFit(Layout.read(dir), cluster.processes);
+          }
+          Layout layout = cluster.plan(options);
+          return cluster.prepare(layout, layout.slots());
+        });
+    return cluster;
+  }
+
+  private static LocalCluster create(Path dir) {
     try {
       TrustedPaths.createFolder(dir);
     } catch (IOException e) {
       throw new SetupFailure("cannot make the folder " + dir + ": " + e, e);
     }
-    LocalCluster cluster = new LocalCluster(dir);
-    cluster.bringUp(options);
-    return cluster;
+    return new LocalCluster(dir);
   }
 
   /** Starts whichever nodes are not running, and waits as {@link #up(Path, Options)} does. */
@@ -267,6 +285,7 @@ public final class LocalCluster {
         exclusively(
             () -> {
               Layout layout = plan(options);
+              processes.requireSeparate(layout);
               if (options.restored
                   && layout.of(Role.LEDGER).stream()
                       .map(Layout.Slot::name)
@@ -317,6 +336,15 @@ public final class LocalCluster {
     Map<String, ProcessHandle> running = processes.running(layout);
     List<Layout.Slot> missing =
         wanted.stream().filter(slot -> !running.containsKey(slot.name())).toList();
+    Secret secret = prepare(layout, missing);
+    Map<Layout.Slot, ProcessHandle> launched = new LinkedHashMap<>();
+    missing.forEach(slot -> launched.put(slot, processes.start(layout, slot, restored)));
+    launched.forEach((slot, process) -> running.put(slot.name(), process));
+    ClusterFile.publish(dir, layout, secret, running);
+    return launched;
+  }
+
+  private Secret prepare(Layout layout, List<Layout.Slot> missing) {
     List<NodeSettings> nodes =
         missing.stream().map(slot -> NodeSettings.parse(layout.settings(dir, slot))).toList();
     nodes.forEach(Ports::requireFree);
@@ -328,11 +356,7 @@ public final class LocalCluster {
     nodes.forEach(LocalCluster::makeRoomToStart);
     certifyGateways(layout);
     JsonFiles.write(dir.resolve(Layout.FILE), layout);
-    Map<Layout.Slot, ProcessHandle> launched = new LinkedHashMap<>();
-    missing.forEach(slot -> launched.put(slot, processes.start(layout, slot, restored)));
-    launched.forEach((slot, process) -> running.put(slot.name(), process));
-    ClusterFile.publish(dir, layout, secret, running);
-    return launched;
+    return secret;
   }
 
   /** The cluster's own files are written before any node can give up its ballast. */

@@ -45,12 +45,30 @@ final class Processes {
     for (ProcessHandle process : ProcessHandle.allProcesses().toList()) {
       String commandLine = process.info().commandLine().orElse("");
       for (Layout.Slot slot : layout.slots()) {
-        if (NodeJvm.runs(commandLine, dir.resolve(slot.name())) && isOurs(process)) {
+        if ((serves(commandLine) || NodeJvm.runs(commandLine, dir.resolve(slot.name())))
+            && isOurs(process)) {
           found.put(slot.name(), process);
         }
       }
     }
     return found;
+  }
+
+  /** Whether it is the process of 'winnow serve', which runs every node. */
+  boolean serves(ProcessHandle process) {
+    return serves(process.info().commandLine().orElse(""));
+  }
+
+  private boolean serves(String commandLine) {
+    return NodeJvm.runs(commandLine, dir);
+  }
+
+  /** Throws if 'winnow serve' runs here, since its nodes cannot start or stop one by one. */
+  void requireSeparate(Layout layout) {
+    if (running(layout).values().stream().anyMatch(this::serves)) {
+      throw new SetupFailure(
+          "'winnow serve' runs this database in one process. Stop that first, and see docs/small-site.md.");
+    }
   }
 
   /** Every node's process. Throws if one has stopped. */

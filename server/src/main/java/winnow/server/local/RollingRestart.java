@@ -69,6 +69,7 @@ public final class RollingRestart {
 
   private void restartInTurn(Predicate<String> wanted) {
     Layout layout = Layout.read(cluster.dir());
+    processes.requireSeparate(layout);
     finishInterrupted(layout);
     Set<String> running = processes.running(layout).keySet();
     if (layout.of(Role.GATEWAY).stream().map(Layout.Slot::name).noneMatch(running::contains)) {

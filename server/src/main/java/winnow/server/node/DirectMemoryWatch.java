@@ -29,7 +29,8 @@ final class DirectMemoryWatch {
 
   static void start(Host host) {
     Loop loop = host.newLoop("direct-memory");
-    loop.repeat(CHECK_MS, () -> check(host.heap().bytes(), () -> loop.sleep(CHECK_MS)));
+    loop.repeat(
+        CHECK_MS, () -> check(Runtime.getRuntime().maxMemory(), () -> loop.sleep(CHECK_MS)));
   }
 
   /** Throws, which stops the node, if a pool holds more than the limit in buffers that are live. */

@@ -16,6 +16,7 @@ import java.util.jar.JarFile;
 import java.util.stream.Collectors;
 import winnow.model.Role;
 import winnow.platform.SetupFailure;
+import winnow.runtime.Heap;
 
 /** The command line of a node's JVM, and how to find the process again. */
 public final class NodeJvm {
@@ -32,6 +33,16 @@ public final class NodeJvm {
   private static final List<String> ALLOCATOR_SETTINGS =
       List.of("env", "MALLOC_ARENA_MAX=2", "MALLOC_MMAP_THRESHOLD_=262144");
 
+  /** A small site's process mostly waits. See journal/one-process.md. */
+  private static final List<String> SMALL_WHEN_IDLE =
+      List.of(
+          "-Xms32m",
+          "-XX:+UseG1GC",
+          "-XX:+UseCompactObjectHeaders",
+          "-XX:G1PeriodicGCInterval=60000",
+          "-XX:MinHeapFreeRatio=10",
+          "-XX:MaxHeapFreeRatio=30");
+
   private NodeJvm() {}
 
   /**
@@ -46,21 +57,40 @@ public final class NodeJvm {
       // No commit waits for a collector, so the store beside it gets the core first.
       command.addAll(List.of("nice", "-n", "5"));
     }
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.add(marker(settings.dir()));
-    command.addAll(tuning(settings));
+    int heapMib = settings.share().heapMib(settings.role());
+    command.addAll(java(settings.dir(), settings, heapMib));
+    command.add("-Xms" + firstHeapMib(settings.role(), heapMib) + "m");
+    // For the code cache and G1's heap. A miss in the TLB is dear on a virtual machine.
+    command.addAll(List.of("-XX:+UseTransparentHugePages", "-Xlog:pagesize=off"));
     command.addAll(garbageCollection(settings));
     if (neighbours > CROWDED_NODES_A_CORE * Share.machine().cores()) {
       // Otherwise the cores go to compiling the same code, once for each node.
       command.add("-XX:TieredStopAtLevel=1");
     }
-    command.addAll(
-        Splitter.on(' ')
-            .omitEmptyStrings()
-            .splitToList(System.getenv().getOrDefault("WINNOW_NODE_OPTS", "")));
-    command.addAll(List.of("-cp", classPath(), NodeProcess.class.getName()));
+    command.addAll(program(NodeProcess.class));
     new TreeMap<>(text).forEach((key, value) -> command.add(key + "=" + value));
     return command;
+  }
+
+  /** Runs a program that becomes all these nodes, whose folders are in {@code dir}. */
+  public static List<String> together(Path dir, List<NodeSettings> nodes, Class<?> main) {
+    int heapMib = nodes.stream().mapToInt(node -> node.share().heapMib(node.role())).sum();
+    List<String> command = new ArrayList<>(ALLOCATOR_SETTINGS);
+    command.addAll(java(dir, nodes.getFirst(), heapMib));
+    command.add("-D" + Heap.SHARED_BY + "=" + nodes.size());
+    command.addAll(SMALL_WHEN_IDLE);
+    command.addAll(program(main));
+    return command;
+  }
+
+  private static List<String> program(Class<?> main) {
+    List<String> words =
+        new ArrayList<>(
+            Splitter.on(' ')
+                .omitEmptyStrings()
+                .splitToList(System.getenv().getOrDefault("WINNOW_NODE_OPTS", "")));
+    words.addAll(List.of("-cp", classPath(), main.getName()));
+    return words;
   }
 
   /**
@@ -76,18 +106,15 @@ public final class NodeJvm {
     return "-Dwinnow.node=" + dir;
   }
 
-  private static List<String> tuning(NodeSettings settings) {
+  private static List<String> java(Path dir, NodeSettings settings, int heapMib) {
     Share share = settings.share();
-    int heapMib = share.heapMib(settings.role());
     return List.of(
+        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+        marker(dir),
         "--add-exports=java.base/jdk.internal.vm=ALL-UNNAMED",
         "--enable-native-access=ALL-UNNAMED",
         "--sun-misc-unsafe-memory-access=allow",
         "-Xmx" + heapMib + "m",
-        "-Xms" + firstHeapMib(settings.role(), heapMib) + "m",
-        // For the code cache and G1's heap. A miss in the TLB is dear on a virtual machine.
-        "-XX:+UseTransparentHugePages",
-        "-Xlog:pagesize=off",
         // Each of the two Nettys would take a stack trace for one buffer in 128.
         "-Dio.netty.leakDetection.level=disabled",
         "-Dorg.apache.ratis.thirdparty.io.netty.leakDetection.level=disabled",

@@ -10,13 +10,17 @@ import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.consensus.RatisConsensus;
@@ -49,9 +53,10 @@ import winnow.runtime.Loop;
 import winnow.server.api.ApiServer;
 
 /**
- * One node, as a process. A node must survive a crash at any moment, so that is also how it stops.
- * A store only saves first, so that its folder can be salvaged without the ledger. To spare clients
- * a wait, a leader passes the lead on, and a gateway finishes its calls.
+ * One node, in a process that is usually its own. A node must survive a crash at any moment, so
+ * that is also how it stops. A store only saves first, so that its folder can be salvaged without
+ * the ledger. To spare clients a wait, a leader passes the lead on, and a gateway finishes its
+ * calls.
  */
 public final class NodeProcess {
   /** Part of the line that a node prints once it has started. */
@@ -65,6 +70,11 @@ public final class NodeProcess {
   private static final Duration HAND_OVER = Duration.ofSeconds(4);
   private static final Duration LAST_CALLS = Duration.ofSeconds(3);
 
+  /** A lock that nothing refers to would be collected, and so given up. */
+  private static final List<NodeFolder> CLAIMED = new ArrayList<>();
+
+  private static final Deque<Runnable> LAST_STEPS = new ConcurrentLinkedDeque<>();
+
   private final NodeSettings node;
   private final Secret secret;
   private boolean gaveUpBallast;
@@ -76,9 +86,33 @@ public final class NodeProcess {
 
   /** Each argument is a setting, as {@code name=value}. */
   public static void main(String[] args) throws InterruptedException {
+    run(
+        () -> List.of(NodeSettings.parse(settings(args))),
+        node ->
+            System.out.println(
+                node.name() + STARTED + node.listensOn() + " and logs to " + node.log()));
+  }
+
+  /**
+   * Makes this process the given nodes, and never returns. They start in this order, stop in the
+   * reverse, and all use the first one's log. {@code started} is called with the last.
+   */
+  public static void run(Supplier<List<NodeSettings>> settings, Consumer<NodeSettings> started)
+      throws InterruptedException {
     try {
-      NodeSettings node = NodeSettings.parse(settings(args));
-      new NodeProcess(node, Secret.read(node.secret())).run();
+      List<NodeSettings> all = settings.get();
+      Libc.createForOwnerAlone();
+      List<NodeProcess> nodes =
+          all.stream().map(node -> new NodeProcess(node, Secret.read(node.secret()))).toList();
+      for (NodeProcess node : nodes) {
+        CLAIMED.add(node.claim());
+      }
+      NodeLog.writeTo(all.getFirst().log());
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> LAST_STEPS.forEach(Runnable::run)));
+      nodes.forEach(node -> node.start(all.stream().map(NodeSettings::dir).toList()));
+      NodeLog.flush(LOG_PATIENCE_SECONDS);
+      started.accept(all.getLast());
+      new CountDownLatch(1).await();
     } catch (SetupFailure e) {
       System.err.println(e.getMessage());
       Runtime.getRuntime().halt(FAILED);
@@ -115,39 +149,37 @@ public final class NodeProcess {
     }
   }
 
-  private void run() throws IOException, InterruptedException {
-    Libc.createForOwnerAlone();
-    try (var _ = NodeFolder.claim(node, secret.clusterId(), this::checkSurroundings)) {
-      Path data = FolderDisk.dataFolder(node.dir());
-      if (holdsData()) {
-        Folders.create(data);
-        Ballast.makeRoom(node.dir(), 0);
-      }
-      if (node.role() == Role.STORE) {
-        Holes.require(data);
-        Holes.requireOwnSegments(data);
-      }
-      NodeLog.writeTo(node.log());
-      if (!node.unused().isEmpty()) {
-        String notice =
-            "This %s does not use the settings %s".formatted(node.role().word(), node.unused());
-        LOG.warn(notice);
-        System.out.println(notice);
-      }
-      startRole();
-      LOG.info(
-          "Started {} of cluster {} at {}, with {}",
-          node.name(),
-          secret.clusterId(),
-          node.address(),
-          node.share());
-      NodeLog.flush(LOG_PATIENCE_SECONDS);
-      System.out.println(node.name() + STARTED + node.listensOn() + " and logs to " + node.log());
-      new CountDownLatch(1).await();
+  private NodeFolder claim() throws IOException {
+    NodeFolder folder = NodeFolder.claim(node, secret.clusterId(), this::checkSurroundings);
+    Path data = FolderDisk.dataFolder(node.dir());
+    if (holdsData()) {
+      Folders.create(data);
+      Ballast.makeRoom(node.dir(), 0);
     }
+    if (node.role() == Role.STORE) {
+      Holes.require(data);
+      Holes.requireOwnSegments(data);
+    }
+    return folder;
   }
 
-  private void startRole() {
+  private void start(List<Path> foldersOfTheProcess) {
+    if (!node.unused().isEmpty()) {
+      String notice =
+          "This %s does not use the settings %s".formatted(node.role().word(), node.unused());
+      LOG.warn(notice);
+      System.out.println(notice);
+    }
+    startRole(foldersOfTheProcess);
+    LOG.info(
+        "Started {} of cluster {} at {}, with {}",
+        node.name(),
+        secret.clusterId(),
+        node.address(),
+        node.share());
+  }
+
+  private void startRole(List<Path> foldersOfTheProcess) {
     Optional<Identity> identity = secret.identityFor(node.address());
     RealHost host =
         new RealHost(
@@ -161,9 +193,11 @@ public final class NodeProcess {
     if (node.role() == Role.STORE || node.role() == Role.LEDGER) {
       FolderDisk.lowerCompactionPriority();
     }
-    VersionFile.follow(node.dir(), host.addressing().clusterVersion());
+    VersionFile.follow(foldersOfTheProcess, host.addressing().clusterVersion());
     Usage.report(host, node.dir());
-    DirectMemoryWatch.start(host);
+    if (node.dir().equals(foldersOfTheProcess.getFirst())) {
+      DirectMemoryWatch.start(host);
+    }
     reportSettings(host);
     node.ownProbes().ifPresent(address -> Probes.serve(address, host, node));
     if (holdsData()) {
@@ -241,7 +275,7 @@ public final class NodeProcess {
           }
           NodeLog.flush(LOG_PATIENCE_SECONDS);
         };
-    Runtime.getRuntime().addShutdownHook(new Thread(hook));
+    LAST_STEPS.addFirst(hook);
   }
 
   private void startLedger(Host host, Peers peers) {
@@ -287,7 +321,7 @@ public final class NodeProcess {
                 certificate.map(own -> new ApiServer.Tls(own.keys())).orElse(null)),
             lanes,
             threads);
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> api.drain(LAST_CALLS)));
+    LAST_STEPS.addFirst(() -> api.drain(LAST_CALLS));
   }
 
   private Optional<KeyedCertificate> certificateForClients() {

@@ -3,6 +3,7 @@ package winnow.server.node;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.model.codec.Codec;
@@ -41,23 +42,31 @@ public record VersionFile(int clusterVersion) {
     return Math.max(version, Codec.PREVIOUS_SCHEMA);
   }
 
-  /** Makes the folder, and all that this process stores, follow the cluster's version. */
-  static void follow(Path dir, ClusterVersion cluster) {
-    if (!isIn(dir)) {
-      save(dir, Codec.PREVIOUS_SCHEMA);
-    }
-    int saved = read(dir);
+  /**
+   * Makes the folders of a process's nodes, and all that it stores, follow the cluster's version as
+   * one of those nodes hears it. A process writes in one version, so its folders rise together.
+   */
+  static synchronized void follow(List<Path> dirs, ClusterVersion cluster) {
+    int saved = dirs.stream().mapToInt(VersionFile::read).max().orElseThrow();
+    writeIn(saved, dirs);
     if (saved < Codec.SCHEMA) {
-      Ballast.keepLittle(dir);
+      dirs.forEach(Ballast::keepLittle);
     }
-    StoredSchema.set(saved);
     cluster.resume(
         saved,
         raised -> {
-          save(dir, raised);
-          StoredSchema.set(raised);
+          writeIn(raised, dirs);
           LOG.info("The cluster has version {}, which this node writes from now on", raised);
         });
+  }
+
+  private static synchronized void writeIn(int version, List<Path> dirs) {
+    for (Path dir : dirs) {
+      if (!isIn(dir) || read(dir) < version) {
+        save(dir, version);
+      }
+    }
+    StoredSchema.set(version);
   }
 
   static void save(Path dir, int version) {
