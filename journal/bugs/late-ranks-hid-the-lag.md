@@ -6,5 +6,5 @@
   Until every copy has applied such a record, `Handovers` counts it. It dated the record by the sweep's horizon, as if only a later use could leave a line without support. These orphans were 7 s older, and the ledger keeps its best reading.
 - **Fix.** A `Rerank` names the least due TID of the candidates on its paths, from rows that the sweep reads anyway. A path that is too long to hold is lowered before all its rows are read, so its records count as older than any work.
 - **Options.** To count every `Rerank` so would let a steady stream of them hold the lag's date for ever. The date of the sweep's own job would miss an older candidate of another partition on the path.
-- **Left.** The field needs cluster version 6. Until an upgrade is finalized, the horizon dates the record, as in 0.4.0.
-- **Tests.** That story. It fails again if the ledger alone ignores the new field.
+- **In an upgrade.** The field needs cluster version 6. At first the horizon still dated a record without it, which kept the fault. Now such a record counts as older than any work, so the lag can only be too high until the upgrade is finalized.
+- **Tests.** That story. It fails again if the ledger alone ignores the new field. `HandoversTest` has the record without one.

@@ -128,9 +128,8 @@ final class UndoAnswers {
   private UndoCalls.Dropped dropped(LedgerTable table, UndoCalls.GetDropped request) {
     long[] tid = {request.tid()};
     List<DropHistory.Drop> noted = table.drops().among(tid, loop);
-    // A commit in parts is noted with no references if objects dropped only links to themselves.
     if (noted.isEmpty()
-        || Arrays.stream(noted.getFirst().counts()).allMatch(count -> count == 0)
+        || noted.getFirst().counts().length == 0
         || request.tid() <= table.state().dropsKeptAfter()) {
       return new UndoCalls.Dropped(false, List.of());
     }

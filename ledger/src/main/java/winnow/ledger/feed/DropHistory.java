@@ -94,6 +94,10 @@ public final class DropHistory {
         rewritten[i] = graph.ids()[rewrites[i]];
         counts[i] = graph.droppedTo(rewrites[i]) - from;
         dropped.addElements(dropped.size(), graph.targets(), from, counts[i]);
+        if (graph.dropsItself(rewrites[i])) {
+          dropped.add(rewritten[i]);
+          counts[i]++;
+        }
       }
       long[] all = dropped.toLongArray();
       IdSet wanted = IdSet.of(all);

@@ -46,8 +46,7 @@ public final class Handovers {
           sets.find(execute.sweep()).ifPresent(set -> add(tid, set.due()));
       case CollectorRecord.Release release when !release.references().isEmpty() ->
           add(tid, release.due());
-      case CollectorRecord.Rerank rerank ->
-          add(tid, rerank.due() == 0 ? rerank.horizon() + 1 : rerank.due());
+      case CollectorRecord.Rerank rerank -> add(tid, rerank.due());
       case LedgerRecord.Rebuilt _ -> add(tid, 0); // The age of old garbage is not known.
       case LedgerRecord.Analysed analysed -> {
         forgottenThrough = Math.max(forgottenThrough, analysed.position());

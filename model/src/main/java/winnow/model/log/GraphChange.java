@@ -11,30 +11,39 @@ import winnow.model.ReferenceDiff;
  * What some writes do to the graph, in their order. It is kept in columns, so that two million take
  * 42 MB, and 8 bytes more for each reference that changes.
  *
- * @param creations 1 for a write that creates its object
+ * @param kinds whether a write creates its object, or drops its reference to itself, which is no
+ *     part of {@code targets}
  * @param ends for each write, where in {@code targets} its added and then its dropped ids end
  */
-public record GraphChange(long[] ids, int[] sizes, byte[] creations, int[] ends, long[] targets) {
+public record GraphChange(long[] ids, int[] sizes, byte[] kinds, int[] ends, long[] targets) {
+  private static final byte REWRITES = 0;
+  private static final byte CREATES = 1;
+  private static final byte DROPS_ITSELF = 2;
+
   /** Takes writes in order. It copies nothing at the end if it was given the right sizes. */
   public static final class Builder {
     private final LongArrayList ids;
     private final IntArrayList sizes;
-    private final ByteArrayOutputStream creations;
+    private final ByteArrayOutputStream kinds;
     private final IntArrayList ends;
     private final LongArrayList targets;
 
     public Builder(int writes, int references) {
       ids = new LongArrayList(writes);
       sizes = new IntArrayList(writes);
-      creations = new ByteArrayOutputStream(writes);
+      kinds = new ByteArrayOutputStream(writes);
       ends = new IntArrayList(2 * writes);
       targets = new LongArrayList(references);
     }
 
     public void add(long id, boolean creates, int size, ReferenceDiff diff) {
+      add(id, creates ? CREATES : REWRITES, size, diff);
+    }
+
+    private void add(long id, byte kind, int size, ReferenceDiff diff) {
       ids.add(id);
       sizes.add(size);
-      creations.write(creates ? 1 : 0);
+      kinds.write(kind);
       targets.addElements(targets.size(), diff.added());
       ends.add(targets.size());
       targets.addElements(targets.size(), diff.dropped());
@@ -44,7 +53,7 @@ public record GraphChange(long[] ids, int[] sizes, byte[] creations, int[] ends,
     public void addAll(GraphChange more) {
       ids.addElements(ids.size(), more.ids);
       sizes.addElements(sizes.size(), more.sizes);
-      creations.writeBytes(more.creations);
+      kinds.writeBytes(more.kinds);
       for (int end : more.ends) {
         ends.add(targets.size() + end);
       }
@@ -59,7 +68,7 @@ public record GraphChange(long[] ids, int[] sizes, byte[] creations, int[] ends,
       return new GraphChange(
           ids.elements(),
           sizes.elements(),
-          creations.toByteArray(),
+          kinds.toByteArray(),
           ends.elements(),
           targets.elements());
     }
@@ -68,9 +77,19 @@ public record GraphChange(long[] ids, int[] sizes, byte[] creations, int[] ends,
   public static GraphChange of(List<Write> writes) {
     Builder graph = new Builder(writes.size(), 0);
     for (Write write : writes) {
-      graph.add(write.id(), write.creates(), write.size(), write.diff());
+      graph.add(write.id(), kindOf(write), write.size(), write.diff());
     }
     return graph.build();
+  }
+
+  private static byte kindOf(Write write) {
+    if (write.creates()) {
+      return CREATES;
+    }
+    boolean drops =
+        LongArrayList.wrap(write.undo().middle()).contains(write.id())
+            && !LongArrayList.wrap(write.refs()).contains(write.id());
+    return drops ? DROPS_ITSELF : REWRITES;
   }
 
   public int writes() {
@@ -78,13 +97,17 @@ public record GraphChange(long[] ids, int[] sizes, byte[] creations, int[] ends,
   }
 
   public boolean creates(int write) {
-    return creations[write] != 0;
+    return kinds[write] == CREATES;
+  }
+
+  public boolean dropsItself(int write) {
+    return kinds[write] == DROPS_ITSELF;
   }
 
   public int creates() {
     int count = 0;
-    for (byte creation : creations) {
-      count += creation;
+    for (byte kind : kinds) {
+      count += kind == CREATES ? 1 : 0;
     }
     return count;
   }

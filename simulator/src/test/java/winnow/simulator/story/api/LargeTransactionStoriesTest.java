@@ -8,8 +8,9 @@ import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import winnow.gateway.Refusal;
 import winnow.ledger.PartCalls;
 import winnow.model.Role;
 import winnow.model.log.LedgerRecord;
@@ -207,20 +208,30 @@ class LargeTransactionStoriesTest {
     assertThat(story.client.loop().millis() - startMs).as("two pulls").isLessThan(2_000);
   }
 
-  @Test
-  void aLateUndoOfOneThatDroppedOnlyALinkToItselfIsNotCalledTooLarge() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLateUndoPutsBackAnObjectsLinkToItself(boolean dropsAnother) {
     story.link(folder[1], folder[1]);
+    long child = story.child(folder[1]);
     story.fleet.nodes(Role.COLLECTOR).forEach(it -> it.machine().crash());
-    whole = story.transaction(16, draft -> draft.unlink(folder[1], folder[1]));
+    whole =
+        story.transaction(
+            16,
+            draft -> {
+              draft.unlink(folder[1], folder[1]);
+              if (dropsAnother) {
+                draft.unlink(folder[1], child);
+              }
+            });
     parts = stageInTwos();
     prepare();
     long tid = finish();
     story.world.runFor(310_000); // The stores wait five minutes for the collectors.
 
     Order.Ticket ticket = story.ask(story.client::newTicket);
-    assertThatThrownBy(() -> story.ask(story.client.undo(ticket, tid, true)))
-        .hasMessageContaining("has left the grace window")
-        .isInstanceOf(Refusal.class);
+    story.ask(story.client.undo(ticket, tid, true));
+
+    assertThat(story.oracle.graph().get(folder[1]).newest().refs()).contains(folder[1], child);
   }
 
   private void slowTheStoresPulls() {
