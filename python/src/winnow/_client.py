@@ -166,14 +166,17 @@ class Client:
         )
         return self._calls.call("commit", request, api.CommitReply, writes=True)
 
-    def transact(self, work: Callable[[Transaction], T]) -> Committed[T]:
+    def transact(self, work: Callable[[Transaction], T], *, note: str = "") -> Committed[T]:
         """Runs the work and commits what it wrote. After a conflict it runs the work again on a
-        newer snapshot, until the timeout, so the work must have no other effect."""
+        newer snapshot, until the timeout, so the work must have no other effect.
+
+        The note becomes the commit's metadata, which operators see in the log and the trash.
+        """
 
         def attempt() -> Committed[T]:
             transaction = Transaction(self)
             value = work(transaction)
-            at = transaction._commit()
+            at = transaction._commit(note.encode(errors="backslashreplace"))
             return Committed(value, at.tid, at.history)
 
         return self._calls.until_no_conflict(attempt)

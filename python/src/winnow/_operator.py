@@ -1,5 +1,7 @@
 """The calls that need the operator's token."""
 
+import hashlib
+import secrets
 import time
 import uuid
 from datetime import timedelta
@@ -86,6 +88,40 @@ class Operator:
 
     def release_hold(self, name: str) -> int:
         return self._order("release-hold", api.ReleaseHoldRequest(name=name, ticket=self.ticket()))
+
+    def add_token(self, name: str, role: str, lifetime: timedelta | None = None) -> str:
+        """Returns a new token, which gateways take within a second. Only its hash is sent.
+        The role is "monitoring", "reader", "application" or "operator"."""
+        text = "wnt_" + secrets.token_urlsafe(32)
+        token = api.NamedToken(name=name, role=role)
+        token.sha256 = hashlib.sha256(text.encode()).hexdigest()
+        if lifetime is not None:
+            token.expires_at_ms = time.time_ns() // 1_000_000 + milliseconds(lifetime)
+        self._order("add-token", api.AddTokenRequest(token=token, ticket=self.ticket()))
+        return text
+
+    def list_tokens(self) -> list[api.NamedToken]:
+        reply = self._calls.call("list-tokens", api.ListTokensRequest(), api.ListTokensReply)
+        return list(reply.tokens)
+
+    def revoke_token(self, name: str) -> int:
+        return self._order("revoke-token", api.RevokeTokenRequest(name=name, ticket=self.ticket()))
+
+    def log(
+        self,
+        *,
+        since: int = 0,
+        before: int = 0,
+        limit: int = 0,
+        author: str = "",
+        detaches: bool = False,
+        parent: int | None = None,
+    ) -> api.LogReply:
+        """Who made each commit and gave each order, newest first. `before` is a `next_before`."""
+        request = api.LogRequest(
+            since=since, before=before, limit=limit, author=author, detaches=detaches, parent=parent
+        )
+        return self._calls.call("log", request, api.LogReply)
 
     def set_grace(self, grace: timedelta, *, ticket: str = "") -> int:
         """A shorter window also applies to what is detached already, which may then go at once."""

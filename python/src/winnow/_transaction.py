@@ -1,6 +1,7 @@
 """One try at the work that is given to `Client.transact`."""
 
 from collections.abc import Callable, Iterable
+from functools import partial
 from typing import TYPE_CHECKING, TypeVar
 
 from winnow._errors import ConflictError, InvalidError, ReclaimedError
@@ -56,8 +57,9 @@ class Transaction:
         stored = self._parent(parent)
         self.write(parent, stored.data, [ref for ref in stored.refs if ref != child])
 
-    def _commit(self) -> HasSnapshot:
-        return self._submit(self._client.commit) if self._writes else self._snapshot
+    def _commit(self, metadata: bytes) -> HasSnapshot:
+        commit = partial(self._client.commit, metadata=metadata)
+        return self._submit(commit) if self._writes else self._snapshot
 
     def _submit(self, call: Callable[[list[Write], list[Check]], R]) -> R:
         # A reclaimed object can never change, and a check of it would be refused.

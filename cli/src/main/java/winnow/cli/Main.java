@@ -24,6 +24,7 @@ import winnow.cli.operator.ForgetNodeCommand;
 import winnow.cli.operator.GraceCommand;
 import winnow.cli.operator.HoldCommand;
 import winnow.cli.operator.LedgerCommand;
+import winnow.cli.operator.LogCommand;
 import winnow.cli.operator.MaintenanceCommand;
 import winnow.cli.operator.PauseCommand;
 import winnow.cli.operator.PreviewCommand;
@@ -34,6 +35,7 @@ import winnow.cli.operator.RestoreSubtreeCommand;
 import winnow.cli.operator.ResumeCommand;
 import winnow.cli.operator.StatusCommand;
 import winnow.cli.operator.SweepCommand;
+import winnow.cli.operator.TokenCommand;
 import winnow.cli.operator.UndoCommand;
 import winnow.cli.operator.UpgradeCommand;
 import winnow.cli.operator.WaitCommand;
@@ -60,6 +62,7 @@ import winnow.server.node.GivenPaths;
       AuditCommand.class,
       ExplainCommand.class,
       PreviewCommand.class,
+      LogCommand.class,
       UndoCommand.class,
       RelinkCommand.class,
       PauseCommand.class,
@@ -85,6 +88,7 @@ import winnow.server.node.GivenPaths;
       ExportCommand.class,
       SalvageCommand.class,
       CredentialsCommand.class,
+      TokenCommand.class,
       RotateCommand.class,
       BenchCommand.class,
       ChaosCommand.class,

@@ -1,8 +1,12 @@
 package winnow.client;
 
+import com.google.common.hash.Hashing;
 import com.google.protobuf.Message;
 import io.grpc.MethodDescriptor;
+import java.nio.charset.StandardCharsets;
+import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -10,6 +14,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import winnow.v1.AddHoldRequest;
+import winnow.v1.AddTokenRequest;
 import winnow.v1.ApprovalPlan;
 import winnow.v1.ApproveSweepRequest;
 import winnow.v1.AuditReply;
@@ -23,6 +28,11 @@ import winnow.v1.ForgetNodeRequest;
 import winnow.v1.LedgerMemberRequest;
 import winnow.v1.ListHoldsReply;
 import winnow.v1.ListHoldsRequest;
+import winnow.v1.ListTokensReply;
+import winnow.v1.ListTokensRequest;
+import winnow.v1.LogReply;
+import winnow.v1.LogRequest;
+import winnow.v1.NamedToken;
 import winnow.v1.OperatorGrpc;
 import winnow.v1.PauseRequest;
 import winnow.v1.PreviewReply;
@@ -32,6 +42,7 @@ import winnow.v1.ReleaseHoldRequest;
 import winnow.v1.RelinkCommitRequest;
 import winnow.v1.RelinkRequest;
 import winnow.v1.ResumeRequest;
+import winnow.v1.RevokeTokenRequest;
 import winnow.v1.SetGraceRequest;
 import winnow.v1.SetMaintenanceRequest;
 import winnow.v1.SetRepairAfterRequest;
@@ -49,6 +60,8 @@ public final class Operator {
   private static final Duration SCAN_PATIENCE = Duration.ofHours(24);
   private static final Duration AT_ONCE = Duration.ofSeconds(1);
   private static final Duration POLL_PATIENCE = Duration.ofMinutes(1);
+
+  private static final SecureRandom RANDOM = new SecureRandom();
 
   private final Gateways gateways;
 
@@ -111,6 +124,40 @@ public final class Operator {
     return order(
         OperatorGrpc.getFinalizeUpgradeMethod(),
         FinalizeUpgradeRequest.newBuilder().setClusterVersion(clusterVersion).build());
+  }
+
+  /**
+   * A new random token, to be added with {@link #addToken}. Only whoever is given the text has it.
+   */
+  public static String newToken() {
+    byte[] random = new byte[32];
+    RANDOM.nextBytes(random);
+    return "wnt_" + Base64.getUrlEncoder().withoutPadding().encodeToString(random);
+  }
+
+  /** The form in which the cluster knows a token. */
+  public static String sha256Of(String token) {
+    return Hashing.sha256().hashString(token, StandardCharsets.UTF_8).toString();
+  }
+
+  /** Gateways take the token within a second. */
+  public long addToken(NamedToken token) {
+    return order(
+        OperatorGrpc.getAddTokenMethod(), AddTokenRequest.newBuilder().setToken(token).build());
+  }
+
+  public ListTokensReply listTokens() {
+    return call(OperatorGrpc.getListTokensMethod(), ListTokensRequest.getDefaultInstance());
+  }
+
+  public long revokeToken(String name) {
+    return order(
+        OperatorGrpc.getRevokeTokenMethod(), RevokeTokenRequest.newBuilder().setName(name).build());
+  }
+
+  /** One page of who made each commit and gave each order, newest first. */
+  public LogReply log(LogRequest request) {
+    return call(OperatorGrpc.getLogMethod(), request);
   }
 
   /** Starts building the index afresh from the stores. The status says when it is done. */

@@ -1,14 +1,17 @@
 package winnow.gateway;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import winnow.ledger.feed.ChangePage;
 import winnow.model.HistoryId;
+import winnow.model.IdSet;
 import winnow.model.ReferenceSet;
 import winnow.model.log.Amount;
 import winnow.model.log.RequestKey;
+import winnow.model.message.ActivityCalls;
 import winnow.model.message.Api;
 import winnow.model.message.AuditCalls;
 import winnow.model.message.ExplainCalls;
@@ -16,6 +19,7 @@ import winnow.model.message.IndexCalls;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.Order;
 import winnow.model.message.Status;
+import winnow.model.message.TokenCalls;
 import winnow.runtime.Loop;
 
 /**
@@ -154,7 +158,21 @@ public interface Database {
   Order.Ticket newTicket();
 
   /** Carries out an operator's order, durably. Returns the TID at which it took effect. */
-  long order(Optional<Order.Ticket> ticket, Order order);
+  long order(Optional<Order.Ticket> ticket, Order order, String author);
+
+  /** The same, from no token. */
+  default long order(Optional<Order.Ticket> ticket, Order order) {
+    return order(ticket, order, "");
+  }
+
+  /** The named tokens that changed after a TID. There are none until the upgrade is finalized. */
+  TokenCalls.Changes tokenChanges(long after);
+
+  /** Who did what. Nothing is known of the time before the upgrade was finalized. */
+  ActivityCalls.Found activity(ActivityCalls.Search search);
+
+  /** The same for these commits. */
+  List<ActivityCalls.Noted> activity(IdSet tids);
 
   /** A ticket for a call that brought none, dated as early as the call can have been sent. */
   Order.Ticket backdatedTicket();

@@ -1,5 +1,6 @@
 package winnow.gateway;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
@@ -15,9 +16,11 @@ import winnow.ledger.CommitCalls;
 import winnow.ledger.feed.ChangePage;
 import winnow.ledger.feed.FeedTuning;
 import winnow.model.HistoryId;
+import winnow.model.IdSet;
 import winnow.model.ReferenceSet;
 import winnow.model.Topology;
 import winnow.model.log.RequestKey;
+import winnow.model.message.ActivityCalls;
 import winnow.model.message.Api;
 import winnow.model.message.AuditCalls;
 import winnow.model.message.ExplainCalls;
@@ -25,6 +28,7 @@ import winnow.model.message.IndexCalls;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.Order;
 import winnow.model.message.Status;
+import winnow.model.message.TokenCalls;
 import winnow.model.message.UndoCalls;
 import winnow.replica.Cluster;
 import winnow.runtime.Loop;
@@ -269,8 +273,35 @@ public final class Gateway implements Database {
   }
 
   @Override
-  public long order(Optional<Order.Ticket> ticket, Order order) {
-    return refusing(() -> orders.give(ticket, order));
+  public long order(Optional<Order.Ticket> ticket, Order order, String author) {
+    return refusing(() -> orders.give(ticket, order, author));
+  }
+
+  @Override
+  public TokenCalls.Changes tokenChanges(long after) {
+    return refusing(
+        () ->
+            cluster.topology().clusterVersion() >= 6
+                ? cluster.askLedger(new TokenCalls.GetChanges(after))
+                : TokenCalls.Changes.NONE);
+  }
+
+  @Override
+  public ActivityCalls.Found activity(ActivityCalls.Search search) {
+    return refusing(
+        () -> {
+          Refusal.requireVersion(cluster.topology(), 6, "the log of who did what");
+          return cluster.askLedger(search);
+        });
+  }
+
+  @Override
+  public List<ActivityCalls.Noted> activity(IdSet tids) {
+    return refusing(
+        () ->
+            cluster.topology().clusterVersion() >= 6 && !tids.isEmpty()
+                ? cluster.askLedger(new ActivityCalls.Look(tids)).entries()
+                : List.of());
   }
 
   @Override

@@ -31,15 +31,14 @@ final class OrderForwarder {
   }
 
   /** In a fiber. Returns the TID at which the order took effect. */
-  long give(Optional<Order.Ticket> brought, Order order) {
+  long give(Optional<Order.Ticket> brought, Order order, String author) {
     Since since = order.getClass().getAnnotation(Since.class);
-    if (since != null && since.value() > cluster.topology().clusterVersion()) {
-      throw new Refusal(
-          Refusal.Code.INVALID,
-          "this order needs a finalized upgrade; see 'winnow upgrade --finalize'");
+    if (since != null) {
+      Refusal.requireVersion(cluster.topology(), since.value(), "this order");
     }
     Order.Ticket ticket = brought.orElseGet(this::backdatedTicket);
-    return switch (cluster.askLedger(new Order.Give(ticket, brought.isPresent(), order))) {
+    String name = cluster.topology().clusterVersion() >= 6 ? author : "";
+    return switch (cluster.askLedger(new Order.Give(ticket, brought.isPresent(), order, name))) {
       case Order.CarriedOut done -> done.tid();
       case Order.Refused refused -> throw new Refusal(Refusal.Code.INVALID, refused.reason());
       case Order.Forgotten late ->

@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import winnow.gateway.commit.Validation;
 import winnow.ledger.CommitCalls;
+import winnow.model.Topology;
 import winnow.model.message.Api;
 
 /** A request that failed for a reason that the client is told. */
@@ -129,5 +130,12 @@ public final class Refusal extends RuntimeException {
         code,
         message + ": " + some + (ids.length > 8 ? " and " + (ids.length - 8) + " more" : ""),
         Arrays.copyOf(ids, Math.min(ids.length, Validation.MAX_IDS_NAMED)));
+  }
+
+  static void requireVersion(Topology topology, int clusterVersion, String what) {
+    if (topology.clusterVersion() < clusterVersion) {
+      throw new Refusal(
+          Code.INVALID, what + " needs a finalized upgrade; see 'winnow upgrade --finalize'");
+    }
   }
 }

@@ -1,5 +1,6 @@
 package winnow.gateway;
 
+import java.nio.charset.StandardCharsets;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.IntFunction;
@@ -26,6 +27,7 @@ final class RescueCall {
   private final RescueReads reads;
   private final Database database;
   private final String requestId;
+  private final Rescues.Signature signature;
 
   /** The position of the ticket. */
   final long since;
@@ -33,7 +35,13 @@ final class RescueCall {
   /** No attempt had this request id before this position. */
   private final long after;
 
-  RescueCall(RescueReads reads, String requestId, Order.Ticket ticket, boolean isBrought) {
+  RescueCall(
+      RescueReads reads,
+      Rescues.Signature signature,
+      String requestId,
+      Order.Ticket ticket,
+      boolean isBrought) {
+    this.signature = signature;
     this.reads = reads;
     database = reads.database();
     this.requestId = requestId;
@@ -70,7 +78,13 @@ final class RescueCall {
   long commit(RescueCommit commit) {
     var transaction =
         new Api.Transaction(
-            requestId, commit.puts(), commit.edits(), commit.checks(), new byte[0], after);
+            requestId,
+            commit.puts(),
+            commit.edits(),
+            commit.checks(),
+            signature.note().getBytes(StandardCharsets.UTF_8),
+            after,
+            signature.author());
     try {
       return database.commitUnlessDropped(transaction, commit.watched(), commit.since());
     } catch (Refusal refusal) {

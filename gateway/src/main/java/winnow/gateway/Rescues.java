@@ -24,6 +24,12 @@ import winnow.model.message.StoreCalls.Stored;
  * that only adds references takes back no delete that came after its ticket: see {@link LinkWatch}.
  */
 public final class Rescues {
+  /** What the commit says of itself: the name of the operator's token, and its metadata. */
+  public record Signature(String author, String note) {
+    public static final Signature NONE = new Signature("", "");
+  }
+
+  private final Signature signature;
   private final Database database;
   private final RescueReads reads;
 
@@ -32,20 +38,21 @@ public final class Rescues {
 
   /** For one call. Only a fiber of the database's loop may use it. */
   public Rescues(Database database) {
-    this(new RescueReads(database, Api.MAX_COMMIT_BYTES));
+    this(new RescueReads(database, Api.MAX_COMMIT_BYTES), Signature.NONE);
   }
 
-  private Rescues(RescueReads reads) {
+  private Rescues(RescueReads reads, Signature signature) {
+    this.signature = signature;
     this.reads = reads;
     database = reads.database();
   }
 
   /** Makes a call, or gives nothing if its objects have more than {@code maxBytes}. */
   public static <T> Optional<T> within(
-      Database database, long maxBytes, Function<Rescues, T> call) {
+      Database database, long maxBytes, Signature signature, Function<Rescues, T> call) {
     RescueReads reads = new RescueReads(database, maxBytes);
     try {
-      return Optional.of(call.apply(new Rescues(reads)));
+      return Optional.of(call.apply(new Rescues(reads, signature)));
     } catch (Refusal refusal) {
       if (reads.mayPassWithMore(refusal)) {
         return Optional.empty();
@@ -86,7 +93,8 @@ public final class Rescues {
     Order.Ticket ticket = brought.orElseGet(this::ownTicket);
     return new Relinks(reads, parent)
         .link(
-            new RescueCall(reads, requestId(ticket, ids, parent), ticket, brought.isPresent()),
+            new RescueCall(
+                reads, signature, requestId(ticket, ids, parent), ticket, brought.isPresent()),
             ids,
             checks);
   }
@@ -102,7 +110,11 @@ public final class Rescues {
             commit,
             round ->
                 new RescueCall(
-                    reads, requestId(ticket, commit, parent, round), ticket, brought.isPresent()));
+                    reads,
+                    signature,
+                    requestId(ticket, commit, parent, round),
+                    ticket,
+                    brought.isPresent()));
   }
 
   /**
@@ -116,7 +128,8 @@ public final class Rescues {
           "an undo of links needs a ticket, so that a late copy of it cannot undo a later detach. Get one from /v1/ticket, and send it as 'ticket'");
     }
     Order.Ticket ticket = brought.orElseGet(this::ownTicket);
-    RescueCall call = new RescueCall(reads, requestId(ticket, undo), ticket, brought.isPresent());
+    RescueCall call =
+        new RescueCall(reads, signature, requestId(ticket, undo), ticket, brought.isPresent());
     // A call with no ticket may have been sent at any time since the commit.
     UndoPlanner planner =
         UndoPlanner.of(reads, undo, brought.map(Order.Ticket::position).orElse(undo.tid()));

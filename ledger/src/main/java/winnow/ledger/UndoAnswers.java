@@ -18,6 +18,7 @@ import winnow.model.IdSet;
 import winnow.model.ReferenceSet;
 import winnow.model.log.DroppedLinks;
 import winnow.model.log.Keeping;
+import winnow.model.message.ActivityCalls;
 import winnow.model.message.LaterWorkCalls;
 import winnow.model.message.MarkCalls;
 import winnow.model.message.Request;
@@ -29,8 +30,8 @@ import winnow.runtime.Network;
 import winnow.runtime.Unavailable;
 
 /**
- * Answers the {@link UndoCalls}, relinks, reads of parts and of marks, and {@link CommitLists},
- * which need a member's table.
+ * Answers the {@link UndoCalls}, relinks, reads of parts and of marks, {@link CommitLists} and
+ * {@link ActivityAnswers}, which need a member's table.
  */
 final class UndoAnswers {
   private final Loop loop;
@@ -49,6 +50,9 @@ final class UndoAnswers {
     CommitLists lists = new CommitLists(loop);
     router.serve(FeedCalls.ListCommits.class, FeedCalls.ListCommits::through, lists::list);
     router.serve(FeedCalls.GetMetadata.class, FeedCalls.GetMetadata::need, lists::metadata);
+    ActivityAnswers activity = new ActivityAnswers(loop);
+    router.serve(ActivityCalls.Search.class, _ -> 0, activity::search);
+    router.serve(ActivityCalls.Look.class, _ -> 0, activity::look);
     router.serve(UndoCalls.GetKept.class, UndoCalls.GetKept::need, answers::kept);
     router.serve(
         UndoCalls.GetReclaimedThrough.class,

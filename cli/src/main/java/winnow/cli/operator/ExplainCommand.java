@@ -22,6 +22,13 @@ public final class ExplainCommand extends ClusterCommand implements Reading {
 
   private static void print(ExplainReply reply, WinnowClient client, Screen screen) {
     screen.line(reply.getSummary());
+    if (!reply.getAuthor().isEmpty()) {
+      screen.line(
+          "Commit " + reply.getDetachedBy() + " came with the token " + reply.getAuthor() + ".");
+    }
+    if (!reply.getNote().isEmpty()) {
+      screen.line("Its note: " + reply.getNote());
+    }
     if (reply.getPathCount() > 1) {
       screen.line(
           reply.getPathList().stream()

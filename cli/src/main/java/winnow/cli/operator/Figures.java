@@ -1,5 +1,7 @@
 package winnow.cli.operator;
 
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Locale;
 
 /** Numbers for people. */
@@ -38,5 +40,14 @@ final class Figures {
     }
     long minutes = seconds / 60;
     return minutes / 60 + " h" + (minutes % 60 == 0 ? "" : " " + minutes % 60 + " min");
+  }
+
+  /** The time of day at which a TID was given. */
+  static String moment(long tid) {
+    return moment(Instant.EPOCH.plus(tid, ChronoUnit.MICROS));
+  }
+
+  static String moment(Instant time) {
+    return time.truncatedTo(ChronoUnit.SECONDS).toString();
   }
 }

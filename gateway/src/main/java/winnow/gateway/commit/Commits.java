@@ -211,7 +211,9 @@ public final class Commits {
   }
 
   private Api.Vote decide(Api.Transaction sent, Purpose purpose, RequestKey key, long sentMs) {
-    Api.Transaction transaction = sent.sentAfter(RequestIds.dateOf(sent));
+    Api.Transaction transaction =
+        sent.sentAfter(RequestIds.dateOf(sent))
+            .sentBy(cluster.topology().clusterVersion() >= 6 ? sent.author() : "");
     long deadline = loop.millis() + tuning.commitMs();
 
     Newest fresh = null;

@@ -125,7 +125,8 @@ final class EditedObjects {
     var resolved =
         new Api.Transaction(
                 transaction.requestId(), writes, transaction.checks(), transaction.metadata())
-            .sentAfter(transaction.after());
+            .sentAfter(transaction.after())
+            .sentBy(transaction.author());
     RequestChecks.checkCommit(resolved, purpose.inParts() ? Api.COMMITS_IN_PARTS : 1);
     return resolved;
   }

@@ -138,7 +138,8 @@ public record Parts(Loop loop, Cluster cluster, Commits commits) {
         own.edits(),
         overlay(checks, own.checks(), Api.Check::id),
         own.metadata(),
-        own.after());
+        own.after(),
+        own.author());
   }
 
   /** A replacement keeps its place, so a resolved transaction claims the locks that it has kept. */

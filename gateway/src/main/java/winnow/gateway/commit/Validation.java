@@ -129,7 +129,7 @@ public final class Validation {
     boolean keepsAlive = puts.size() == 1 && puts.getFirst().body().length == 0;
     growth = new Growth(writtenBytes, replacedBytes, added.size(), drops, creates && !keepsAlive);
     return new CommitCalls.Propose(
-        new Commit(key, writes, transaction.metadata()),
+        new Commit(key, writes, transaction.metadata(), Commit.Parts.NONE, transaction.author()),
         inspector.position(),
         inspector.term(),
         expected,

@@ -185,6 +185,26 @@ public final class DropHistory {
       return Arrays.stream(replaced).filter(gone::contains).toArray();
     }
 
+    /** How many references it dropped to objects that it did not link elsewhere. */
+    int unmoved() {
+      if (moved.length == 0) {
+        return dropped.length;
+      }
+      LongOpenHashSet linked = new LongOpenHashSet(moved);
+      return (int) Arrays.stream(dropped).filter(id -> !linked.contains(id)).count();
+    }
+
+    /** The objects that lost a reference. */
+    long[] parents() {
+      LongArrayList parents = new LongArrayList(counts.length);
+      for (int i = 0; i < counts.length; i++) {
+        if (counts[i] > 0) {
+          parents.add(rewritten[i]);
+        }
+      }
+      return parents.toLongArray();
+    }
+
     private boolean knowsParents() {
       return !unexamined && (counts.length > 0 || rewritten.length == 1);
     }
@@ -255,12 +275,15 @@ public final class DropHistory {
     expiring = new ExpiringRows(table, PAGES);
   }
 
-  public void apply(Batch batch, int clusterVersion) {
+  /** Returns those of the batch, as a view that lasts until the next call. */
+  public List<Drop> apply(Batch batch, int clusterVersion) {
+    int before = recent.size();
     for (Entry entry : batch.entries()) {
       if (entry.record() instanceof Commit commit) {
         Drop.of(entry.tid(), commit, clusterVersion).ifPresent(recent::add);
       }
     }
+    return recent.subList(before, recent.size());
   }
 
   /**

@@ -54,6 +54,7 @@ import winnow.model.message.Request;
 import winnow.model.message.Safeguards;
 import winnow.model.message.Status;
 import winnow.model.message.SweepStep;
+import winnow.model.message.TokenCalls;
 import winnow.model.message.UndoCalls;
 import winnow.replica.Peers;
 import winnow.runtime.Addressing;
@@ -84,6 +85,7 @@ public final class Leader {
   private final Staging staging;
   private final PartValidation parts;
   private final NewsRing news;
+  private final LeadershipCheck leadership;
   private final ReadAnswers reads;
   private final ClusterController controller;
   private final Lags lags;
@@ -142,6 +144,7 @@ public final class Leader {
 
     router.serve(DetachCalls.Report.class, (it, report) -> it.detaches.hear(report));
     router.serve(SweepStep.class, (it, step) -> it.sweeps.gate().step(step));
+    router.serve(TokenCalls.GetChanges.class, Leader::tokenChanges);
     router.serve(Order.Give.class, (it, order) -> it.orders.carryOut(order));
     router.serve(
         Status.Get.class,
@@ -241,7 +244,7 @@ public final class Leader {
     WrongIndexWatch wrongIndex = new WrongIndexWatch(sequencer, state, sweeps);
 
     relinks = new RelinkWatch(state, roster, backpressure);
-    LeadershipCheck leadership =
+    leadership =
         new LeadershipCheck(
             loop, host.network(loop), sequencer, peers, () -> state.ledgers(peers.ledgers()));
     var clocks = new MemberClocks(loop, host.network(loop), leadership::followers);
@@ -296,7 +299,7 @@ public final class Leader {
     approvals = new AwaitedApprovals(state, sweeps, leadership);
     detaches = new DetachWatch(sequencer, state);
     members = new MemberChanges(consensus, state, peers, controller);
-    orders = new Orders(sequencer, state, timekeeper, sweeps, approvals, controller, members);
+    orders = new Orders(loop, sequencer, state, timekeeper, sweeps, approvals, controller, members);
 
     ConfiguredSettings settings = new ConfiguredSettings(sweeps, state, roster);
     settings.hear(host.counters().read());
@@ -403,6 +406,12 @@ public final class Leader {
         .forEach(roster::hear);
     beats.forEach(beat -> beat.seen().forEach(histories::hear));
     return new Request.Done();
+  }
+
+  /** In a fiber. A deposed leader would vouch for tokens that its successor has revoked. */
+  private TokenCalls.Changes tokenChanges(TokenCalls.GetChanges request) {
+    leadership.confirm();
+    return state.tokens().changesAfter(request.after(), loop.wallMicros() / 1_000);
   }
 
   private UndoCalls.Declared declare(UndoCalls.Declare request) {

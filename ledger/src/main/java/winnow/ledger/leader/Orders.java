@@ -14,7 +14,9 @@ import winnow.ledger.placement.Planner;
 import winnow.ledger.placement.RepairOrders;
 import winnow.ledger.state.GraceClock;
 import winnow.ledger.state.LedgerState;
+import winnow.model.Access;
 import winnow.model.SweepLimit;
+import winnow.model.Token;
 import winnow.model.Topology;
 import winnow.model.codec.Codec;
 import winnow.model.codec.Since;
@@ -23,6 +25,8 @@ import winnow.model.log.LedgerRecord.Ordered;
 import winnow.model.message.Order;
 import winnow.model.message.Order.Answer;
 import winnow.model.message.Status;
+import winnow.model.message.TokenCalls;
+import winnow.runtime.Loop;
 
 /**
  * Carries out operators' orders. An order may arrive twice, or long after its sender gave up. So
@@ -70,6 +74,7 @@ final class Orders {
     }
   }
 
+  private final Loop loop;
   private final Sequencer sequencer;
   private final LedgerState state;
   private final Timekeeper timekeeper;
@@ -79,6 +84,7 @@ final class Orders {
   private final MemberChanges members;
 
   Orders(
+      Loop loop,
       Sequencer sequencer,
       LedgerState state,
       Timekeeper timekeeper,
@@ -86,6 +92,7 @@ final class Orders {
       AwaitedApprovals approvals,
       ClusterController controller,
       MemberChanges members) {
+    this.loop = loop;
     this.members = members;
     this.sequencer = sequencer;
     this.state = state;
@@ -131,7 +138,7 @@ final class Orders {
       throw outdated("the ledger was restored from an older copy after it was made");
     }
     // Its content is inverted, so that a leader of 0.3.0 takes the ticket for another order's.
-    Ordered refusal = new Ordered(ticket.nonce(), 0, "was refused", ~content);
+    Ordered refusal = new Ordered(ticket.nonce(), 0, "was refused", ~content, "");
     Change change;
     try {
       change = checkAgainst(carriedOut, request);
@@ -148,7 +155,8 @@ final class Orders {
     change.action().run();
     long tid = sequencer.newest();
     timekeeper.endTurn(
-        sequencer.append(new Ordered(ticket.nonce(), tid, change.effect(), content)));
+        sequencer.append(
+            new Ordered(ticket.nonce(), tid, change.effect(), content, request.author())));
     return new Order.CarriedOut(tid);
   }
 
@@ -234,11 +242,41 @@ final class Orders {
         requireNone(RepairOrders.objectionToForgetting(state.topology(), members.present(), node));
         yield changeTopology("forgot " + node, it -> RepairOrders.forget(it, node));
       }
+      case Order.AddToken(Token token) -> addToken(token);
+      case Order.RevokeToken(String name) -> revokeToken(name);
       case Order.Drain(String node) -> {
         requireNone(Planner.objectionToDraining(state.topology(), node));
         yield Change.ofSetting("drained " + node, () -> controller.drain(node));
       }
     };
+  }
+
+  private Change addToken(Token token) {
+    String effect = addedToken(token.name());
+    if (state.tokens().has(token)) {
+      return new Change("found the token '" + token.name() + "' there already", Set.of(), () -> {});
+    }
+    requireNone(state.tokens().objectionTo(token, loop.wallMicros() / 1_000).orElse(""));
+    return new Change(
+        effect,
+        Set.of(revokedToken(token.name())),
+        () -> sequencer.append(new LedgerRecord.AddToken(token)));
+  }
+
+  /** Revoking a token again changes nothing, so that scripts can be run again. */
+  private Change revokeToken(String name) {
+    Optional<TokenCalls.Entry> entry = state.tokens().named(name);
+    require(
+        Access.SHARED.stream().noneMatch(access -> access.word().equals(name)),
+        "the token '" + name + "' is in the cluster's secret, and only a rotation replaces it");
+    require(entry.isPresent(), "no token is named '" + name + "'");
+    return new Change(
+        revokedToken(name),
+        Set.of(addedToken(name)),
+        () ->
+            entry
+                .filter(it -> !it.isRevoked())
+                .ifPresent(_ -> sequencer.append(new LedgerRecord.RevokeToken(name))));
   }
 
   private Change changeTopology(String effect, UnaryOperator<Topology> edit) {
@@ -366,6 +404,14 @@ final class Orders {
         shorten ? asked.untilMs() : Math.max(old.untilMs(), asked.untilMs()),
         lower.oldestSnapshot(),
         old.fromTid() && asked.fromTid());
+  }
+
+  private static String addedToken(String name) {
+    return "added the token '" + name + "'";
+  }
+
+  private static String revokedToken(String name) {
+    return "revoked the token '" + name + "'";
   }
 
   private static String resumed(String reason) {

@@ -55,6 +55,7 @@ public final class LedgerState {
   private final CommitMetadata metadata;
   private final StagedParts staged;
   private final MarkHistory marks;
+  private final TokenTable tokens;
   private final GraceClock clock;
   private final Questions questions;
   private final Handovers handovers;
@@ -95,7 +96,9 @@ public final class LedgerState {
       PreparedRecords prepared,
       CommitMetadata metadata,
       StagedParts staged,
-      MarkHistory marks) {
+      MarkHistory marks,
+      TokenTable tokens) {
+    this.tokens = tokens;
     this.marks = marks;
     this.staged = staged;
     this.metadata = metadata;
@@ -316,6 +319,8 @@ public final class LedgerState {
       case Cut next -> cut = next;
       case LedgerRecord.EndPause end -> stops.apply(end);
       case LedgerRecord.Ordered order -> orders.add(position, clockMs(), order);
+      case LedgerRecord.AddToken add -> tokens.add(position, add.token());
+      case LedgerRecord.RevokeToken revoke -> tokens.revoke(position, revoke.name());
       case Hold hold -> stops.apply(hold);
       case LedgerRecord.ReleaseHold release -> stops.apply(release);
       case LedgerRecord.ConfiguredGrace setting ->
@@ -431,6 +436,10 @@ public final class LedgerState {
 
   public StagedParts staged() {
     return staged;
+  }
+
+  public TokenTable tokens() {
+    return tokens;
   }
 
   public MarkHistory marks() {

@@ -2,9 +2,11 @@ package winnow.ledger.state;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import winnow.gate.OpenSets;
+import winnow.ledger.feed.ActivityLog;
 import winnow.ledger.feed.ChangeHistory;
 import winnow.ledger.feed.DropHistory;
 import winnow.ledger.feed.ExpiringRows;
@@ -75,6 +77,7 @@ public final class LedgerTable {
   private final RetainedLog log;
   private final ChangeHistory changes;
   private final DropHistory drops;
+  private final ActivityLog activity;
 
   /** Release 0.4.0 noted which commits orphaned nothing. Its rows are only removed. */
   private final ExpiringRows oldVerdicts;
@@ -97,10 +100,12 @@ public final class LedgerTable {
             new PreparedRecords(table),
             new CommitMetadata(table),
             new StagedParts(table),
-            new MarkHistory(table));
+            new MarkHistory(table),
+            new TokenTable(table));
     changes =
         new ChangeHistory(table, head.state().position(), head.state().lastCommit(), feedTuning);
     drops = new DropHistory(table);
+    activity = new ActivityLog(table);
     boolean isOfOldRelease = head.state().approvals().limit().isEmpty();
     dropsMissingThrough = isOfOldRelease ? head.state().lastCommit() : 0;
     oldVerdicts = new ExpiringRows(table, 'v');
@@ -122,7 +127,10 @@ public final class LedgerTable {
     state.apply(batch);
     changes.apply(batch);
     held.apply(batch);
-    drops.apply(batch, state.topology().clusterVersion());
+    List<DropHistory.Drop> dropped = drops.apply(batch, state.topology().clusterVersion());
+    if (state.topology().clusterVersion() >= 6) {
+      activity.apply(batch, dropped);
+    }
     place = at;
     log.applied(state.position(), at.index(), bytes);
   }
@@ -134,6 +142,10 @@ public final class LedgerTable {
 
   public ChangeHistory changes() {
     return changes;
+  }
+
+  public ActivityLog activity() {
+    return activity;
   }
 
   public DropHistory drops() {
@@ -180,6 +192,8 @@ public final class LedgerTable {
     state.metadata().save(expiredMetadata, state.clockMs(), rows::add);
     changes.save(rows::add);
     drops.save(rows::add);
+    activity.save(rows::add);
+    state.tokens().save(rows::add);
     Runnable saveMarks = state.marks().save(state.topology().clusterVersion(), rows::add);
     long kept = state.history().at(state.clockMs() - changes.leastKeptMs()).position();
     long expired = Math.min(kept, state.clock().time().floor());
@@ -190,10 +204,13 @@ public final class LedgerTable {
     List<LimitCalls.Question> questions = head.state().approvals().questions();
     loop.awaitOffloaded(
         () -> {
-          Set<Long> asked =
-              questions.stream().map(LimitCalls.Question::commit).collect(Collectors.toSet());
+          NavigableSet<Long> asked =
+              questions.stream()
+                  .map(LimitCalls.Question::commit)
+                  .collect(Collectors.toCollection(TreeSet::new));
           changes.dropThrough(expired, rows::add);
           drops.dropThrough(dropsExpired, asked, rows::add);
+          activity.dropThrough(dropsExpired, asked, rows::add);
           saveMarks.run();
           oldVerdicts.dropThrough(head.state().position(), rows::add);
           rows.add(head.toRow());

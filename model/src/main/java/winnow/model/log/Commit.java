@@ -10,10 +10,15 @@ import winnow.model.codec.Tag;
  *
  * @param writes all of them, unless it {@link #isInParts}
  * @param metadata the application's own, which is erased like a body. No partition receives it
+ * @param author the name of the token that sent it, or empty. No partition receives it
  */
 @Tag(1)
 public record Commit(
-    RequestKey request, List<Write> writes, @Since(4) byte[] metadata, @Since(6) Parts parts)
+    RequestKey request,
+    List<Write> writes,
+    @Since(4) byte[] metadata,
+    @Since(6) Parts parts,
+    @Since(6) String author)
     implements LogRecord {
   /**
    * The writes that were logged ahead of a commit.
@@ -39,7 +44,7 @@ public record Commit(
   }
 
   public Commit(RequestKey request, List<Write> writes, byte[] metadata) {
-    this(request, writes, metadata, Parts.NONE);
+    this(request, writes, metadata, Parts.NONE, "");
   }
 
   public boolean isInParts() {
@@ -69,17 +74,17 @@ public record Commit(
   }
 
   public Commit with(GraphChange whole) {
-    return new Commit(request, writes, metadata, new Parts(parts.named(), List.of(whole)));
+    return new Commit(request, writes, metadata, new Parts(parts.named(), List.of(whole)), author);
   }
 
   public Commit naming(List<Part> named) {
-    return new Commit(request, writes, metadata, new Parts(named, List.of()));
+    return new Commit(request, writes, metadata, new Parts(named, List.of()), author);
   }
 
   /** The same commit, for readers that need only the graph. */
   public Commit withoutBodies() {
     return new Commit(
-        request, writes.stream().map(Write::withoutBody).toList(), new byte[0], parts);
+        request, writes.stream().map(Write::withoutBody).toList(), new byte[0], parts, "");
   }
 
   /** Whether some object lacks a reference that it had before. */

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import winnow.model.IdSet;
 import winnow.model.SweepLimit;
+import winnow.model.Token;
 import winnow.model.Topology;
 import winnow.model.codec.Codec;
 import winnow.model.codec.Since;
@@ -178,10 +179,21 @@ public sealed interface LedgerRecord extends LogRecord {
    * @param tid what the operator is told, or 0 if the order was refused
    * @param effect names what it did, so that an older order does not undo it
    * @param content a hash of the order, or 0 if an earlier release carried it out
+   * @param author the name of the token that gave it, or empty
    */
   @Tag(91)
-  record Ordered(long nonce, long tid, String effect, @Since(3) long content)
+  record Ordered(
+      long nonce, long tid, String effect, @Since(3) long content, @Since(6) String author)
       implements LedgerRecord {}
+
+  /** It takes the place of any token with its name. */
+  @Since(6)
+  @Tag(190)
+  record AddToken(Token token) implements LedgerRecord {}
+
+  @Since(6)
+  @Tag(191)
+  record RevokeToken(String name) implements LedgerRecord {}
 
   @Tag(44)
   record ReleaseHold(String name) implements LedgerRecord {}

@@ -73,14 +73,30 @@ public final class Api {
    */
   public static final String OWN_IDS_PREFIX = "own-ids/";
 
-  /** {@code after} is a TID that had committed before the first attempt was sent, or 0. */
+  /**
+   * What a client asks to commit.
+   *
+   * @param after a TID that had committed before the first attempt was sent, or 0
+   * @param author the name of its token, or empty. A repeat may come with another
+   */
   public record Transaction(
       String requestId,
       List<Put> writes,
       List<Edit> edits,
       List<Check> checks,
       byte[] metadata,
-      long after) {
+      long after,
+      String author) {
+    public Transaction(
+        String requestId,
+        List<Put> writes,
+        List<Edit> edits,
+        List<Check> checks,
+        byte[] metadata,
+        long after) {
+      this(requestId, writes, edits, checks, metadata, after, "");
+    }
+
     public Transaction(
         String requestId, List<Put> writes, List<Edit> edits, List<Check> checks, byte[] metadata) {
       this(requestId, writes, edits, checks, metadata, 0);
@@ -95,7 +111,11 @@ public final class Api {
     }
 
     public Transaction sentAfter(long tid) {
-      return new Transaction(requestId, writes, edits, checks, metadata, tid);
+      return new Transaction(requestId, writes, edits, checks, metadata, tid, author);
+    }
+
+    public Transaction sentBy(String name) {
+      return new Transaction(requestId, writes, edits, checks, metadata, after, name);
     }
   }
 

@@ -2,6 +2,7 @@ package winnow.model.message;
 
 import winnow.model.HistoryId;
 import winnow.model.SweepLimit;
+import winnow.model.Token;
 import winnow.model.codec.Since;
 import winnow.model.codec.Tag;
 
@@ -19,9 +20,15 @@ public sealed interface Order {
    * Asks the ledger's leader to carry out an order.
    *
    * @param ownTicket whether the caller brought the ticket. If not, its repeats have other nonces
+   * @param author the name of the caller's token, or empty
    */
   @RequestId(0xbc37a01569eff9d8L)
-  record Give(Ticket ticket, boolean ownTicket, Order order) implements Request<Answer> {}
+  record Give(Ticket ticket, boolean ownTicket, Order order, @Since(6) String author)
+      implements Request<Answer> {
+    public Give(Ticket ticket, boolean ownTicket, Order order) {
+      this(ticket, ownTicket, order, "");
+    }
+  }
 
   /** What became of an order. */
   sealed interface Answer {}
@@ -144,4 +151,13 @@ public sealed interface Order {
   @Tag(164)
   @Since(6)
   record ForgetNode(String node) implements Order {}
+
+  /** Adding the very token that is there changes nothing. */
+  @Tag(190)
+  @Since(6)
+  record AddToken(Token token) implements Order {}
+
+  @Tag(191)
+  @Since(6)
+  record RevokeToken(String name) implements Order {}
 }

@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import winnow.model.Access;
 import winnow.platform.Folders;
 import winnow.platform.JsonFiles;
 import winnow.platform.SetupFailure;
@@ -62,7 +63,7 @@ public record Secret(
   public record Keys(String nodeKey, String authority, Map<Access, String> tokens) {
     static Keys random(Authority authority) {
       Map<Access, String> tokens = new EnumMap<>(Access.class);
-      Stream.of(Access.values()).forEach(access -> tokens.put(access, randomText()));
+      Access.SHARED.forEach(access -> tokens.put(access, randomText()));
       return new Keys(randomText(), authority.certificate(), tokens);
     }
 
@@ -71,8 +72,7 @@ public record Secret(
     }
 
     private Stream<String> parts() {
-      return Stream.concat(
-          Stream.of(nodeKey, authority), Stream.of(Access.values()).map(this::token));
+      return Stream.concat(Stream.of(nodeKey, authority), Access.SHARED.stream().map(this::token));
     }
 
     @Override
@@ -163,7 +163,7 @@ public record Secret(
   public Map<String, Access> tokens() {
     Map<String, Access> all = new HashMap<>();
     for (Keys keys : accepted()) {
-      Stream.of(Access.values()).forEach(access -> all.put(keys.token(access), access));
+      Access.SHARED.forEach(access -> all.put(keys.token(access), access));
     }
     return all;
   }

@@ -8,11 +8,11 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import winnow.platform.security.Access;
+import winnow.model.Access;
 import winnow.v1.AbortRequest;
 
 /**
- * Logs what is done with the operator's token: one line before the action starts, so that one which
+ * Logs what is done with an operator's token: one line before the action starts, so that one which
  * never ends is seen too, and one with its outcome.
  */
 final class ActionLog {
@@ -21,7 +21,7 @@ final class ActionLog {
 
   /** An operator's call is logged unless it is named here. */
   private static final Set<String> ONLY_LOOK =
-      Set.of("preview", "list-holds", "plan-undo", "plan-approval", "ticket");
+      Set.of("preview", "list-holds", "plan-undo", "plan-approval", "ticket", "list-tokens", "log");
 
   private ActionLog() {}
 
@@ -35,9 +35,10 @@ final class ActionLog {
   static Call.Handler<Message> around(Call call) {
     return (request, exchange) -> {
       String action =
-          "Operator's action %s from %s: %s"
+          "Operator's action %s by %s from %s: %s"
               .formatted(
                   exchange.context().id().shortText(),
+                  exchange.caller().name(),
                   exchange.context().remoteAddress().getAddress().getHostAddress(),
                   call.name());
       LOG.info("{} {{}}", action, argumentsOf(request));
@@ -76,7 +77,7 @@ final class ActionLog {
     throw rejection;
   }
 
-  private static String oneLine(String text) {
+  static String oneLine(String text) {
     return Ascii.truncate(text, MAX_CHARS, "...").replaceAll("[\\p{C}\\p{Zl}\\p{Zp}]", "?");
   }
 }

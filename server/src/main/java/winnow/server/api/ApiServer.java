@@ -15,11 +15,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
+import java.util.function.LongSupplier;
 import javax.net.ssl.KeyManagerFactory;
 import org.jspecify.annotations.Nullable;
 import winnow.gateway.Database;
-import winnow.platform.security.Access;
+import winnow.model.Access;
 import winnow.server.api.calls.ApplicationCalls;
+import winnow.server.api.calls.AuthorCalls;
 import winnow.server.api.calls.ChangeCalls;
 import winnow.server.api.calls.ListCalls;
 import winnow.server.api.calls.OperatorCalls;
@@ -46,8 +48,10 @@ public final class ApiServer implements AutoCloseable {
   private final Server server;
   private final Bulk bulk;
   private final Budget budget;
+  private final NamedTokens named;
 
-  private ApiServer(Server server, Bulk bulk, Budget budget) {
+  private ApiServer(Server server, Bulk bulk, Budget budget, NamedTokens named) {
+    this.named = named;
     this.server = server;
     this.bulk = bulk;
     this.budget = budget;
@@ -56,13 +60,18 @@ public final class ApiServer implements AutoCloseable {
   /** Returns once the port is open. A taken one is an {@link UncheckedIOException}. */
   public static ApiServer start(
       Settings settings, List<Database> databases, EventLoopGroup threads) {
-    return start(settings, databases, threads, Budget.forThisHeap());
+    return start(settings, databases, threads, Budget.forThisHeap(), System::nanoTime);
   }
 
   static ApiServer start(
-      Settings settings, List<Database> databases, EventLoopGroup threads, Budget budget) {
-    Tokens tokens = new Tokens(settings.tokens());
+      Settings settings,
+      List<Database> databases,
+      EventLoopGroup threads,
+      Budget budget,
+      LongSupplier nanos) {
     Lanes lanes = new Lanes(databases);
+    NamedTokens named = new NamedTokens(lanes, threads, nanos);
+    Tokens tokens = new Tokens(settings.tokens(), named);
     Bulk bulk = new Bulk();
     Metrics metrics = new Metrics(budget);
     ApplicationCalls application = new ApplicationCalls(lanes, bulk);
@@ -74,6 +83,7 @@ public final class ApiServer implements AutoCloseable {
     calls.addAll(new ChangeCalls(lanes).calls());
     calls.addAll(new ListCalls(lanes).calls());
     calls.addAll(new OperatorCalls(lanes).calls());
+    calls.addAll(new AuthorCalls(lanes).calls());
 
     OtherRequests others = new OtherRequests(Budget.maxOtherRequests());
     ServerBuilder builder =
@@ -84,7 +94,7 @@ public final class ApiServer implements AutoCloseable {
     WebPage.serveOn(builder, others);
     builder.service(Pipes.PATH, new Pipes(reads, transactions, tokens, budget, others, metrics));
     builder.serviceUnder("/", new CallService(calls, tokens, budget, others, bulk, metrics));
-    ApiServer api = new ApiServer(builder.build(), bulk, budget);
+    ApiServer api = new ApiServer(builder.build(), bulk, budget, named);
     try {
       api.server.start().join();
     } catch (CompletionException e) {
@@ -112,6 +122,7 @@ public final class ApiServer implements AutoCloseable {
   public void close() {
     server.close();
     bulk.close();
+    named.close();
   }
 
   private static ServerBuilder transport(Settings settings, Budget budget) {

@@ -7,11 +7,13 @@ import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.grpc.MethodDescriptor;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import winnow.platform.security.Access;
+import winnow.model.Access;
 import winnow.server.api.encoding.Encoding;
 import winnow.v1.FetchRequest;
 import winnow.v1.OperatorGrpc;
@@ -35,6 +37,18 @@ public record Call(
     Message prototype,
     Handler<Message> handler) {
 
+  private static final Set<MethodDescriptor<?, ?>> READS =
+      Set.of(
+          WinnowGrpc.getReadMethod(),
+          WinnowGrpc.getVersionsMethod(),
+          WinnowGrpc.getFetchMethod(),
+          WinnowGrpc.getChangesMethod(),
+          WinnowGrpc.getFollowChangesMethod(),
+          WinnowGrpc.getListCommitsMethod(),
+          WinnowGrpc.getListVersionsMethod(),
+          WinnowGrpc.getReferrersMethod(),
+          WinnowGrpc.getExplainMethod());
+
   /** Answers a request, usually with what {@link Exchange#encode} makes of a reply. */
   public interface Handler<Q> {
     CompletableFuture<HttpResponse> answer(Q request, Exchange exchange);
@@ -42,7 +56,11 @@ public record Call(
 
   /** One request's way back to its client. */
   public record Exchange(
-      ServiceRequestContext context, Encoding encoding, Budget.Share share, Bulk bulk) {
+      ServiceRequestContext context,
+      Caller caller,
+      Encoding encoding,
+      Budget.Share share,
+      Bulk bulk) {
     public Executor eventLoop() {
       return context.eventLoop().withoutContext();
     }
@@ -74,6 +92,15 @@ public record Call(
         method, (request, exchange) -> handler.apply(request).thenCompose(exchange::encode));
   }
 
+  /** For a handler that records the name of the caller's token. */
+  public static <Q extends Message, R extends Message> Call signed(
+      MethodDescriptor<Q, R> method, BiFunction<Q, String, CompletableFuture<R>> handler) {
+    return holding(
+        method,
+        (request, exchange) ->
+            handler.apply(request, exchange.caller().name()).thenCompose(exchange::encode));
+  }
+
   /** For a handler that holds something until its reply is encoded. */
   public static <Q extends Message> Call holding(
       MethodDescriptor<Q, ?> method, Handler<Q> handler) {
@@ -94,7 +121,10 @@ public record Call(
     if (OperatorGrpc.SERVICE_NAME.equals(method.getServiceName())) {
       return Access.OPERATOR;
     }
-    return method.equals(WinnowGrpc.getStatusMethod()) ? Access.MONITORING : Access.APPLICATION;
+    if (method.equals(WinnowGrpc.getStatusMethod())) {
+      return Access.MONITORING;
+    }
+    return READS.contains(method) ? Access.READER : Access.APPLICATION;
   }
 
   public Call withoutTimeout() {

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import winnow.platform.security.Access;
 import winnow.server.api.clients.ClientConnection;
 import winnow.server.api.clients.OtherRequests;
 import winnow.server.api.encoding.Encoding;
@@ -87,21 +86,21 @@ final class CallService implements HttpService {
     long start = System.nanoTime();
     budget.connectionDrain().sendsAway(context);
     Encoding encoding = encodingOf(request.headers());
-    Access access;
+    Caller caller;
     Call call;
     Budget.Share share;
     try {
-      access = tokens.authenticate(request.headers());
+      caller = tokens.authenticate(context);
       ClientConnection.of(context).trust();
       call = route(context, request.headers());
-      Tokens.authorize(call.name(), call.needs(), access);
+      tokens.authorize(context, call.name(), call.needs(), caller);
       share = budget.admit();
     } catch (Rejection rejection) {
       others.admit(context, request);
       return refuse(encoding, rejection);
     }
     return HttpResponse.of(
-        answer(context, request, call, access, encoding, share)
+        answer(context, request, call, caller, encoding, share)
             .handle(
                 (response, thrown) -> {
                   // The work is over; the share lasts until the reply has left too.
@@ -138,10 +137,10 @@ final class CallService implements HttpService {
       ServiceRequestContext context,
       HttpRequest request,
       Call call,
-      Access access,
+      Caller caller,
       Encoding encoding,
       Budget.Share share) {
-    var handler = ActionLog.covers(call, access) ? ActionLog.around(call) : call.handler();
+    var handler = ActionLog.covers(call, caller.access()) ? ActionLog.around(call) : call.handler();
     var receiving = ClientConnection.of(context).beginTransfer();
     Upload upload =
         Upload.start(
@@ -153,6 +152,7 @@ final class CallService implements HttpService {
     return upload
         .whenReceived()
         .whenComplete((_, _) -> receiving.end())
+        .thenCompose(length -> caller.confirm().thenApply(_ -> length))
         .thenCompose(
             length -> {
               if (call.slow()) {
@@ -163,7 +163,7 @@ final class CallService implements HttpService {
                   () ->
                       handler.answer(
                           encoding.decode(upload.take(), call.prototype()),
-                          new Call.Exchange(context, encoding, share, bulk)));
+                          new Call.Exchange(context, caller, encoding, share, bulk)));
             });
   }
 

@@ -64,11 +64,13 @@ final class Monitoring {
   }
 
   private HttpResponse scrape(ServiceRequestContext context, HttpRequest request) {
-    tokens.authenticate(request.headers());
-    return HttpResponse.of(
-        status
-            .get()
-            .orTimeout(PATIENCE_MS, TimeUnit.MILLISECONDS)
-            .handleAsync((reply, _) -> metrics.page(reply), context.blockingTaskExecutor()));
+    return HttpResponse.of(tokens.authenticate(context).confirm().thenCompose(_ -> page(context)));
+  }
+
+  private CompletableFuture<HttpResponse> page(ServiceRequestContext context) {
+    return status
+        .get()
+        .orTimeout(PATIENCE_MS, TimeUnit.MILLISECONDS)
+        .handleAsync((reply, _) -> metrics.page(reply), context.blockingTaskExecutor());
   }
 }

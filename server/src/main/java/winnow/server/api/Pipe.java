@@ -36,6 +36,7 @@ final class Pipe implements Subscriber<HttpObject> {
 
   private final HttpResponseWriter replies = HttpResponse.streaming();
   private final ServiceRequestContext context;
+  private final Caller caller;
   private final Executor eventLoop;
   private final ClientConnection connection;
   private final Budget.Share share;
@@ -50,7 +51,8 @@ final class Pipe implements Subscriber<HttpObject> {
   /** The trailers to end with, once no more calls are taken. */
   private @Nullable HttpHeaders ending;
 
-  private Pipe(ServiceRequestContext context, Budget.Share share, Pipes calls) {
+  private Pipe(ServiceRequestContext context, Caller caller, Budget.Share share, Pipes calls) {
+    this.caller = caller;
     this.context = context;
     this.eventLoop = context.eventLoop().withoutContext();
     this.connection = ClientConnection.of(context);
@@ -61,9 +63,13 @@ final class Pipe implements Subscriber<HttpObject> {
   /** {@code share} is charged for what has arrived and is not yet a call. */
   @SuppressWarnings("FutureReturnValueIgnored") // Ending a transfer or a share cannot fail.
   static HttpResponse open(
-      ServiceRequestContext context, HttpRequest request, Budget.Share share, Pipes calls) {
+      ServiceRequestContext context,
+      Caller caller,
+      HttpRequest request,
+      Budget.Share share,
+      Pipes calls) {
     var eventLoop = context.eventLoop().withoutContext();
-    Pipe pipe = new Pipe(context, share, calls);
+    Pipe pipe = new Pipe(context, caller, share, calls);
     pipe.replies.write(GrpcEncoding.HEADERS);
     request.subscribe(pipe, eventLoop);
     // The server's timeout would reset the stream, which gRPC reports as INTERNAL.
@@ -136,6 +142,7 @@ final class Pipe implements Subscriber<HttpObject> {
       open++;
       calls.start(
           context,
+          caller,
           call,
           length,
           answer -> Handoffs.soon(() -> eventLoop.execute(() -> send(answer))));

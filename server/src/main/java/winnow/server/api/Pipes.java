@@ -8,7 +8,7 @@ import com.linecorp.armeria.server.RoutingContext;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import winnow.platform.security.Access;
+import winnow.model.Access;
 import winnow.server.api.calls.ReadingCalls;
 import winnow.server.api.calls.TransactionCalls;
 import winnow.server.api.clients.ClientConnection;
@@ -48,9 +48,10 @@ record Pipes(
   @Override
   public HttpResponse serve(ServiceRequestContext context, HttpRequest request) {
     try {
-      Tokens.authorize("pipe", Access.APPLICATION, tokens.authenticate(request.headers()));
+      Caller caller = tokens.authenticate(context);
+      tokens.authorize(context, "pipe", Access.READER, caller);
       ClientConnection.of(context).trust();
-      return Pipe.open(context, request, budget.admitPipe(), this);
+      return Pipe.open(context, caller, request, budget.admitPipe(), this);
     } catch (Rejection rejection) {
       others.admit(context, request);
       metrics.refused(rejection.failure().getError());
@@ -60,7 +61,12 @@ record Pipes(
 
   /** {@code answered} is told once, on any thread. */
   @SuppressWarnings("FutureReturnValueIgnored") // The handler catches what the call throws.
-  void start(ServiceRequestContext context, PipedCall call, int bytes, Consumer<Answer> answered) {
+  void start(
+      ServiceRequestContext context,
+      Caller caller,
+      PipedCall call,
+      int bytes,
+      Consumer<Answer> answered) {
     long start = System.nanoTime();
     Budget.Share share;
     try {
@@ -73,8 +79,9 @@ record Pipes(
         .thenCompose(
             _ -> {
               share.take(bytes);
-              return answer(call);
+              return caller.confirm();
             })
+        .thenCompose(_ -> answer(context, caller, call))
         .thenApply(reply -> frame(call, reply, share))
         .whenComplete(
             (frame, thrown) -> {
@@ -86,14 +93,19 @@ record Pipes(
             });
   }
 
-  private CompletableFuture<PipedReply.Builder> answer(PipedCall call) {
+  private CompletableFuture<PipedReply.Builder> answer(
+      ServiceRequestContext context, Caller caller, PipedCall call) {
     return switch (call.getCallCase()) {
       case READ ->
           reads.read(
               call.getRead(),
               reply -> CompletableFuture.completedFuture(PipedReply.newBuilder().setRead(reply)));
-      case COMMIT ->
-          transactions.commit(call.getCommit()).thenApply(PipedReply.newBuilder()::setCommit);
+      case COMMIT -> {
+        tokens.authorize(context, "commit", Access.APPLICATION, caller);
+        yield transactions
+            .commit(call.getCommit(), caller.name())
+            .thenApply(PipedReply.newBuilder()::setCommit);
+      }
       case CALL_NOT_SET -> throw Rejection.invalid("a piped call must hold a read or a commit");
     };
   }

@@ -94,11 +94,11 @@ class AccessTest {
     assertThat(lines.list)
         .map(line -> line.getFormattedMessage().replaceFirst("Operator's action \\w+ ", ""))
         .containsExactly(
-            "from 127.0.0.1: pause {reason: \"two\\nlines\"}",
-            "from 127.0.0.1: pause is done",
-            "from 127.0.0.1: drain {ticket: \"none\"}",
-            "from 127.0.0.1: drain ended with INVALID: this is no ticket; get one from /v1/ticket",
-            "from 127.0.0.1: pause {a request of 100004 bytes}",
-            "from 127.0.0.1: pause ended with TOO_LARGE: an operator's request of this size cannot be logged");
+            "by operator from 127.0.0.1: pause {reason: \"two\\nlines\"}",
+            "by operator from 127.0.0.1: pause is done",
+            "by operator from 127.0.0.1: drain {ticket: \"none\"}",
+            "by operator from 127.0.0.1: drain ended with INVALID: this is no ticket; get one from /v1/ticket",
+            "by operator from 127.0.0.1: pause {a request of 100004 bytes}",
+            "by operator from 127.0.0.1: pause ended with TOO_LARGE: an operator's request of this size cannot be logged");
   }
 }

@@ -16,6 +16,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -25,6 +26,7 @@ import winnow.gateway.Refusal;
 import winnow.gateway.RescueEvidence;
 import winnow.ledger.feed.ChangePage;
 import winnow.model.HistoryId;
+import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.Member;
 import winnow.model.ReferenceSet;
@@ -32,6 +34,7 @@ import winnow.model.Role;
 import winnow.model.SweepLimit;
 import winnow.model.log.RequestKey;
 import winnow.model.log.Write;
+import winnow.model.message.ActivityCalls;
 import winnow.model.message.Api;
 import winnow.model.message.AuditCalls;
 import winnow.model.message.ExplainCalls;
@@ -41,6 +44,7 @@ import winnow.model.message.LedgerCalls;
 import winnow.model.message.Order;
 import winnow.model.message.Status;
 import winnow.model.message.StoreCalls;
+import winnow.model.message.TokenCalls;
 import winnow.model.message.Upkeep;
 import winnow.runtime.Loop;
 import winnow.runtime.Promise;
@@ -55,6 +59,11 @@ public final class ScriptedDatabase implements Database, Loop, AutoCloseable {
   volatile HistoryId namedAs = HISTORY;
   final List<Api.Transaction> commits = new CopyOnWriteArrayList<>();
   final List<Order> orders = new CopyOnWriteArrayList<>();
+  final List<String> authors = new CopyOnWriteArrayList<>();
+  final AtomicInteger tokenQuestions = new AtomicInteger();
+  volatile List<TokenCalls.Entry> tokens = List.of();
+  volatile boolean cutOff;
+  volatile long wallMs;
   final Map<Long, Long> auditsBeganMs = new ConcurrentHashMap<>();
   final Semaphore stalledCalls = new Semaphore(0);
   volatile List<ChangePage.Change> changes = List.of();
@@ -422,8 +431,9 @@ public final class ScriptedDatabase implements Database, Loop, AutoCloseable {
   }
 
   @Override
-  public long order(Optional<Order.Ticket> ticket, Order order) {
+  public long order(Optional<Order.Ticket> ticket, Order order, String author) {
     orders.add(order);
+    authors.add(author);
     return ticket.map(Order.Ticket::position).orElse(0L);
   }
 
@@ -475,5 +485,30 @@ public final class ScriptedDatabase implements Database, Loop, AutoCloseable {
   @Override
   public void close() {
     thread.shutdownNow();
+  }
+
+  @Override
+  public TokenCalls.Changes tokenChanges(long after) {
+    tokenQuestions.incrementAndGet();
+    if (cutOff) {
+      throw new Refusal(Refusal.Code.UNAVAILABLE, "no leader");
+    }
+    List<TokenCalls.Entry> all = tokens;
+    List<TokenCalls.Entry> newer = all.stream().filter(it -> it.changedAt() > after).toList();
+    return new TokenCalls.Changes(
+        newer.subList(0, Math.min(2, newer.size())),
+        newer.size() > 2,
+        all.stream().mapToLong(TokenCalls.Entry::checksum).sum(),
+        wallMs);
+  }
+
+  @Override
+  public ActivityCalls.Found activity(ActivityCalls.Search search) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public List<ActivityCalls.Noted> activity(IdSet tids) {
+    return List.of();
   }
 }

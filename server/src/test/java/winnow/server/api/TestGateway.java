@@ -10,8 +10,9 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import winnow.client.WinnowClient;
-import winnow.platform.security.Access;
+import winnow.model.Access;
 
 /** A real server on a free port, in front of a scripted database. */
 final class TestGateway implements AutoCloseable {
@@ -31,6 +32,10 @@ final class TestGateway implements AutoCloseable {
   }
 
   final ScriptedDatabase database = new ScriptedDatabase();
+
+  /** Added to the clock of the tokens' lease. */
+  final AtomicLong skippedNanos = new AtomicLong();
+
   final ApiServer server;
   private final HttpClient http =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
@@ -56,7 +61,13 @@ final class TestGateway implements AutoCloseable {
                 MONITORING,
                 Access.MONITORING),
             tls);
-    server = ApiServer.start(settings, List.of(database), CommonPools.workerGroup(), budget);
+    server =
+        ApiServer.start(
+            settings,
+            List.of(database),
+            CommonPools.workerGroup(),
+            budget,
+            () -> System.nanoTime() + skippedNanos.get());
   }
 
   String url() {

@@ -51,7 +51,7 @@ public final class ChangeCalls {
         Call.holding(
             WinnowGrpc.getChangesMethod(),
             (request, exchange) ->
-                read(request, DEFAULT_LIMIT, 0)
+                read(request, exchange, DEFAULT_LIMIT, 0)
                     .thenCompose(
                         page -> exchange.encode(bytesOf(page.answer()), () -> reply(page)))),
         Call.holding(
@@ -59,14 +59,20 @@ public final class ChangeCalls {
             (request, exchange) -> CompletableFuture.completedFuture(follow(request, exchange))));
   }
 
-  private CompletableFuture<Named<ChangePage>> read(ChangesRequest request, int limit, int waitMs) {
-    return lanes.runOnLast(
-        database ->
-            database.changes(
-                request.getAfter(),
-                RequestFields.historyIn(request.getHistory()),
-                request.getLimit() == 0 ? limit : Integer.toUnsignedLong(request.getLimit()),
-                request.getWaitMs() == 0 ? waitMs : Integer.toUnsignedLong(request.getWaitMs())));
+  /** The wait for a commit may outlast the token. */
+  private CompletableFuture<Named<ChangePage>> read(
+      ChangesRequest request, Call.Exchange exchange, int limit, int waitMs) {
+    return lanes
+        .runOnLast(
+            database ->
+                database.changes(
+                    request.getAfter(),
+                    RequestFields.historyIn(request.getHistory()),
+                    request.getLimit() == 0 ? limit : Integer.toUnsignedLong(request.getLimit()),
+                    request.getWaitMs() == 0
+                        ? waitMs
+                        : Integer.toUnsignedLong(request.getWaitMs())))
+        .thenCompose(page -> exchange.caller().confirm().thenApply(_ -> page));
   }
 
   private HttpResponse follow(ChangesRequest request, Call.Exchange exchange) {
@@ -111,7 +117,7 @@ public final class ChangeCalls {
 
     void next(ChangesRequest request) {
       if (replies.isOpen()) {
-        read(request, DEFAULT_STREAM_LIMIT, DEFAULT_STREAM_WAIT_MS)
+        read(request, exchange, DEFAULT_STREAM_LIMIT, DEFAULT_STREAM_WAIT_MS)
             .thenCompose(
                 page -> {
                   byte[] frame = chargedFrame(page);

@@ -4,7 +4,9 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Optional;
 import winnow.gateway.Database;
+import winnow.model.IdSet;
 import winnow.model.Ids;
+import winnow.model.message.ActivityCalls.Noted;
 import winnow.model.message.ExplainCalls.Cause;
 import winnow.model.message.ExplainCalls.Detachment;
 import winnow.model.message.ExplainCalls.Explanation;
@@ -53,6 +55,10 @@ final class Explanations {
     }
     if (found.lastUse() > 0) {
       reply.setDueInMs(dueInMs(found.lastUse(), windowMs));
+    }
+    for (Noted commit :
+        database.activity(found.detachedBy() == 0 ? new IdSet() : IdSet.of(found.detachedBy()))) {
+      reply.setAuthor(commit.activity().author()).setNote(Notes.of(commit.metadata()));
     }
     return reply.setSummary("Object " + id + " " + story(found, windowMs)).build();
   }

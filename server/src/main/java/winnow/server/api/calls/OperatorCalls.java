@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import winnow.gateway.Database;
 import winnow.gateway.Refusal;
 import winnow.gateway.Rescues;
+import winnow.gateway.Rescues.Signature;
 import winnow.model.SweepLimit;
 import winnow.model.message.Api;
 import winnow.model.message.ExplainCalls;
@@ -68,9 +69,9 @@ public final class OperatorCalls {
     return List.of(
         Call.of(OperatorGrpc.getAuditMethod(), new Audits(lanes)::answer).withoutTimeout(),
         Call.of(OperatorGrpc.getPreviewMethod(), this::preview).withoutTimeout(),
-        Call.of(OperatorGrpc.getRelinkMethod(), this::relink),
-        Call.of(OperatorGrpc.getRelinkCommitMethod(), this::relinkCommit),
-        Call.of(OperatorGrpc.getUndoMethod(), this::undo),
+        Call.signed(OperatorGrpc.getRelinkMethod(), this::relink),
+        Call.signed(OperatorGrpc.getRelinkCommitMethod(), this::relinkCommit),
+        Call.signed(OperatorGrpc.getUndoMethod(), this::undo),
         Call.of(OperatorGrpc.getPlanUndoMethod(), this::planUndo),
         Call.of(OperatorGrpc.getPlanApprovalMethod(), this::planApproval).withoutTimeout(),
         Call.of(OperatorGrpc.getListHoldsMethod(), _ -> lanes.run(OperatorCalls::holds)),
@@ -120,21 +121,25 @@ public final class OperatorCalls {
             OperatorGrpc.getSetMaintenanceMethod(),
             it -> new Order.SetMaintenance(it.getRack(), it.getForMs())),
         order(OperatorGrpc.getForgetNodeMethod(), it -> new Order.ForgetNode(it.getNode())),
+        order(
+            OperatorGrpc.getAddTokenMethod(),
+            it -> new Order.AddToken(AuthorCalls.tokenIn(it.getToken()))),
+        order(OperatorGrpc.getRevokeTokenMethod(), it -> new Order.RevokeToken(it.getName())),
         order(OperatorGrpc.getDrainMethod(), drain -> new Order.Drain(drain.getNode())));
   }
 
   private <Q extends Message> Call order(
       MethodDescriptor<Q, Done> method, Function<Q, Order> translation) {
-    return Call.of(
+    return Call.signed(
         method,
-        request -> {
+        (request, author) -> {
           if (request.getSerializedSize() > MAX_ORDER_BYTES) {
             throw Rejection.tooLarge("an order may have at most " + MAX_ORDER_BYTES + " bytes");
           }
           Order order = translation.apply(request);
           Optional<Order.Ticket> ticket = ticketOf(request);
           return lanes.run(
-              database -> Done.newBuilder().setTid(database.order(ticket, order)).build());
+              database -> Done.newBuilder().setTid(database.order(ticket, order, author)).build());
         });
   }
 
@@ -198,7 +203,7 @@ public final class OperatorCalls {
         });
   }
 
-  private CompletableFuture<CommitReply> relink(RelinkRequest request) {
+  private CompletableFuture<CommitReply> relink(RelinkRequest request, String author) {
     if (request.getMoreCount() >= Api.MAX_RELINKED) {
       throw Rejection.tooLarge("a relink takes at most " + Api.MAX_RELINKED + " objects");
     }
@@ -223,6 +228,7 @@ public final class OperatorCalls {
             .toList();
     Optional<Order.Ticket> ticket = ticketOf(request);
     return rescue(
+        new Signature(author, "relink under " + parent),
         (database, rescues) -> {
           List<Consumer<StoreCalls.Stored>> checks = new ArrayList<>();
           onlyCopies.forEach(mark -> checks.add(read -> requireNoCopy(database, read, mark)));
@@ -231,20 +237,22 @@ public final class OperatorCalls {
         });
   }
 
-  private CompletableFuture<CommitReply> relinkCommit(RelinkCommitRequest request) {
+  private CompletableFuture<CommitReply> relinkCommit(RelinkCommitRequest request, String author) {
     long commit = inRange(request.getCommit(), "commit");
     long parent = inRange(request.getUnder(), "under");
     Optional<Order.Ticket> ticket = ticketOf(request);
     return rescue(
+        new Signature(author, "relink of what commit " + commit + " detached"),
         (database, rescues) ->
             TransactionCalls.committed(
                 database, () -> rescues.relinkCommit(ticket, commit, parent)));
   }
 
-  private CompletableFuture<UndoReply> undo(UndoRequest request) {
+  private CompletableFuture<UndoReply> undo(UndoRequest request, String author) {
     Api.Undo undo = undoIn(request);
     Optional<Order.Ticket> ticket = ticketOf(request);
     return rescue(
+        new Signature(author, "undo of commit " + undo.tid()),
         (_, rescues) -> {
           Api.Undone undone = rescues.undo(ticket, undo);
           return UndoReply.newBuilder()
@@ -261,6 +269,7 @@ public final class OperatorCalls {
   private CompletableFuture<UndoPlan> planUndo(UndoRequest request) {
     Api.Undo undo = undoIn(request);
     return rescue(
+        Signature.NONE,
         (_, rescues) -> {
           Api.UndoPlan plan = rescues.plan(undo);
           return UndoPlan.newBuilder()
@@ -285,14 +294,16 @@ public final class OperatorCalls {
   }
 
   /** It is tried with little memory first, so a small one waits for no other. */
-  private <R> CompletableFuture<R> rescue(BiFunction<Database, Rescues, R> work) {
+  private <R> CompletableFuture<R> rescue(
+      Signature signature, BiFunction<Database, Rescues, R> work) {
     return rescueMemory.read(
         0,
         allowance -> {
           long maxBytes =
               rescueMemory.isLargest(allowance) ? Api.MAX_COMMIT_BYTES : allowance / RESCUE_COPIES;
           return lanes.run(
-              database -> Rescues.within(database, maxBytes, it -> work.apply(database, it)));
+              database ->
+                  Rescues.within(database, maxBytes, signature, it -> work.apply(database, it)));
         });
   }
 

@@ -1,10 +1,14 @@
 package winnow.server.api.calls;
 
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import winnow.gateway.Database;
+import winnow.model.IdSet;
+import winnow.model.message.ActivityCalls.Noted;
 import winnow.model.message.ExplainCalls;
 import winnow.model.message.ExplainCalls.Cause;
 import winnow.model.message.ExplainCalls.Cursor;
@@ -60,6 +64,10 @@ final class Previews {
     List<Subtree> listed = pending.subtrees();
     long[] windowsMs =
         database.windowsLeftMs(listed.stream().mapToLong(Subtree::lastUse).toArray());
+    Map<Long, Noted> commits =
+        Maps.uniqueIndex(
+            database.activity(IdSet.of(listed.stream().mapToLong(Subtree::detachedBy).toArray())),
+            commit -> commit.activity().tid());
     Explanations explanations = new Explanations(database);
     for (int i = 0; i < listed.size(); i++) {
       Subtree subtree = listed.get(i);
@@ -77,6 +85,10 @@ final class Previews {
               .setMark(subtree.mark())
               .setKeptBySweep(explanations.ifAwaited(subtree.keptBy()))
               .setAwaitsApproval(explanations.awaitsApproval(subtree.mark()));
+      Noted commit = commits.get(subtree.detachedBy());
+      if (commit != null) {
+        row.setAuthor(commit.activity().author()).setNote(Notes.of(commit.metadata()));
+      }
       Cause cause = subtree.detachment().cause();
       if (cause == Cause.CUT_OFF || cause == Cause.DROPPED) {
         row.setDroppedBy(subtree.detachment().parent());

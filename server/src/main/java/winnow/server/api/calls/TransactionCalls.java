@@ -48,7 +48,7 @@ public final class TransactionCalls {
 
   public List<Call> calls() {
     return List.of(
-        Call.of(WinnowGrpc.getCommitMethod(), this::commit),
+        Call.signed(WinnowGrpc.getCommitMethod(), this::commit),
         Call.holding(WinnowGrpc.getPrepareMethod(), this::prepare),
         Call.of(WinnowGrpc.getStageMethod(), this::stage),
         Call.of(WinnowGrpc.getKeepMethod(), this::keep),
@@ -56,12 +56,12 @@ public final class TransactionCalls {
         Call.of(WinnowGrpc.getAbortMethod(), this::abort));
   }
 
-  public CompletableFuture<CommitReply> commit(CommitRequest request) {
-    return largeCommits.admit(request, () -> commitAdmitted(request));
+  public CompletableFuture<CommitReply> commit(CommitRequest request, String author) {
+    return largeCommits.admit(request, () -> commitAdmitted(request, author));
   }
 
-  private CompletableFuture<CommitReply> commitAdmitted(CommitRequest request) {
-    Api.Transaction transaction = transactionOf(request);
+  private CompletableFuture<CommitReply> commitAdmitted(CommitRequest request, String author) {
+    Api.Transaction transaction = transactionOf(request).sentBy(author);
     return lanes.run(
         database -> {
           database.checkDated(transaction);
@@ -89,7 +89,7 @@ public final class TransactionCalls {
               content,
               request.getPartsList(),
               room -> {
-                Api.Transaction own = transactionOf(content);
+                Api.Transaction own = transactionOf(content).sentBy(exchange.caller().name());
                 return lanes.run(database -> database.prepare(own, parts, lease, room));
               })
           .thenCompose(vote -> reply(vote, "", exchange));
@@ -98,7 +98,7 @@ public final class TransactionCalls {
         .admit(
             content,
             () -> {
-              Api.Transaction transaction = transactionOf(content);
+              Api.Transaction transaction = transactionOf(content).sentBy(exchange.caller().name());
               return lanes.run(
                   database -> {
                     database.checkDated(transaction);

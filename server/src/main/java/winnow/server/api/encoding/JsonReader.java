@@ -23,7 +23,7 @@ import winnow.v1.AuditRequest;
  * Reads a request in protobuf's JSON mapping, strictly and in one pass. Protobuf's own reader
  * builds a tree of the whole text first, and lets the last of two equal keys win.
  */
-final class JsonReader {
+public final class JsonReader {
   private static final long MAX_NUMBERS = Api.MAX_COMMIT_BYTES / Long.BYTES;
   private static final int MAX_STRING_CHARS = Math.toIntExact(Api.MAX_COMMIT_BYTES * 4 / 3 + 4);
   private static final JsonFactory JSON =
@@ -40,7 +40,7 @@ final class JsonReader {
     this.parser = parser;
   }
 
-  static Message read(byte[] text, Message prototype) {
+  public static Message read(byte[] text, Message prototype) {
     try (JsonParser parser = JSON.createParser(text)) {
       if (parser.nextToken() == null) {
         // Programs written for 0.2.0 ask for an audit with no body.

@@ -1,0 +1,42 @@
+package winnow.model.message;
+
+import java.util.HexFormat;
+import java.util.List;
+import winnow.model.Token;
+import winnow.model.codec.Since;
+
+/** How a gateway keeps its copy of the named tokens current. */
+public final class TokenCalls {
+  private TokenCalls() {}
+
+  /** The answer covers every change that was acknowledged before the question. */
+  @Since(6)
+  @RequestId(0x7c21e94b05d8a3f6L)
+  public record GetChanges(long after) implements Request<Changes> {}
+
+  /**
+   * The first entries that changed after the TID, oldest first. Each replaces that of its name.
+   *
+   * @param checksum the sum over all of the ledger's entries. A whole copy with another sum has
+   *     entries that the ledger has forgotten or lost
+   * @param wallMs the leader's time of day
+   */
+  public record Changes(List<Entry> entries, boolean more, long checksum, long wallMs) {
+    public static final Changes NONE = new Changes(List.of(), false, 0, 0);
+  }
+
+  /** A token, with the TIDs of its two orders. {@code revokedAt} is 0 until the second. */
+  public record Entry(Token token, long addedAt, long revokedAt) {
+    public boolean isRevoked() {
+      return revokedAt != 0;
+    }
+
+    public long changedAt() {
+      return Math.max(addedAt, revokedAt);
+    }
+
+    public long checksum() {
+      return (HexFormat.fromHexDigitsToLong(token.sha256(), 0, 16) | 1) * changedAt();
+    }
+  }
+}
