@@ -173,9 +173,10 @@ class Operator:
         """Takes a node that has stopped for good out of the status."""
         return self._order("forget-node", api.ForgetNodeRequest(node=node, ticket=self.ticket()))
 
-    def rebuild(self) -> int:
-        """Starts building the index afresh from the stores. The status says when it is done."""
-        return self._order("rebuild", api.RebuildRequest(ticket=self.ticket()))
+    def rebuild(self, *partitions: int) -> int:
+        """Starts building the index afresh, or only these partitions if the others can be kept."""
+        request = api.RebuildRequest(partitions=partitions, ticket=self.ticket())
+        return self._order("rebuild", request)
 
     def forget_backups(self) -> int:
         """Takes the backups that have stopped out of the status."""

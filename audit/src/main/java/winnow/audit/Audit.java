@@ -89,7 +89,7 @@ final class Audit {
   /**
    * In a fiber: like {@link #check}, for an index that has just been built, and has no marks yet.
    */
-  AuditCalls.Findings checkNew(OldGarbage garbage) {
+  AuditCalls.Findings checkNew(FoundGarbage garbage) {
     long marker = cluster.submit(new Notice.Marker());
     Topology topology = cluster.topology();
     try (var _ = new Checkpoints(loop, network, topology, marker, Role.STORE, Role.COLLECTOR)) {

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -160,9 +161,14 @@ final class Mark {
 
   /** In a fiber. */
   IdSet unmarked() {
+    return unmarked(_ -> true);
+  }
+
+  /** In a fiber: those in some partitions. */
+  IdSet unmarked(IntPredicate wanted) {
     return gather(
         (store, found) -> {
-          for (long from = 0; from != Slices.END; ) {
+          for (long from = 0; from != Slices.END && wanted.test(store.partition()); ) {
             Calls.Unmarked slice = store.ask(new Calls.GetUnmarked(store.partition(), run, from));
             found.accept(slice.ids());
             from = slice.next();

@@ -1,9 +1,11 @@
 package winnow.audit;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import winnow.model.log.JudgeRecord;
 import winnow.model.message.AuditCalls;
 import winnow.model.message.BuildCalls;
 import winnow.model.message.Heartbeat;
@@ -33,7 +35,7 @@ final class NewIndexAudit implements BuildAudit {
   private final BuildCalls.Build build;
   private final int takeovers;
   private final Gauge lacksMemory;
-  private final Promise<Optional<OldGarbage>> search;
+  private final Promise<Optional<FoundGarbage>> search;
 
   NewIndexAudit(
       Loop loop,
@@ -56,8 +58,16 @@ final class NewIndexAudit implements BuildAudit {
   }
 
   @Override
+  public List<JudgeRecord.Verdict> lostMarks() {
+    if (search.await().orElse(null) instanceof LostMarks marks) {
+      return marks.batches();
+    }
+    throw new Unavailable("the stores have lost its checkpoints");
+  }
+
+  @Override
   public Result check() {
-    OldGarbage garbage = search.await().orElse(null);
+    FoundGarbage garbage = search.await().orElse(null);
     if (garbage == null) {
       return Result.BUILD_AGAIN;
     }
@@ -77,13 +87,17 @@ final class NewIndexAudit implements BuildAudit {
   }
 
   /** It is empty if no longer wanted, or if no store of some partition keeps the checkpoint. */
-  private Optional<OldGarbage> findOldGarbage(BooleanSupplier wanted) {
+  private Optional<FoundGarbage> findOldGarbage(BooleanSupplier wanted) {
     for (int tries = 0; tries < TRIES_FOR_CHECKPOINTS && wanted.getAsBoolean(); tries++) {
       try {
         LimitCalls.Terms terms = cluster.askLedger(new LimitCalls.GetTerms(-1));
-        Mark mark = audit.markOfStores(build.marker(), build.base(), takeovers);
+        long asOf = build.isPartial() ? build.kept().through() : build.base();
+        Mark mark = audit.markOfStores(build.marker(), asOf, takeovers);
         tries = 0;
-        return Optional.of(new OldGarbage(cluster, tuning, build, terms, mark));
+        return Optional.of(
+            build.isPartial()
+                ? new LostMarks(cluster, tuning, build, mark)
+                : new OldGarbage(cluster, tuning, build, terms, mark));
       } catch (Unavailable e) {
         lacksMemory.show(AuditTuning.NO_MEMORY.equals(e.getMessage()) ? 1 : 0);
         LOG.info("the search for old garbage will be tried again: {}", e.getMessage());

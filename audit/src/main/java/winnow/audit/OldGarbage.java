@@ -35,7 +35,7 @@ import winnow.runtime.Loop;
  * hangs from those tops is listed under that commit. That need not be all of its orphans, nor only
  * those, so the leader has paused reclaiming.
  */
-final class OldGarbage {
+final class OldGarbage implements FoundGarbage {
   private final BuildCalls.Build build;
   private final Mark mark;
   private final LimitCalls.Terms terms;
@@ -94,17 +94,19 @@ final class OldGarbage {
     note(clearance.orElse(mayHaveBeen(unknown, standing)));
   }
 
-  /** How many objects the root reached at the base, itself included. */
-  long reachable() {
+  @Override
+  public long reachable() {
     return reachable;
   }
 
-  IdSet dangling() {
+  @Override
+  public IdSet dangling() {
     return mark.missing();
   }
 
   /** In a fiber: marks and queues them. Only one owner's verdicts count. */
-  void log(Cluster cluster, Loop loop, AuditTuning tuning) {
+  @Override
+  public void log(Cluster cluster, Loop loop, AuditTuning tuning) {
     long after = former.overflow().log(loop);
     long attempt = loop.random().nextLong(1, Long.MAX_VALUE);
     new Pieces(cluster, loop, attempt).log(sizes.keySet().stream().map(groups::get).toList());

@@ -6,6 +6,7 @@ import io.grpc.MethodDescriptor;
 import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -163,6 +164,13 @@ public final class Operator {
   /** Starts building the index afresh from the stores. The status says when it is done. */
   public long rebuild() {
     return order(OperatorGrpc.getRebuildMethod(), RebuildRequest.getDefaultInstance());
+  }
+
+  /** The same for only these partitions, if the others can be kept. */
+  public long rebuild(int... partitions) {
+    var request = RebuildRequest.newBuilder();
+    Arrays.stream(partitions).forEach(request::addPartitions);
+    return order(OperatorGrpc.getRebuildMethod(), request.build());
   }
 
   /** Keeps all that can be read now. If the hold exists, it lasts at least this long from now. */

@@ -15,6 +15,7 @@ import winnow.model.log.LogRecord;
 import winnow.model.log.Notice;
 import winnow.model.view.IndexView;
 import winnow.replica.PartitionState;
+import winnow.replica.RefillCalls;
 import winnow.replica.Replica;
 import winnow.replica.ReplicaKind;
 import winnow.replica.RowForm;
@@ -86,14 +87,20 @@ public final class IndexKind implements ReplicaKind<Share> {
   }
 
   @Override
-  public boolean isOutdatedBy(Notice notice) {
+  public boolean isOutdatedBy(Notice notice, int partition) {
     return notice instanceof Notice.Base
-        || notice instanceof Notice.Rebuild
+        || (notice instanceof Notice.Rebuild build && build.builds(partition))
         || (notice instanceof Notice.Genesis genesis && !genesis.judged());
   }
 
   @Override
-  public Builder builder(Rows rows, DataFile scratch, long marker, long base) {
-    return new IndexBuilder(rows, scratch, marker, base, limits);
+  public boolean reopensAt(Notice notice) {
+    return notice instanceof Notice.Rebuild;
+  }
+
+  @Override
+  public Builder builder(Rows rows, DataFile scratch, RefillCalls.Begin begin) {
+    return new IndexBuilder(
+        rows, scratch, begin.kept().renamed(begin.marker()), begin.base(), limits);
   }
 }

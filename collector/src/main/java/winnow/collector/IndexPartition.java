@@ -13,6 +13,7 @@ import winnow.collector.index.SpareMemory;
 import winnow.collector.index.WindowReplay;
 import winnow.collector.judge.Judge;
 import winnow.collector.judge.JudgeService;
+import winnow.collector.purge.LostReleases;
 import winnow.collector.purge.Purger;
 import winnow.collector.purge.SurvivorLookup;
 import winnow.collector.reading.IndexClient;
@@ -58,6 +59,7 @@ final class IndexPartition implements PartitionState<Share> {
     replica.network().serve(IndexCalls.GetReferrers.class, replica.partition(), this::referrers);
     copies = new IndexClient(replica, limits);
     witness.serve(index, copies);
+    LostReleases.serve(replica, index, copies);
     sweeper = new Sweeper(replica, index, copies, limits);
     judge = Judge.start(replica, index, copies, sweeper.forOvertaking(), dearSearches);
     ExplainService.serve(replica, index, history, judge, sweeper.approvals());
@@ -98,6 +100,8 @@ final class IndexPartition implements PartitionState<Share> {
   public void notice(long tid, Notice notice) {
     if (notice instanceof Notice.Tick tick) {
       index.tick(tid, tick);
+    } else if (notice instanceof Notice.Rebuild) {
+      index.outlive(tid);
     }
   }
 

@@ -8,7 +8,7 @@ import winnow.model.log.Notice;
 class IndexKindTest {
   @Test
   void noCopyReplaysALogThatAnEarlierReleaseBegan() {
-    assertThat(new IndexKind().isOutdatedBy(new Notice.Genesis(4, 1_000, false))).isTrue();
-    assertThat(new IndexKind().isOutdatedBy(new Notice.Genesis(4, 1_000))).isFalse();
+    assertThat(new IndexKind().isOutdatedBy(new Notice.Genesis(4, 1_000, false), 0)).isTrue();
+    assertThat(new IndexKind().isOutdatedBy(new Notice.Genesis(4, 1_000), 0)).isFalse();
   }
 }

@@ -8,6 +8,7 @@ import winnow.model.Role;
 import winnow.model.log.LogRecord;
 import winnow.model.log.Notice;
 import winnow.replica.PartitionState;
+import winnow.replica.RefillCalls;
 import winnow.replica.Replica;
 import winnow.replica.ReplicaKind;
 import winnow.replica.RowForm;
@@ -66,13 +67,18 @@ record Extended<S>(ReplicaKind<S> kind, Consumer<Replica> attach) implements Rep
   }
 
   @Override
-  public boolean isOutdatedBy(Notice notice) {
-    return kind.isOutdatedBy(notice);
+  public boolean isOutdatedBy(Notice notice, int partition) {
+    return kind.isOutdatedBy(notice, partition);
   }
 
   @Override
-  public Builder builder(Rows rows, DataFile scratch, long marker, long base) {
-    return kind.builder(rows, scratch, marker, base);
+  public boolean reopensAt(Notice notice) {
+    return kind.reopensAt(notice);
+  }
+
+  @Override
+  public Builder builder(Rows rows, DataFile scratch, RefillCalls.Begin begin) {
+    return kind.builder(rows, scratch, begin);
   }
 
   @Override

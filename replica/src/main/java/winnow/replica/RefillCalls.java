@@ -1,5 +1,7 @@
 package winnow.replica;
 
+import winnow.model.codec.Since;
+import winnow.model.log.JudgeRecord.Judged;
 import winnow.model.message.Request;
 import winnow.model.message.RequestId;
 
@@ -19,9 +21,14 @@ public final class RefillCalls {
 
   public record Room(boolean lacking) {}
 
-  /** The parts will hold the objects as of {@code base}, and the commits through the marker. */
+  /**
+   * The parts will hold the objects as of {@code base}, and the commits through the marker.
+   *
+   * @param kept in a partial build, how far the other partitions have judged
+   */
   @RequestId(0x1714788702d60ca5L)
-  public record Begin(int partition, long marker, long base) implements Request<Session> {}
+  public record Begin(int partition, long marker, long base, @Since(6) Judged kept)
+      implements Request<Session> {}
 
   public record Session(long id) {}
 

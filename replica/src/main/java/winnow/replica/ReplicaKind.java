@@ -87,14 +87,22 @@ public interface ReplicaKind<S> {
   }
 
   /** Whether no copy may apply this notice: it must come from a peer or be built afresh instead. */
-  default boolean isOutdatedBy(Notice notice) {
+  default boolean isOutdatedBy(Notice notice, int partition) {
+    return false;
+  }
+
+  /**
+   * Whether this notice spoils what a running copy has in memory, or is working on. A copy that
+   * serves is then opened again, and passes the notice as it catches up.
+   */
+  default boolean reopensAt(Notice notice) {
     return false;
   }
 
   /**
    * Builds a copy on empty rows, for a kind that can be outdated. See {@link RefillCalls.Begin}.
    */
-  default Builder builder(Rows rows, DataFile scratch, long marker, long base) {
+  default Builder builder(Rows rows, DataFile scratch, RefillCalls.Begin begin) {
     throw new Unavailable("a " + role().word() + " cannot be built from parts");
   }
 

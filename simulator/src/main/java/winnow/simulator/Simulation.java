@@ -61,7 +61,10 @@ public final class Simulation {
   private static final double EXPORT_SHARE = 0.3;
   private static final double REBOOT_SHARE = 0.2;
 
-  /** One seed in so many has many rebuilds, and previews while its faults go on. */
+  /**
+   * One seed in so many has many rebuilds, and previews while its faults go on. Another has partial
+   * ones.
+   */
   private static final int REBUILDING_EVERY = 8;
 
   /** In one seed in so many, every machine's page cache is emptied each second. */
@@ -127,6 +130,9 @@ public final class Simulation {
     for (long ms = 0; ms < recipe.busyMs(); ms += 1_000) {
       if (manyRebuilds) {
         preview.run();
+      }
+      if (seed % REBUILDING_EVERY == REBUILDING_EVERY / 2) {
+        nemesis.mayRebuildAPartition();
       }
       if (seed % COLD_EVERY == 1) {
         fleet.nodes().forEach(node -> node.machine().disk().cache().evict(MISS_MICROS));

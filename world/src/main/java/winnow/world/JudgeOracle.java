@@ -106,6 +106,12 @@ public final class JudgeOracle {
     proven.clear();
   }
 
+  /** Some partitions are built at this marker. The marks stay, and no attempt goes on. */
+  public void breakChain(long marker) {
+    judged = judged.renamed(marker);
+    pieces.clear();
+  }
+
   /** Returns whether the record counts. */
   public boolean apply(JudgeRecord record) {
     switch (record) {

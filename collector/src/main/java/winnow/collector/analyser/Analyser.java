@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import winnow.model.IdSet;
@@ -54,6 +55,14 @@ public final class Analyser {
   /** For one whole commit. */
   public static void split(GraphChange commit, int partitions, ReplicaKind.Shares<Share> shares) {
     CommitAnalysis.split(commit, partitions, shares);
+  }
+
+  /**
+   * Whether the order of the commit's writes may decide the rank or the support of any of these
+   * objects. That takes several ways into objects that it creates, and links to no older one.
+   */
+  public static boolean ranksDependOnOrder(GraphChange commit, LongPredicate ids) {
+    return CommitAnalysis.ranksDependOnOrder(commit, ids);
   }
 
   private static <T> Map<Integer, List<T>> byPartition(

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import winnow.model.Ids;
 import winnow.model.ReferenceDiff;
 import winnow.model.log.GraphChange;
@@ -53,6 +54,10 @@ final class CommitAnalysis {
       Map.Entry<Integer, PackedUses.Packer> share = byPartition.pollFirstEntry();
       shares.add(share.getKey(), new Share.Uses(share.getValue().finish()));
     }
+  }
+
+  static boolean ranksDependOnOrder(GraphChange commit, LongPredicate ids) {
+    return new Parents(commit, order(commit.ids())).dependOnOrder(ids);
   }
 
   private static int[] order(long[] keys) {

@@ -3,6 +3,8 @@ package winnow.collector.analyser;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import winnow.model.log.GraphChange;
 
 /**
@@ -24,6 +26,9 @@ final class Parents {
   private int queued;
   private int visited;
 
+  /** So many of the queue's first writes are of older objects, or reached from them. */
+  private final int linkedWrites;
+
   Parents(GraphChange commit, int[] writesById) {
     this.commit = commit;
     this.writesById = writesById;
@@ -38,6 +43,7 @@ final class Parents {
       }
     }
     descend();
+    linkedWrites = queued;
     if (queued < writes) {
       BitSet linked = linked();
       for (int top = linked.nextClearBit(0); top < writes; top = linked.nextClearBit(top + 1)) {
@@ -55,6 +61,20 @@ final class Parents {
   /** How many references the search had followed by then. */
   int depthOf(int write) {
     return depths[write];
+  }
+
+  /** Whether any of these is unlinked, while the unlinked objects do not form trees. */
+  boolean dependOnOrder(LongPredicate ids) {
+    BitSet unlinked = new BitSet();
+    Arrays.stream(queue, linkedWrites, queued).forEach(unlinked::set);
+    return unlinked.stream().anyMatch(write -> ids.test(commit.ids()[write]))
+        && unlinked.stream().anyMatch(write -> refersToOthersChild(write, unlinked));
+  }
+
+  private boolean refersToOthersChild(int write, BitSet among) {
+    return IntStream.range(commit.addedFrom(write), commit.droppedFrom(write))
+        .map(at -> writeOf(commit.targets()[at]))
+        .anyMatch(to -> to != NONE && among.get(to) && parents[to] != write);
   }
 
   private BitSet linked() {

@@ -105,12 +105,14 @@ final class CommitApplier {
     }
     if (use.creates()) {
       header.rowAdded();
-      dates.countCreated(tid, use.id());
     } else {
       beforeUse.accept(old);
     }
-    date(tid, old, use, maySave);
-    Row row = afterUse(tid, old, use);
+    boolean isJudged = tid <= marks.judged().through();
+    if (!isJudged) {
+      date(tid, old, use, maySave);
+    }
+    Row row = isJudged ? unranked(afterUse(tid, old, use)) : afterUse(tid, old, use);
     if (!changedBy(old.referrers(), row.referrers(), use.referrers())
         || !changedBy(old.referents(), row.referents(), use.referents())) {
       alarm.raise(
@@ -123,6 +125,14 @@ final class CommitApplier {
     }
     marks.recount(old, row);
     rows.put(isQueued ? row.withLost(tid) : row);
+  }
+
+  /**
+   * A partial build replays commits that have been judged. The lines of those verdicts are lost, so
+   * nothing is known of the ranks and supports of what the commits used.
+   */
+  private static Row unranked(Row row) {
+    return row.with(row.hints().withoutSupport(), Rank.OLD);
   }
 
   /** Nobody reads a row as of a commit before its creation, so that needs no undoing. */
@@ -142,7 +152,10 @@ final class CommitApplier {
       } else {
         dates.add(harmless ? change.asHarmless() : change);
       }
-    } else if (use.makesCandidate() && use.id() != Ids.ROOT) {
+      return;
+    }
+    dates.countCreated(tid, use.id());
+    if (use.makesCandidate() && use.id() != Ids.ROOT) {
       dates.add(new Dates.Change(tid, use.id(), 0, true, ReferenceDiff.NONE, ReferenceDiff.NONE));
     }
   }

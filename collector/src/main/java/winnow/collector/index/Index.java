@@ -215,7 +215,7 @@ public final class Index {
       case Share.Settled(long position, long after) when after == 0 -> queue.settle(position);
       case Share.Settled(long position, long after) -> queue.removeDue(after, position);
       case Share.Reranks reranks -> {
-        if (reranks.position() >= marks.builtAt()) {
+        if (reranks.position() >= marks.builtAt() && reranks.position() >= rows.era().marker()) {
           suspects.rerank(tid, reranks);
         }
       }
@@ -234,6 +234,12 @@ public final class Index {
   void replay(long tid, Share.Uses commit, Runnable maySave) {
     commits.replay(tid, commit, maySave);
     pastKeeper.wake();
+  }
+
+  /** Some other partitions are being built again, from this marker. */
+  public void outlive(long marker) {
+    rows.forgetRanks(marker, marks.judged().through());
+    marks.breakChain(marker);
   }
 
   public void tick(long tid, Notice.Tick tick) {

@@ -8,6 +8,7 @@ import winnow.collector.index.sort.ObjectSpool;
 import winnow.collector.index.sort.Spool;
 import winnow.collector.index.trash.Mark;
 import winnow.model.Rank;
+import winnow.model.log.JudgeRecord.Judged;
 import winnow.replica.ReplicaKind;
 import winnow.replica.Rows;
 import winnow.runtime.DataFile;
@@ -40,13 +41,14 @@ public final class IndexBuilder implements ReplicaKind.Builder {
 
   private long sum;
 
+  /** {@code judged} is named after the marker. */
   public IndexBuilder(
-      Rows stored, DataFile scratch, long marker, long base, CollectorTuning limits) {
+      Rows stored, DataFile scratch, Judged judged, long base, CollectorTuning limits) {
     this.stored = stored;
     this.base = base;
     this.limits = limits;
     census = new IndexHeader(stored);
-    Marks.noteBuild(stored, marker, base);
+    Marks.noteBuild(stored, judged, base);
     rows = new BlockWriter(stored, limits.storage().blockRows());
     referents = new LinkEditor(stored, LinkChunks.REFERENTS, limits);
     referrers = new LinkEditor(stored, LinkChunks.REFERRERS, limits);

@@ -6,6 +6,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import winnow.collector.index.past.Dates;
@@ -99,9 +101,12 @@ public final class Marks {
     madeUp = listed == null ? IdSet.of(base) : MADE_UP.decode(listed).commits();
   }
 
-  /** For a new index, whose old garbage has yet to be marked. */
-  static void noteBuild(Rows stored, long marker, long base) {
-    stored.put(KEY, CODEC.encode(new Saved(marker, base, Judged.builtAt(marker))));
+  /** For a new copy, whose old garbage has yet to be marked. */
+  static void noteBuild(Rows stored, Judged judged, long base) {
+    stored.put(KEY, CODEC.encode(new Saved(judged.name(), base, judged)));
+    if (judged.through() != 0) {
+      stored.put(MADE_UP_KEY, MADE_UP.encode(new MadeUp(new IdSet()))); // Its base may be a commit.
+    }
   }
 
   static Judged judgedIn(KeyValueReader stored) {
@@ -183,6 +188,26 @@ public final class Marks {
     }
   }
 
+  /** Drops what a judge was working on when a partial build began. */
+  void breakChain(long marker) {
+    drafts.keepOnly(0);
+    judged = judged.renamed(marker);
+    stored.put(KEY, CODEC.encode(new Saved(builtAt, base, judged)));
+  }
+
+  /** Gives a copy of a partial build some of the marks that the lost copies had. */
+  void restore(WindowReplay.MarkBatch batch) {
+    Map<Long, List<Detach.Group>> groups = groupsByCommit(batch.orphans());
+    Map<Long, Found> found = new TreeMap<>();
+    for (JudgeRecord.Size size : batch.sizes()) {
+      List<Detach.Group> own = Objects.requireNonNull(groups.get(size.commit()));
+      found.put(size.commit(), mark(size, own, true, List.of()));
+    }
+    inherit(batch.madeUp(), batch.formerParents(), found);
+    found.values().forEach(this::list);
+    forgetChangesUsedBy(judged.through());
+  }
+
   /** Keeps the totals in step with a row whose mark or size may have changed. */
   void recount(Row old, Row now) {
     if ((!old.mark().isNone() || !now.mark().isNone()) && !replica.reclaimed().isFolded(old.id())) {
@@ -225,12 +250,7 @@ public final class Marks {
     revive(verdict.revived());
     verdict.lines().forEach(line -> seat(line, verdict.attempt() == 0));
 
-    Map<Long, List<Detach.Group>> groups = new HashMap<>();
-    for (JudgeRecord.Orphans orphans : verdict.orphans()) {
-      groups
-          .computeIfAbsent(orphans.commit(), _ -> new ArrayList<>())
-          .add(new Detach.Group(orphans.top(), orphans.ids()));
-    }
+    Map<Long, List<Detach.Group>> groups = groupsByCommit(verdict.orphans());
     Map<Long, Found> found = new HashMap<>();
     for (JudgeRecord.Size size : verdict.sizes()) {
       List<Detach.Group> listed = groups.get(size.commit());
@@ -253,11 +273,21 @@ public final class Marks {
             }
           }
         });
-    inherit(verdict.ofBuild(), found);
+    inherit(verdict.ofBuild().madeUp(), verdict.ofBuild().formerParents(), found);
     found.values().forEach(this::list);
     forgetChangesUsedBy(through);
     judged = verdict.result();
     stored.put(KEY, CODEC.encode(new Saved(builtAt, base, judged)));
+  }
+
+  private static Map<Long, List<Detach.Group>> groupsByCommit(List<JudgeRecord.Orphans> all) {
+    Map<Long, List<Detach.Group>> groups = new HashMap<>();
+    for (JudgeRecord.Orphans orphans : all) {
+      groups
+          .computeIfAbsent(orphans.commit(), _ -> new ArrayList<>())
+          .add(new Detach.Group(orphans.top(), orphans.ids()));
+    }
+    return groups;
   }
 
   /** In a long backlog they would pile up. Each of its changes then costs a look at its row. */
@@ -272,12 +302,11 @@ public final class Marks {
     changedSinceUse.trim();
   }
 
-  private void inherit(JudgeRecord.OfBuild build, Map<Long, Found> found) {
-    if (!build.madeUp().isEmpty()) {
-      madeUp = build.madeUp();
+  private void inherit(IdSet unreal, ReferenceSet parents, Map<Long, Found> found) {
+    if (!unreal.isEmpty()) {
+      madeUp = unreal;
       stored.put(MADE_UP_KEY, MADE_UP.encode(new MadeUp(madeUp)));
     }
-    ReferenceSet parents = build.formerParents();
     if (parents.ids().length == 0) {
       return;
     }

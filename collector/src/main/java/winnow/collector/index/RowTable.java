@@ -64,6 +64,7 @@ public final class RowTable {
   private final Long2IntLinkedOpenHashMap streaks = new Long2IntLinkedOpenHashMap();
 
   private @Nullable Block open;
+  private RankEra era;
 
   /**
    * @param update gets each row that is read. If it returns another, that takes its place
@@ -72,6 +73,7 @@ public final class RowTable {
       Rows stored, CollectorTuning limits, Counters counters, Function<Row, @Nullable Row> update) {
     this.stored = stored;
     this.update = update;
+    era = RankEra.in(stored);
     blocksRead = counters.get("index_blocks_read");
     blocksWritten = counters.get("index_blocks_written");
     this.limits = limits.storage();
@@ -84,13 +86,14 @@ public final class RowTable {
 
   /** Visits the flushed rows, ascending from {@code from}, while the visitor returns true. */
   static void scan(KeyValueReader stored, long from, Predicate<Row> visitor) {
+    RankEra era = RankEra.in(stored);
     BlockStore.scan(
         stored,
         from,
         rows -> {
           for (boolean more = rows.first(); more; more = rows.next()) {
             Row row = rows.id() < from ? null : Block.current(rows);
-            if (row != null && !visitor.test(row)) {
+            if (row != null && !visitor.test(era.read(row))) {
               return false;
             }
           }
@@ -102,10 +105,10 @@ public final class RowTable {
     Row row = id < 0 ? null : blockOf(id).row(id);
     Row newer = row == null ? null : update.apply(row);
     if (newer == null) {
-      return row;
+      return row == null ? null : era.read(row);
     }
-    put(newer);
-    return newer;
+    set(id, newer);
+    return era.read(newer);
   }
 
   long idsOfBlock(long from, LongConsumer visitor) {
@@ -115,7 +118,17 @@ public final class RowTable {
   }
 
   void put(Row row) {
-    set(row.id(), row);
+    set(row.id(), era.toStore(row));
+  }
+
+  RankEra era() {
+    return era;
+  }
+
+  /** From this marker on, the objects that were born through a TID share one rank. */
+  void forgetRanks(long marker, long through) {
+    era = era.next(marker, through);
+    era.save(stored);
   }
 
   /** Returns the row as it was stored, or null if there was none. */

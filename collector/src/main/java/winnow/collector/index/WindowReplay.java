@@ -3,7 +3,12 @@ package winnow.collector.index;
 import java.util.ArrayList;
 import java.util.List;
 import winnow.collector.analyser.Share;
+import winnow.model.IdSet;
+import winnow.model.ReferenceSet;
 import winnow.model.codec.Codec;
+import winnow.model.log.JudgeRecord;
+import winnow.model.log.JudgeRecord.OfBuild;
+import winnow.model.log.JudgeRecord.Verdict;
 import winnow.replica.Replica;
 import winnow.replica.Rows;
 import winnow.runtime.KeyValueReader;
@@ -12,19 +17,36 @@ import winnow.runtime.Keys;
 /**
  * Brings a newly built copy from its build's base to its marker. The shares of the window's commits
  * wait in its rows, and each goes in the same save as its effects, so a restart goes on from there.
+ * In a partial build, batches of marks follow them.
  */
 public final class WindowReplay {
   private static final char KIND = 'p';
   private static final Codec<Share> SHARES = Codec.of(Share.class);
+  private static final Codec<MarkBatch> BATCHES = Codec.of(MarkBatch.class);
   private static final int USES_A_SLICE = 512;
   private static final int BYTES_A_READ = 1 << 14;
 
-  /** One commit's encoded share. */
+  /** One commit's encoded share, or a batch of marks. Those are numbered on from the marker. */
   public record Step(long tid, byte[] share) {
     public static Step of(long tid, Share share) {
+      if (share instanceof Share.Judgement(Verdict batch)) {
+        OfBuild build = batch.ofBuild();
+        return new Step(
+            tid,
+            BATCHES.encode(
+                new MarkBatch(
+                    batch.sizes(), batch.orphans(), build.madeUp(), build.formerParents())));
+      }
       return new Step(tid, SHARES.encode(share));
     }
   }
+
+  /** What a partition needs of a {@link Verdict} on lost marks. */
+  record MarkBatch(
+      List<JudgeRecord.Size> sizes,
+      List<JudgeRecord.Orphans> orphans,
+      IdSet madeUp,
+      ReferenceSet formerParents) {}
 
   private final Replica replica;
   private long uses;
@@ -40,7 +62,7 @@ public final class WindowReplay {
         !steps.isEmpty();
         steps = after(steps.getLast().tid(), replica.rows())) {
       for (Step step : steps) {
-        index.replay(step.tid(), (Share.Uses) SHARES.decode(step.share()), replay::pace);
+        replay.apply(index, step);
         replica.rows().delete(Keys.of(KIND, step.tid()));
         replica.counters().get("index_shares_replayed").increment();
       }
@@ -65,6 +87,15 @@ public final class WindowReplay {
       }
     }
     return steps;
+  }
+
+  private void apply(Index index, Step step) {
+    if (step.tid() > index.marks().builtAt()) {
+      replica.pace(0);
+      index.marks().restore(BATCHES.decode(step.share()));
+    } else {
+      index.replay(step.tid(), (Share.Uses) SHARES.decode(step.share()), this::pace);
+    }
   }
 
   /** The copy may be saved meanwhile, in the middle of a commit. Nobody reads it yet. */

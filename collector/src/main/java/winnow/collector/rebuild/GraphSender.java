@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -164,13 +165,19 @@ public final class GraphSender {
     IntFunction<BuildPart.Packer> newShare = _ -> new BuildPart.Packer(limits);
     LongFunction<BuildPart.Packer> shareOf =
         id -> shares.computeIfAbsent(Ids.partition(id, partitions), newShare);
+    BitSet built = new BitSet();
+    receivers.forEach(receiver -> built.set(receiver.partition()));
     Consumer<StoreView.Header> pack =
         header -> {
           long[] referents = header.referents();
           refs.add(1 + referents.length);
-          shareOf.apply(header.id()).addObject(header.id(), header.size(), referents);
+          if (built.get(replica.partition())) {
+            shareOf.apply(header.id()).addObject(header.id(), header.size(), referents);
+          }
           for (long referent : referents) {
-            shareOf.apply(referent).addEdge(referent, header.id());
+            if (built.get(Ids.partition(referent, partitions))) {
+              shareOf.apply(referent).addEdge(referent, header.id());
+            }
           }
         };
     // Each slice costs a call to every receiver, so with many it must be long.

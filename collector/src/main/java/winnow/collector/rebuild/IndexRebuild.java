@@ -9,11 +9,13 @@ import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.collector.index.CollectorTuning;
+import winnow.collector.purge.LostReleases;
 import winnow.collector.rebuild.BuildOwnership.State;
 import winnow.collector.rebuild.GraphSender.Receiver;
 import winnow.model.Member;
 import winnow.model.Role;
 import winnow.model.Topology;
+import winnow.model.log.JudgeRecord;
 import winnow.model.log.LedgerRecord;
 import winnow.model.message.BuildCalls.Build;
 import winnow.model.message.LedgerCalls;
@@ -40,6 +42,10 @@ import winnow.runtime.Unavailable;
  * fails meanwhile drops out, and later copies a peer. If a partition loses all, the work starts
  * again at a new marker. If this node or its disk fails, its {@link RebuildScheduler deputy} goes
  * on from its last report.
+ *
+ * <p>A partial build makes only some partitions. Their copies take the commits that were judged as
+ * judged, and get their marks from the ledger's history. If that fails, the next attempt builds
+ * all.
  *
  * <p>A build is proven twice. Each copy must have taken exactly the sum that the stores sent it,
  * and an audit must then find its rows equal to the stores.
@@ -175,10 +181,13 @@ public final class IndexRebuild {
     Topology topology = cluster.topology();
     var checkpoints = new Checkpoints(loop, network, topology, marker, Role.STORE);
     try {
+      if (build.isPartial() && build.kept().through() == 0) {
+        throw new Unavailable("the other partitions can no longer be kept");
+      }
       BuildAudit audit = auditor.start(build, takeovers, () -> !released && ownership.isOwned());
-      write(topology);
+      write(topology, audit);
       LOG.info("the new copies are written, and will be audited once they have caught up");
-      Promise<Result> audited = loop.fork(() -> insist(audit::check));
+      Promise<Result> audited = loop.fork(() -> check(audit));
       Promise<Boolean> flooded = loop.fork(() -> setHints(audited::isDone));
       if (audited.await() != Result.KEEP) {
         failedItsAudit = audited.await() == Result.BUILD_WITHOUT_WINDOW;
@@ -203,6 +212,20 @@ public final class IndexRebuild {
     }
   }
 
+  private Result check(BuildAudit audit) {
+    fanout.forAllAtOnce(
+        partitions().stream().filter(partition -> !build.builds(partition)).toList(),
+        this::releaseLostDead);
+    return insist(audit::check);
+  }
+
+  private void releaseLostDead(int partition) {
+    for (long from = 0; from != Slices.END; ) {
+      var request = new LostReleases.Release(partition, marker, build.only(), from);
+      from = insist(() -> cluster.askCopy(Role.COLLECTOR, request, SLICE_TIMEOUT_MS)).next();
+    }
+  }
+
   private Outcome conclude(BuildAudit audit) {
     ownership.askTheLedger();
     ownership.require();
@@ -211,11 +234,11 @@ public final class IndexRebuild {
         new LedgerCalls.Submit(new LedgerRecord.Rebuilt(marker, build.base())));
   }
 
-  private void write(Topology topology) {
+  private void write(Topology topology, BuildAudit audit) {
     try {
       loop.spawn(this::keepSessions);
       if (!begun) {
-        fanout.forEach(partitions(), partition -> begin(partition, topology));
+        fanout.forEach(built(), partition -> begin(partition, topology));
       }
       requireEveryPartition();
       begun = true;
@@ -224,6 +247,7 @@ public final class IndexRebuild {
       List<Promise<Boolean>> graph =
           partitions().stream().map(partition -> loop.fork(() -> sendGraph(partition))).toList();
       sendWindow();
+      sendLostMarks(audit);
       Promise.awaitAll(graph);
       // A finished copy takes no more slices, so no successor may start from an older report.
       ownership.confirm();
@@ -250,7 +274,11 @@ public final class IndexRebuild {
   }
 
   private boolean setHints(BooleanSupplier caughtUp) {
-    if (claimTheHints()) {
+    boolean claimed = claimTheHints();
+    if (build.isPartial()) {
+      return true; // Supports from a flood could form a cycle with those that are kept.
+    }
+    if (claimed) {
       hints.run(cluster.topology(), caughtUp);
     } else {
       LOG.warn(
@@ -277,7 +305,9 @@ public final class IndexRebuild {
   private void begin(int partition, String address) {
     try {
       long session =
-          fanout.ask(address, new RefillCalls.Begin(partition, marker, build.base())).id();
+          fanout
+              .ask(address, new RefillCalls.Begin(partition, marker, build.base(), build.kept()))
+              .id();
       receivers.add(new Receiver(partition, address, session));
     } catch (Unavailable e) {
       LOG.warn("{} takes no part in building partition {}: {}", address, partition, e.getMessage());
@@ -315,15 +345,29 @@ public final class IndexRebuild {
   }
 
   private void sendWindow() {
-    int source = next.length - 1;
+    int source = sums.length;
     if (next[source] == Slices.END || !build.replaysCommits()) {
       return;
     }
     while (next[source] != Slices.END && isSending()) {
-      WindowSender.Slice slice = window.slice(next[source], this::isSending);
-      List<Receiver> failed = fanout.deliver(receivers, source, slice.next(), slice.parts());
-      noteSent(source, slice.next(), slice.sums(), failed);
+      send(source, window.slice(next[source], this::isSending));
     }
+  }
+
+  private void sendLostMarks(BuildAudit audit) {
+    int source = sums.length + 1;
+    long tid = marker;
+    for (JudgeRecord.Verdict batch :
+        build.isPartial() ? audit.lostMarks() : List.<JudgeRecord.Verdict>of()) {
+      if (++tid >= next[source] && isSending()) {
+        send(source, window.slice(tid, batch));
+      }
+    }
+  }
+
+  private void send(int source, WindowSender.Slice slice) {
+    List<Receiver> failed = fanout.deliver(receivers, source, slice.next(), slice.parts());
+    noteSent(source, slice.next(), slice.sums(), failed);
   }
 
   private void noteSent(int source, long nextSlice, long[] sentSums, List<Receiver> failed) {
@@ -369,10 +413,13 @@ public final class IndexRebuild {
   }
 
   private void requireEveryPartition() {
-    if (receivers.stream().map(Receiver::partition).distinct().count()
-        < cluster.topology().partitions()) {
+    if (receivers.stream().map(Receiver::partition).distinct().count() < built().size()) {
       throw new Unavailable("some index partition has no collector left to build it on");
     }
+  }
+
+  private List<Integer> built() {
+    return partitions().stream().filter(build::builds).toList();
   }
 
   private List<Integer> partitions() {

@@ -10,8 +10,8 @@ import winnow.collector.rebuild.GraphSender.Receiver;
  * @param takeovers how often a collector has taken the build, the first time too
  * @param version rises with each report, through all the build's coordinators
  * @param receivers the copies that have had every slice so far, or none until all have begun
- * @param next for each store partition, where its next slice begins; and last, the TID at which the
- *     window's next slice does
+ * @param next for each store partition, where its next slice begins; then the TID at which the
+ *     window's next slice does; and last, that of the next batch of lost marks
  * @param sums for each index partition, the sum over all that the stores have sent it
  * @param hinted whether the {@link HintFlood} may have begun
  */
@@ -32,7 +32,7 @@ record Progress(
 
   static Progress start(long marker, int partitions) {
     return new Progress(
-        marker, 0, 0, List.of(), new long[partitions + 1], new long[partitions], false);
+        marker, 0, 0, List.of(), new long[partitions + 2], new long[partitions], false);
   }
 
   Progress takenOver(int loggedTakeovers) {

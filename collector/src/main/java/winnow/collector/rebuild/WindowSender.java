@@ -8,18 +8,22 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import winnow.collector.analyser.Analyser;
+import winnow.collector.analyser.Share;
 import winnow.collector.index.BuildPart;
 import winnow.collector.index.CollectorTuning;
 import winnow.collector.index.WindowReplay;
+import winnow.model.Ids;
 import winnow.model.Role;
 import winnow.model.codec.Codec;
 import winnow.model.log.GraphChange;
+import winnow.model.log.JudgeRecord;
 import winnow.model.message.BuildCalls;
 import winnow.model.view.StoreView.Edit;
 import winnow.model.view.StoreView.Edits;
 import winnow.model.view.StoreView.Place;
 import winnow.replica.Checkpoints;
 import winnow.replica.Cluster;
+import winnow.replica.ReplicaKind;
 import winnow.replica.Slices;
 import winnow.runtime.KeyValueReader;
 import winnow.runtime.KeyValues;
@@ -51,7 +55,17 @@ final class WindowSender {
    * @param next the TID at which the next slice begins, or {@link Slices#END}
    * @param sums for each index partition, the {@link BuildPart.Packer#sum} of its part
    */
-  record Slice(long next, Map<Integer, byte[]> parts, long[] sums) {}
+  record Slice(long next, Map<Integer, byte[]> parts, long[] sums) {
+    static Slice of(long next, Map<Integer, BuildPart.Packer> steps, int partitions) {
+      var slice = new Slice(next, new HashMap<>(), new long[partitions]);
+      steps.forEach(
+          (partition, part) -> {
+            slice.sums()[partition] = part.sum();
+            slice.parts().put(partition, part.toBytes());
+          });
+      return slice;
+    }
+  }
 
   private final Fanout fanout;
   private final Cluster cluster;
@@ -178,24 +192,41 @@ final class WindowSender {
           commit.add(edit.id(), edit.creates(), edit.size(), edit.diff());
           links += weight(edit);
         }
-        Analyser.split(
-            commit.build(),
-            partitions,
-            (partition, share) ->
-                steps
-                    .computeIfAbsent(partition, _ -> new BuildPart.Packer(limits))
-                    .addCommit(WindowReplay.Step.of(tid, share)));
+        GraphChange change = commit.build();
+        requireSameRanks(tid, change);
+        Analyser.split(change, partitions, packerOf(tid, steps));
       }
       next = edit == null ? end : edit.tid();
     }
-    var slice =
-        new Slice(next > build.marker() ? Slices.END : next, new HashMap<>(), new long[partitions]);
-    steps.forEach(
-        (partition, part) -> {
-          slice.sums()[partition] = part.sum();
-          slice.parts().put(partition, part.toBytes());
-        });
-    return slice;
+    return Slice.of(next > build.marker() ? Slices.END : next, steps, partitions);
+  }
+
+  /** A batch of lost marks, which the copies take like a commit after the marker. */
+  Slice slice(long tid, JudgeRecord.Verdict batch) {
+    Map<Integer, BuildPart.Packer> steps = new HashMap<>();
+    Analyser.split(batch, partitions, packerOf(tid, steps));
+    return Slice.of(tid + 1, steps, partitions);
+  }
+
+  private ReplicaKind.Shares<Share> packerOf(long tid, Map<Integer, BuildPart.Packer> steps) {
+    return (partition, share) -> {
+      if (build.builds(partition)) {
+        steps
+            .computeIfAbsent(partition, _ -> new BuildPart.Packer(limits))
+            .addCommit(WindowReplay.Step.of(tid, share));
+      }
+    };
+  }
+
+  /**
+   * The partitions that are kept have ranked an unjudged commit by the true order of its writes.
+   */
+  private void requireSameRanks(long tid, GraphChange commit) {
+    if (build.isPartial()
+        && tid > build.kept().through()
+        && Analyser.ranksDependOnOrder(commit, id -> build.builds(Ids.partition(id, partitions)))) {
+      throw new Unavailable("the ranks of what commit " + tid + " created cannot be told again");
+    }
   }
 
   private static @Nullable Edit read(KeyValueReader.Scan scan) {

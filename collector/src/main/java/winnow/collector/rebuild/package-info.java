@@ -8,5 +8,7 @@
  * reference that dangled at the floor, the next starts from the present. So it does after a lasting
  * lack of room. A second collector takes over if the coordinator's reports stop, and {@link
  * BuildOwnership} says who may end a build.
+ *
+ * <p>A partial build makes only some partitions, beside the rest of the index. It has no flood.
  */
 package winnow.collector.rebuild;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.lang.reflect.Proxy;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import winnow.model.log.JudgeRecord.Judged;
 import winnow.runtime.DataFile;
 import winnow.world.World;
 
@@ -18,7 +19,8 @@ class IndexBuilderTest {
   @Test
   void aWideListStaysOnDiskUntilItsRowIsWritten() {
     IndexBuilder builder =
-        new IndexBuilder(new Unbuffered(), watched(), 1, 1, CollectorTuning.STANDARD);
+        new IndexBuilder(
+            new Unbuffered(), watched(), Judged.builtAt(1), 1, CollectorTuning.STANDARD);
     long[] below = LongStream.range(0, WIDTH).toArray();
     var part = new BuildPart.Packer(CollectorTuning.STANDARD);
     part.addObject(WIDTH, 10, below);

@@ -104,7 +104,7 @@ public final class MarkHistory {
     long builtAt = extent.builtAt();
     long after = Math.max(judged.through(), extent.sawBuildBegin() ? 0 : extent.gapThrough());
     switch (record) {
-      case Notice.Rebuild _ ->
+      case Notice.Rebuild build when !build.isPartial() ->
           extent = new Extent(extent.gapThrough(), extent.guessedThrough(), tid, true);
       case LedgerRecord.CopiedMarks copied
           when extent.gapThrough() != 0 && copied.builtAt() >= builtAt -> {

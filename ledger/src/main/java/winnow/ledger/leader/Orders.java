@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import winnow.ledger.leader.reclaim.AwaitedApprovals;
+import winnow.ledger.leader.reclaim.LostIndexWatch;
 import winnow.ledger.leader.reclaim.OpenSweeps;
 import winnow.ledger.leader.reclaim.WrongIndexWatch;
 import winnow.ledger.leader.window.Timekeeper;
@@ -15,6 +16,7 @@ import winnow.ledger.placement.RepairOrders;
 import winnow.ledger.state.GraceClock;
 import winnow.ledger.state.LedgerState;
 import winnow.model.Access;
+import winnow.model.IdSet;
 import winnow.model.SweepLimit;
 import winnow.model.Token;
 import winnow.model.Topology;
@@ -213,13 +215,8 @@ final class Orders {
       }
       case Order.Approve(long commit) -> approve(commit);
       case Order.ApproveIfNext(long commit) -> approve(commit);
-      case Order.Rebuild _ -> {
-        require(
-            !state.lastImport().open(), "an import is under way; the index is built when it ends");
-        yield Change.ofSetting(
-            "began a rebuild",
-            () -> sequencer.append(new LedgerRecord.WantRebuild("an operator asked for it")));
-      }
+      case Order.Rebuild _ -> rebuild(new IdSet());
+      case Order.RebuildPartitions(IdSet partitions) -> rebuild(partitions);
       case Order.FinalizeUpgrade(int version) -> finalizeUpgrade(version);
       case Order.ForgetBackups _ ->
           Change.ofSetting(
@@ -350,6 +347,16 @@ final class Orders {
             order.shorten() ? Set.of(released(name), held(name)) : Set.of(released(name)),
             () -> sweeps.hold(hold))
         .unprotectingIf(renewed.filter(old -> hold.untilMs() < old.untilMs()).isPresent());
+  }
+
+  private Change rebuild(IdSet only) {
+    int partitions = state.topology().partitions();
+    require(
+        only.isEmpty() || only.last() < partitions,
+        "the partitions are numbered from 0 to " + (partitions - 1));
+    require(!state.lastImport().open(), "an import is under way; the index is built when it ends");
+    var wish = LostIndexWatch.wish(state.topology(), "an operator asked for it", only);
+    return Change.ofSetting("began a rebuild", () -> sequencer.append(wish));
   }
 
   private Change finalizeUpgrade(int version) {

@@ -5,6 +5,7 @@ import winnow.ledger.leader.reclaim.OpenSweeps;
 import winnow.ledger.leader.reclaim.WrongIndexWatch;
 import winnow.ledger.overload.Throttle;
 import winnow.ledger.state.LedgerState;
+import winnow.model.IdSet;
 import winnow.model.log.CollectorRecord;
 import winnow.model.log.JudgeRecord;
 import winnow.model.log.LedgerRecord;
@@ -94,7 +95,9 @@ final class Submissions {
 
   private Sequencer.Appended begin(Notice.Rebuild build) {
     OldQuestions.pauseFor(state, Long.MAX_VALUE).ifPresent(sweeps::pause);
-    Sequencer.Appended marker = sweeps.rebuild(build);
+    IdSet only = build.withoutWindow() ? new IdSet() : state.mayBuildOnly();
+    Sequencer.Appended marker =
+        sweeps.rebuild(new Notice.Rebuild(build.withoutWindow(), build.replaces(), only));
     markedAt = marker.tid();
     return marker;
   }
@@ -107,13 +110,14 @@ final class Submissions {
     if (state.rebuild().attempt() != request.marker()) {
       throw new Unavailable("the build at TID " + request.marker() + " is not under way");
     }
-    BuildCalls.Build build = state.rebuild().build();
+    BuildCalls.Build build = state.rebuild().build(state.judged());
     // If an upgrade's build has failed after its first verdict, nobody has counted what fell due
     // since.
     boolean uncounted =
         !state.index().isJudged() && state.questions().forgotten().largest().objects() > 0;
     return uncounted
-        ? new BuildCalls.Build(build.marker(), build.base(), build.lastCommit(), true)
+        ? new BuildCalls.Build(
+            build.marker(), build.base(), build.lastCommit(), true, build.only(), build.kept())
         : build;
   }
 

@@ -1,5 +1,6 @@
 package winnow.ledger.state;
 
+import winnow.model.IdSet;
 import winnow.model.log.JudgeRecord;
 import winnow.model.log.JudgeRecord.Judged;
 import winnow.model.log.LedgerRecord;
@@ -34,8 +35,11 @@ final class IndexProgress {
 
   void apply(LedgerRecord.Rebuilt built) {
     if (built.marker() == rebuild.marker()) {
+      // A partial build mends no fault that was seen in the index.
+      if (rebuild.wanted() && !rebuild.isPartial()) {
+        standing = standing.rebuiltAt(built.marker()).judged(built.base() != 0);
+      }
       rebuild = rebuild.ended();
-      standing = standing.rebuiltAt(built.marker()).judged(built.base() != 0);
     }
   }
 
@@ -48,11 +52,30 @@ final class IndexProgress {
         && verdict.ofBuild().overflowThrough() == 0) {
       rebuild = rebuild.withNoOldGarbage();
     }
+    boolean advances = verdict.result().through() > judged.through();
+    if (clusterVersion >= 6 && (advances || !verdict.lines().isEmpty())) {
+      standing = standing.withRanksJudged(advances);
+    }
     judged = verdict.result();
   }
 
-  void wantBuild(String reason) {
-    rebuild = rebuild.wantedBecause(reason);
+  void wantBuild(String reason, IdSet only) {
+    rebuild = rebuild.wantedBecause(reason, only);
+  }
+
+  /**
+   * The partitions that an attempt from this floor could build alone, or none if it must build all.
+   * The stores must still have the graph as it was last judged. Only a first attempt is partial.
+   */
+  IdSet mayBuildOnly(GraceClock.Floor floor) {
+    boolean keepsTheRest =
+        rebuild.marker() == 0
+            && standing.isJudged()
+            && !standing.isWrong()
+            && standing.ranksAreJudged()
+            && judged.moves().isEmpty()
+            && judged.through() >= Math.max(1, floor.oldestSnapshot());
+    return keepsTheRest ? rebuild.only() : new IdSet();
   }
 
   /**
@@ -68,8 +91,14 @@ final class IndexProgress {
       base = new GraceClock.Floor(marker, lastCommit);
     }
     long through = standing.isJudged() ? Math.max(first, judged.through()) : base.tid();
-    rebuild = rebuild.begun(marker, base, lastCommit, through);
-    judged = Judged.builtAt(marker);
+    // The leader chose before the records just ahead of this one had been applied.
+    boolean keepsTheRest = build.isPartial() && build.only().equals(mayBuildOnly(floor));
+    if (keepsTheRest && judged.through() < base.tid()) {
+      // No commit lies between. Rows that counted as used later would wait for a verdict.
+      base = new GraceClock.Floor(judged.through(), base.oldestSnapshot());
+    }
+    rebuild = rebuild.begun(marker, base, lastCommit, through, build.only());
+    judged = keepsTheRest ? judged.renamed(marker) : Judged.builtAt(marker);
   }
 
   Rebuild rebuild() {

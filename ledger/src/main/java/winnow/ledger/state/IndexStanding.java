@@ -10,23 +10,33 @@ import winnow.model.log.LedgerRecord.IndexFault;
  * @param builtAt the marker of the last build that ended, or 0
  * @param fault the newest that was seen; its {@code seenAt} is 0 if there never was one
  * @param isJudged false while the index is of an earlier release, and has no marks
+ * @param ranksAreJudged whether it is known that the judge has changed no rank for a commit that it
+ *     has yet to finish
  */
-public record IndexStanding(long builtAt, IndexFault fault, @Since(4) boolean isJudged) {
-  static final IndexStanding START = new IndexStanding(0, new IndexFault(0, "", false), false);
+public record IndexStanding(
+    long builtAt, IndexFault fault, @Since(4) boolean isJudged, @Since(6) boolean ranksAreJudged) {
+  static final IndexStanding START =
+      new IndexStanding(0, new IndexFault(0, "", false), false, false);
 
   public boolean isWrong() {
     return fault.seenAt() > builtAt;
   }
 
   IndexStanding with(IndexFault other) {
-    return other.seenAt() > fault.seenAt() ? new IndexStanding(builtAt, other, isJudged) : this;
+    return other.seenAt() > fault.seenAt()
+        ? new IndexStanding(builtAt, other, isJudged, ranksAreJudged)
+        : this;
   }
 
   IndexStanding rebuiltAt(long marker) {
-    return new IndexStanding(marker, fault, isJudged);
+    return new IndexStanding(marker, fault, isJudged, ranksAreJudged);
   }
 
   IndexStanding judged(boolean judged) {
-    return new IndexStanding(builtAt, fault, judged);
+    return new IndexStanding(builtAt, fault, judged, ranksAreJudged);
+  }
+
+  IndexStanding withRanksJudged(boolean judged) {
+    return new IndexStanding(builtAt, fault, isJudged, judged);
   }
 }

@@ -9,6 +9,7 @@ import winnow.gate.OpenSet;
 import winnow.gate.OpenSets;
 import winnow.ledger.feed.MarkHistory;
 import winnow.model.IdLine;
+import winnow.model.IdSet;
 import winnow.model.LedgerMembers;
 import winnow.model.Topology;
 import winnow.model.codec.Since;
@@ -266,10 +267,12 @@ public final class LedgerState {
       case Notice.Rebuild build -> {
         long first = Math.max(clock.foundingCommit(), lastImport.end());
         index.beginBuild(position, build, clock.floor(), first, lastCommit);
-        questions.builtFrom(rebuild().base());
+        if (!build.isPartial()) {
+          questions.builtFrom(rebuild().base());
+        }
       }
       case Notice.Base base -> {
-        index.wantBuild("data was imported");
+        index.wantBuild("data was imported", new IdSet());
         lastImport = new Import(lastImport.load(), lastImport.tid(), false, position);
         lastCommit = position;
         ids.apply(position, base);
@@ -342,7 +345,7 @@ public final class LedgerState {
                   Math.max(analysed.settledMs(), next.settledMs()),
                   next.purgedMs(),
                   next.erasedMs());
-      case LedgerRecord.WantRebuild want -> index.wantBuild(want.reason());
+      case LedgerRecord.WantRebuild want -> index.wantBuild(want.reason(), want.only());
       case LedgerRecord.ClaimBuild claim -> index.apply(claim);
       case LedgerRecord.Rebuilt built -> index.apply(built);
       case LedgerRecord.IndexFault fault -> index.apply(fault);
@@ -597,6 +600,11 @@ public final class LedgerState {
 
   public IndexStanding index() {
     return index.standing();
+  }
+
+  /** The partitions to which a build that began now could be limited, or none. */
+  public IdSet mayBuildOnly() {
+    return index.mayBuildOnly(clock.floor());
   }
 
   public Rebuild rebuild() {

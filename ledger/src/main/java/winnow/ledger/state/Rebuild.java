@@ -1,6 +1,8 @@
 package winnow.ledger.state;
 
+import winnow.model.IdSet;
 import winnow.model.codec.Since;
+import winnow.model.log.JudgeRecord.Judged;
 import winnow.model.log.LedgerRecord;
 import winnow.model.message.BuildCalls;
 import winnow.model.message.BuildCalls.Owner;
@@ -12,6 +14,7 @@ import winnow.model.message.BuildCalls.Owner;
  *     BuildCalls.Build}
  * @param judgedThrough how far any index had judged before that attempt. A build forgets it
  * @param noOldGarbage the attempt found no orphan at its base, so it started no window again
+ * @param only the partitions that are wanted or being built, unless that is all
  */
 public record Rebuild(
     String reason,
@@ -21,8 +24,9 @@ public record Rebuild(
     @Since(4) boolean unjudged,
     @Since(4) long judgedThrough,
     @Since(5) Owner owner,
-    @Since(6) boolean noOldGarbage) {
-  static final Rebuild NONE = new Rebuild("", 0, 0, 0, false, 0, Owner.NONE, false);
+    @Since(6) boolean noOldGarbage,
+    @Since(6) IdSet only) {
+  static final Rebuild NONE = new Rebuild("", 0, 0, 0, false, 0, Owner.NONE, false, new IdSet());
 
   public boolean wanted() {
     return !reason.isEmpty();
@@ -33,18 +37,27 @@ public record Rebuild(
     return wanted() ? marker : 0;
   }
 
-  public BuildCalls.Build build() {
-    return new BuildCalls.Build(marker, base, lastCommit, unjudged);
+  public boolean isPartial() {
+    return !only.isEmpty();
   }
 
-  Rebuild wantedBecause(String why) {
-    return new Rebuild(why, 0, 0, 0, false, judgedThrough, Owner.NONE, false);
+  /** The judge stands still during a build, so {@code judged} is as it was at the marker. */
+  public BuildCalls.Build build(Judged judged) {
+    return new BuildCalls.Build(
+        marker, base, lastCommit, unjudged, only, isPartial() ? judged : Judged.NOTHING);
+  }
+
+  /** A wish that comes on top of another is for the whole index. */
+  Rebuild wantedBecause(String why, IdSet partitions) {
+    return new Rebuild(
+        why, 0, 0, 0, false, judgedThrough, Owner.NONE, false, wanted() ? new IdSet() : partitions);
   }
 
   /**
    * {@code newBase} has the TID at which the attempt starts, and the last commit at or below it.
    */
-  Rebuild begun(long newMarker, GraceClock.Floor newBase, long newestCommit, long judged) {
+  Rebuild begun(
+      long newMarker, GraceClock.Floor newBase, long newestCommit, long judged, IdSet partitions) {
     long through = Math.max(judgedThrough, judged);
     return new Rebuild(
         wanted() ? reason : "an attempt began as another ended",
@@ -54,7 +67,8 @@ public record Rebuild(
         through < newBase.oldestSnapshot(),
         through,
         Owner.NONE,
-        false);
+        false,
+        partitions);
   }
 
   Rebuild claimed(LedgerRecord.ClaimBuild claim) {
@@ -65,15 +79,24 @@ public record Rebuild(
     long writtenBy = owner.writtenBy() == 0 && claim.written() ? claim.owner() : owner.writtenBy();
     Owner next = new Owner(claim.owner(), claim.takeovers(), writtenBy);
     return new Rebuild(
-        reason, marker, base, lastCommit, unjudged, judgedThrough, next, noOldGarbage);
+        reason, marker, base, lastCommit, unjudged, judgedThrough, next, noOldGarbage, only);
   }
 
   Rebuild withNoOldGarbage() {
-    return new Rebuild(reason, marker, base, lastCommit, unjudged, judgedThrough, owner, true);
+    return new Rebuild(
+        reason, marker, base, lastCommit, unjudged, judgedThrough, owner, true, only);
   }
 
   Rebuild ended() {
     return new Rebuild(
-        "", marker, base, lastCommit, unjudged, judgedThrough, Owner.NONE, noOldGarbage);
+        "",
+        marker,
+        base,
+        lastCommit,
+        unjudged,
+        judgedThrough,
+        Owner.NONE,
+        noOldGarbage,
+        new IdSet());
   }
 }

@@ -133,6 +133,11 @@ public sealed interface JudgeRecord extends CollectorRecord {
       return new Judged(marker, 0, 0, List.of());
     }
 
+    /** The same state under another name, so that no verdict which is on its way counts. */
+    public Judged renamed(long marker) {
+      return new Judged(marker, through, reachable, pins);
+    }
+
     /** The state after a verdict with this name. */
     public Judged advanced(long verdict, long tid, long reachableThen) {
       return new Judged(verdict, tid, reachableThen, standingPins());

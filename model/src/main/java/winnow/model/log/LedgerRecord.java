@@ -322,9 +322,17 @@ public sealed interface LedgerRecord extends LogRecord {
   @Tag(48)
   record Audited(String findings, @Since(2) long tid) implements LedgerRecord {}
 
-  /** The index must be built from the stores. Sweeps are refused until it has been. */
+  /**
+   * The index must be built from the stores. Sweeps are refused until it has been.
+   *
+   * @param only if it has any, the other partitions are sound
+   */
   @Tag(49)
-  record WantRebuild(String reason) implements LedgerRecord {}
+  record WantRebuild(String reason, @Since(6) IdSet only) implements LedgerRecord {
+    public WantRebuild(String reason) {
+      this(reason, new IdSet());
+    }
+  }
 
   /**
    * The index that was begun at {@code marker} is whole, and its old garbage is marked and queued.

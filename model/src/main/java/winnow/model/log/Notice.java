@@ -1,5 +1,6 @@
 package winnow.model.log;
 
+import winnow.model.IdSet;
 import winnow.model.Lineage;
 import winnow.model.codec.Since;
 import winnow.model.codec.Tag;
@@ -129,9 +130,24 @@ public sealed interface Notice extends LogRecord {
    *     itself. Every orphan's window then starts again
    * @param replaces the marker of the attempt that is given up, or 0. The leader refuses the record
    *     if another stands
+   * @param only if it has any, just these partitions are built, and only their copies are outdated.
+   *     The others keep their rows and marks, and forget the ranks of all judged objects
    */
   @Tag(16)
-  record Rebuild(@Since(4) boolean withoutWindow, @Since(5) long replaces) implements Notice {}
+  record Rebuild(@Since(4) boolean withoutWindow, @Since(5) long replaces, @Since(6) IdSet only)
+      implements Notice {
+    public Rebuild(boolean withoutWindow, long replaces) {
+      this(withoutWindow, replaces, new IdSet());
+    }
+
+    public boolean isPartial() {
+      return !only.isEmpty();
+    }
+
+    public boolean builds(int partition) {
+      return !isPartial() || only.contains(partition);
+    }
+  }
 
   /**
    * An import begins. No commit is taken until its {@link Base}.

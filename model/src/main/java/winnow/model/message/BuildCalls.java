@@ -1,6 +1,9 @@
 package winnow.model.message;
 
+import winnow.model.IdSet;
 import winnow.model.codec.Since;
+import winnow.model.log.JudgeRecord.Judged;
+import winnow.model.log.Notice;
 
 /** How the coordinator of an index build learns where that build starts, and who owns it. */
 public final class BuildCalls {
@@ -35,8 +38,25 @@ public final class BuildCalls {
    * @param lastCommit the last one before the marker
    * @param unjudged whether some commit through {@code base} was never judged, so that nobody knows
    *     how much it orphaned
+   * @param only as in {@link Notice.Rebuild}
+   * @param kept how far the partitions that are kept have judged. If that is nothing, then none can
+   *     be kept
    */
-  public record Build(long marker, long base, long lastCommit, boolean unjudged) {
+  public record Build(
+      long marker,
+      long base,
+      long lastCommit,
+      boolean unjudged,
+      @Since(6) IdSet only,
+      @Since(6) Judged kept) {
+    public boolean isPartial() {
+      return !only.isEmpty();
+    }
+
+    public boolean builds(int partition) {
+      return !isPartial() || only.contains(partition);
+    }
+
     public boolean replaysCommits() {
       return lastCommit > base;
     }

@@ -1,6 +1,7 @@
 package winnow.model.message;
 
 import winnow.model.HistoryId;
+import winnow.model.IdSet;
 import winnow.model.SweepLimit;
 import winnow.model.Token;
 import winnow.model.codec.Since;
@@ -104,6 +105,11 @@ public sealed interface Order {
   /** Builds the index afresh from the stores. */
   @Tag(8)
   record Rebuild() implements Order {}
+
+  /** Builds only these partitions of the index afresh, if the others can be kept. */
+  @Since(6)
+  @Tag(31)
+  record RebuildPartitions(IdSet partitions) implements Order {}
 
   /** Takes the backups that have stopped out of the status. One that runs reports again. */
   @Tag(9)

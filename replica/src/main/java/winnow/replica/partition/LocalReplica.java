@@ -62,6 +62,7 @@ public final class LocalReplica<S> implements Replica, Saver.Source, Applier.Par
     BEHIND_THE_LOG,
     DIVERGED,
     OUTDATED,
+    REOPENING,
     GIVEN_UP,
     OUT_OF_SPACE,
     TAKEN_AWAY
@@ -88,6 +89,7 @@ public final class LocalReplica<S> implements Replica, Saver.Source, Applier.Par
   private Promise<Boolean> readingAhead = Promise.of(true);
   private long tasksAtLastBeat;
   private boolean onlyGeneration;
+  private boolean reopens;
 
   /** Throws {@link Damaged} if the replica's own rows cannot be read. */
   LocalReplica(Lane<S> lane, HeldPartition held, Generation.Opened opened) {
@@ -109,7 +111,7 @@ public final class LocalReplica<S> implements Replica, Saver.Source, Applier.Par
             tuning(ReplicaTuning.STANDARD).folding(),
             partitions(),
             this::keepCheckpoint,
-            lane.kind()::isOutdatedBy);
+            this::stopsBefore);
 
     this.waiters =
         new PositionWaiters(
@@ -264,7 +266,7 @@ public final class LocalReplica<S> implements Replica, Saver.Source, Applier.Par
           applier.skipTo(records.through());
           waiters.reached(position());
           if (applier.isOutdated()) {
-            stop(Stop.OUTDATED);
+            stop(reopens ? Stop.REOPENING : Stop.OUTDATED);
           } else if (position() == records.through()) {
             progress.notePullApplied(stillBehind);
             if (!stillBehind && isWhole() && !isServing()) {
@@ -298,6 +300,14 @@ public final class LocalReplica<S> implements Replica, Saver.Source, Applier.Par
   private Promise<Boolean> fetchRows(List<Integer> numbers, Consumer<List<Integer>> read) {
     counters().get("rows_read_ahead").add(numbers.size());
     return readOffLoop(numbers, read);
+  }
+
+  private boolean stopsBefore(Notice notice) {
+    if (lane.kind().isOutdatedBy(notice, partition())) {
+      return true;
+    }
+    reopens = isServing() && lane.kind().reopensAt(notice);
+    return reopens;
   }
 
   private void keepCheckpoint(long marker) {

@@ -45,7 +45,7 @@ final class RebuildRequests {
     }
     if (refill == null || refill.marker() < request.marker()) {
       abandon();
-      refill = new RebuildSession(lane, partition, request.marker(), request.base());
+      refill = new RebuildSession(lane, request);
     }
     RebuildSession wanted = refill;
     stopOutdatedCopy();

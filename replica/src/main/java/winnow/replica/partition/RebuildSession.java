@@ -58,7 +58,7 @@ final class RebuildSession {
   private final Lane<?> lane;
   private final int partition;
   private final long marker;
-  private final long base;
+  private final RefillCalls.Begin begin;
   private final long session;
   private final Scope scope;
   private final Promise<RefillCalls.Session> opened = new Promise<>();
@@ -71,11 +71,11 @@ final class RebuildSession {
   private long stuckAtMs = NOT_WORKING;
   private long turnDueAtMs = NOT_WORKING;
 
-  RebuildSession(Lane<?> lane, int partition, long marker, long base) {
+  RebuildSession(Lane<?> lane, RefillCalls.Begin begin) {
     this.lane = lane;
-    this.partition = partition;
-    this.marker = marker;
-    this.base = base;
+    this.begin = begin;
+    partition = begin.partition();
+    marker = begin.marker();
     session = lane.loop().random().nextLong();
     scope = new Scope(lane.loop(), lane.network(), _ -> abandon(), this::failed);
     inbox = new PartInbox(scope, lane.host().tuning(ReplicaTuning.STANDARD).scans());
@@ -235,8 +235,7 @@ final class RebuildSession {
     Overlay rows = new Overlay(scope, table, () -> 0);
     kept.forEach(row -> rows.put(row.key(), row.value()));
     AppliedPosition start = fetchReclaimed(rows, table);
-    ReplicaKind.Builder builder =
-        lane.kind().builder(rows, new ScratchFile(scratch, room), marker, base);
+    ReplicaKind.Builder builder = lane.kind().builder(rows, new ScratchFile(scratch, room), begin);
     scope.serve(RefillCalls.Keep.class, partition, keep -> hear(keep.session()));
     scope.serve(
         RefillCalls.Add.class,

@@ -138,6 +138,9 @@ final class ReplicaLifecycle<S> {
     while (opened != null) {
       Stop reason = follow(opened);
       copyRoom.release();
+      if (reason == Stop.REOPENING) {
+        return;
+      }
       if (reason == Stop.OUT_OF_SPACE) {
         awaitLastingSpace();
         return;

@@ -1,6 +1,8 @@
 package winnow.replica.rebuild;
 
+import java.util.List;
 import java.util.function.BooleanSupplier;
+import winnow.model.log.JudgeRecord;
 import winnow.model.message.BuildCalls;
 
 /** The audit's part in one attempt to build the index. */
@@ -18,6 +20,12 @@ public interface BuildAudit {
     /** It is wrong, perhaps for what the window's old versions hold. */
     BUILD_WITHOUT_WINDOW
   }
+
+  /**
+   * In a fiber: the marks that the partitions of a partial build had, in batches. Throws
+   * Unavailable if they cannot all be told.
+   */
+  List<JudgeRecord.Verdict> lostMarks();
 
   /** In a fiber, once the copies are written. Throws Unavailable if it should be tried again. */
   Result check();

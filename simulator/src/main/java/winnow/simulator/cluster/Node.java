@@ -148,6 +148,12 @@ public final class Node {
     }
   }
 
+  /** It crashes, and that partition's folder is gone. */
+  public void losePartition(int partition) {
+    machine.crash();
+    machine.disk().delete("partitions/" + partition);
+  }
+
   /** A counter of the node's present life; 0 while it is down. */
   public long counter(String name) {
     return machine.isUp() ? world.host(machine.address()).counters().get(name).sum() : 0;

@@ -59,7 +59,13 @@ final class DiskLosses {
 
   Runnable loseIndex() {
     List<Node> collectors = fleet.nodes(Role.COLLECTOR);
-    collectors.forEach(Node::wipe);
+    if (dice.chance(0.5)) {
+      collectors.forEach(Node::wipe);
+    } else {
+      int partition = dice.below(fleet.layout().partitions());
+      fleet.trace().note(() -> "it is only partition " + partition);
+      collectors.forEach(node -> node.losePartition(partition));
+    }
     return outOfReach(() -> collectors.forEach(Node::start));
   }
 

@@ -142,6 +142,13 @@ public final class Nemesis {
     };
   }
 
+  /** It leaves a build that is under way alone, since a second order would make that a full one. */
+  public void mayRebuildAPartition() {
+    if (!fleet.oracle().isRebuilding() && operator.isIdle() && dice.chance(0.5)) {
+      operator.rebuildAPartition();
+    }
+  }
+
   /** Returns what ends the fault. */
   private Runnable inflict(Fault fault, Node node, long lastsMs) {
     if (mischief.manyRebuilds() && dice.chance(0.3)) {

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import winnow.gateway.Refusal;
+import winnow.model.IdSet;
 import winnow.model.Role;
 import winnow.model.SweepLimit;
 import winnow.model.log.Entry;
@@ -96,6 +97,12 @@ final class Operator {
 
   void rebuild() {
     give(new Order.Rebuild());
+  }
+
+  void rebuildAPartition() {
+    if (fleet.oracle().topology().filter(it -> it.clusterVersion() >= 6).isPresent()) {
+      give(new Order.RebuildPartitions(IdSet.of(dice.below(fleet.layout().partitions()))));
+    }
   }
 
   void audit() {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import winnow.model.Ids;
 import winnow.model.log.CollectorRecord;
@@ -79,12 +80,17 @@ final class Coverage {
   }
 
   /** A new index starts with no candidates and no dead rows. The rule is off until it is seeded. */
-  void rebuild(long marker, long base) {
+  void rebuild(long marker, long base, LongPredicate isRebuilt) {
     rebuilding = marker;
-    queue.clear();
-    unreleased.clear();
+    queue.removeIf(candidate -> isRebuilt.test(candidate.id()));
+    // The partitions that are kept must still release the dead referrers of their own objects.
+    unreleased.stream()
+        .filter(dead -> isRebuilt.test(dead.id()))
+        .forEach(dead -> dead.unreleased.removeIf(isRebuilt::test));
     for (Life life : graph.present()) {
-      life.rebuiltAt = base;
+      if (isRebuilt.test(life.id())) {
+        life.rebuiltAt = base;
+      }
     }
   }
 

@@ -13,8 +13,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
+import winnow.model.Ids;
 import winnow.model.Topology;
 import winnow.model.log.Batch;
 import winnow.model.log.CollectorRecord;
@@ -195,6 +198,10 @@ public final class Oracle {
     return requests;
   }
 
+  public boolean isRebuilding() {
+    return coverage.isRebuilding();
+  }
+
   /** While the index is being built, the status says that in place of a lag. */
   void checkLag(long askedMs, long reportedMs) {
     if (!coverage.isRebuilding()) {
@@ -277,6 +284,7 @@ public final class Oracle {
         window.commit(position);
       }
       case Notice.Pause _ -> openSweeps.clear();
+      case Notice.Rebuild build when build.isPartial() -> rebuildSome(build);
       case Notice.Rebuild build ->
           rebuild(build.withoutWindow() ? position : Math.max(window.time().floor(), firstCommit));
       default -> {}
@@ -288,17 +296,39 @@ public final class Oracle {
     openSweeps.clear();
     detaches.rebuild(base);
     verdicts.rebuild(position, base);
-    coverage.rebuild(position, base);
+    coverage.rebuild(position, base, _ -> true);
     ranks.rebuild(position);
+    replay(
+        base,
+        (tid, writes) -> {
+          graph.candidates(tid, writes).forEach(id -> coverage.queue(id, tid, tid));
+          ranks.commit(tid, writes.stream().map(Write::id).toList());
+        });
+  }
+
+  /** Every mark, question and window stays as it is. */
+  private void rebuildSome(Notice.Rebuild build) {
+    long base = Math.min(Math.max(window.time().floor(), firstCommit), verdicts.judged().through());
+    LongPredicate isRebuilt = id -> build.builds(Ids.partition(id, partitions));
+    openSweeps.clear();
+    verdicts.breakChain(position);
+    coverage.rebuild(position, base, isRebuilt);
+    ranks.forgetJudged(position);
+    replay(
+        base,
+        (tid, writes) ->
+            graph.candidates(tid, writes).stream()
+                .filter(isRebuilt::test)
+                .forEach(id -> coverage.queue(id, tid, tid)));
+  }
+
+  private void replay(long base, BiConsumer<Long, List<Write>> commit) {
     commits
         .tailMap(base, false)
         .forEach(
-            (tid, writes) -> {
-              List<Write> sorted =
-                  writes.stream().sorted(Comparator.comparingLong(Write::id)).toList();
-              graph.candidates(tid, sorted).forEach(id -> coverage.queue(id, tid, tid));
-              ranks.commit(tid, sorted.stream().map(Write::id).toList());
-            });
+            (tid, writes) ->
+                commit.accept(
+                    tid, writes.stream().sorted(Comparator.comparingLong(Write::id)).toList()));
   }
 
   private void judgeSweep(SweepRecord step) {

@@ -34,6 +34,12 @@ final class Ranks {
     ranks.clear();
   }
 
+  /** At a partial build, only the objects that are not yet judged keep their ranks. */
+  void forgetJudged(long marker) {
+    builtAt = marker;
+    ranks.values().removeIf(rank -> rank.major() <= verdicts.judged().through());
+  }
+
   /** Ranks what a commit has created, a level at a time. */
   void commit(long tid, List<Long> written) {
     Set<Long> created = new HashSet<>(written);

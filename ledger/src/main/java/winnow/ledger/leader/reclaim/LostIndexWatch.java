@@ -1,12 +1,15 @@
 package winnow.ledger.leader.reclaim;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import winnow.ledger.leader.Sequencer;
 import winnow.ledger.placement.NodeReports;
 import winnow.ledger.state.LedgerState;
 import winnow.ledger.state.Rebuild;
+import winnow.model.IdSet;
 import winnow.model.Role;
+import winnow.model.Topology;
 import winnow.model.log.LedgerRecord;
 import winnow.model.message.Heartbeat;
 import winnow.model.message.Heartbeat.Progress;
@@ -47,11 +50,21 @@ public final class LostIndexWatch {
     int patience = rebuild.wanted() ? CHECKS_DURING_A_BUILD : CHECKS_UNTIL_LOST;
     if (checksWithLostIndex >= patience && !state.lastImport().open()) {
       checksWithLostIndex = 0;
-      sequencer
-          .append(
-              new LedgerRecord.WantRebuild("no copy of index partition " + lost[0] + " is left"))
-          .await();
+      String reason = "no copy of index partition " + lost[0] + " is left";
+      IdSet partitions = IdSet.of(Arrays.stream(lost).asLongStream().toArray());
+      sequencer.append(wish(state.topology(), reason, partitions)).await();
     }
+  }
+
+  /**
+   * Asks for these partitions alone, unless they are over a quarter of all. A partial build finds
+   * few supports, which makes later walks through its partitions longer.
+   */
+  public static LedgerRecord.WantRebuild wish(Topology topology, String reason, IdSet partitions) {
+    int most = Math.min(Math.ceilDiv(topology.partitions(), 4), topology.partitions() - 1);
+    return topology.clusterVersion() >= 6 && partitions.size() <= most
+        ? new LedgerRecord.WantRebuild(reason, partitions)
+        : new LedgerRecord.WantRebuild(reason);
   }
 
   private boolean isIndexLost(int partition) {

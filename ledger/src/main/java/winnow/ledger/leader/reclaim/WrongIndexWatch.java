@@ -5,6 +5,7 @@ import java.util.regex.Pattern;
 import winnow.ledger.leader.Sequencer;
 import winnow.ledger.state.IndexStanding;
 import winnow.ledger.state.LedgerState;
+import winnow.ledger.state.Rebuild;
 import winnow.model.log.LedgerRecord;
 import winnow.model.log.LedgerRecord.IndexFault;
 import winnow.model.log.Notice;
@@ -63,7 +64,9 @@ public final class WrongIndexWatch {
    */
   public Sequencer.Appended report(IndexFault fault) {
     boolean news = !state.index().isWrong() && fault.seenAt() > state.index().builtAt();
-    boolean inABuild = state.rebuild().attempt() != 0 && fault.seenAt() > state.rebuild().attempt();
+    Rebuild build = state.rebuild();
+    boolean inABuild =
+        build.attempt() != 0 && !build.isPartial() && fault.seenAt() > build.attempt();
     Sequencer.Appended appended = sequencer.append(fault);
     if (fault.storesFirst() || (news && !inABuild && state.position() >= pausedAt)) {
       appended = sweeps.pause(new Notice.Pause(fault.reason()));

@@ -20,6 +20,7 @@ import winnow.gateway.Database;
 import winnow.gateway.Refusal;
 import winnow.gateway.Rescues;
 import winnow.gateway.Rescues.Signature;
+import winnow.model.IdSet;
 import winnow.model.SweepLimit;
 import winnow.model.message.Api;
 import winnow.model.message.ExplainCalls;
@@ -40,6 +41,7 @@ import winnow.v1.ListHoldsReply;
 import winnow.v1.OperatorGrpc;
 import winnow.v1.PreviewReply;
 import winnow.v1.PreviewRequest;
+import winnow.v1.RebuildRequest;
 import winnow.v1.RelinkCommitRequest;
 import winnow.v1.RelinkRequest;
 import winnow.v1.SetSweepLimitRequest;
@@ -86,7 +88,7 @@ public final class OperatorCalls {
         order(
             OperatorGrpc.getFinalizeUpgradeMethod(),
             upgrade -> new Order.FinalizeUpgrade(upgrade.getClusterVersion())),
-        order(OperatorGrpc.getRebuildMethod(), _ -> new Order.Rebuild()),
+        order(OperatorGrpc.getRebuildMethod(), OperatorCalls::rebuild),
         order(OperatorGrpc.getForgetBackupsMethod(), _ -> new Order.ForgetBackups()),
         order(
             OperatorGrpc.getAddHoldMethod(),
@@ -330,5 +332,10 @@ public final class OperatorCalls {
     return SweepLimit.parse(request.getText())
         .filter(_ -> request.getObjects() == 0)
         .orElse(SweepLimit.ofObjects(0));
+  }
+
+  private static Order rebuild(RebuildRequest request) {
+    long[] only = request.getPartitionsList().stream().mapToLong(Integer::toUnsignedLong).toArray();
+    return only.length == 0 ? new Order.Rebuild() : new Order.RebuildPartitions(IdSet.of(only));
   }
 }
