@@ -23,6 +23,8 @@ public final class IdSet {
     void accept(long word, long mask);
   }
 
+  private static final int FAR_SMALLER = 8;
+
   private Words words;
 
   public IdSet() {
@@ -79,11 +81,22 @@ public final class IdSet {
   }
 
   public void addAll(IdSet other) {
-    if (isEmpty()) {
+    if (isEmpty() || isFarSmallerThan(other)) {
+      IdSet own = new IdSet(words);
       words = other.words.copy();
+      own.forEachWord(cursor()::add);
     } else {
       other.forEachWord(cursor()::add);
     }
+  }
+
+  /** Adds the other's ids, and returns a new set of those that it lacked. */
+  public IdSet addNew(IdSet other) {
+    IdSet fresh = new IdSet();
+    Words.Cursor end = fresh.cursor();
+    Words.Cursor own = cursor();
+    other.forEachWord((word, mask) -> end.add(word, own.add(word, mask)));
+    return fresh;
   }
 
   public void removeAll(IdSet other) {
@@ -117,7 +130,12 @@ public final class IdSet {
    * large.
    */
   public IdSet without(IdSet other) {
-    return other.isEmpty() ? copy() : filter(other, -1L);
+    if (!other.isEmpty() && !other.isFarSmallerThan(this)) {
+      return filter(other, -1L);
+    }
+    IdSet rest = copy();
+    other.forEachWord(rest.cursor()::remove);
+    return rest;
   }
 
   public IdSet copy() {
@@ -184,6 +202,16 @@ public final class IdSet {
       blocks += slice.size() > before ? 1 : 0;
     }
     return slice;
+  }
+
+  /** The highest id in the block of this one, which must be in the set. */
+  public long lastInBlockOf(long id) {
+    long last = id;
+    Words.Cursor own = cursor();
+    for (own.seek(id >>> 6); own.isValid() && Ids.block(own.word() << 6) == Ids.block(id); own.advance()) {
+      last = own.word() << 6 | (63 - Long.numberOfLeadingZeros(own.mask()));
+    }
+    return last;
   }
 
   /** The highest id, or -1. */
@@ -285,6 +313,11 @@ public final class IdSet {
   @Override
   public String toString() {
     return size() <= 32 ? Arrays.toString(toArray()) : size() + " ids from " + next(0);
+  }
+
+  /** If so, it is quicker to copy the other's leaves whole, and then to edit them. */
+  private boolean isFarSmallerThan(IdSet other) {
+    return (long) FAR_SMALLER * words.leaves() < other.words.leaves();
   }
 
   private Words.Cursor cursor() {

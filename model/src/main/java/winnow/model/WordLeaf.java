@@ -45,18 +45,26 @@ final class WordLeaf {
     if (from == size || word(from) >= word) {
       return from;
     }
-    if (word(size - 1) < word) {
-      return size;
-    }
-    // Where ids are dense, no word is missing in between.
-    long guess = from + word - word(from);
-    if (guess < size && word((int) guess) == word) {
-      return (int) guess;
+    long last = word(size - 1);
+    if (last <= word) {
+      return last == word ? size - 1 : size;
     }
     if (word(from + 1) >= word) {
       return from + 1;
     }
-    int found = Arrays.binarySearch(ids, from, size, word << 6);
+    // A search from an even guess touches a line or two of the cache, and a binary one five.
+    double part = (double) (word - word(from)) / (last - word(from));
+    int low = from + (int) (part * (size - 1 - from));
+    int high = low;
+    for (int step = 2; word(low) > word; step *= 2) {
+      high = low;
+      low = Math.max(from, low - step);
+    }
+    for (int step = 2; word(high) < word; step *= 2) {
+      low = high;
+      high = Math.min(size - 1, high + step);
+    }
+    int found = Arrays.binarySearch(ids, low, high, word << 6);
     return found < 0 ? -found - 1 : found;
   }
 

@@ -153,8 +153,10 @@ public final class ReclaimedIds implements Reclaimed {
 
   private IdSet foldedAmong(IdSet ids) {
     IdSet folded = new IdSet();
-    ids.forEachRun(
-        (first, length) -> {
+    ids.forEachBlock(
+        first -> {
+          // A large set has hundreds of runs in a block, of which few or none are reclaimed.
+          int length = (int) (ids.lastInBlockOf(first) - first) + 1;
           BitSet bits = bits(Ids.block(first));
           if (bits.isEmpty()) {
             runs.forEachRunIn(first, length, folded::addRun);
@@ -162,7 +164,7 @@ public final class ReclaimedIds implements Reclaimed {
             collect(bits, first, offset(first) + length, folded);
           }
         });
-    return folded;
+    return folded.and(ids);
   }
 
   private Long2ObjectOpenHashMap<BitSet> bitmapsOf(IdSet ids) {
