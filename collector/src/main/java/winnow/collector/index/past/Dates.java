@@ -31,6 +31,7 @@ public final class Dates {
   private static final int HARMLESS = 2;
   private static final int FIRST_LIST = 4;
   private static final int BYTES_A_READ = 1 << 16;
+  private static final int FULL_PAGES_A_STEP = 12;
 
   /** Hears that a commit added or dropped one of an object's referrers or referents. */
   public interface ReferenceVisitor {
@@ -156,9 +157,14 @@ public final class Dates {
     return read(page.place().nextKey(), through, most);
   }
 
-  /** The next few pages. */
+  /** The next pages, as many as are worth entering together. */
   List<Page> after(Place place) {
-    return read(place.nextKey(), NO_TID - 1, pageChanges);
+    return read(place.nextKey(), NO_TID - 1, pagesAStep());
+  }
+
+  /** Most pages have a change or two, and those that are taken together share their chunks. */
+  private int pagesAStep() {
+    return FULL_PAGES_A_STEP * pageChanges;
   }
 
   /** That of the next page, or {@link #NO_TID}. */
@@ -170,10 +176,14 @@ public final class Dates {
 
   /** Visits all the pages of those commits. The visitor may wait, or change the rows. */
   public void forEachPage(long after, long through, Consumer<Page> visitor) {
-    for (List<Page> pages = first(after, through, pageChanges);
+    forEachStep(after, through, pages -> pages.forEach(visitor));
+  }
+
+  void forEachStep(long after, long through, Consumer<List<Page>> visitor) {
+    for (List<Page> pages = first(after, through, pagesAStep());
         !pages.isEmpty();
-        pages = next(pages.getLast(), through, pageChanges)) {
-      pages.forEach(visitor);
+        pages = next(pages.getLast(), through, pagesAStep())) {
+      visitor.accept(pages);
     }
   }
 

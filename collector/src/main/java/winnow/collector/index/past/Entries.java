@@ -85,13 +85,18 @@ public final class Entries {
   private final Rows stored;
   private final int chunkEntries;
   private @Nullable Chunk edited;
+  private long writtenBytes;
 
   Entries(Rows stored, int chunkEntries) {
     this.stored = stored;
     this.chunkEntries = chunkEntries;
   }
 
-  /** Adds the pages that follow the run to its end. */
+  long writtenBytes() {
+ return writtenBytes;
+ }
+
+ /** Adds the pages that follow the run to its end. */
   void enter(List<Dates.Page> pages) {
     apply(pages, Entries::entered);
   }
@@ -199,7 +204,9 @@ public final class Entries {
     int pieces = Math.ceilDiv(entries.size(), chunkEntries);
     for (int i = 1; i <= pieces; i++) {
       var piece = entries.subList((i - 1) * entries.size() / pieces, i * entries.size() / pieces);
-      stored.put((i == pieces ? edited.bound() : piece.getLast().end()).key(), encode(piece));
+      byte[] bytes = encode(piece);
+      stored.put((i == pieces ? edited.bound() : piece.getLast().end()).key(), bytes);
+      writtenBytes += bytes.length;
     }
     edited = null;
   }

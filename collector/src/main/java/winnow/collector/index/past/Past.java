@@ -110,6 +110,11 @@ public final class Past {
     return epoch.bytes();
   }
 
+  /** The size of all the chunks of entries that it has written. */
+  long writtenBytes() {
+    return entries.writtenBytes();
+  }
+
   /**
    * Whether the epoch is near the size at which later pages would get entries unless it is free.
    */
@@ -158,15 +163,13 @@ public final class Past {
 
   /** A verdict: shows the visitor each page of its commits, and then forgets them. */
   public void judge(long after, long through, Consumer<Dates.Page> visitor) {
-    dates.forEachPage(
+    dates.forEachStep(
         after,
         through,
-        page -> {
-          visitor.accept(page);
-          if (run.contains(page)) {
-            entries.retire(List.of(page));
-          }
-          dates.remove(page);
+        pages -> {
+          pages.forEach(visitor);
+          entries.retire(pages.stream().filter(run::contains).toList());
+          pages.forEach(dates::remove);
         });
     if (through > after) {
       wanted = 0;

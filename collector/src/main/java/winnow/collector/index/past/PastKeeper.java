@@ -6,15 +6,15 @@ import winnow.replica.pacing.RowRoom;
 import winnow.runtime.Unavailable;
 
 /**
- * Takes the steps that a copy's {@link Past} needs, soon after the log has called for them. Every
- * copy does, so that each can answer the judge at once. A reader who cannot wait takes them itself.
+ * Takes the steps that a copy's {@link Past} needs, within seconds of the log calling for them. Every
+ * copy does, so that each can soon answer the judge. A reader who cannot wait takes them itself.
  */
 public final class PastKeeper {
-  /** So that a hub's changes are entered together. */
-  private static final long GATHER_MS = 100;
+  /** Each step rewrites the chunks that it touches, so few large ones cost far less. */
+  private static final long GATHER_MS = 3_000;
 
-  /** Bounds the memory of what they write. */
-  private static final int STEPS_A_SAVE = 16;
+  /** Bounds the memory of what they write. Waiting for a save takes a fifth of a second. */
+  private static final long BYTES_A_SAVE = 4 << 20;
 
   private final Replica replica;
   private final Past past;
@@ -47,9 +47,11 @@ public final class PastKeeper {
    * runs meanwhile.
    */
   public void await(long tid) {
+    long savedBytes = past.writtenBytes();
     for (int steps = 0; !past.knows(tid); steps++) {
-      if (steps % STEPS_A_SAVE == STEPS_A_SAVE - 1) {
+      if (past.writtenBytes() - savedBytes > BYTES_A_SAVE) {
         replica.awaitSaved();
+        savedBytes = past.writtenBytes();
       } else if (steps > 0) {
         replica.loop().giveWay();
       }
