@@ -1,5 +1,6 @@
 package winnow.collector.index;
 
+import java.util.function.Supplier;
 import winnow.runtime.Loop;
 
 /**
@@ -10,13 +11,15 @@ public final class SearchCache {
   /** The most that it borrows, as a multiple of the cache's usual size. */
   private static final int MOST_TIMES = 16;
 
-  private static final long IDLE_MS = 2_000;
+  /** A worker lets its work gather, and the judge comes back for the supports of a border. */
+  private static final long IDLE_MS = 8_000;
 
   private final Loop loop;
   private final RowTable rows;
   private final SpareMemory.Loan memory;
   private final long usualBytes;
   private long wantedUntilMs;
+  private int underWay;
 
   SearchCache(Loop loop, RowTable rows, SpareMemory spare, long usualBytes) {
     this.loop = loop;
@@ -25,9 +28,20 @@ public final class SearchCache {
     memory = spare.new Loan();
   }
 
-  /** Called for each request of a long search. It grows by steps, so that copies share alike. */
-  public void grow() {
-    wantedUntilMs = loop.millis() + IDLE_MS;
+  /** In a fiber: runs one request of a long search, which on a busy machine takes seconds. */
+  public <T> T during(Supplier<T> request) {
+    underWay++;
+    grow();
+    try {
+      return request.get();
+    } finally {
+      underWay--;
+      wantedUntilMs = loop.millis() + IDLE_MS;
+    }
+  }
+
+  /** By steps, so that copies share alike. */
+  private void grow() {
     long before = memory.bytes();
     if (memory.tryResize(Math.min(2 * before + usualBytes, MOST_TIMES * usualBytes))) {
       rows.setExtraBytes(memory.bytes());
@@ -42,9 +56,7 @@ public final class SearchCache {
   }
 
   private void giveBackOnceIdle() {
-    while (loop.millis() < wantedUntilMs) {
-      loop.sleep(IDLE_MS);
-    }
+    while (underWay > 0 || loop.millis() < wantedUntilMs) { loop.sleep(underWay > 0 ? IDLE_MS : wantedUntilMs - loop.millis()); }
     rows.setExtraBytes(0);
     close();
   }

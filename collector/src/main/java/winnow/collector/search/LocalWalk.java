@@ -1,5 +1,6 @@
 package winnow.collector.search;
 
+import java.util.Arrays;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.function.LongConsumer;
@@ -165,7 +166,15 @@ final class LocalWalk {
     keeper = row.id();
     markAsDead(row);
     if (request.along() == Along.REFERRERS) {
-      reading.referents(row, aside::add);
+      long[] above = row.referrers().inline();
+      reading.referents(
+          row,
+          referent -> {
+            // With parent pointers most are referrers too, and the flood goes there anyway.
+            if (Arrays.binarySearch(above, referent) < 0) {
+              aside.add(referent);
+            }
+          });
       reading.referrers(row, row.referrers().isWhole() ? this::stepUp : this::leaveUp);
       followHint(row.hints().likely());
     }

@@ -78,6 +78,11 @@ final class PartitionedWalk {
     return visited;
   }
 
+  /** Those that it has not been sent to before. */
+  IdSet unseenAmong(IdSet ids) {
+    return ids.without(seen);
+  }
+
   long rowsVisited() {
     return rowsVisited;
   }
@@ -213,8 +218,7 @@ final class PartitionedWalk {
   }
 
   private void enqueue(IdSet ids) {
-    IdSet fresh = ids.without(seen).without(visited);
-    seen.addAll(fresh);
+    IdSet fresh = seen.addNew(ids).without(visited);
     while (!fresh.isEmpty()) {
       byPartition(fresh.take(context.limits().condemnIds()))
           .forEach((partition, share) -> inbox(partition).add(share));

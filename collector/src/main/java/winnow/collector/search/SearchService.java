@@ -142,10 +142,9 @@ public final class SearchService {
   private SearchCalls.Followed follow(SearchCalls.Follow request) {
     Reading reading = new Reading(replica, index, request.view());
     int orderedIds = index.limits().spreading().orderedIds();
-    if (request.view().background() && request.ids().size() >= orderedIds) {
-      index.searchCache().grow();
-    }
-    return new LocalWalk(replica, reading, request, trails.open(request), orderedIds).run(trails);
+    var walk = new LocalWalk(replica, reading, request, trails.open(request), orderedIds);
+    boolean isLong = request.view().background() && request.ids().size() >= orderedIds;
+    return isLong ? index.searchCache().during(() -> walk.run(trails)) : walk.run(trails);
   }
 
   private SearchCalls.Group group(SearchCalls.GetGroup request) {

@@ -222,7 +222,8 @@ final class SharedReferentSearch {
           }
           IdSet next = surveying ? route.beyond(reply.visited()) : new IdSet();
           mostRows[0] += next.size() * ROWS_A_JUMP * limits.spreading().sampleEvery();
-          next.addAll(reply.next());
+          // Where versions share their parts, most have been seen, and need no further look.
+ next.addAll(flood.unseenAmong(reply.next()));
           return halt == Halt.NONE && flood.rowsVisited() <= mostRows[0]
               ? filter.apply(next)
               : null;

@@ -24,9 +24,7 @@ final class Outbox {
     final IdSet unsent = new IdSet();
 
     void add(IdSet ids) {
-      IdSet fresh = ids.without(all);
-      all.addAll(fresh);
-      unsent.addAll(fresh);
+      unsent.addAll(all.addNew(ids));
     }
   }
 
