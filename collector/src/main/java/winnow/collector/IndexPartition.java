@@ -54,10 +54,11 @@ final class IndexPartition implements PartitionState<Share> {
 
     SurvivorLookup.serve(replica, index);
     HintSetter.serve(replica, index);
-    JudgeService.serve(replica, index, trash::hasUses);
+
     SearchService.serve(replica, index);
     replica.network().serve(IndexCalls.GetReferrers.class, replica.partition(), this::referrers);
     copies = new IndexClient(replica, limits);
+    JudgeService.serve(replica, index, copies, trash::hasUses);
     witness.serve(index, copies);
     LostReleases.serve(replica, index, copies);
     sweeper = new Sweeper(replica, index, copies, limits);

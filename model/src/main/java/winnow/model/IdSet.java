@@ -208,7 +208,9 @@ public final class IdSet {
   public long lastInBlockOf(long id) {
     long last = id;
     Words.Cursor own = cursor();
-    for (own.seek(id >>> 6); own.isValid() && Ids.block(own.word() << 6) == Ids.block(id); own.advance()) {
+    for (own.seek(id >>> 6);
+        own.isValid() && Ids.block(own.word() << 6) == Ids.block(id);
+        own.advance()) {
       last = own.word() << 6 | (63 - Long.numberOfLeadingZeros(own.mask()));
     }
     return last;

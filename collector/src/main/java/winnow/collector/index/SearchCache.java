@@ -56,7 +56,9 @@ public final class SearchCache {
   }
 
   private void giveBackOnceIdle() {
-    while (underWay > 0 || loop.millis() < wantedUntilMs) { loop.sleep(underWay > 0 ? IDLE_MS : wantedUntilMs - loop.millis()); }
+    while (underWay > 0 || loop.millis() < wantedUntilMs) {
+      loop.sleep(underWay > 0 ? IDLE_MS : wantedUntilMs - loop.millis());
+    }
     rows.setExtraBytes(0);
     close();
   }

@@ -213,8 +213,22 @@ final class JudgeCalls {
 
   /** Asks which of the supports the lens does not show, or do not rank below what rests on them. */
   @RequestId(0xb797cf5b465b01a3L)
-  record FindFallen(int partition, Viewpoint view, List<Resting> supports)
+  record FindFallen(int partition, Viewpoint view, List<Resting> supports, Trust trust)
       implements Request<Fallen> {}
+
+  /** Which supports are taken to be unmarked and lower, so that their rows need not be read. */
+  enum Trust {
+    NONE,
+    /** For objects that were well seated before the orphans of the lens's attempt fell. */
+    ALL_BUT_THE_PIECES
+  }
+
+  /** Has a copy make a {@link SupportCheck} for the judge, of objects in any partitions. */
+  @RequestId(0x2f1c7be09a4d53e7L)
+  record FindUnseated(int partition, Viewpoint view, IdSet ids, Trust trust)
+      implements Request<Unseated> {}
+
+  record Unseated(IdSet ids) {}
 
   record Fallen(IdSet ids) {}
 }

@@ -1,10 +1,10 @@
 package winnow.collector.judge;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectRBTreeMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -14,6 +14,8 @@ import winnow.collector.index.Hints;
 import winnow.collector.index.Index;
 import winnow.collector.index.Row;
 import winnow.collector.index.past.Dates;
+import winnow.collector.index.trash.Drafts;
+import winnow.collector.reading.IndexClient;
 import winnow.collector.reading.Lens;
 import winnow.collector.reading.Reading;
 import winnow.model.IdSet;
@@ -42,7 +44,8 @@ public final class JudgeService {
     this.orphansInUse = orphansInUse;
   }
 
-  public static void serve(Replica replica, Index index, BooleanSupplier orphansInUse) {
+  public static void serve(
+      Replica replica, Index index, IndexClient copies, BooleanSupplier orphansInUse) {
     JudgeService service = new JudgeService(replica, index, orphansInUse);
     Network network = replica.network();
     int partition = replica.partition();
@@ -57,6 +60,13 @@ public final class JudgeService {
     network.serve(JudgeCalls.GetTouched.class, partition, service::touched);
     network.serve(JudgeCalls.GetSupports.class, partition, service::supports);
     network.serve(JudgeCalls.FindFallen.class, partition, service::fallen);
+    network.serve(
+        JudgeCalls.FindUnseated.class,
+        partition,
+        ask ->
+            new JudgeCalls.Unseated(
+                new SupportCheck(replica, copies.forOneSweep(), ask.view(), ask.trust())
+                    .unseatedAmong(ask.ids())));
   }
 
   /** One pass over the unjudged commits' dates. */
@@ -240,7 +250,7 @@ public final class JudgeService {
   private JudgeCalls.Supports supports(JudgeCalls.GetSupports request) {
     Reading reading = new Reading(replica, index, request.view()).expecting(request.ids());
     IdSet lacking = new IdSet();
-    Long2ObjectMap<Rank> lowest = new Long2ObjectRBTreeMap<>();
+    Long2ObjectMap<Rank> lowest = new Long2ObjectLinkedOpenHashMap<>();
     request
         .ids()
         .forEach(
@@ -264,7 +274,14 @@ public final class JudgeService {
 
   private JudgeCalls.Fallen fallen(JudgeCalls.FindFallen request) {
     Reading reading = new Reading(replica, index, request.view());
-    reading.expecting(request.supports().stream().mapToLong(JudgeCalls.Resting::support));
+    LongStream supports = request.supports().stream().mapToLong(JudgeCalls.Resting::support);
+    if (request.trust() == JudgeCalls.Trust.ALL_BUT_THE_PIECES) {
+      reading.requireDates();
+      Drafts.Draft draft = index.marks().drafts().of(request.view().lens().attempt());
+      return new JudgeCalls.Fallen(
+          IdSet.of(supports.filter(id -> draft.detaches(id, false)).toArray()));
+    }
+    reading.expecting(supports);
     IdSet fallen = new IdSet();
     for (JudgeCalls.Resting resting : request.supports()) {
       if (resting.support() != Ids.ROOT) {

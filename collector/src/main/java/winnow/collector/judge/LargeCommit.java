@@ -5,10 +5,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
-import java.util.TreeMap;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import winnow.collector.judge.JudgeCalls.Trust;
 import winnow.collector.reading.Lens;
 import winnow.collector.reading.Viewpoint;
 import winnow.collector.search.Descent;
@@ -16,7 +15,6 @@ import winnow.collector.search.Search;
 import winnow.collector.search.SearchContext;
 import winnow.collector.search.spread.DistributedWalk;
 import winnow.model.IdSet;
-import winnow.model.Ids;
 import winnow.model.Rank;
 import winnow.model.log.JudgeRecord;
 import winnow.model.log.JudgeRecord.Judged;
@@ -46,9 +44,10 @@ final class LargeCommit {
    * Objects that are searched from together.
    *
    * @param doubtful those whose supports have yet to be checked
-   * @param found the orphans of its last search, until they are logged
+   * @param border what the orphans of its last search refer to. Only their fall can unseat these
+   * @param found those orphans, until they are logged
    */
-  private record Group(long top, IdSet doubtful, IdSet found) {}
+  private record Group(long top, IdSet doubtful, IdSet border, IdSet found) {}
 
   private final SearchContext base;
   private final Replica replica;
@@ -89,7 +88,7 @@ final class LargeCommit {
     verdicts.last().pins().stream()
         .filter(pin -> pin.paste() == tid)
         .forEach(pin -> doubtful.add(pin.id()));
-    return unseated(doubtful);
+    return unseated(doubtful, Trust.NONE);
   }
 
   long tid() {
@@ -171,7 +170,7 @@ final class LargeCommit {
   /** Marks those of the objects that are orphans, with all that falls with them. */
   private void settleEach(List<IdSet> groups) {
     Deque<Group> waiting = new ArrayDeque<>();
-    groups.forEach(ids -> waiting.add(new Group(NO_TOP, ids, new IdSet())));
+    groups.forEach(ids -> waiting.add(new Group(NO_TOP, ids, new IdSet(), new IdSet())));
     while (!waiting.isEmpty()) {
       List<Group> searched = searchSome(waiting);
       ranks.flush();
@@ -188,11 +187,12 @@ final class LargeCommit {
     IdSet unlogged = new IdSet();
     for (long held = 0; !waiting.isEmpty() && held < base.limits().quickRows(); ) {
       Group next = waiting.remove();
-      IdSet doubtful = unseated(next.doubtful().without(unlogged));
+      IdSet doubtful = unseated(next.doubtful().without(unlogged), Trust.NONE);
+      doubtful.addAll(unseated(next.border().without(unlogged), Trust.ALL_BUT_THE_PIECES));
       if (!doubtful.isEmpty()) {
         Group group = search(next.top(), doubtful, unlogged);
         searched.add(group);
-        held += group.found().size() + group.doubtful().size();
+        held += group.found().size() + group.doubtful().size() + group.border().size();
         unlogged.addAll(group.found());
       }
     }
@@ -209,8 +209,7 @@ final class LargeCommit {
     long named = top == NO_TOP ? found.and(doubtful).next(0) : top;
     searching = null;
     lost.addAll(found);
-    doubtful.addAll(search.border());
-    return new Group(named, doubtful.without(found), found);
+    return new Group(named, doubtful.without(found), search.border(), found);
   }
 
   /** Unmarks all that the unmarked ones among the new referrers of marked objects reach. */
@@ -237,59 +236,16 @@ final class LargeCommit {
     }
   }
 
-  /**
-   * Those of the unmarked objects whose support does not refer to them, is marked, or is not lower.
-   */
-  private IdSet unseated(IdSet ids) {
-    IdSet lacking = new IdSet();
-    for (IdSet rest = ids.copy(); !rest.isEmpty(); ) {
-      IdSet some = rest.take(base.limits().condemnIds());
-      base.checkStillWanted();
-      IdSet fallen = fallenAmong(supportsOf(some, new IdSet(), lacking));
-      if (!fallen.isEmpty()) {
-        supportsOf(some, fallen, lacking);
-      }
-    }
-    return lacking;
-  }
-
-  /** Adds to {@code lacking}, and returns each support with the lowest rank that rests on it. */
-  private List<JudgeCalls.Resting> supportsOf(IdSet ids, IdSet fallen, IdSet lacking) {
-    Viewpoint view = living().view();
-    List<JudgeCalls.Resting> supports = new ArrayList<>();
-    for (JudgeCalls.Supports reply :
-        base.copies()
-            .askEach(
-                ids, view, (to, share) -> new JudgeCalls.GetSupports(to, view, share, fallen))) {
-      lacking.addAll(reply.lacking());
-      supports.addAll(reply.supports());
-    }
-    return supports;
-  }
-
-  /** Those that are marked, or do not rank below what rests on them. */
-  private IdSet fallenAmong(List<JudgeCalls.Resting> supports) {
-    Viewpoint view = living().view();
-    List<Promise<JudgeCalls.Fallen>> replies = new ArrayList<>();
-    supports.stream()
-        .collect(
-            Collectors.groupingBy(
-                each -> Ids.partition(each.support(), replica.partitions()),
-                TreeMap::new,
-                Collectors.toList()))
-        .forEach(
-            (to, share) ->
-                replies.add(base.copies().ask(new JudgeCalls.FindFallen(to, view, share), view)));
-    IdSet fallen = new IdSet();
-    Promise.awaitAll(replies).forEach(reply -> fallen.addAll(reply.ids()));
-    return fallen;
+  private IdSet unseated(IdSet ids, Trust trust) {
+    return SharedSupportCheck.unseatedAmong(living(), ids, trust);
   }
 
   private IdSet unmarkedAmong(IdSet ids) {
+    var check = new SupportCheck(replica, base.copies(), living().view(), Trust.NONE);
     IdSet unmarked = ids.copy();
     for (IdSet rest = ids.copy(); !rest.isEmpty(); ) {
       unmarked.removeAll(
-          fallenAmong(
+          check.fallenAmong(
               Arrays.stream(rest.take(base.limits().condemnIds()).toArray())
                   .mapToObj(id -> new JudgeCalls.Resting(id, Rank.TOP))
                   .toList()));

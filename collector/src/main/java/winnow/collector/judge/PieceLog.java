@@ -1,8 +1,8 @@
 package winnow.collector.judge;
 
 import it.unimi.dsi.fastutil.HashCommon;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.function.Function;
 import winnow.collector.reading.Records;
 import winnow.collector.search.SearchContext;
@@ -16,9 +16,11 @@ final class PieceLog {
   private static final int FULL_PIECES_AT_ONCE = 8;
   private static final int PIECES_AT_ONCE = 32;
 
+  private record Sent(Promise<Long> applied, long ids) {}
+
   private final SearchContext context;
   private final Replica replica;
-  private final List<Promise<Long>> underWay = new ArrayList<>();
+  private final Queue<Sent> underWay = new ArrayDeque<>();
   private long idsUnderWay;
   private boolean isEmpty = true;
   private long fingerprint;
@@ -47,22 +49,36 @@ final class PieceLog {
     while (!ids.isEmpty()) {
       context.checkStillWanted();
       isEmpty = false;
-      idsUnderWay += Math.min(full, ids.size());
+      long count = Math.min(full, ids.size());
+      idsUnderWay += count;
       JudgeRecord.Piece piece = toPiece.apply(ids.take(full));
-      piece.orphans().ids().forEach(id -> fingerprint += HashCommon.murmurHash3(id));
+      piece.orphans().ids().forEachWord(this::addToFingerprint);
       fingerprint += piece.revived().isEmpty() ? 0 : piece.attempt();
-      underWay.add(replica.loop().fork(() -> log(piece)));
-      if (underWay.size() == PIECES_AT_ONCE || idsUnderWay >= (long) FULL_PIECES_AT_ONCE * full) {
-        flush();
+      underWay.add(new Sent(replica.loop().fork(() -> log(piece)), count));
+      while (underWay.size() == PIECES_AT_ONCE
+          || idsUnderWay >= (long) FULL_PIECES_AT_ONCE * full) {
+        awaitOldest();
       }
     }
   }
 
   /** In a fiber: returns once this copy has applied every piece. */
   void flush() {
-    Promise.awaitAll(underWay);
-    underWay.clear();
-    idsUnderWay = 0;
+    while (!underWay.isEmpty()) {
+      awaitOldest();
+    }
+  }
+
+  /** It is a sum over the ids, so it does not matter how a word is divided among pieces. */
+  private void addToFingerprint(long word, long mask) {
+    fingerprint += HashCommon.murmurHash3(2 * word + 1) * Integer.toUnsignedLong((int) mask);
+    fingerprint += HashCommon.murmurHash3(2 * word + 2) * (mask >>> Integer.SIZE);
+  }
+
+  private void awaitOldest() {
+    Sent oldest = underWay.remove();
+    oldest.applied().await();
+    idsUnderWay -= oldest.ids();
   }
 
   private long log(JudgeRecord.Piece piece) {

@@ -1,8 +1,8 @@
 package winnow.collector.search;
 
-import java.util.Arrays;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import java.util.function.LongConsumer;
 import winnow.collector.index.Hints;
 import winnow.collector.index.Links;

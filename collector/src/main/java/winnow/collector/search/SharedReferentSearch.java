@@ -223,7 +223,7 @@ final class SharedReferentSearch {
           IdSet next = surveying ? route.beyond(reply.visited()) : new IdSet();
           mostRows[0] += next.size() * ROWS_A_JUMP * limits.spreading().sampleEvery();
           // Where versions share their parts, most have been seen, and need no further look.
- next.addAll(flood.unseenAmong(reply.next()));
+          next.addAll(flood.unseenAmong(reply.next()));
           return halt == Halt.NONE && flood.rowsVisited() <= mostRows[0]
               ? filter.apply(next)
               : null;

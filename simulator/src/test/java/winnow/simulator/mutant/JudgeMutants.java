@@ -16,6 +16,11 @@ import winnow.simulator.mutant.ToldMutants.Told;
 /** The rules of the judge, its marks and the sweep limit. */
 final class JudgeMutants {
   private static final String LARGE = "collector/judge/LargeCommit";
+  private static final String PASS = "collector/judge/Pass";
+  private static final String DOUBT = "collector/judge/Doubt";
+  private static final String RESCUE = "collector/judge/Rescue";
+  private static final String RANKING = "collector/judge/Ranking";
+  private static final String CELLS = "collector/judge/Cells";
   private static final String SERVICE = "collector/judge/JudgeService";
   private static final String OVERTAKER = "collector/judge/Overtaker";
   private static final String DUE_COMMIT = "collector/judge/DueCommit";
@@ -39,7 +44,7 @@ final class JudgeMutants {
           new Mutant(
               "harmless_until_changed", never(MARKS, "changedSinceUse.containsKey(change.id())")),
           new Mutant("harmless_until_large", drop(MARKS, "allInDoubtThrough = tid;")),
-          new Mutant("check_the_border", drop(LARGE, "doubtful.addAll(search.border());")),
+          new Mutant("check_the_border", swap(LARGE, "search.border()", "new IdSet()")),
           new Mutant(
               "pieces_saved",
               drop("collector/index/trash/Drafts", "stored.put(key, CODEC.encode(piece));")));
@@ -56,12 +61,50 @@ final class JudgeMutants {
                   "Math.min(replica.time().floor(), marks.judged().through())",
                   "replica.time().floor()")));
 
+  private static final List<Mutant> OF_THE_PASS =
+      List.of(
+          new Mutant(
+              "pass_born_in_trash",
+              drop(
+                  PASS,
+                  "withGained(cell.referents(), (referent, at) -> doubt.spread(cell, referent, at));")),
+          new Mutant(
+              "pass_asks_new_referrers", drop(PASS, "marked.forEach(this::askNewReferrers);")),
+          new Mutant("pass_asks_referrers", drop(PASS, "rescue.askReferrers(cell);")),
+          new Mutant("pass_marks_what_lasts", swap(PASS, "gaps[i + 1] > end", "true")),
+          new Mutant("pass_counts_the_pasted", never(PASS, "gaps[i + 1] <= end")),
+          new Mutant(
+              "pass_climbs_again",
+              drop(DOUBT, "cells.queue(seat.cell, Times.and(seat.times, times));")),
+          new Mutant(
+              "pass_seat_is_sure",
+              swap(
+                  DOUBT,
+                  "Times.minus(Times.and(asked, left), top.doubt)",
+                  "Times.and(asked, left)")),
+          new Mutant("pass_rescue_spreads", drop(RESCUE, "cells.queue(cell, fresh);")),
+          new Mutant(
+              "pass_rescuer_is_sure", swap(RESCUE, "Times.minus(times, referrer.doubt)", "times")),
+          new Mutant("pass_ranks_the_rescued", swap(RANKING, "above.isBelow(own)", "true")),
+          new Mutant(
+              "pass_ranks_the_path",
+              drop(RANKING, "offer(step.cell(), slots.at(++depth), above.cell().id);")),
+          new Mutant("pass_lowest_offer", swap(RANKING, "rank.isBelow(rankOf(cell))", "true")),
+          new Mutant("pass_seats_at_its_end", swap(RANKING, "Times.has(seat.times, end)", "true")),
+          new Mutant(
+              "pass_dates_references",
+              swap(CELLS, "Times.and(times, referents.timesAt(i))", "times")),
+          new Mutant(
+              "pass_ends_with_a_row",
+              drop(CELLS, "budget.endWith(cell.knownThrough(), times[0]);")));
+
   private static final List<Mutant> ALONE =
       List.of(
           new Mutant(
               "large_born_in_trash",
               drop(SERVICE, "Arrays.stream(change.referents().added()).forEach(doubtful::add);")),
-          new Mutant("large_seats_the_revived", drop(LARGE, "settle(revived);")));
+          new Mutant("large_seats_the_revived", drop(LARGE, "settle(revived);")),
+          new Mutant("border_rests_on_a_piece", never(SERVICE, "draft.detaches(id, false)")));
 
   private static final List<Told> SCRIPTED =
       List.of(
@@ -248,6 +291,19 @@ final class JudgeMutants {
               "PAST_THE_LIMIT"),
           new Told(
               new Mutant(
+                  "link_into_old_ring",
+                  swap(SUSPECT_APPLIER, ": row.hints().withoutSupport();", ": row.hints();")),
+              "sweep.RankStoriesTest",
+              "soCanOneThatHoldsTooMuchForAPass",
+              "WRONG_VERDICT"),
+          new Told(
+              new Mutant(
+                  "pass_doubts_without_support", never(DOUBT, "cell.support == Hints.ABSENT")),
+              "sweep.RankStoriesTest",
+              "aRingThatABuildLeftWithoutSupportsFallsWithItsFolder",
+              "WRONG_VERDICT"),
+          new Told(
+              new Mutant(
                   "prepared_group_stays", never("collector/sweep/LargeGroups", "isPrepared(id)")),
               "space.EarlySweepStoriesTest",
               "aUseThatReachesAllOfItHasItPreparedAgainForTheLaterWindow",
@@ -256,6 +312,7 @@ final class JudgeMutants {
   static final List<Told> TOLD =
       Stream.of(
               byHistories(BETWEEN_BATCHES, "inBatchesAndAlone"),
+              byHistories(OF_THE_PASS, "inBatches"),
               byHistories(ALONE, "mostlyAlone"),
               SCRIPTED)
           .flatMap(List::stream)

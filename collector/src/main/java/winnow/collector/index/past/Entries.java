@@ -93,10 +93,10 @@ public final class Entries {
   }
 
   long writtenBytes() {
- return writtenBytes;
- }
+    return writtenBytes;
+  }
 
- /** Adds the pages that follow the run to its end. */
+  /** Adds the pages that follow the run to its end. */
   void enter(List<Dates.Page> pages) {
     apply(pages, Entries::entered);
   }

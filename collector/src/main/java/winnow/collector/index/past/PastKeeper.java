@@ -6,8 +6,9 @@ import winnow.replica.pacing.RowRoom;
 import winnow.runtime.Unavailable;
 
 /**
- * Takes the steps that a copy's {@link Past} needs, within seconds of the log calling for them. Every
- * copy does, so that each can soon answer the judge. A reader who cannot wait takes them itself.
+ * Takes the steps that a copy's {@link Past} needs, within seconds of the log calling for them.
+ * Every copy does, so that each can soon answer the judge. A reader who cannot wait takes them
+ * itself.
  */
 public final class PastKeeper {
   /** Each step rewrites the chunks that it touches, so few large ones cost far less. */

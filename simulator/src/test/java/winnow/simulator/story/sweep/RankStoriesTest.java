@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import winnow.model.IdSet;
 import winnow.model.Rank;
@@ -89,6 +90,21 @@ class RankStoriesTest {
   }
 
   @Test
+  void aRingThatABuildLeftWithoutSupportsFallsWithItsFolder() {
+    long folder = story.child(ROOT);
+    long[] ring = story.newIds(2);
+    story.commit(draft -> draft.create(ring).link(folder, ring[0]).link(folder, ring[1]));
+    story.commit(draft -> draft.link(ring[0], ring[1]).link(ring[1], ring[0]));
+    story.world.wires().drop(message -> RequestNames.is("Enlist", message.request()));
+    rebuild(() -> {});
+
+    story.unlink(ROOT, folder);
+    story.settle();
+
+    assertThat(story.present(folder, ring[0], ring[1])).isEmpty();
+  }
+
+  @Test
   void slowAndLostAnswersCostABuildNoSupport() {
     Set<String> lost = new HashSet<>();
     Wires wires = story.world.wires();
@@ -155,9 +171,24 @@ class RankStoriesTest {
 
   @Test
   void aRingOfGarbageThatIsLinkedDuringABuildCanStillGo() {
+    assertALinkedRingOfGarbageCanStillGo(0);
+  }
+
+  /** A pass ranks all that it revives, but a search keeps each support that seems to hold. */
+  @Test
+  void soCanOneThatHoldsTooMuchForAPass() {
+    assertALinkedRingOfGarbageCanStillGo(LARGE);
+  }
+
+  private void assertALinkedRingOfGarbageCanStillGo(int leaves) {
     long folder = story.child(ROOT);
     long[] ring = story.newIds(2);
-    story.commit(draft -> draft.create(ring).link(ring[0], ring[1]).link(ring[1], ring[0]));
+    long[] held = story.newIds(leaves);
+    story.commit(
+        draft -> {
+          draft.create(ring).create(held).link(ring[0], ring[1]).link(ring[1], ring[0]);
+          LongStream.of(held).forEach(leaf -> draft.link(ring[1], leaf));
+        });
     // Without the flood, a sole referrer is all that the new index knows of supports.
     story.world.wires().drop(message -> RequestNames.is("Enlist", message.request()));
     rebuild(() -> story.link(folder, ring[0]));

@@ -1,0 +1,85 @@
+package winnow.collector.judge;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import winnow.collector.judge.JudgeCalls.Trust;
+import winnow.collector.search.SearchContext;
+import winnow.model.IdSet;
+import winnow.runtime.Promise;
+import winnow.runtime.Unavailable;
+
+/**
+ * A {@link SupportCheck} of any number of objects, in portions. Every collector takes one portion
+ * after another, so the judge's core handles only bitmaps, and a slow helper takes fewer. What a
+ * helper fails at goes back to the judge, whose own calls are repeated.
+ */
+final class SharedSupportCheck {
+  private final SearchContext context;
+  private final Trust trust;
+  private final int portion;
+  private final IdSet failed = new IdSet();
+  private final IdSet lacking = new IdSet();
+  private IdSet rest;
+
+  private SharedSupportCheck(SearchContext context, IdSet ids, Trust trust) {
+    this.context = context;
+    this.trust = trust;
+    portion = context.limits().condemnIds();
+    rest = ids.copy();
+  }
+
+  /** In a fiber. */
+  static IdSet unseatedAmong(SearchContext context, IdSet ids, Trust trust) {
+    return new SharedSupportCheck(context, ids, trust).run();
+  }
+
+  private IdSet run() {
+    List<Promise<Boolean>> helping = new ArrayList<>();
+    helpers()
+        .forEach((node, to) -> helping.add(context.replica().loop().fork(() -> handOut(node, to))));
+    try {
+      checkHere(rest);
+    } finally {
+      rest = new IdSet();
+    }
+    Promise.awaitAll(helping);
+    checkHere(failed);
+    return lacking;
+  }
+
+  /** By address, one partition that the node serves. There are fewer than there are portions. */
+  private Map<String, Integer> helpers() {
+    Map<String, Integer> helpers = new LinkedHashMap<>();
+    long wanted = Math.ceilDiv(rest.size(), portion) - 1;
+    for (int to = context.replica().partitions() - 1; to >= 0 && helpers.size() < wanted; to--) {
+      int partition = to;
+      helpers.putIfAbsent(context.copies().insistOn(() -> context.copies().choose(partition)), to);
+    }
+    return helpers;
+  }
+
+  private void checkHere(IdSet ids) {
+    var check = new SupportCheck(context.replica(), context.copies(), context.view(), trust);
+    while (!ids.isEmpty()) {
+      context.checkStillWanted();
+      lacking.addAll(check.unseatedAmong(ids.take(portion)));
+    }
+  }
+
+  private boolean handOut(String node, int partition) {
+    while (!rest.isEmpty()) {
+      var request =
+          new JudgeCalls.FindUnseated(partition, context.view(), rest.take(portion), trust);
+      try {
+        lacking.addAll(context.copies().ask(node, request, context.view()).await().ids());
+      } catch (Unavailable e) {
+        context.replica().counters().get("calls_repeated").increment();
+        failed.addAll(request.ids());
+        return false;
+      }
+    }
+    return true;
+  }
+}
