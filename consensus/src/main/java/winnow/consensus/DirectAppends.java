@@ -1,5 +1,6 @@
 package winnow.consensus;
 
+import org.apache.ratis.server.raftlog.RaftLog;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -49,6 +50,12 @@ final class DirectAppends {
   /** Then the stream has a turn, so that no firewall takes its connection for dead. */
   private static final long LONGEST_TURN_MS = 60_000;
 
+  /**
+   * A follower hears only this often how far the log has committed. Applying wakes two of its
+   * threads, and nobody waits for it.
+   */
+  private static final long NEWS_OF_COMMITS_MS = 25;
+
   private final Appender appender;
   private final FollowerInfo follower;
   private final DirectCalls calls;
@@ -63,6 +70,8 @@ final class DirectAppends {
 
   private String address = "";
   private long turnEndsAtMs;
+  private long toldCommit = RaftLog.INVALID_LOG_INDEX;
+  private long tellAtMs;
   private int inFlight;
   private boolean awaitsUnordered;
 
@@ -153,9 +162,19 @@ final class DirectAppends {
         awaitsUnordered = request.getSerializedSize() > ORDERED_BYTES;
         follower.updateNextIndex(request.getEntriesList().getLast().getIndex() + 1);
         follower.updateLastRpcSendTime(false);
-        onAnswer(calls.send(address, request), answer -> acknowledged(answer.parse()));
+        onAnswer(calls.send(address, withOlderCommit(request)), answer -> acknowledged(answer.parse()));
       }
     }
+  }
+
+  private AppendEntriesRequestProto withOlderCommit(AppendEntriesRequestProto request) {
+    if (loop.millis() >= tellAtMs) {
+      toldCommit = request.getLeaderCommit();
+      tellAtMs = loop.millis() + NEWS_OF_COMMITS_MS;
+    }
+    return request.toBuilder()
+        .setLeaderCommit(Math.min(toldCommit, request.getLeaderCommit()))
+        .build();
   }
 
   private void acknowledged(AppendEntriesReplyProto reply) {

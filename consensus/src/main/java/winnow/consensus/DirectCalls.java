@@ -42,7 +42,7 @@ record DirectCalls(Loop loop, Network network, LongAdder sent) {
   }
 
   static DirectCalls start(Host host) {
-    Loop loop = host.newLoop("raft");
+    Loop loop = host.newCallingLoop("raft");
     return new DirectCalls(loop, host.network(loop), host.counters().get("raft_direct_appends"));
   }
 

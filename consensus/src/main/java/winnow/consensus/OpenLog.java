@@ -80,6 +80,7 @@ final class OpenLog implements Closeable {
                     .asParameters())
             .build();
     division = server.getDivision(settings.groupId());
+    Completions.install(division, calls.loop());
     candidacy = new Candidacy(division);
     try {
       server.start();

@@ -439,10 +439,12 @@ public final class RatisConsensus implements Consensus, Closeable {
 
   @Override
   public long term() {
+    // The log comes first: one that is opened after the check may have forgotten its votes.
+    OpenLog open = log();
     if (!rule.proven()) {
       throw new Unavailable("this ledger member restarted, and is not proven yet");
     }
-    return log().term();
+    return open.term();
   }
 
   @Override

@@ -47,9 +47,6 @@ final class RatisTuning {
     GrpcConfigKeys.Server.setPort(properties, address.getPort());
     GrpcConfigKeys.setFlowControlWindow(properties, SizeInBytes.valueOf("8MB"));
     GrpcConfigKeys.Server.setLeaderOutstandingAppendsMax(properties, APPENDS_IN_FLIGHT);
-    // A follower's pool has no limit by default. This leaves room for heartbeats.
-    RaftServerConfigKeys.ThreadPool.setServerCached(properties, false);
-    RaftServerConfigKeys.ThreadPool.setServerSize(properties, APPENDS_IN_FLIGHT + 4);
     Log.Appender.setBufferByteLimit(properties, APPEND_BYTES);
     Log.Appender.setWaitTimeMin(properties, TimeDuration.ZERO);
     Log.Appender.setRetryPolicy(properties, "1ms,10, 100ms," + Integer.MAX_VALUE / 2);

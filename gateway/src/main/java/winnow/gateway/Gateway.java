@@ -1,6 +1,7 @@
 package winnow.gateway;
 
 import java.util.List;
+import java.util.function.DoubleSupplier;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
@@ -60,12 +61,13 @@ public final class Gateway implements Database {
       ReplacedRefs replacedRefs,
       GatewayTuning tuning,
       FeedTuning feedTuning,
-      CommitLatency latency) {
+      CommitLatency latency,
+      DoubleSupplier machineLoad) {
     this.latency = latency;
     this.loop = loop;
     this.cluster = cluster;
     NewestPosition newestPosition =
-        new NewestPosition(loop, new TermPoll(loop, network, cluster, cache), tuning);
+        new NewestPosition(loop, new TermPoll(loop, network, cluster, cache), tuning, machineLoad);
     reads = new SnapshotReads(loop, cluster, newestPosition, sightings, cache, tuning);
     fetches = new Fetches(loop, cluster, newestPosition, reads);
     StallWatch stalls = new StallWatch(loop);

@@ -1,5 +1,6 @@
 package winnow.gateway;
 
+import java.util.function.DoubleSupplier;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Optional;
 import java.util.function.IntToLongFunction;
@@ -30,11 +31,11 @@ public final class NewestPosition {
   private long askedMs;
   private CommitCalls.@Nullable Changes lastAnswer;
 
-  NewestPosition(Loop loop, TermPoll terms, GatewayTuning tuning) {
+  NewestPosition(Loop loop, TermPoll terms, GatewayTuning tuning, DoubleSupplier machineLoad) {
     maxIds = tuning.locatedIds();
     this.loop = loop;
     this.terms = terms;
-    rounds = new CoalescedCall<>(loop, this::send);
+    rounds = new CoalescedCall<>(loop, machineLoad, this::send);
   }
 
   /** In a fiber. */

@@ -1,5 +1,6 @@
 package winnow.ledger;
 
+import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import winnow.runtime.Loop;
@@ -17,12 +18,20 @@ public final class CoalescedCall<T> {
 
   private final Loop loop;
   private final Supplier<T> question;
+  private final Spacing spacing;
   private @Nullable Promise<T> next;
   private boolean resting;
   private int inFlight;
+  private int waiting;
 
   /** The question runs in a fiber. It begins in the same step that closes its round. */
   public CoalescedCall(Loop loop, Supplier<T> question) {
+    this(loop, () -> 0, question);
+  }
+
+  /** The same, with rounds further apart while the machine is full. See {@link Spacing}. */
+  public CoalescedCall(Loop loop, DoubleSupplier machineLoad, Supplier<T> question) {
+    spacing = new Spacing(SPACING_MS, machineLoad);
     this.loop = loop;
     this.question = question;
   }
@@ -33,6 +42,7 @@ public final class CoalescedCall<T> {
       next = new Promise<>();
       loop.spawn(this::beginIfDue);
     }
+    waiting++;
     return next.await();
   }
 
@@ -41,7 +51,8 @@ public final class CoalescedCall<T> {
       Promise<T> callers = next;
       next = null;
       resting = true;
-      loop.after(SPACING_MS, this::endRest);
+      loop.after(spacing.afterMs(waiting), this::endRest);
+      waiting = 0;
       inFlight++;
       try {
         callers.complete(question.get());

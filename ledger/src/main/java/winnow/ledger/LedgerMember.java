@@ -138,7 +138,7 @@ public final class LedgerMember implements Consensus.Listener {
       // Its bodies are on disk, so it is served from there.
       stream.restart(state.newest().end());
     } else if (!batch.entries().isEmpty()) {
-      stream.append(batch);
+      stream.append(batch, entry);
     }
     if (!sawLogGrow && hasFellows() && consensus.proven()) {
       // Members that are proven without a leader move past every term that is in their logs.
@@ -172,7 +172,7 @@ public final class LedgerMember implements Consensus.Listener {
             host,
             loop,
             consensus,
-            new Sequencer(loop, consensus, term, state.position()),
+            new Sequencer(loop, consensus, term, state.position(), host::machineLoad),
             state,
             peers,
             founding,

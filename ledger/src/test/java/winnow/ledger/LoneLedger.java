@@ -210,7 +210,7 @@ final class LoneLedger {
     public void restart(Position position) {}
 
     @Override
-    public void append(Batch batch) {}
+    public void append(Batch batch, byte[] encoded) {}
 
     @Override
     public void topology(Topology topology) {}

@@ -148,7 +148,8 @@ public final class Roles {
                   replacedRefs,
                   tuning,
                   host.tuning(FeedTuning.STANDARD),
-                  latency);
+                  latency,
+                  host::machineLoad);
             })
         .toList();
   }

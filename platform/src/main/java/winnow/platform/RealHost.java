@@ -1,5 +1,6 @@
 package winnow.platform;
 
+import io.netty.channel.socket.nio.NioSocketChannel;
 import com.google.common.base.Suppliers;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
@@ -111,13 +112,21 @@ public final class RealHost implements Host, AutoCloseable {
     return loop;
   }
 
+  @Override
+  public Loop newCallingLoop(String name) {
+    EventLoop thread = transport.newThread(threads().name(name).factory());
+    Loop loop = new SocketLoop(thread, blocking, onFatal);
+    networks.put(loop, transport.network(loop, thread, NioSocketChannel.class, _ -> true));
+    return loop;
+  }
+
   /**
    * A loop that runs on a socket thread, and has connections of its own there to these few peers.
    * The thread must outlive the host.
    */
   public Loop newLoopOn(EventLoop thread, Class<? extends Channel> socketType, Set<String> peers) {
     Loop loop = new SocketLoop(thread, blocking, onFatal);
-    networks.put(loop, transport.network(loop, thread, socketType, peers));
+    networks.put(loop, transport.network(loop, thread, socketType, peers::contains));
     return loop;
   }
 

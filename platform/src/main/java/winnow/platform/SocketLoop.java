@@ -42,7 +42,7 @@ final class SocketLoop extends QueuedLoop {
 
   @Override
   void wake() {
-    if (!runIsDue.get() && runIsDue.compareAndSet(false, true)) {
+    if (!runIsDue.get() && runIsDue.compareAndSet(false, true) && !stopped) {
       thread.execute(this::run);
     }
   }

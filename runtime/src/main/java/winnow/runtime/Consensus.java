@@ -86,7 +86,7 @@ public interface Consensus {
 
   /**
    * No lower than any term in which this member has voted. One that is not proven may have
-   * forgotten a vote, and throws {@link Unavailable}.
+   * forgotten a vote, and throws {@link Unavailable}. Any thread may call.
    */
   long term();
 

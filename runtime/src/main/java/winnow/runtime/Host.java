@@ -13,6 +13,14 @@ public interface Host {
   /** Starts a loop. Code that uses it must itself start with {@link Loop#execute} or spawn. */
   Loop newLoop(String name);
 
+  /**
+   * The same for a loop that calls only a few peers, and often. It has connections of its own to
+   * them, on its own thread, so a call and its answer wake no other.
+   */
+  default Loop newCallingLoop(String name) {
+    return newLoop(name);
+  }
+
   /** The network as seen from a loop, whose tasks deliver the replies and run the handlers. */
   Network network(Loop loop);
 

@@ -49,4 +49,12 @@ public interface Network {
   default <Q extends Request<R>, R> Binding serve(Class<Q> type, Function<Q, R> handler) {
     return serve(type, Request.NODE, handler);
   }
+
+  /**
+   * The same for a short handler that never waits and that any thread may run. It answers on the
+   * thread that read the request, which saves two wake-ups, and no task of the loop delays it.
+   */
+  default <Q extends Request<R>, R> Binding serveAtOnce(Class<Q> type, Function<Q, R> handler) {
+    return serve(type, handler);
+  }
 }

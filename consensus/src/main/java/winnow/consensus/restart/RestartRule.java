@@ -52,7 +52,7 @@ public final class RestartRule {
   /** Whether it is proven only by having heard of no other member. It then obeys none. */
   private volatile boolean alone;
 
-  private boolean proven;
+  private volatile boolean proven;
   private long complainAt;
   private long leaderlessSince;
 
@@ -107,6 +107,7 @@ public final class RestartRule {
     return alone ? null : terms;
   }
 
+  /** Any thread may call. */
   public boolean proven() {
     return proven;
   }

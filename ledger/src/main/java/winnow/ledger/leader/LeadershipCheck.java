@@ -37,7 +37,7 @@ public final class LeadershipCheck {
 
   /** Every member answers, whether or not it leads. */
   public static void serve(Network network, Peers peers, Consensus consensus) {
-    network.serve(
+    network.serveAtOnce(
         GetTerm.class,
         request -> {
           if (!request.member().equals(peers.self().address())) {

@@ -1,5 +1,7 @@
 package winnow.ledger.leader;
 
+import java.util.function.DoubleSupplier;
+import winnow.ledger.Spacing;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.function.LongFunction;
@@ -22,7 +24,7 @@ import winnow.runtime.Unavailable;
  *
  * <p>A record is ordered when it is appended, and all that follows is decided as if it will commit.
  * That holds because a term's batches commit as a prefix, and the deciding state ends with the
- * term. Batches leave 2 ms apart and only a few are in flight, so they grow with the load.
+ * term. Batches leave at least 2 ms apart and only a few are in flight, so they grow with the load.
  */
 public final class Sequencer {
   private static final int MAX_IN_FLIGHT = 4;
@@ -54,6 +56,7 @@ public final class Sequencer {
   private final Loop loop;
   private final Consensus consensus;
   private final long term;
+  private final Spacing spacing;
   private final ArrayDeque<Pending> queued = new ArrayDeque<>();
   private final ArrayDeque<Pending> inFlight = new ArrayDeque<>();
   private long newest;
@@ -62,7 +65,8 @@ public final class Sequencer {
   private boolean resting;
   private boolean stopped;
 
-  public Sequencer(Loop loop, Consensus consensus, long term, long position) {
+  public Sequencer(Loop loop, Consensus consensus, long term, long position, DoubleSupplier machineLoad) {
+    spacing = new Spacing(SPACING_MS, machineLoad);
     this.loop = loop;
     this.consensus = consensus;
     this.term = term;
@@ -187,8 +191,8 @@ public final class Sequencer {
   private void send() {
     if (!queued.isEmpty() && !resting && inFlight.size() < MAX_IN_FLIGHT) {
       resting = true;
-      loop.after(SPACING_MS, this::endRest);
       Pending next = queued.remove();
+      loop.after(spacing.afterMs(next.batch.entries().size()), this::endRest);
       next.sentNanos = loop.nanos();
       inFlight.add(next);
       consensus.append(term, next.batch.encode());

@@ -121,8 +121,18 @@ final class LoopNetwork implements Network {
   @Override
   public <Q extends Request<R>, R> Binding serve(
       Class<Q> type, int partition, Function<Q, R> handler) {
+    return bind(type, partition, handler, false);
+  }
+
+  @Override
+  public <Q extends Request<R>, R> Binding serveAtOnce(Class<Q> type, Function<Q, R> handler) {
+    return bind(type, Request.NODE, handler, true);
+  }
+
+  private <Q extends Request<R>, R> Binding bind(
+      Class<Q> type, int partition, Function<Q, R> handler, boolean atOnce) {
     Service service =
-        new Service(RequestType.of(type), request -> handler.apply(type.cast(request)));
+        new Service(RequestType.of(type), request -> handler.apply(type.cast(request)), atOnce);
     Binding route = handlers.add(service.type, partition, service);
     return () -> {
       service.closed = true;
@@ -168,15 +178,21 @@ final class LoopNetwork implements Network {
   private final class Service implements Link {
     private final RequestType type;
     private final Function<Object, Object> handler;
+    private final boolean atOnce;
     private volatile boolean closed;
 
-    Service(RequestType type, Function<Object, Object> handler) {
+    Service(RequestType type, Function<Object, Object> handler, boolean atOnce) {
+      this.atOnce = atOnce;
       this.type = type;
       this.handler = handler;
     }
 
     @Override
     public void send(Message request, Consumer<Message> onAnswer) {
+      if (atOnce && !isLarge(request)) {
+        onAnswer.accept(answer(request));
+        return;
+      }
       if (backlog.get() >= BACKLOG_BYTES) {
         onAnswer.accept(Message.refusal(request.call(), "the node is overloaded"));
         return;

@@ -1,5 +1,8 @@
 package winnow.platform.net;
 
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.List;
+import io.netty.channel.EventLoop;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -16,14 +19,23 @@ import java.util.concurrent.TimeUnit;
  */
 final class SocketThreads implements AutoCloseable {
   private final EventLoopGroup group;
+  private final List<EventLoopGroup> all = new CopyOnWriteArrayList<>();
   private final ChannelGroup sockets = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
 
   SocketThreads(int count, ThreadFactory factory) {
     group = new MultiThreadIoEventLoopGroup(count, factory, NioIoHandler.newFactory());
+    all.add(group);
   }
 
   EventLoopGroup group() {
     return group;
+  }
+
+  /** A thread outside the group. */
+  EventLoop add(ThreadFactory factory) {
+    var single = new MultiThreadIoEventLoopGroup(1, factory, NioIoHandler.newFactory());
+    all.add(single);
+    return single.next();
   }
 
   void own(Channel socket) {
@@ -33,6 +45,6 @@ final class SocketThreads implements AutoCloseable {
   @Override
   public void close() {
     sockets.close().awaitUninterruptibly();
-    group.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
+    all.forEach(it -> it.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly());
   }
 }

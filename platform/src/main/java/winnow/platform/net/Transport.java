@@ -1,5 +1,6 @@
 package winnow.platform.net;
 
+import java.util.function.Predicate;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -123,9 +124,14 @@ public final class Transport implements AutoCloseable {
 
   /** The same for a loop that calls these peers on connections of its own, from that thread. */
   public Network network(
-      Loop loop, EventLoop thread, Class<? extends Channel> socketType, Set<String> peers) {
+      Loop loop, EventLoop thread, Class<? extends Channel> socketType, Predicate<String> peers) {
     Callers own = new Callers(thread, socketType);
-    return network(loop, address -> link(peers.contains(address) ? own : shared, address));
+    return network(loop, address -> link(peers.test(address) ? own : shared, address));
+  }
+
+  /** One more socket thread, which ends with the transport and gets no connection unasked. */
+  public EventLoop newThread(ThreadFactory factory) {
+    return threads.add(factory);
   }
 
   private Network network(Loop loop, Function<String, Link> links) {

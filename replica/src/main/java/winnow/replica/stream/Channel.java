@@ -1,5 +1,6 @@
 package winnow.replica.stream;
 
+import java.util.function.Supplier;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -38,6 +39,7 @@ import winnow.runtime.Unavailable;
  */
 final class Channel {
   private static final long MAIL_MS = 250;
+  private static final long IN_USE_MS = 1_000;
 
   private static final class Held {
     final Pull pull;
@@ -57,6 +59,7 @@ final class Channel {
   }
 
   private final Membership membership;
+  private final Role audience;
   private final Heap heap;
   private final ReplicaTuning.Following tuning;
   private final Loop loop;
@@ -69,6 +72,7 @@ final class Channel {
   private @Nullable Tail tail;
   private Position head = Position.START;
   private boolean leading;
+  private long inUseUntilMs = Long.MIN_VALUE;
   private long tailExpiresAtMs = Long.MAX_VALUE;
 
   Channel(
@@ -78,6 +82,7 @@ final class Channel {
       Function<Batch, List<Piece>> splitter,
       History history) {
     this.membership = membership;
+    this.audience = audience;
     this.heap = host.heap();
     this.tuning = host.tuning(ReplicaTuning.STANDARD).following();
     this.loop = host.newLoop("feed-" + audience.word());
@@ -120,8 +125,8 @@ final class Channel {
   }
 
   /** For any thread. */
-  void append(Batch batch) {
-    post(() -> extend(batch));
+  void append(Batch batch, byte[] encoded) {
+    post(() -> extend(batch, new SplitBatch(batch, piecesOf(batch, encoded))));
   }
 
   /** For any thread. */
@@ -148,8 +153,20 @@ final class Channel {
     }
   }
 
-  private void extend(Batch batch) {
-    SplitBatch split = new SplitBatch(batch, splitter);
+  /**
+   * A batch that nobody asks for stays for ten seconds. As objects, the JVM's collector would copy
+   * it piece by piece and again and again, so only a channel that is in use keeps it that way.
+   */
+  private Supplier<List<Piece>> piecesOf(Batch batch, byte[] encoded) {
+    if (audience == Role.RELAY) {
+      return () -> List.of(new Piece(LogServer.WHOLE, encoded));
+    }
+    return loop.millis() < inUseUntilMs
+        ? () -> splitter.apply(batch)
+        : () -> splitter.apply(Batch.decode(encoded));
+  }
+
+  private void extend(Batch batch, SplitBatch split) {
     tail().append(split);
     head = batch.end(head);
     for (Held each : held) {
@@ -161,6 +178,7 @@ final class Channel {
 
   private Answer pull(Pull pull) {
     pulls.increment();
+    inUseUntilMs = loop.millis() + IN_USE_MS;
     Held waiter = new Held(pull);
     readMail();
     if (waiter.after >= servedFrom() && !wantsAny(waiter)) {

@@ -63,8 +63,8 @@ public final class LogServer implements StreamSink {
   }
 
   @Override
-  public void append(Batch batch) {
-    channels.forEach(channel -> channel.append(batch));
+  public void append(Batch batch, byte[] encoded) {
+    channels.forEach(channel -> channel.append(batch, encoded));
   }
 
   @Override

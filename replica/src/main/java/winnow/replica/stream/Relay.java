@@ -88,7 +88,7 @@ public final class Relay {
       for (StreamCalls.Piece piece : records.pieces()) {
         Batch batch = Batch.decode(piece.bytes());
         feed.expireTailAt(askedAtMs + SILENCE_MS);
-        passOn(batch);
+        passOn(batch, piece.bytes());
         position = batch.end(position);
       }
       if (records.lagMs() > GIVE_UP_LAG_MS) {
@@ -97,13 +97,13 @@ public final class Relay {
     }
   }
 
-  private void passOn(Batch batch) {
+  private void passOn(Batch batch, byte[] encoded) {
     for (Entry entry : batch.entries()) {
       if (entry.record() instanceof LedgerRecord.Placement(Topology topology)) {
         feed.topology(topology);
       }
     }
-    feed.append(batch);
+    feed.append(batch, encoded);
   }
 
   private Request.Done gather(LedgerCalls.Heartbeats request) {

@@ -39,9 +39,14 @@ final class SplitBatch {
 
   /** The splitter gives pieces by ascending partition. */
   SplitBatch(Batch batch, Function<Batch, List<Piece>> splitter) {
+    this(batch, () -> splitter.apply(batch));
+  }
+
+  /** The same, but it holds on to no more than the splitter does. */
+  SplitBatch(Batch batch, Supplier<List<Piece>> splitter) {
     this.previous = batch.previous();
     this.tids = new long[batch.entries().size()];
-    this.splitter = () -> splitter.apply(batch);
+    this.splitter = splitter;
     boolean urgent = false;
     long weight = 200 + batch.setBytes();
     OptionalLong clock = OptionalLong.empty();

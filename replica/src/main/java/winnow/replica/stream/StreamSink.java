@@ -9,8 +9,8 @@ public interface StreamSink {
   /** The next batch follows {@code position}. Called at start, and after copying a peer's state. */
   void restart(Position position);
 
-  /** A batch with at least one entry. */
-  void append(Batch batch);
+  /** A batch with at least one entry, and the bytes that it has in the log. */
+  void append(Batch batch, byte[] encoded);
 
   /** Called after each restart once the log has begun, and before each batch that changes it. */
   void topology(Topology topology);
