@@ -1,5 +1,6 @@
 package winnow.platform;
 
+import java.util.concurrent.Semaphore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.EventLoopGroup;
@@ -51,5 +52,21 @@ class SocketLoopTest extends LoopTest {
             });
 
     assertThat(echoed).isEqualTo(new Echo(7));
+  }
+
+  @Test
+  void aCallingLoopIsAnsweredAtOnceWhileThePeersLoopIsStuck() {
+    Loop loop = node.host().newCallingLoop("calling");
+    var caller = new Hosts.Node(node.host(), loop, node.host().network(loop), node.address());
+    peer.run(() -> peer.network().serveAtOnce(Echo.class, echo -> echo));
+    Semaphore stuck = new Semaphore(0);
+    peer.loop().execute(stuck::acquireUninterruptibly);
+
+    try {
+      assertThat(caller.call(() -> caller.network().call(peer.address(), new Echo(7), 60_000).await()))
+          .isEqualTo(new Echo(7));
+    } finally {
+      stuck.release();
+    }
   }
 }

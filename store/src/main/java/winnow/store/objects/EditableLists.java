@@ -13,7 +13,7 @@ public final class EditableLists {
   private static final int PARTS_OF_THE_HEAP = 24;
 
   /** Room for the widest list. */
-  private static final long LEAST_BYTES = 12 << 20;
+  private static final long LEAST_BYTES = 14 << 20;
 
   private record Key(ListEdits copy, long id) {}
 

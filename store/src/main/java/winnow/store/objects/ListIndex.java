@@ -1,0 +1,123 @@
+package winnow.store.objects;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.function.IntConsumer;
+
+/**
+ * A list of ids that finds, appends and removes an id at the same cost at any width.
+ *
+ * <p>An id keeps the <em>slot</em> that it was appended to, and a removed one leaves a gap. Its
+ * <em>place</em> in the list is its slot less the gaps before it. The slots of one hash are
+ * chained, so a list that repeats an id a million times is indexed as quickly as any other.
+ */
+final class ListIndex {
+  private static final int SLOTS_A_CHAIN = 8;
+  private static final int END = -1;
+
+  private final LongArrayList ids;
+  private final IntArrayList nextInChain;
+  private final int[] firstInChain;
+
+  /** Ascending. They stay few, since a list is soon written whole and indexed anew. */
+  private final IntArrayList gaps = new IntArrayList();
+
+  ListIndex(long[] list) {
+    int room = list.length + list.length / 32;
+    ids = new LongArrayList(room);
+    nextInChain = new IntArrayList(room);
+    firstInChain = new int[HashCommon.nextPowerOfTwo(1 + list.length / SLOTS_A_CHAIN)];
+    Arrays.fill(firstInChain, END);
+    append(list);
+  }
+
+  int width() {
+    return ids.size() - gaps.size();
+  }
+
+  int bytes() {
+    return Long.BYTES * ids.elements().length
+        + Integer.BYTES * (nextInChain.elements().length + firstInChain.length + gaps.size());
+  }
+
+  long[] toArray() {
+    long[] list = new long[width()];
+    for (int gap = 0, from = 0; gap <= gaps.size(); gap++) {
+      int to = gap < gaps.size() ? gaps.getInt(gap) : ids.size();
+      ids.getElements(from, list, from - gap, to - from);
+      from = to + 1;
+    }
+    return list;
+  }
+
+  long get(int place) {
+    // The gaps before a place are those with at most so many ids before them.
+    int low = 0;
+    for (int high = gaps.size(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (gaps.getInt(middle) - middle <= place) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return ids.getLong(place + low);
+  }
+
+  /** Visits every place that holds the id, in no order. */
+  void forEachPlaceOf(long id, IntConsumer visitor) {
+    for (int slot = firstInChain[chainOf(id)]; slot != END; slot = nextInChain.getInt(slot)) {
+      if (ids.getLong(slot) == id) {
+        visitor.accept(slot - gapsBefore(slot));
+      }
+    }
+  }
+
+  void append(long[] added) {
+    for (long id : added) {
+      int chain = chainOf(id);
+      nextInChain.add(firstInChain[chain]);
+      firstInChain[chain] = ids.size();
+      ids.add(id);
+    }
+  }
+
+  /** Removes these ids wherever they are. */
+  void remove(long[] removed) {
+    IntArrayList slots = new IntArrayList();
+    for (long id : removed) {
+      unchain(id, slots);
+    }
+    // In this order, each insertion moves only the gaps of earlier calls.
+    slots.unstableSort(null);
+    slots.forEach((int slot) -> gaps.add(gapsBefore(slot), slot));
+  }
+
+  private void unchain(long id, IntArrayList slots) {
+    int chain = chainOf(id);
+    int previous = END;
+    for (int slot = firstInChain[chain]; slot != END; slot = nextInChain.getInt(slot)) {
+      if (ids.getLong(slot) != id) {
+        previous = slot;
+        continue;
+      }
+      slots.add(slot);
+      if (previous == END) {
+        firstInChain[chain] = nextInChain.getInt(slot);
+      } else {
+        nextInChain.set(previous, nextInChain.getInt(slot));
+      }
+    }
+  }
+
+  /** For a slot that is no gap. */
+  private int gapsBefore(int slot) {
+    return -Arrays.binarySearch(gaps.elements(), 0, gaps.size(), slot) - 1;
+  }
+
+  private int chainOf(long id) {
+    return (int) HashCommon.murmurHash3(id) & (firstInChain.length - 1);
+  }
+}
