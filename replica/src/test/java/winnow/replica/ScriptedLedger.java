@@ -181,7 +181,7 @@ final class ScriptedLedger {
     seat.loop.execute(
         () -> {
           seat.sink.topology(current);
-          fresh.forEach(seat.sink::append);
+          fresh.forEach(each -> seat.sink.append(each, each.encode()));
         });
   }
 
