@@ -180,7 +180,9 @@ def measure(name: str, options: Any) -> str:
     start = time.time() + options.warm_up
     end = start + options.seconds
     arguments = cluster["gateways"][0], cluster["applicationToken"], start, end
-    with multiprocessing.get_context("spawn").Pool(1 if name == "java" else options.workers) as pool:
+    with multiprocessing.get_context("spawn").Pool(
+        1 if name == "java" else options.workers
+    ) as pool:
         if name == "java":
             running = pool.starmap_async(in_java, [(options, *arguments)])
         else:

@@ -59,7 +59,7 @@ public final class NodeJvm {
     }
     int heapMib = settings.share().heapMib(settings.role());
     command.addAll(java(settings.dir(), settings, heapMib));
-    command.add("-Xms" + firstHeapMib(settings.role(), heapMib) + "m");
+    command.add("-Xms" + firstHeapMib(heapMib) + "m");
     // For the code cache and G1's heap. A miss in the TLB is dear on a virtual machine.
     command.addAll(List.of("-XX:+UseTransparentHugePages", "-Xlog:pagesize=off"));
     command.addAll(garbageCollection(settings));
@@ -128,11 +128,11 @@ public final class NodeJvm {
   }
 
   /**
-   * G1 keeps its young generation within the heap that it has. A collector can bear the longer
-   * pauses of a large one, and collects a quarter as often. See journal/jvm-settings.md.
+   * G1 keeps its young generation within the heap that it has, and a small one is collected several
+   * times as often. See journal/jvm-settings.md.
    */
-  private static int firstHeapMib(Role role, int heapMib) {
-    boolean startsLarge = role == Role.COLLECTOR && heapMib >= LEAST_ROOMY_HEAP_MIB;
+  private static int firstHeapMib(int heapMib) {
+    boolean startsLarge = heapMib >= LEAST_ROOMY_HEAP_MIB;
     return Math.min(heapMib / (startsLarge ? 2 : 8), LARGEST_FIRST_HEAP_MIB);
   }
 
@@ -149,7 +149,12 @@ public final class NodeJvm {
     // G1's own goal, 200 ms, suits only the role that no commit waits for.
     int pauseMillis = settings.role() == Role.COLLECTOR ? 200 : 10;
     return List.of(
-        "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=" + pauseMillis, "-XX:+UseCompactObjectHeaders");
+        "-XX:+UseG1GC",
+        "-XX:MaxGCPauseMillis=" + pauseMillis,
+        // On busy cores G1 misses that goal, and would shrink the young generation in vain.
+        "-XX:+UnlockExperimentalVMOptions",
+        "-XX:G1NewSizePercent=35",
+        "-XX:+UseCompactObjectHeaders");
   }
 
   private static String classPath() {
