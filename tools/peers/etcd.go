@@ -63,11 +63,12 @@ func (e *etcd) stop() (err error) {
 	return err
 }
 
-func (e *etcd) pids() (pids []int) {
+func (e *etcd) pids() map[string][]int {
+	var pids []int
 	for _, member := range e.members {
 		pids = append(pids, member.Process.Pid)
 	}
-	return pids
+	return map[string][]int{"members": pids}
 }
 
 // connect goes straight to the leader, which is etcd's best case.

@@ -6,8 +6,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -76,7 +78,7 @@ type run struct {
 	from, to  time.Time
 	latencies []time.Duration
 	conflicts int
-	cpu       time.Duration
+	cpu       map[string]time.Duration
 }
 
 func (c *contender) prepare(ctx context.Context, dir string, port int) error {
@@ -93,7 +95,7 @@ func (c *contender) prepare(ctx context.Context, dir string, port int) error {
 	for left := c.system.habits().warmUp; left > 0 && err == nil; left -= longestRun {
 		_, err = c.load(ctx, 0, 0, min(left, longestRun))
 	}
-	return errors.Join(err, sleep(ctx, 2*c.leadIn()))
+	return err
 }
 
 func (c *contender) leadIn() time.Duration {
@@ -111,7 +113,7 @@ func (c *contender) takeTurn(ctx context.Context) error {
 		}
 		result.print(c.name, rate)
 	}
-	return errors.Join(c.checkCounts(), sleep(ctx, 2*c.leadIn()))
+	return c.checkCounts()
 }
 
 // checkCounts fails if a commit was lost, made twice, or made from a stale read.
@@ -198,7 +200,10 @@ func (c *contender) load(ctx context.Context, rate float64, leadIn, length time.
 		err := sleep(ctx, time.Until(result.from))
 		before := cpuOf(c.system.pids())
 		err = errors.Join(err, sleep(ctx, time.Until(result.to)))
-		result.cpu = cpuOf(c.system.pids()) - before
+		result.cpu = cpuOf(c.system.pids())
+		for role := range before {
+			result.cpu[role] -= before[role]
+		}
 		return err
 	})
 	return result, group.Wait()
@@ -255,9 +260,15 @@ func (r *run) print(name string, rate float64) {
 	count := len(r.latencies)
 	slices.Sort(r.latencies)
 	millis := func(percent int) float64 { return 1e3 * r.latencies[count*percent/100].Seconds() }
-	fmt.Printf("| %s | %s | %.0f | %d | %.1f | %.1f | %d |\n",
-		name, load, float64(count)/r.to.Sub(r.from).Seconds(), r.cpu.Microseconds()/int64(count),
-		millis(50), millis(99), r.conflicts)
+	var all time.Duration
+	var roles []string
+	for _, role := range slices.Sorted(maps.Keys(r.cpu)) {
+		all += r.cpu[role]
+		roles = append(roles, fmt.Sprint(role, " ", r.cpu[role].Microseconds()/int64(count)))
+	}
+	fmt.Printf("| %s | %s | %.0f | %d | %.1f | %.1f | %d | %s |\n",
+		name, load, float64(count)/r.to.Sub(r.from).Seconds(), all.Microseconds()/int64(count),
+		millis(50), millis(99), r.conflicts, strings.Join(roles, ", "))
 }
 
 func sleep(ctx context.Context, length time.Duration) error {

@@ -35,8 +35,8 @@ type system interface {
 	start(dir string, port int) error
 	// stop also cleans up after a start that failed.
 	stop() error
-	// pids are its processes. Their children count too.
-	pids() []int
+	// pids are its processes, by role. Their children count too.
+	pids() map[string][]int
 	connect(number int) (connection, error)
 	habits() habits
 }
@@ -77,6 +77,14 @@ func compare(ctx context.Context, names []string) (err error) {
 		contenders = append(contenders, &contender{name: name, system: system})
 	}
 
+	// A system's background work must have ended before another is measured.
+	rest := func(ended *contender) error {
+		if len(contenders) == 1 {
+			return nil
+		}
+		return sleep(ctx, 2*ended.leadIn())
+	}
+
 	for i, each := range contenders {
 		dir, failure := os.MkdirTemp("", "peers-")
 		if failure != nil {
@@ -84,16 +92,16 @@ func compare(ctx context.Context, names []string) (err error) {
 		}
 		defer func() { err = errors.Join(err, each.system.stop(), os.RemoveAll(dir)) }()
 		log.Print("starting, filling and warming up ", each.name)
-		if err := each.prepare(ctx, dir, *firstPort+i*portsEach); err != nil {
+		if err := errors.Join(each.prepare(ctx, dir, *firstPort+i*portsEach), rest(each)); err != nil {
 			return fmt.Errorf("%s: %w", each.name, err)
 		}
 	}
 
-	fmt.Println("| system | load | transactions/s | servers' µs each | p50 ms | p99 ms | conflicts |")
-	fmt.Println("| --- | --- | --- | --- | --- | --- | --- |")
+	fmt.Println("| system | load | transactions/s | servers' µs each | p50 ms | p99 ms | conflicts | µs by role |")
+	fmt.Println("| --- | --- | --- | --- | --- | --- | --- | --- |")
 	for range *rounds {
 		for _, each := range contenders {
-			if err := each.takeTurn(ctx); err != nil {
+			if err := errors.Join(each.takeTurn(ctx), rest(each)); err != nil {
 				return fmt.Errorf("%s: %w", each.name, err)
 			}
 		}

@@ -117,12 +117,13 @@ func (p *postgres) stop() (err error) {
 	return err
 }
 
-func (p *postgres) pids() (pids []int) {
+func (p *postgres) pids() map[string][]int {
+	pids := map[string][]int{}
 	for _, name := range p.started {
 		var pid int
 		text, _ := os.ReadFile(filepath.Join(p.dir, name, "postmaster.pid"))
 		if _, err := fmt.Sscan(string(text), &pid); err == nil {
-			pids = append(pids, pid)
+			pids[name] = []int{pid}
 		}
 	}
 	return pids

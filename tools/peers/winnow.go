@@ -32,7 +32,10 @@ type winnow struct {
 	cluster       struct {
 		ApplicationToken string
 		Gateways         []string
-		Nodes            []struct{ Pid int }
+		Nodes            []struct {
+			Role string
+			Pid  int
+		}
 	}
 	objectIDs []uint64
 
@@ -63,9 +66,10 @@ func (w *winnow) stop() error {
 	return execute(exec.Command(w.launcher, "down", "--dir", w.dir))
 }
 
-func (w *winnow) pids() (pids []int) {
+func (w *winnow) pids() map[string][]int {
+	pids := map[string][]int{}
 	for _, node := range w.cluster.Nodes {
-		pids = append(pids, node.Pid)
+		pids[node.Role] = append(pids[node.Role], node.Pid)
 	}
 	return pids
 }

@@ -180,7 +180,8 @@ final class SmallLedger implements GateLog {
         sets.forget(set.orElseThrow());
       }
     }
-    loop.execute(() -> sink.append(new Batch(previous, List.of(entry))));
+    Batch batch = new Batch(previous, List.of(entry));
+    loop.execute(() -> sink.append(batch, batch.encode()));
     return entry.tid();
   }
 

@@ -1,12 +1,12 @@
 package winnow.consensus;
 
-import org.apache.ratis.server.raftlog.RaftLog;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.RaftLogIOException;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
@@ -162,7 +162,8 @@ final class DirectAppends {
         awaitsUnordered = request.getSerializedSize() > ORDERED_BYTES;
         follower.updateNextIndex(request.getEntriesList().getLast().getIndex() + 1);
         follower.updateLastRpcSendTime(false);
-        onAnswer(calls.send(address, withOlderCommit(request)), answer -> acknowledged(answer.parse()));
+        onAnswer(
+            calls.send(address, withOlderCommit(request)), answer -> acknowledged(answer.parse()));
       }
     }
   }

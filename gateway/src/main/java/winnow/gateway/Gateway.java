@@ -1,9 +1,9 @@
 package winnow.gateway;
 
 import java.util.List;
-import java.util.function.DoubleSupplier;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import winnow.gateway.commit.Commits;

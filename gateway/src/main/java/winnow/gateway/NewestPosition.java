@@ -1,8 +1,8 @@
 package winnow.gateway;
 
-import java.util.function.DoubleSupplier;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Optional;
+import java.util.function.DoubleSupplier;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 import winnow.ledger.CoalescedCall;

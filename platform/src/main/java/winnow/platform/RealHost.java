@@ -1,9 +1,9 @@
 package winnow.platform;
 
-import io.netty.channel.socket.nio.NioSocketChannel;
 import com.google.common.base.Suppliers;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
+import io.netty.channel.socket.nio.NioSocketChannel;
 import java.lang.Thread.UncaughtExceptionHandler;
 import java.nio.file.Path;
 import java.time.Duration;

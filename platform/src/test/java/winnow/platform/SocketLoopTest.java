@@ -1,6 +1,5 @@
 package winnow.platform;
 
-import java.util.concurrent.Semaphore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.EventLoopGroup;
@@ -8,6 +7,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import winnow.model.message.Request;
@@ -63,7 +63,8 @@ class SocketLoopTest extends LoopTest {
     peer.loop().execute(stuck::acquireUninterruptibly);
 
     try {
-      assertThat(caller.call(() -> caller.network().call(peer.address(), new Echo(7), 60_000).await()))
+      assertThat(
+              caller.call(() -> caller.network().call(peer.address(), new Echo(7), 60_000).await()))
           .isEqualTo(new Echo(7));
     } finally {
       stuck.release();

@@ -1,11 +1,11 @@
 package winnow.ledger.leader;
 
-import java.util.function.DoubleSupplier;
-import winnow.ledger.Spacing;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.function.DoubleSupplier;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
+import winnow.ledger.Spacing;
 import winnow.model.log.Batch;
 import winnow.model.log.CollectorRecord;
 import winnow.model.log.Commit;
@@ -65,7 +65,8 @@ public final class Sequencer {
   private boolean resting;
   private boolean stopped;
 
-  public Sequencer(Loop loop, Consensus consensus, long term, long position, DoubleSupplier machineLoad) {
+  public Sequencer(
+      Loop loop, Consensus consensus, long term, long position, DoubleSupplier machineLoad) {
     spacing = new Spacing(SPACING_MS, machineLoad);
     this.loop = loop;
     this.consensus = consensus;

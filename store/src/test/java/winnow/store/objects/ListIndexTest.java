@@ -33,7 +33,8 @@ class ListIndexTest {
         IntArrayList places = new IntArrayList();
         index.forEachPlaceOf(id, places::add);
         assertThat(places.intStream().sorted().toArray())
-            .isEqualTo(IntStream.range(0, plain.size()).filter(i -> plain.getLong(i) == id).toArray());
+            .isEqualTo(
+                IntStream.range(0, plain.size()).filter(i -> plain.getLong(i) == id).toArray());
       }
     }
   }
