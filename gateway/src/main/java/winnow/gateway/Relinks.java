@@ -23,8 +23,12 @@ record Relinks(RescueReads reads, long parentId) {
   private record Round(long version, boolean isLast) {}
 
   long link(RescueCall call, long[] ids, List<Consumer<Stored>> checks) {
-    return call.once(
-        () -> untilTaken(overtaken -> tryRelink(call, ids, checks, overtaken)), made -> made);
+    IntFunction<Long> attempt =
+        overtaken -> {
+          reads.refuseUnlessPresent(ids);
+          return tryRelink(call, ids, checks, overtaken);
+        };
+    return call.once(() -> untilTaken(attempt), made -> made);
   }
 
   /** {@code calls} gives the call of each round. */

@@ -66,6 +66,21 @@ public record RescueReads(Database database, long maxBytes) {
     return reclaimed;
   }
 
+  /** A commit would be refused too, but a repeat of the call would not learn why. */
+  public void refuseUnlessPresent(long[] ids) {
+    long[] missing =
+        versions(ids)
+            .filter(it -> it.state() != StoreCalls.State.PRESENT)
+            .mapToLong(Stored::id)
+            .toArray();
+    if (missing.length > 0) {
+      throw Refusal.naming(
+          Refusal.Code.DANGLING_REFERENCE,
+          missing,
+          "nothing was linked, since these objects were reclaimed or never created");
+    }
+  }
+
   Stream<Stored> versions(long[] ids) {
     return versions(ids, 0);
   }

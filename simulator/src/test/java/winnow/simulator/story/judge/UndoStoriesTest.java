@@ -449,6 +449,18 @@ class UndoStoriesTest extends RescueStories {
     assertThat(newest(parent).refs()).endsWith(folder[5], folder[6]);
   }
 
+  @Test
+  void everyAttemptToRelinkAReclaimedObjectGetsTheReason() {
+    story.unlink(parent, folder[5]);
+    story.settle();
+    Supplier<Long> call = story.client.relink(ticket(), folder[5], parent);
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThat(refusal(() -> story.ask(call), Refusal.Code.DANGLING_REFERENCE).ids())
+          .containsExactly(folder[5]);
+    }
+  }
+
   private void relinkMeanwhile(Order.Ticket ticket, long id) {
     meanwhile(story.client.relink(ticket, id, parent));
   }
