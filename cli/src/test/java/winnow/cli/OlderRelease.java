@@ -1,6 +1,10 @@
 package winnow.cli;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
@@ -10,15 +14,21 @@ record OlderRelease(Path sources) {
   static final String V_0_3_0 = "e2d49607";
   static final String V_0_4_0 = "42a5cac3";
 
-  /** Unpacks it under the folder, unless it is there. */
-  static OlderRelease in(Path folder, String commit) throws IOException, InterruptedException {
-    Path sources = folder.resolve(commit);
-    if (!Files.exists(sources)) {
-      String archive = folder.resolve(commit + ".tar").toString();
-      SharedCluster.needs(
-          Programs.run(Programs.CHECKOUT, "git", "archive", "-o", archive, commit).exit() == 0,
-          "a checkout with the git history");
-      Programs.run(Files.createDirectory(sources), "tar", "-xf", archive).succeeded();
+  /** All tests share one copy, so that each release is built once. */
+  static OlderRelease of(String commit) throws IOException, InterruptedException {
+    Path releases = Files.createDirectories(Programs.CHECKOUT.resolve("target/releases"));
+    Path sources = releases.resolve(commit);
+    try (FileChannel lock = FileChannel.open(releases.resolve("lock"), CREATE, WRITE)) {
+      lock.lock();
+      if (!Files.exists(sources)) {
+        String archive = releases.resolve("sources.tar").toString();
+        SharedCluster.needs(
+            Programs.run(Programs.CHECKOUT, "git", "archive", "-o", archive, commit).exit() == 0,
+            "a checkout with the git history");
+        Path unpacked = Files.createTempDirectory(releases, commit);
+        Programs.run(unpacked, "tar", "-xf", archive).succeeded();
+        Files.move(unpacked, sources);
+      }
     }
     return new OlderRelease(sources);
   }

@@ -40,7 +40,6 @@ import winnow.v1.StoredObject;
  */
 @Timeout(value = 15, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class OlderReleasesTest {
-  @TempDir static Path releases;
   @TempDir Path folder;
 
   @ParameterizedTest
@@ -53,7 +52,7 @@ class OlderReleasesTest {
   })
   void anUpgradedFolderIsRefusedUntouched(String commit, String fixture, String reason)
       throws Exception {
-    OlderRelease older = OlderRelease.in(releases, commit);
+    OlderRelease older = OlderRelease.of(commit);
     Path dir = Files.createDirectory(folder.resolve("cluster"));
     Fixture.unpack(Fixture.FOLDER.resolve(fixture), dir);
     LocalCluster local = LocalCluster.up(dir, TestCluster.smallest());
@@ -111,7 +110,7 @@ class OlderReleasesTest {
     }
 
     Result check =
-        OlderRelease.in(releases, OlderRelease.V_0_4_0).run("restore", "--check", "--from", backup);
+        OlderRelease.of(OlderRelease.V_0_4_0).run("restore", "--check", "--from", backup);
 
     assertThat(check.output()).doesNotContain("has format");
   }
@@ -119,9 +118,9 @@ class OlderReleasesTest {
   @Test
   void aClusterThatWasNeverFinalizedNeedsAStopAndKeepsWhatAwaitsApproval() throws Exception {
     Path dir = folder.resolve("cluster");
-    OlderRelease.in(releases, OlderRelease.V_0_3_0)
+    OlderRelease.of(OlderRelease.V_0_3_0)
         .up(dir, "--ledgers=1", "--stores=1", "--collectors=1", "--gateways=1");
-    OlderRelease last = OlderRelease.in(releases, OlderRelease.V_0_4_0);
+    OlderRelease last = OlderRelease.of(OlderRelease.V_0_4_0);
     LocalCluster local = LocalCluster.open(dir);
     try (TestCluster cluster = TestCluster.in(dir)) {
       WinnowClient client = cluster.client();

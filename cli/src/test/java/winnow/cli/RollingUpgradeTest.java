@@ -43,6 +43,7 @@ class RollingUpgradeTest {
 
   @TempDir Path folder;
   private volatile boolean writing = true;
+  private int probes;
 
   /** An object that counts the commits made to it. Each of them also orphans its last child. */
   private record Tally(long id, long commits) {}
@@ -53,7 +54,7 @@ class RollingUpgradeTest {
 
   @Test
   void fromTheLastRelease() throws Exception {
-    OlderRelease last = OlderRelease.in(folder, OlderRelease.V_0_4_0);
+    OlderRelease last = OlderRelease.of(OlderRelease.V_0_4_0);
     Path dir = folder.resolve("cluster");
     last.up(dir, "--ledgers=3", "--stores=2", "--collectors=2", "--gateways=2");
     try (TestCluster cluster = TestCluster.in(dir)) {
@@ -64,17 +65,28 @@ class RollingUpgradeTest {
             awaitVersions(cluster, Codec.PREVIOUS_SCHEMA, Codec.SCHEMA);
             awaitReclaiming(cluster);
 
+            // An operator has switched only one of the collectors, which stops reclaiming.
+            cluster.local().kill("collector-1");
+            last.run("up", "--dir", dir).succeeded();
+            await(
+                "the status names the mix",
+                () ->
+                    cluster.client().status().getBlockersList().stream()
+                        .anyMatch(it -> it.endsWith("run an older one: collector-1")));
+            awaitAnalysis(cluster);
+
             last.run("upgrade", "--dir", dir, "--timeout=2m").succeeded();
             awaitVersions(cluster, Codec.PREVIOUS_SCHEMA, Codec.PREVIOUS_SCHEMA);
             awaitReclaiming(cluster);
 
-            // An operator has switched only one of the collectors.
+            // The same under the older ledger.
             cluster.local().kill("collector-1");
             cluster.local().up();
-            awaitReclaiming(cluster);
+            awaitAnalysis(cluster);
 
             upgrade(dir, "--finalize");
             awaitVersions(cluster, Codec.SCHEMA, Codec.SCHEMA);
+            awaitReclaiming(cluster);
           });
     } finally {
       LocalCluster.open(dir).down();
@@ -105,13 +117,21 @@ class RollingUpgradeTest {
     assertThat(output.exitCode()).as(output.err()).isZero();
   }
 
-  private static void awaitReclaiming(TestCluster cluster) {
+  private static void awaitAnalysis(TestCluster cluster) {
     long tid = cluster.client().status().getTid();
     await(
-        "the collectors have judged the commits so far",
+        "the collectors have analysed the commits so far",
         () -> cluster.client().status().getAnalysedTid() >= tid);
-    long before = cluster.client().status().getObjectsReclaimed();
-    await("more is reclaimed", () -> cluster.client().status().getObjectsReclaimed() > before);
+  }
+
+  /** A count would also rise by a sweep that was under way, so it waits for a new orphan. */
+  private void awaitReclaiming(TestCluster cluster) {
+    WinnowClient client = cluster.client();
+    long orphan = client.transact(edit -> edit.create(List.of(), ByteString.EMPTY)).value();
+    probes++;
+    await(
+        "a new orphan is reclaimed",
+        () -> client.read(orphan).getState() == StoredObject.State.RECLAIMED);
   }
 
   private void assertNoCommitFailsAndAPendingSweepSurvives(TestCluster cluster, Journey journey)
@@ -130,7 +150,7 @@ class RollingUpgradeTest {
         writing = false;
       }
 
-      long orphans = DETACHED + 1;
+      long orphans = DETACHED + 1 + probes;
       for (Future<Tally> writer : writers) {
         Tally tally = writer.get();
         assertThat(count(client.read(tally.id()))).isPositive().isEqualTo(tally.commits());

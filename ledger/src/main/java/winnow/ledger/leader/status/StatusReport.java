@@ -364,18 +364,14 @@ public final class StatusReport {
         "stores whose disk has no room for a copy that they should hold",
         nodesWith(Heartbeat.COPIES_WITHOUT_ROOM, 1));
     findQuestions();
-    for (Status.Sweep sweep : sweeps) {
-      if (sweep.ageMs() > NOTEWORTHY_LAG_MS) {
-        blockers.add(
-            "sweep "
-                + sweep.id()
-                + " has condemned "
-                + sweep.objects()
-                + " objects in "
-                + sweep.ageMs() / 1_000
-                + " s");
-      }
-    }
+    note(
+        "reclaiming waits until all collectors run one release, and these run an older one",
+        olderCollectors());
+    note(
+        "sweeps that have been open for over 10 s",
+        sweeps.stream()
+            .filter(it -> it.ageMs() > NOTEWORTHY_LAG_MS)
+            .map(it -> it.id() + " (" + it.objects() + " objects, " + it.ageMs() / 1_000 + " s)"));
     note(
         "index partitions with no copy that serves",
         partitions(
@@ -390,6 +386,18 @@ public final class StatusReport {
     if (!state.lastAudit().findings().isEmpty()) {
       blockers.add("the last audit found " + state.lastAudit().findings());
     }
+  }
+
+  private Stream<String> olderCollectors() {
+    List<Heartbeat> collectors =
+        roster.up().stream().filter(node -> node.member().role() == Role.COLLECTOR).toList();
+    long newest =
+        collectors.stream()
+            .mapToLong(node -> node.counter(Heartbeat.NEWEST_CLUSTER_VERSION))
+            .reduce(0, Math::max);
+    return collectors.stream()
+        .filter(node -> node.counter(Heartbeat.NEWEST_CLUSTER_VERSION) < newest)
+        .map(node -> node.member().name());
   }
 
   private void findStoresAhead() {
