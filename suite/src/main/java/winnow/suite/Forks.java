@@ -36,24 +36,24 @@ final class Forks {
   }
 
   /** Throws if the fork does not get to its end. */
-  List<Outcome> run(String name, Job job, boolean yielding)
-      throws IOException, InterruptedException {
+  List<Outcome> run(String name, Job job) throws IOException, InterruptedException {
+    Workload workload = Workload.of(job.module());
     Path results = work.resolve(name + ".results");
     Path scratch = Files.createTempDirectory("winnow-test-");
-    List<String> command = new ArrayList<>(yielding ? List.of("nice") : List.of());
+    List<String> command = new ArrayList<>(workload.launcher());
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
     command.addAll(List.of("-ea", "-Xmx" + HEAP_MIB + "m", "-Djava.io.tmpdir=" + scratch));
     // As in the root's pom.xml, for tests that move host names.
     command.add("-Dsun.net.inetaddr.ttl=0");
-    if (yielding) {
-      command.add("-XX:ParallelGCThreads=2");
-    }
+    command.addAll(workload.flags());
     command.addAll(List.of("-cp", classPath(job.module()), Fork.class.getName()));
     command.addAll(List.of(results.toString(), work.resolve("claims").toString()));
     command.addAll(job.classes());
+    ProcessBuilder builder = new ProcessBuilder(command);
+    workload.addTo(builder.environment());
     Process fork =
-        new ProcessBuilder(command)
+        builder
             .directory(root.resolve(job.module()).toFile())
             .redirectErrorStream(true)
             .redirectOutput(log(name).toFile())

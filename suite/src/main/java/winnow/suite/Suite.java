@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -18,10 +17,6 @@ import java.util.stream.Stream;
 
 /** Runs the tests of a built checkout side by side. {@code ./winnow test} starts it in the root. */
 final class Suite {
-  /** Their tests start processes and wait on real clocks, so the others yield the cores to them. */
-  private static final Set<String> REAL_TIME =
-      Set.of("platform", "consensus", "client", "server", "backup", "testkit", "cli");
-
   private static final Path ROOT = Path.of("").toAbsolutePath();
   private static final Path CENSUS = Path.of("suite/census.txt");
 
@@ -60,11 +55,12 @@ final class Suite {
   }
 
   private static Tally run(Predicate<String> wanted, Census census) throws IOException {
-    int clusterForks = forks(3, 10);
+    Predicate<String> isSimulated = module -> Workload.of(module) == Workload.SIMULATED;
+    int clusterForks = forks(4, 10);
     int simulatedForks = forks(2, 8);
     List<Job> jobs = new ArrayList<>();
-    jobs.addAll(Job.plan(find(REAL_TIME::contains, wanted), census, clusterForks));
-    jobs.addAll(Job.plan(find(name -> !REAL_TIME.contains(name), wanted), census, simulatedForks));
+    jobs.addAll(Job.plan(find(isSimulated.negate(), wanted), census, clusterForks));
+    jobs.addAll(Job.plan(find(isSimulated, wanted), census, simulatedForks));
     System.out.printf(
         "Testing in %d forks on real time and %d on simulated time%n",
         clusterForks, simulatedForks);
@@ -75,12 +71,11 @@ final class Suite {
       for (int i = 0; i < jobs.size(); i++) {
         Job job = jobs.get(i);
         String name = job.module() + "-" + i;
-        boolean yielding = !REAL_TIME.contains(job.module());
-        (yielding ? simulated : real)
+        (isSimulated.test(job.module()) ? simulated : real)
             .execute(
                 () -> {
                   try {
-                    tally.add(job, forks.run(name, job, yielding), forks.log(name).toString());
+                    tally.add(job, forks.run(name, job), forks.log(name).toString());
                   } catch (IOException | InterruptedException | RuntimeException e) {
                     tally.fail(job.classes() + ": " + e + ". See " + forks.log(name));
                   }

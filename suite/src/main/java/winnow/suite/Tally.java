@@ -8,10 +8,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import winnow.suite.Outcome.Kind;
 
 /** Adds up the forks' outcomes, and prints each class when its last fork has ended. */
 final class Tally {
+  /** A log of CI may keep only its end, so the failures are told again there, in this space. */
+  private static final int SUMMARY_CHARS = 4_000;
+
+  private static final int LEAST_CHARS_A_FAILURE = 200;
+  private static final int FRAMES_A_FAILURE = 4;
+
   private final PrintStream out;
   private final Map<String, Integer> forksLeft = new HashMap<>();
   private final Map<String, Long> millis = new HashMap<>();
@@ -52,7 +59,7 @@ final class Tally {
 
   synchronized void fail(String text) {
     out.println("FAILED " + text);
-    failures.add(text.lines().findFirst().orElseThrow());
+    failures.add(text);
   }
 
   synchronized Census census() {
@@ -64,10 +71,34 @@ final class Tally {
   }
 
   synchronized void printTotals() {
-    failures.forEach(failure -> out.println("FAILED " + failure));
+    for (String failure : failures) {
+      out.println("FAILED " + summarize(failure, SUMMARY_CHARS / failures.size()));
+    }
     out.printf(
         "%d passed, %d failed, %d skipped%n",
         count(Kind.PASSED), failures.size(), count(Kind.SKIPPED));
+  }
+
+  /** The first line, the messages with their middle cut out, and the project's first frames. */
+  private static String summarize(String failure, int chars) {
+    List<String> lines = failure.lines().toList();
+    String frames =
+        lines.stream()
+            .filter(line -> line.startsWith("\tat winnow."))
+            .limit(FRAMES_A_FAILURE)
+            .map(line -> line.substring(line.lastIndexOf('(')))
+            .collect(Collectors.joining(" "));
+    String message =
+        lines.stream()
+            .skip(1)
+            .filter(line -> !line.matches("\t+(at |\\.\\.\\. ).*|Its output is in .*"))
+            .collect(Collectors.joining(" "))
+            .replaceAll("\\s+", " ");
+    int half = Math.max(LEAST_CHARS_A_FAILURE, chars - lines.getFirst().length() - frames.length()) / 2;
+    if (message.length() > 2 * half) {
+      message = message.substring(0, half) + " [...] " + message.substring(message.length() - half);
+    }
+    return (lines.getFirst() + "\n  " + message + "\n  " + frames).strip();
   }
 
   private long count(Kind kind) {

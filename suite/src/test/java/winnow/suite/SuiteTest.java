@@ -60,6 +60,13 @@ class SuiteTest {
     }
   }
 
+  static class FailingAtLength {
+    @Test
+    void fails() {
+      Assertions.fail("the symptom" + "\nsome output".repeat(1_000) + "\nthe cause");
+    }
+  }
+
   static class FailingAtItsEnd {
     @Test
     void passes() {}
@@ -86,6 +93,15 @@ class SuiteTest {
   void aFailureFailsTheRunAndIsShown(Class<?> tests) {
     assertThat(run(tests, 1).passed()).isFalse();
     assertThat(output.toString(StandardCharsets.UTF_8)).contains("the symptom");
+  }
+
+  @Test
+  void theEndOfTheOutputHasBothEndsOfALongMessageAndItsPlace() {
+    run(FailingAtLength.class, 1);
+
+    String printed = output.toString(StandardCharsets.UTF_8);
+    assertThat(printed.substring(printed.length() - 4_200))
+        .containsSubsequence("FAILED", "fails()", "the symptom", "the cause", "(SuiteTest.java:");
   }
 
   @Test
