@@ -18,6 +18,19 @@ The output of the `ForcedRecoveryTest` run was lost, so which of the two causes 
 - A client repeats a call after 2 s. The repeat of a prepare with a short lease gets `EXPIRED`, and a test that counts calls sees one more.
 - A preview is incomplete if the judge is over 1.5 s behind.
 
+## On a slower machine
+
+CI failed on two tests that had always passed here. Both showed faults of the system: [a relink's lost reason](bugs/repeated-relink-lost-its-reason.md) and [an unnamed stop of reclaiming](bugs/mixed-collectors-stopped-unnamed.md).
+Four clusters on eight cores showed the first at once. The second showed only in a record of the status, taken each second during runs that passed.
+
+| test | what it assumed | what it does now |
+| --- | --- | --- |
+| `DiskTroubleTest`, the two handovers | The slow disk lasts. But strace slowed one file, and the log starts another after 10 s or in a new term. In the failed run the fault ended 12 commits into 40 | Slows every file that the log can start, and goes on if a slow member wins a chance election. The delay and the 40 commits are as before |
+| `OperatorCommandsTest`, three previews | The judge is under 1.5 s behind | Waits for a complete preview |
+| JSON calls on the shared cluster | No election meets the call | Repeats a call that has no verdict, as `PrepareTest` did |
+
+Only the last 5,000 characters of that CI's log could be read, and they lacked one failure's message. So the run now ends with each failure's message and first frames, and a wait that times out adds the status of every open cluster.
+
 ## A second reading of the checks that the judge had changed
 
 By a model that had not written them.

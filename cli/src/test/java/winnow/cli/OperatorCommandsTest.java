@@ -5,6 +5,7 @@ import static winnow.cli.SharedCluster.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.collect.ObjectArrays;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.List;
@@ -35,7 +36,7 @@ class OperatorCommandsTest {
     long document = cluster.client.read(folder).getRefs(0);
     long detach = cluster.detach(folder);
 
-    assertThat(succeeds("preview", "--last", "1m"))
+    assertThat(completePreview("--last", "1m"))
         .containsPattern(folder + " +2 +5 B +(9|10) min.* " + detach + " +0");
     assertThat(succeeds("explain", document))
         .contains(
@@ -229,7 +230,7 @@ class OperatorCommandsTest {
     succeeds("hold", "release", "backup");
     await("only the pause keeps it", () -> succeeds("explain", folder).contains("only the pause"));
     assertThat(succeeds("status")).contains("suspended", "paused: looking");
-    assertThat(succeeds("preview")).containsPattern(folder + " +2 +5 B +now");
+    assertThat(completePreview()).containsPattern(folder + " +2 +5 B +now");
 
     succeeds("resume");
     awaitReclaimed(folder);
@@ -241,6 +242,7 @@ class OperatorCommandsTest {
   void aShorterWindowAsksBeforeItBringsOrphansForward() {
     long folder = cluster.publish();
     cluster.detach(folder);
+    completePreview();
 
     Output unasked = cluster.winnow("grace", "1s");
 
@@ -387,6 +389,18 @@ class OperatorCommandsTest {
     assertThat(cluster.winnow("explain", -5).err()).contains("'-5' is not a whole number from 0");
     assertThat(SharedCluster.command("status", "--url", "127.0.0.1:1", "--token", "x").err())
         .contains("http://HOST:PORT");
+  }
+
+  /** A preview waits only briefly for the judge. */
+  private String completePreview(Object... options) {
+    String[] listed = {""};
+    await(
+        "the preview is complete",
+        () -> {
+          listed[0] = succeeds(ObjectArrays.concat("preview", options));
+          return !listed[0].contains("INCOMPLETE");
+        });
+    return listed[0];
   }
 
   private void awaitReclaimed(long id) {

@@ -150,7 +150,7 @@ class RollingUpgradeTest {
         writing = false;
       }
 
-      long orphans = DETACHED + 1 + probes;
+      long orphans = DETACHED + 1L + probes;
       for (Future<Tally> writer : writers) {
         Tally tally = writer.get();
         assertThat(count(client.read(tally.id()))).isPositive().isEqualTo(tally.commits());

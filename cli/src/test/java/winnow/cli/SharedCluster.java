@@ -87,8 +87,22 @@ public final class SharedCluster implements AutoCloseable {
     return new Output(exitCode, out.toString(), err.toString());
   }
 
-  /** Makes one JSON call with the operator's token, and returns the reply or the error. */
+  /**
+   * Makes a JSON call with the operator's token, and returns the reply or the error. It repeats one
+   * that has no verdict, as a client must.
+   */
   public String post(String call, String json) {
+    String[] reply = {""};
+    await(
+        call + " is answered",
+        () -> {
+          reply[0] = postOnce(call, json);
+          return !reply[0].contains("UNAVAILABLE");
+        });
+    return reply[0];
+  }
+
+  private String postOnce(String call, String json) {
     HttpRequest request =
         HttpRequest.newBuilder(URI.create(file.gateways().getFirst() + "/v1/" + call))
             .header("Authorization", "Bearer " + file.token())

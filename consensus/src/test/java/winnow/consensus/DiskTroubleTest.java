@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
@@ -97,7 +98,7 @@ class DiskTroubleTest {
           FieldSupport.extraction().fieldValue("gate", RaftMessageFilter.class, log);
       AppendEntriesRequestProto append = appendAfter(log, "member-" + (leader + 1));
       CompletableFuture<?> again;
-      try (var _ = Strace.inject("fdatasync", "delay_enter=4s", openFile(members, follower, log))) {
+      try (var _ = Strace.inject("fdatasync", "delay_enter=4s", logFiles(members, follower))) {
         var _ = gate.append(append);
         again = gate.append(append);
 
@@ -126,14 +127,8 @@ class DiskTroubleTest {
       throws IOException {
     try (Members members = Members.started(folder, 3)) {
       int slow = members.leader();
-      Node node = members.node(slow);
-      long term = node.leadingTerm;
-      List<Path> files = List.of(members.segments(slow).getLast());
-      try (var _ = Strace.inject("fdatasync", "delay_enter=450ms", files)) {
-        for (int i = 0; i < 40 && node.leadingTerm == term; i++) {
-          members.commit("entry " + i);
-        }
-        assertThat(members.leader()).isNotEqualTo(slow);
+      try (var _ = Strace.inject("fdatasync", "delay_enter=450ms", logFiles(members, slow))) {
+        assertThat(leaderAfterSomeCommits(members, List.of(slow))).isNotEqualTo(slow);
       }
       members.awaitAgreement();
     }
@@ -144,15 +139,11 @@ class DiskTroubleTest {
   void theLeadPassesOverAFollowerThatIsSlowToo(@TempDir(factory = InMemory.class) Path folder)
       throws IOException {
     try (Members members = Members.started(folder, 5)) {
-      Node first = members.node(members.leader());
-      long term = first.leadingTerm;
-      List<Integer> slow = List.of(members.leader(), members.leader() == 0 ? 1 : 0);
-      List<Path> files = slow.stream().map(member -> members.segments(member).getLast()).toList();
+      int first = members.leader();
+      List<Integer> slow = List.of(first, first == 0 ? 1 : 0);
+      List<Path> files = slow.stream().flatMap(it -> logFiles(members, it).stream()).toList();
       try (var _ = Strace.inject("fdatasync", "delay_enter=450ms", files)) {
-        for (int i = 0; i < 40 && first.leadingTerm == term; i++) {
-          members.commit("entry " + i);
-        }
-        assertThat(members.leader()).isNotIn(slow);
+        assertThat(leaderAfterSomeCommits(members, slow)).isNotIn(slow);
       }
       members.awaitAgreement();
     }
@@ -192,8 +183,7 @@ class DiskTroubleTest {
   void aLogThatIsClosedWhileAnFsyncHangsOpensAgainWhole() throws IOException {
     try (Members members = Members.started(root, 3)) {
       int slow = members.follower();
-      List<Path> files = List.of(members.segments(slow).getLast());
-      try (var _ = Strace.inject("fdatasync", "delay_enter=8s", files)) {
+      try (var _ = Strace.inject("fdatasync", "delay_enter=8s", logFiles(members, slow))) {
         members.commit("while it hangs");
         members.await("the fsync to begin", DiskTroubleTest::aLogIsBeingSynced);
 
@@ -214,10 +204,22 @@ class DiskTroubleTest {
         .anyMatch(frame -> frame.getMethodName().equals("force"));
   }
 
-  /** The file that is open now, and the one that an entry of a later term would start. */
-  private static List<Path> openFile(Members members, int member, OpenLog log) {
-    Path open = members.segments(member).getLast();
-    return List.of(open, open.resolveSibling("log_inprogress_" + (log.last().index() + 1)));
+  /** Stops early if a member that is not slow leads. */
+  private static int leaderAfterSomeCommits(Members members, List<Integer> slow) {
+    int leader = members.leader();
+    for (int i = 0; i < 40 && slow.contains(leader); i++) {
+      members.commit("entry " + i);
+      leader = members.leader();
+    }
+    return leader;
+  }
+
+  /** All that a short log may have. A new term starts a new file, and so does an age of 10 s. */
+  private static List<Path> logFiles(Members members, int member) {
+    Path any = members.segments(member).getLast();
+    return IntStream.range(0, 100)
+        .mapToObj(i -> any.resolveSibling("log_inprogress_" + i))
+        .toList();
   }
 
   private static AppendEntriesRequestProto appendAfter(OpenLog log, String leader) {

@@ -94,7 +94,8 @@ final class Tally {
             .filter(line -> !line.matches("\t+(at |\\.\\.\\. ).*|Its output is in .*"))
             .collect(Collectors.joining(" "))
             .replaceAll("\\s+", " ");
-    int half = Math.max(LEAST_CHARS_A_FAILURE, chars - lines.getFirst().length() - frames.length()) / 2;
+    int half =
+        Math.max(LEAST_CHARS_A_FAILURE, chars - lines.getFirst().length() - frames.length()) / 2;
     if (message.length() > 2 * half) {
       message = message.substring(0, half) + " [...] " + message.substring(message.length() - half);
     }

@@ -7,14 +7,19 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import winnow.backup.DirectClient;
 import winnow.client.WinnowClient;
+import winnow.client.WinnowException;
 import winnow.model.message.LedgerCalls;
 import winnow.server.local.ClusterFile;
 import winnow.server.local.LocalCluster;
+import winnow.v1.StatusReply;
 import winnow.v1.StoredObject;
 
 /**
@@ -33,6 +38,8 @@ public final class TestCluster implements AutoCloseable {
     }
   }
 
+  private static final Deque<TestCluster> OPEN = new ConcurrentLinkedDeque<>();
+
   private final Access access;
   private final @Nullable LocalCluster local;
   private final @Nullable Thread disposal;
@@ -49,6 +56,7 @@ public final class TestCluster implements AutoCloseable {
     this.local = local;
     this.disposal = disposal;
     this.client = connect(1);
+    OPEN.add(this);
   }
 
   /** One node of each role, with two partitions, on free ports. */
@@ -105,10 +113,14 @@ public final class TestCluster implements AutoCloseable {
 
   /** Another client, for the caller to close, with at least this many connections in all. */
   public WinnowClient connect(int connections) {
+    return connect(connections, Duration.ofMinutes(3));
+  }
+
+  private WinnowClient connect(int connections, Duration timeout) {
     var builder =
         WinnowClient.builder(access.gateways(), access.token())
             .connectionsPerGateway(Math.ceilDiv(connections, access.gateways().size()))
-            .timeout(Duration.ofMinutes(3))
+            .timeout(timeout)
             .directCallbacks();
     Path authority = access.authority();
     return (authority == null ? builder : builder.trust(authority)).connect();
@@ -151,20 +163,36 @@ public final class TestCluster implements AutoCloseable {
     return nodes().stream().filter(node -> node.role().equals(role)).toList();
   }
 
-  /** The status without its nodes, for the message of a wait that has failed. */
-  public String standing() {
-    return client.status().toBuilder().clearNodes().toString().replace('\n', ' ');
+  /** A line for each open cluster, the newest first. */
+  static String standings() {
+    return OPEN.reversed().stream().map(it -> "\n" + it.standing()).collect(Collectors.joining());
+  }
+
+  private String standing() {
+    try (WinnowClient impatient = connect(1, Duration.ofSeconds(20))) {
+      StatusReply status = impatient.status();
+      return "%s Lags in ms: analysis %d, reclaim %d, purge %d, erasure %d. Reclaimed: %d. %s"
+          .formatted(
+              status.getSummary(),
+              status.getAnalysisLagMs(),
+              status.getReclaimLagMs(),
+              status.getPurgeLagMs(),
+              status.getErasureLagMs(),
+              status.getObjectsReclaimed(),
+              status.getBlockersList());
+    } catch (WinnowException e) {
+      return "No status: " + e.getMessage();
+    }
   }
 
   public void awaitHealthy() {
     Time.await(
-        Time.PROMISE,
-        () -> "the cluster is not healthy: " + client.status().getBlockersList(),
-        () -> client.status().getHealthy());
+        Time.PROMISE, () -> "the cluster is not healthy", () -> client.status().getHealthy());
   }
 
   @Override
   public void close() {
+    OPEN.remove(this);
     client.close();
     if (disposal != null && Runtime.getRuntime().removeShutdownHook(disposal)) {
       dispose(local());

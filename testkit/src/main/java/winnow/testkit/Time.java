@@ -28,12 +28,16 @@ public final class Time {
     }
   }
 
-  /** Polls until the condition holds. {@code what} says what did not happen if time runs out. */
+  /**
+   * Polls until the condition holds. If time runs out, the failure says {@code what} did not
+   * happen, and how the open clusters stand.
+   */
   public static void await(Duration limit, Supplier<String> what, BooleanSupplier condition) {
     long start = System.nanoTime();
     while (!condition.getAsBoolean()) {
       if (since(start).compareTo(limit) > 0) {
-        throw new Violation("after %d s, %s".formatted(limit.toSeconds(), what.get()));
+        throw new Violation(
+            "after %d s, %s%s".formatted(limit.toSeconds(), what.get(), TestCluster.standings()));
       }
       sleep(POLL);
     }

@@ -81,18 +81,20 @@ class PrepareTest {
         "\"writes\":[{\"id\":\"%d\",\"version\":\"%d\"}]"
             .formatted(id, client.read(id).getVersion());
 
-    assertThat(post("prepare", "{\"requestId\":\"j1\",%s}".formatted(writes)))
+    assertThat(cluster.post("prepare", "{\"requestId\":\"j1\",%s}".formatted(writes)))
         .containsPattern("\"leaseMs\":(2\\d{4}|30000)");
-    assertThat(post("abort", "{\"requestId\":\"j1\"}")).isEqualTo("{\"tid\":\"0\"}");
-    assertThat(post("finish", "{\"requestId\":\"j1\"}")).contains("EXPIRED");
-    assertThat(post("prepare", "{\"requestId\":\"j1\",%s}".formatted(writes))).contains("EXPIRED");
-    assertThat(post("prepare", "{\"requestId\":\"j2\",\"leaseMs\":300001}")).contains("TOO_LARGE");
-    assertThat(post("finish", "{}")).contains("INVALID", "requestId is missing");
+    assertThat(cluster.post("abort", "{\"requestId\":\"j1\"}")).isEqualTo("{\"tid\":\"0\"}");
+    assertThat(cluster.post("finish", "{\"requestId\":\"j1\"}")).contains("EXPIRED");
+    assertThat(cluster.post("prepare", "{\"requestId\":\"j1\",%s}".formatted(writes)))
+        .contains("EXPIRED");
+    assertThat(cluster.post("prepare", "{\"requestId\":\"j2\",\"leaseMs\":300001}"))
+        .contains("TOO_LARGE");
+    assertThat(cluster.post("finish", "{}")).contains("INVALID", "requestId is missing");
 
-    post("prepare", "{\"requestId\":\"j3\",\"leaseMs\":\"60000\",%s}".formatted(writes));
-    assertThat(post("finish", "{\"requestId\":\"j3\"}"))
+    cluster.post("prepare", "{\"requestId\":\"j3\",\"leaseMs\":\"60000\",%s}".formatted(writes));
+    assertThat(cluster.post("finish", "{\"requestId\":\"j3\"}"))
         .contains("\"" + client.read(id).getVersion() + "\"");
-    assertThat(post("prepare", "{\"requestId\":\"j4\",%s}".formatted(writes)))
+    assertThat(cluster.post("prepare", "{\"requestId\":\"j4\",%s}".formatted(writes)))
         .contains("CONFLICT", Long.toString(id));
   }
 
@@ -211,18 +213,6 @@ class PrepareTest {
               .count();
     }
     return count;
-  }
-
-  /** Repeats the call as a client must. */
-  private String post(String call, String json) {
-    String[] reply = {""};
-    await(
-        call + " is answered",
-        () -> {
-          reply[0] = cluster.post(call, json);
-          return !reply[0].contains("UNAVAILABLE");
-        });
-    return reply[0];
   }
 
   private PrepareRequest.Builder preparing(StoredObject object, String body) {

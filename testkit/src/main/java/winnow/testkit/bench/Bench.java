@@ -273,7 +273,7 @@ final class Bench {
     Time.sleep(Duration.ofSeconds(1));
     Time.await(
         Time.PROMISE,
-        () -> "the stores have not purged: " + cluster.standing(),
+        () -> "the stores have not purged",
         () -> client.status().getPurgeLagMs() < Time.since(reclaimed).toMillis() - 1_000);
     Time.await(
         Time.PROMISE,

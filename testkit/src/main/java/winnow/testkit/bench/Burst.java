@@ -84,7 +84,7 @@ record Burst(Bench bench, Archive archive, long windowEnd, long count) {
     var seen = new AtomicLong();
     Time.await(
         Time.PROMISE,
-        () -> "the detached objects are not all reclaimed: " + bench.cluster().standing(),
+        () -> "the detached objects are not all reclaimed",
         () -> {
           long reclaimed = bench.reclaimed();
           seen.set(System.nanoTime());

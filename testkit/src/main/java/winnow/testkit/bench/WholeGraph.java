@@ -104,7 +104,7 @@ final class WholeGraph {
     WinnowClient client = bench.cluster().client();
     Time.await(
         bench.session().window().plus(Time.PROMISE),
-        () -> "reclaiming has not resumed: " + bench.cluster().standing(),
+        () -> "reclaiming has not resumed",
         () -> client.status().getPromiseKept());
     bench.awaitCaughtUp();
   }

@@ -104,7 +104,7 @@ public final class Demo {
     double enough = 0.8 * cluster.nodes("store").size() * doomed;
     Time.await(
         Time.PROMISE,
-        () -> "the stores have not given campaign's space back: " + cluster.standing(),
+        () -> "the stores have not given campaign's space back",
         () -> measureDisk() + enough <= peakDisk);
     out.progress(
         "Disk use on the three stores falls from %d MB to %d MB."
