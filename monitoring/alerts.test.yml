@@ -261,6 +261,18 @@ tests:
         exp_samples:
           - { labels: '{alertname="WinnowBackupSilent"}', value: 1 }
 
+  - name: A standby's follower stops
+    interval: 1m
+    input_series:
+      - { series: 'winnow_ledger_reachable{instance="a"}', values: 1x3 }
+      - { series: 'winnow_standby_lag_seconds{instance="a"}', values: 2 62 122 182 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 1m, exp_samples: [] }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - { labels: '{alertname="WinnowStandbyLagging"}', value: 1 }
+
   - name: a cluster that is well hides nothing of another, and gets none of its alerts
     interval: 1m
     input_series:

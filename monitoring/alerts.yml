@@ -118,6 +118,12 @@ groups:
         annotations:
           summary: The backup could restore something within the last day, and no longer can. See what it prints.
 
+      - alert: WinnowStandbyLagging
+        expr: max by (job, cluster) (winnow_standby_lag_seconds) > 120
+        labels: { severity: ticket }
+        annotations:
+          summary: The standby is over 2 minutes behind. See its status, and whether its follower and the backup run.
+
       - alert: WinnowCannotLoseARack
         # Drop this rule if the cluster has fewer than three racks by design.
         expr: min by (job, cluster) (winnow_survives_rack_loss) == 0 unless max by (job, cluster) (winnow_racks_in_maintenance) > 0

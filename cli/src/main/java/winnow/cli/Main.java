@@ -83,6 +83,7 @@ import winnow.server.node.GivenPaths;
       BackupCommand.class,
       ForgetBackupsCommand.class,
       RestoreCommand.class,
+      PromoteCommand.class,
       RestoreSubtreeCommand.class,
       ImportCommand.class,
       ExportCommand.class,

@@ -1,5 +1,10 @@
 package winnow.cli;
 
+import winnow.transfer.TransferClient;
+import winnow.ledger.StandbyCalls.Stage;
+import winnow.backup.continuous.Follower;
+import winnow.backup.storage.Patience;
+import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
@@ -21,6 +26,11 @@ import winnow.transfer.TransferFailure;
 
 @Command(name = "restore", description = "Restores a backup into a new cluster, paused.")
 final class RestoreCommand extends TransferCommand implements Reading {
+  static final String PAUSED = "Reclaiming is paused, as after every restore. Start it with 'winnow resume'.";
+
+  /** A follower waits out any outage of a bucket, and after this time the status names it. */
+  private static final Duration UNTIL_THE_STATUS_SAYS = Duration.ofSeconds(15);
+
   private static final Pattern SHARE = Pattern.compile("([1-9][0-9]{0,3})/([1-9][0-9]{0,3})");
 
   @Option(
@@ -57,6 +67,11 @@ final class RestoreCommand extends TransferCommand implements Reading {
       description = "Opens the database after all shares. Give the sum of their objects, and --at.")
   @Nullable Long finish;
 
+  @Option(
+      names = "--follow",
+      description = "Makes the cluster a standby, and applies the backup's log until 'promote'. Run again, it goes on where it was.")
+  boolean follow;
+
   @Mixin Losses losses = new Losses();
 
   @Override
@@ -66,7 +81,9 @@ final class RestoreCommand extends TransferCommand implements Reading {
 
   @Override
   public void run() {
-    if (share == null && finish == null) {
+    if (follow) {
+      follow();
+    } else if (share == null && finish == null) {
       restoreAll();
     } else if (at == null
         || checkOnly
@@ -78,11 +95,63 @@ final class RestoreCommand extends TransferCommand implements Reading {
     } else if (share != null) {
       loadShare(at, parse(share));
     } else if (finish != null) {
-      DirectClient cluster = visit();
+      DirectClient cluster = visitUnlessAStandby();
       Restore restore =
           new Restore(access.open(place, this::say), OptionalLong.of(at), Share.NONE, progress());
       sayRestored(
           "%,d objects as of TID %d".formatted(finish, at), restore.finish(cluster, finish));
+    }
+  }
+
+  @Override
+  void announceTo(DirectClient cluster) {
+    if (follow) {
+      BackupCommand.awaitAnswer(() -> cluster.call(TransferClient::partitions), this::say);
+    }
+    super.announceTo(cluster);
+  }
+
+  private DirectClient visitUnlessAStandby() {
+    DirectClient cluster = visit();
+    Stage stage = Follower.stageOf(cluster);
+    if (stage == Stage.LOADING || stage == Stage.FOLLOWING) {
+      throw new TransferFailure("this cluster is a standby; give --follow to go on");
+    }
+    return cluster;
+  }
+
+  private void follow() {
+    if (checkOnly || share != null || losses.missingAsLost || (finish != null && at == null)) {
+      throw new ParameterException(
+          spec.commandLine(),
+          "give --follow without --check, --share or --missing-as-lost, and with --finish also --at");
+    }
+    DirectClient cluster = visit();
+    if (!Follower.canFollow(cluster)) {
+      throw new TransferFailure("this cluster is of an earlier release; start a new one");
+    }
+    switch (Follower.stageOf(cluster)) {
+      case NO_STANDBY, LOADING -> loadStandby(cluster, access.open(place, this::say));
+      case FOLLOWING, PROMOTED -> {}
+    }
+    if (Follower.stageOf(cluster) == Stage.FOLLOWING) {
+      BackupFiles files = access.open(place, new Patience(UNTIL_THE_STATUS_SAYS, this::say));
+      say("Following %s until 'winnow promote'.".formatted(files));
+      new Follower(cluster, files, this::say).run(() -> true);
+    }
+    say("The standby has been promoted.");
+  }
+
+  private void loadStandby(DirectClient cluster, BackupFiles files) {
+    Restore restore =
+        at == null
+            ? Restore.interruptedOrNewest(cluster, files, progress())
+            : new Restore(files, OptionalLong.of(at), finish == null ? Share.ALL : Share.NONE, progress());
+    restore.notes().forEach(this::say);
+    say("Loading a standby as of TID %d.".formatted(restore.tid()));
+    restore.loadStandby(cluster, finish == null ? OptionalLong.empty() : OptionalLong.of(finish));
+    if (!restore.lost().isEmpty()) {
+      say("The backup has lost the bodies of these objects: " + TransferFailure.some(restore.lost()));
     }
   }
 
@@ -110,7 +179,7 @@ final class RestoreCommand extends TransferCommand implements Reading {
 
   private void sayRestored(String state, List<String> settings) {
     say("Restored " + state + ". The index is being built.");
-    say("Reclaiming is paused, as after every restore. Start it with 'winnow resume'.");
+    say(PAUSED);
     settings.forEach(this::say);
   }
 
@@ -127,7 +196,7 @@ final class RestoreCommand extends TransferCommand implements Reading {
 
   private void restoreAll() {
     BackupFiles files = access.open(place, this::say);
-    DirectClient cluster = checkOnly ? null : visit();
+    DirectClient cluster = checkOnly ? null : visitUnlessAStandby();
     String coverage = checkOnly && at == null ? "; " + checkEveryFile(files) : "";
     OptionalLong tid = at == null ? OptionalLong.empty() : OptionalLong.of(at);
     Restore restore =

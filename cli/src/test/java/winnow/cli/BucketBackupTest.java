@@ -1,5 +1,6 @@
 package winnow.cli;
 
+import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static winnow.cli.SharedCluster.await;
 import static winnow.cli.SharedCluster.command;
@@ -41,6 +42,8 @@ class BucketBackupTest extends BackedUpCluster {
   private Path key;
   private BackupFiles files;
   private Process backup;
+  private Process follower;
+  private TestCluster standby;
 
   @BeforeEach
   void startTheServer() throws IOException {
@@ -52,8 +55,9 @@ class BucketBackupTest extends BackedUpCluster {
 
   @AfterEach
   void stopTheServer() {
-    if (backup != null) {
-      backup.destroyForcibly().onExit().join();
+    Stream.of(backup, follower).filter(Objects::nonNull).forEach(it -> it.destroyForcibly().onExit().join());
+    if (standby != null) {
+      standby.close();
     }
     if (server != null) {
       server.close();
@@ -63,10 +67,14 @@ class BucketBackupTest extends BackedUpCluster {
   @Test
   void itSurvivesKillsOfItselfTheClusterAndTheServerUnderLoad() throws Exception {
     client.operator().setGrace(LONG_GRACE);
+    standby = TestCluster.throwaway(scratch, TestCluster.smallest().grace(GRACE));
+    Object[] follow = {"restore", "--follow", "--dir", standby.local().dir(), "--from", url};
     ModelledLoad load = new ModelledLoad(client);
     try (load) {
       backup = start("backup", "--dir", dir(), "--to", url, "--base-every", "5s");
       awaitBackedUp(load);
+      follower = start(follow);
+      awaitFollowed(load);
       client.operator().setGrace(GRACE);
       await("orphans go", () -> client.status().getObjectsReclaimed() > 0);
 
@@ -79,6 +87,12 @@ class BucketBackupTest extends BackedUpCluster {
       client.operator().setGrace(LONG_GRACE);
       backup = start("backup", "--dir", dir(), "--to", url, "--base-every", "5s");
       awaitBackedUp(load);
+      awaitFollowed(load);
+
+      follower.destroyForcibly().waitFor();
+      follower = start(follow);
+      standby.nodes().forEach(node -> standby.local().kill(node.name()));
+      standby.local().up();
 
       List<TestCluster.Node> nodes = live.nodes();
       nodes.forEach(node -> live.local().kill(node.name()));
@@ -98,6 +112,11 @@ class BucketBackupTest extends BackedUpCluster {
 
     assertThat(notes()).contains("are not covered").doesNotContain("no longer count");
     assertThat(run("restore", "--check", "--from", url).err()).isEmpty();
+    assertThat(notes()).contains("has a gap after TID");
+    long last = load.states.lastKey();
+    assertThat(command("promote", "--dir", standby.local().dir(), "--at-least", last, "--timeout", "2m").err()).isEmpty();
+    assertThat(follower.waitFor()).as(notes()).isZero();
+    load.assertIsAt(last, standby.client());
     for (Catalog.Covered range : Catalog.read(files).coverage()) {
       var covered = load.states.subMap(range.from(), true, range.through(), true);
       if (!covered.isEmpty()) {
@@ -193,6 +212,16 @@ class BucketBackupTest extends BackedUpCluster {
         () -> {
           assertThat(backup.isAlive()).as(notes()).isTrue();
           return client.status().getBackupTid() >= tid;
+        });
+  }
+
+  private void awaitFollowed(ModelledLoad load) {
+    long tid = load.states.lastKey();
+    await(
+        "the standby has TID " + tid,
+        () -> {
+          assertThat(follower.isAlive()).as(notes()).isTrue();
+          return standby.client().status().getStandbyTid() >= tid;
         });
   }
 

@@ -1,5 +1,6 @@
 package winnow.store;
 
+import winnow.model.log.Replayed;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import winnow.model.log.Write;
@@ -73,6 +74,17 @@ public record Contents(
   /** Writes a version that another database wrote at {@code originalVersion}. */
   public void writeImported(long tid, long originalVersion, Write write) {
     write(tid, originalVersion, write, segments.append(write.body()));
+  }
+
+  /** Writes a standby's next version of an object, whichever it had before. */
+  public void writeReplayed(long tid, Replayed.Version version) {
+    Header present = headers.get(version.id());
+    Write write = version.replacing(present == null ? new long[0] : present.refs(rows));
+    if (version.isLost()) {
+      writeLost(tid, write);
+    } else {
+      writeImported(tid, version.original(), write);
+    }
   }
 
   /** Whether a copy that is being filled has yet to get the newest version of an object. */

@@ -1,5 +1,6 @@
 package winnow.store;
 
+import winnow.model.log.Replayed;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
@@ -178,11 +179,14 @@ final class Store implements PartitionState<StoreKind.Writes> {
       unknownLists.before(tid, write);
       contents.write(tid, write);
     }
+    for (Replayed.Version version : share.replayed()) {
+      contents.writeReplayed(tid, version);
+    }
   }
 
   @Override
   public Expansion expansionOf(StoreKind.Writes share) {
-    long pages = HeaderPage.mostBytesRewrittenBy(share.writes());
+    long pages = HeaderPage.mostBytesRewrittenBy(share.replayed().isEmpty() ? share.writes() : Replayed.asWrites(share.replayed()));
     Expansion sum = new Expansion(pages, pages);
     for (Write write : share.writes()) {
       if (write.isEdit() && !contents.lacksListOf(write.id())) {
@@ -202,8 +206,13 @@ final class Store implements PartitionState<StoreKind.Writes> {
                 .flatMap(it -> it.writes().stream())
                 .filter(write -> !write.isEdit() || write.previousRefs().length > 0)
                 .mapToLong(Write::id));
+    long[] replayed =
+        shares.stream().flatMap(it -> it.replayed().stream()).mapToLong(Replayed.Version::id).toArray();
     return () -> {
       new ObjectsAhead(replica, contents).references(ids, needed::contains);
+      if (replayed.length > 0) {
+        new ObjectsAhead(replica, contents).references(replayed);
+      }
       replica.rows().readAhead(dying.toArray(), replica.reclaimed()::isFolded);
     };
   }

@@ -1,5 +1,7 @@
 package winnow.store;
 
+import java.util.stream.Collectors;
+import winnow.model.log.Replayed;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -35,8 +37,13 @@ public final class StoreKind implements ReplicaKind<StoreKind.Writes> {
    *     what it replaced once its window has ended
    * @param aheadOf 0, or the TID of the commit in parts to which these belong. That is their
    *     version, so no snapshot shows them until the copy has applied all its parts
+   * @param replayed in a standby, what takes the place of the writes
    */
-  public record Writes(List<Write> writes, @Since(6) boolean isPlain, @Since(6) long aheadOf) {
+  public record Writes(List<Write> writes, @Since(6) boolean isPlain, @Since(6) long aheadOf, @Since(6) List<Replayed.Version> replayed) {
+    public Writes(List<Write> writes, boolean isPlain, long aheadOf) {
+      this(writes, isPlain, aheadOf, List.of());
+    }
+
     public Writes(List<Write> writes, boolean isPlain) {
       this(writes, isPlain, 0);
     }
@@ -77,6 +84,11 @@ public final class StoreKind implements ReplicaKind<StoreKind.Writes> {
       byPartition(all, partitions)
           .forEach(
               (partition, writes) -> shares.add(partition, new Writes(writes, isPlain, commit)));
+    } else if (record instanceof Replayed(List<Replayed.Version> all)) {
+      // Nothing that a standby replaces can be undone, so it goes when its window ends.
+      all.stream()
+          .collect(Collectors.groupingBy(it -> Ids.partition(it.id(), partitions), TreeMap::new, Collectors.toList()))
+          .forEach((partition, own) -> shares.add(partition, new Writes(List.of(), true, 0, own)));
     }
   }
 

@@ -1,5 +1,6 @@
 package winnow.backup.continuous;
 
+import java.util.function.LongConsumer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -53,8 +54,13 @@ record BackedUpState(
   private static final String DONE_WITHOUT =
       ". An earlier base and the log are used instead. Rename that file, so that the backup notices it.";
 
-  /** What one reading found. {@code lost} have an empty body in place of their own. */
-  record Found(IdSet objects, ReclaimedSet reclaimed, IdSet lost) {}
+  /**
+   * What one reading found.
+   *
+   * @param lost have an empty body in place of their own
+   * @param swept {@code reclaimed} has the ids of every sweep up to this TID, and of no other
+   */
+  record Found(IdSet objects, ReclaimedSet reclaimed, IdSet lost, AtomicLong swept) {}
 
   /** Which objects a reading is for, and which files and parts it needs for them. */
   private record Scope(IntPredicate partitions, LongPredicate ids, Selection selection) {}
@@ -159,6 +165,17 @@ record BackedUpState(
     return read(Share.ALL, receiver);
   }
 
+  /** The same, for one who must hear of a lost body just before its object comes. */
+  Found read(Consumer<List<BulkCalls.Item>> receiver, LongConsumer lost) {
+    return read(
+        scopeOf(Share.ALL),
+        receiver,
+        id -> {
+          lost.accept(id);
+          return true;
+        });
+  }
+
   /** The same for the objects of some partitions. It finds the reclaimed ids of all. */
   Found read(Share share, Consumer<List<BulkCalls.Item>> receiver) {
     return read(scopeOf(share), receiver, _ -> true);
@@ -214,7 +231,7 @@ record BackedUpState(
 
   private Found read(
       Scope scope, Consumer<List<BulkCalls.Item>> receiver, LongPredicate mayBeLost) {
-    Found found = new Found(new IdSet(), new ReclaimedSet(), new IdSet());
+    Found found = new Found(new IdSet(), new ReclaimedSet(), new IdSet(), new AtomicLong(scans().stream().mapToLong(Stretch::reclaimedThrough).max().orElse(0)));
     List<BulkCalls.Version> lost = new ArrayList<>();
     Consumer<Piece> taker = piece -> receiver.accept(take(piece, scope, found, lost));
     // A scan's reclaimed ids are newer than the first part of its stretch's log.
@@ -351,6 +368,7 @@ record BackedUpState(
     synchronized (found) {
       if (piece instanceof Piece.Reclaimed gone) {
         found.reclaimed().addAll(gone.ids());
+        found.swept().accumulateAndGet(gone.after() + 1, Math::max);
       } else if (piece instanceof Piece.Versions page) {
         for (BulkCalls.Version version : page.versions().reversed()) {
           long id = version.item().id();

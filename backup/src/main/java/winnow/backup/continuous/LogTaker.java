@@ -46,6 +46,8 @@ record LogTaker(
   /** One commit may have millions. */
   private static final int IDS_A_CALL = 1 << 16;
 
+  private static final long IDLE_NOTE_MICROS = 5_000_000;
+
   private record Wanted(LongArrayList ids, LongArrayList tids) {
     /** Each object's versions then stand together, so a store can give most of them as edits. */
     void sort() {
@@ -86,7 +88,11 @@ record LogTaker(
     seen.add(newest.end());
     folder.catalog().toScan().forEach(it -> it.scan().seen().forEach(seen::add));
     if (head.through() == newest.lastCommit() && isEmpty(news(head.place()))) {
-      return isKept(seen, true);
+      boolean isKept = isKept(seen, true);
+      if (isKept) {
+        noteIdle(stretch, newest.position());
+      }
+      return isKept;
     }
     Optional<List<ChangePage.Change>> commits = commits(head.through(), newest);
     try (LogWriter.Step file = writer.begin(stretch)) {
@@ -107,10 +113,18 @@ record LogTaker(
       } else {
         long through = commits.get().isEmpty() ? head.through() : commits.get().getLast().tid();
         sweepsIn(news).forEach(it -> file.add(new Piece.Reclaimed(it.tid() - 1, it.ids())));
+        file.add(new Piece.StepEnd(through));
         file.finish(log -> folder.update(stretch, it -> it.logged(headAt(through, news), log)));
         return through >= newest.lastCommit();
       }
       return false;
+    }
+  }
+
+  /** So a standby can tell a database without commits from a backup that has stopped. */
+  private void noteIdle(Stretch stretch, long position) {
+    if (position - stretch.head().currentAt() >= IDLE_NOTE_MICROS) {
+      folder.update(stretch, it -> it.logged(it.head().stillCurrentAt(position), it.log()));
     }
   }
 
@@ -230,6 +244,6 @@ record LogTaker(
   private static Stretch.Head headAt(long through, BackupCalls.News news) {
     var place = new BackupCalls.Place(news.newest().position(), news.reclaimedInAll());
     return new Stretch.Head(
-        through, place, news.newest().idOnTheLine(), news.newest().term(), news.gaps());
+        through, place, news.newest().idOnTheLine(), news.newest().term(), news.gaps(), through >= news.newest().lastCommit() ? news.newest().position() : 0);
   }
 }

@@ -1,5 +1,7 @@
 package winnow.backup.continuous;
 
+import winnow.ledger.StandbyCalls;
+import winnow.model.Standby;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -172,6 +174,29 @@ public final class Restore {
           load.addMissing(dangling);
           open(cluster, load, objects() + dangling.size());
           return settings;
+        });
+  }
+
+  /**
+   * Loads it like {@link #loadInto}, but as a standby for a {@link Follower}. With {@code
+   * loadedInShares}, it only ends the load, like {@link #finish}.
+   */
+  public void loadStandby(DirectClient cluster, OptionalLong loadedInShares) {
+    requireNoneMissing();
+    long objects = loadedInShares.orElse(objects());
+    Standby start = BackupReplay.start(state, ids.swept().get(), objects);
+    inAnImport(
+        cluster,
+        load -> {
+          if (cluster.askLedger(new StandbyCalls.Begin(load.tid(), start))
+              instanceof StandbyCalls.Refused(String reason)) {
+            throw new TransferFailure(reason);
+          }
+          if (loadedInShares.isEmpty()) {
+            send(load);
+          }
+          open(cluster, load, objects);
+          return true;
         });
   }
 

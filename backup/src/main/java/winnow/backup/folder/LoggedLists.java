@@ -21,7 +21,7 @@ import winnow.store.objects.OldList;
  * come in order, and those of different objects may come from several threads.
  */
 final class LoggedLists {
-  private static final int LEAST_REFS = 64;
+  static final int LEAST_REFS = 64;
   private static final long MOST_BYTES = 64 << 20;
 
   /** A reader goes backwards, and holds every sequel in memory until it comes to the whole list. */

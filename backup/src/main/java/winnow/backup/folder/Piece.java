@@ -89,6 +89,11 @@ public sealed interface Piece {
   @Tag(2)
   record Reclaimed(long after, IdSet ids) implements Piece {}
 
+  /** Comes last in each step of the log, which then has every commit through this TID. */
+  @Tag(103)
+  @Since(6)
+  record StepEnd(long through) implements Piece {}
+
   /** Came last in an {@link OldFile} that is not of the log. */
   @Tag(3)
   record End() implements Piece {}

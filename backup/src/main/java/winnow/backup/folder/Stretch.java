@@ -52,15 +52,20 @@ public record Stretch(
    *
    * @param term the one that the place is in
    * @param gaps oldest first. A TID inside one may be of commits that the ledger has lost
+   * @param currentAt the database had no later commit at this TID; 0 if none such is known
    */
   public record Head(
       long through,
       BackupCalls.Place place,
       long nextId,
       @Since(3) long term,
-      @Since(3) List<Topology.Gap> gaps) {
+      @Since(3) List<Topology.Gap> gaps, @Since(6) long currentAt) {
     public Head(long through, BackupCalls.Place place, long nextId, long term) {
-      this(through, place, nextId, term, List.of());
+      this(through, place, nextId, term, List.of(), 0);
+    }
+
+    public Head stillCurrentAt(long tid) {
+      return new Head(through, place, nextId, term, gaps, tid);
     }
 
     public Position position() {
@@ -87,7 +92,7 @@ public record Stretch(
    */
   public record LogFile(
       long after, long begunMs, Extent durable, @Since(6) long key, @Since(6) int parts) {
-    boolean isOld() {
+    public boolean isOld() {
       return key == 0;
     }
   }
@@ -118,8 +123,19 @@ public record Stretch(
             .filter(gap -> gap.before() > start.tid())
             .distinct()
             .toList();
-    var next = new Head(newHead.through(), newHead.place(), newHead.nextId(), newHead.term(), gaps);
+    var next = new Head(newHead.through(), newHead.place(), newHead.nextId(), newHead.term(), gaps, newHead.currentAt());
     return new Stretch(start, wholeFrom, scannedMs, next, newLog, scan, damaged, hasRescued);
+  }
+
+  /** As if its log ended with the first file that has every commit through the TID. */
+  public Stretch endingSoonAfter(long tid) {
+    for (int i = 1; i < log.size(); i++) {
+      if (log.get(i).after() >= tid) {
+        var end = new Head(log.get(i).after(), head.place(), head.nextId(), head.term());
+        return logged(end, log.subList(0, i));
+      }
+    }
+    return this;
   }
 
   public Stretch withDamage() {

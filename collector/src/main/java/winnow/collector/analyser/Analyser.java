@@ -1,5 +1,6 @@
 package winnow.collector.analyser;
 
+import winnow.model.log.Replayed;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
@@ -27,7 +28,7 @@ public final class Analyser {
   public static void split(LogRecord record, int partitions, ReplicaKind.Shares<Share> shares) {
     switch (record) {
       case Commit commit -> split(commit.graph(), partitions, shares);
-      case CommitPart _ -> {}
+      case CommitPart _, Replayed _ -> {}
       case CollectorRecord.Suspect suspect ->
           suspect
               .ids()

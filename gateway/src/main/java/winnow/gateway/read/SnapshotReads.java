@@ -85,8 +85,8 @@ public final class SnapshotReads {
     }
     // An import makes objects without commits, so there is no snapshot of it, nor from before it.
     LedgerState.Import load = located.lastImport();
-    if (load.open() && at >= load.tid()) {
-      throw importUnderWay();
+    if (load.isStandby() || (load.open() && at >= load.tid())) {
+      throw new Unavailable(load.describeOpen());
     }
     if (!load.open() && at != 0 && at < load.tid()) {
       throw Refusal.ofLostHistory(at);
@@ -171,10 +171,6 @@ public final class SnapshotReads {
       objects.add(object == null ? rest.next() : object);
     }
     return objects;
-  }
-
-  private static Unavailable importUnderWay() {
-    return new Unavailable("an import is under way; if it has failed, run it again");
   }
 
   private static Unavailable outlastedTheWindow() {

@@ -1,5 +1,7 @@
 package winnow.ledger.feed;
 
+import winnow.model.log.LedgerRecord;
+import winnow.model.log.Replayed;
 import java.util.ArrayList;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -53,7 +55,7 @@ public final class ChangeHistory {
     for (Entry entry : batch.entries()) {
       if (entry.record() instanceof Commit commit) {
         recent.commits().add(new ChangePage.Change(entry.tid(), commit.writtenIds()));
-      } else if (entry.record() instanceof Notice.Base) {
+      } else if (entry.record() instanceof Notice.Base || entry.record() instanceof Replayed || entry.record() instanceof LedgerRecord.Promoted) {
         // An import makes objects without commits, so no subscriber may pass over it.
         recent = startAfter(entry.tid());
       } else {

@@ -90,7 +90,7 @@ final class ClusterController {
                 position -> state.history().ageMs(position, state.clockMs()),
                 shortOfSpace,
                 patience)
-            .next(state.cut());
+            .next(state.cut(), state.lastImport().isStandby());
     if (!cut.equals(state.cut())) {
       sequencer.append(cut);
     }

@@ -1,5 +1,7 @@
 package winnow.ledger.leader;
 
+import winnow.model.log.LogRecord;
+import winnow.model.log.LedgerRecord;
 import java.util.BitSet;
 import winnow.ledger.ImportCalls;
 import winnow.ledger.ImportCalls.Answer;
@@ -13,6 +15,7 @@ import winnow.model.log.SweepRecord;
 
 /** Brackets an import with Loading and Base. The objects themselves never pass through the log. */
 final class Imports {
+  private static final int IDS_A_RECORD = 1 << 20;
 
   private final Sequencer sequencer;
   private final LedgerState state;
@@ -23,6 +26,7 @@ final class Imports {
   // As they will be once all that is appended has committed.
   private LedgerState.Import current;
   private long reclaimed;
+  private boolean endsInAStandby;
 
   Imports(
       Sequencer sequencer,
@@ -37,6 +41,20 @@ final class Imports {
     this.sweeps = sweeps;
     current = state.lastImport();
     reclaimed = state.totals().objectsReclaimed();
+    endsInAStandby = state.followed().isPresent();
+  }
+
+  LedgerState.Import current() {
+    return current;
+  }
+
+  /** Whether the import that began at this TID has yet to get its Base. */
+  boolean isLoading(long tid) {
+    return current.open() && !current.isStandby() && tid == current.tid();
+  }
+
+  void endInAStandby() {
+    endsInAStandby = true;
   }
 
   Answer begin(ImportCalls.Begin request) {
@@ -46,6 +64,9 @@ final class Imports {
       current = new LedgerState.Import(request.load(), tid, true);
     }
     boolean same = current.tid() != 0 && current.load() == request.load();
+    if (current.isStandby()) {
+      return refuse("this cluster is a standby; go on with 'winnow restore --follow'");
+    }
     if (current.open()) {
       return same
           ? accept()
@@ -61,20 +82,31 @@ final class Imports {
   }
 
   Answer reclaim(ImportCalls.Reclaim request) {
-    if (!current.open() || request.tid() != current.tid() || request.before() > reclaimed) {
+    if (!isLoading(request.tid()) || request.before() > reclaimed) {
       return refuse("this is not the next step of an import that is under way");
     }
     if (request.before() == reclaimed) {
-      IdSet ids = request.ids();
-      BitSet partitions = new BitSet();
-      ids.forEachBlock(id -> partitions.set(state.topology().partitionOf(id)));
-      // If the term ends between the two, the next leader's first record forgets the set.
-      long sweep = sequencer.append(tid -> new SweepRecord.Condemn(tid, ids)).tid();
-      sequencer.append(
-          new SweepRecord.Execute(sweep, ids.size(), 0, partitions.stream().toArray()));
-      reclaimed += ids.size();
+      appendReclaiming(request.ids(), /* lazy= */ false);
+      reclaimed += request.ids().size();
     }
     return accept();
+  }
+
+  /**
+   * For ids that another database has reclaimed, so no gate is asked. If the term ends before the
+   * Execute, the next leader's first record forgets the set.
+   */
+  void appendReclaiming(IdSet ids, boolean lazy) {
+    BitSet partitions = new BitSet();
+    ids.forEachBlock(id -> partitions.set(state.topology().partitionOf(id)));
+    IdSet rest = ids.copy();
+    IdSet first = rest.take(IDS_A_RECORD);
+    long sweep = sequencer.append(tid -> new SweepRecord.Condemn(tid, first)).tid();
+    while (!rest.isEmpty()) {
+      sequencer.append(new SweepRecord.Condemn(sweep, rest.take(IDS_A_RECORD)));
+    }
+    sequencer.append(
+        new SweepRecord.Execute(sweep, ids.size(), 0, partitions.stream().toArray(), lazy));
   }
 
   Answer finish(ImportCalls.Finish request) {
@@ -82,16 +114,27 @@ final class Imports {
     if (request.tid() != current.tid()) {
       return refuse("no import began at " + request.tid());
     }
-    if (current.open()) {
-      // Clients may bring TIDs of the database that this one is restored from.
-      Topology topology = state.topology();
-      controller.append(
-          topology.withAmbiguityBelow(Math.max(topology.ambiguousBelow(), current.tid())));
-      sweeps.pause(new Notice.Pause(request.pauseReason()));
-      admission.reopen(sequencer.append(request.base()).tid(), request.base().nextId());
-      current = new LedgerState.Import(current.load(), current.tid(), false);
+    if (isLoading(request.tid()) && endsInAStandby) {
+      long end = sequencer.append(request.base()).tid();
+      current = new LedgerState.Import(current.load(), current.tid(), true, end);
+    } else if (isLoading(request.tid())) {
+      open(current.tid(), request.pauseReason(), request.base(), request.base().nextId());
     }
     return accept();
+  }
+
+  /** No other topology may be on its way. */
+  void promote(LedgerRecord.Promoted record, String pauseReason) {
+    open(sequencer.newest(), pauseReason, record, record.nextId());
+  }
+
+  /** Clients may bring TIDs below {@code ownFrom} from the database that this one replaces. */
+  private void open(long ownFrom, String pauseReason, LogRecord opening, long nextId) {
+    Topology topology = state.topology();
+    controller.append(topology.withAmbiguityBelow(Math.max(topology.ambiguousBelow(), ownFrom)));
+    sweeps.pause(new Notice.Pause(pauseReason));
+    admission.reopen(sequencer.append(opening).tid(), nextId);
+    current = new LedgerState.Import(current.load(), current.tid(), false);
   }
 
   private Answer accept() {

@@ -1,5 +1,6 @@
 package winnow.ledger.leader;
 
+import winnow.ledger.StandbyCalls;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
@@ -98,6 +99,7 @@ public final class Leader {
   private final Submissions submissions;
   private final TimeAnswers times;
   private final Imports imports;
+  private final StandbyReplay standby;
   private final Backups backups;
   private final LostHistoryDetector histories;
   private final Sequencer.Appended firstRecord;
@@ -157,6 +159,12 @@ public final class Leader {
     router.serve(ImportCalls.Begin.class, (it, step) -> it.imports.begin(step));
     router.serve(ImportCalls.Reclaim.class, (it, step) -> it.imports.reclaim(step));
     router.serve(ImportCalls.Finish.class, (it, step) -> it.imports.finish(step));
+    router.serve(StandbyCalls.Get.class, (it, _) -> it.standby.get());
+    router.serve(StandbyCalls.Begin.class, (it, request) -> it.standby.begin(request));
+    router.serve(StandbyCalls.Claim.class, (it, request) -> it.standby.claim(request));
+    router.serve(StandbyCalls.Step.class, (it, step) -> it.standby.step(step));
+    router.serve(StandbyCalls.Mark.class, (it, _) -> it.standby.mark());
+    router.serve(StandbyCalls.Promote.class, (it, _) -> it.standby.promote());
     router.serve(BackupCalls.GetNews.class, (it, request) -> it.backups.news(request));
     router.serve(Safeguards.Get.class, (it, _) -> it.backups.safeguards());
     router.serve(BackupCalls.Report.class, (it, report) -> it.backups.hear(report));
@@ -291,6 +299,7 @@ public final class Leader {
         new ClusterController(
             sequencer, state, roster, lags, founding, host.tuning(LogPatience.STANDARD));
     imports = new Imports(sequencer, state, admission, sweeps, controller);
+    standby = new StandbyReplay(loop, sequencer, state, imports, backpressure, sweeps, controller);
     histories = new LostHistoryDetector(sequencer, state, controller, sweeps, start.term());
     submissions =
         new Submissions(sequencer, state, histories, admission, throttle, sweeps, wrongIndex);
@@ -438,6 +447,6 @@ public final class Leader {
     controller.recordAnalysis();
     return new StatusReport(
             state, roster, peers, asked, sweeps.describe(), holders.describe(state.clockMs()))
-        .build(unconfirmed, lags, relinks.obstacle(), backups.describe(), members.obstacle());
+        .build(unconfirmed, lags, relinks.obstacle(), backups.describe(), standby.describe(), members.obstacle());
   }
 }

@@ -1,5 +1,6 @@
 package winnow.ledger.leader;
 
+import winnow.model.log.Replayed;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.function.DoubleSupplier;
@@ -210,12 +211,13 @@ public final class Sequencer {
   }
 
   private static long roughSize(LogRecord record) {
-    if (record instanceof LedgerRecord.Ordered) {
-      return 0; // It never opens a batch, so it commits together with the order's own record.
+    if (record instanceof LedgerRecord.Ordered || record instanceof LedgerRecord.Followed) {
+      return 0; // It never opens a batch, so it commits together with the record that it is about.
     }
     return 64
         + switch (record) {
           case Commit commit -> commit.bytes();
+          case Replayed objects -> objects.bytes();
           case LedgerRecord.Prepared prepared -> prepared.bytes();
           case LedgerRecord.Staged part -> part.content().length;
           case LedgerRecord.Validated part -> part.bytes();

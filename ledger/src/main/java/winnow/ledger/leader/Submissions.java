@@ -90,7 +90,7 @@ final class Submissions {
   private boolean mayBegin(Notice.Rebuild build) {
     boolean namesTheLast =
         state.position() >= markedAt && build.replaces() == state.rebuild().attempt();
-    return state.rebuild().wanted() && namesTheLast;
+    return state.rebuild().wanted() && namesTheLast && !state.lastImport().isStandby();
   }
 
   private Sequencer.Appended begin(Notice.Rebuild build) {

@@ -70,6 +70,11 @@ public final class Survival {
     jobs.add(new Job(Role.GATEWAY, 0, gateways.size(), gateways));
   }
 
+  /** For a standby, whose collectors have nothing to do. */
+  public void leaveOutTheIndex() {
+    jobs.removeIf(job -> job.role() == Role.COLLECTOR);
+  }
+
   /**
    * Those whose loss would leave a partition fewer than so many copies, or stop another job. Nodes
    * come before racks. A job that has no sound node left gives an entry with no name.

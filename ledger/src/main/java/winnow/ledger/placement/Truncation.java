@@ -33,9 +33,10 @@ public record Truncation(
   /** The same for a store. Its part of the log has bodies, which must be erased in ten minutes. */
   private static final long MAX_STORE_PIN_MS = 420_000;
 
-  public Cut next(Cut last) {
+  /** A standby has no index, so its log waits for none. */
+  public Cut next(Cut last, boolean isStandby) {
     long stores = advance(last.stores(), Role.STORE);
-    long index = advance(last.index(), Role.COLLECTOR);
+    long index = isStandby ? stores : advance(last.index(), Role.COLLECTOR);
     boolean indexIsNear = spanMs(index, stores) < NEAR_MS;
     if (indexIsNear && !shortOfSpace) {
       // Cutting past the index means archiving, which is wasted on an index that is nearly there.

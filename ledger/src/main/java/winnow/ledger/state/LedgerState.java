@@ -1,5 +1,6 @@
 package winnow.ledger.state;
 
+import winnow.model.log.Replayed;
 import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
@@ -48,6 +49,18 @@ public final class LedgerState {
     public Import(long load, long tid, boolean open) {
       this(load, tid, open, 0);
     }
+
+    /** A standby's import stays open from its end until the promotion. */
+    public boolean isStandby() {
+      return open && end != 0;
+    }
+
+    /** Why nothing can be read or committed while it is open. */
+    public String describeOpen() {
+      return isStandby()
+          ? "this cluster is a standby, and takes no reads or commits until 'winnow promote'"
+          : "an import is under way; if it has failed, run it again";
+    }
   }
 
   private final RecentRequests requests;
@@ -84,6 +97,7 @@ public final class LedgerState {
   private LedgerRecord.RescueRefused refusedRescue;
   private RefusedLinks refusedLinks;
   private Import lastImport;
+  private Optional<LedgerRecord.Followed> followed;
   private Cut cut;
   private Analysed analysed;
   private LastAudit lastAudit;
@@ -128,6 +142,7 @@ public final class LedgerState {
     refusedRescue = saved.refusedRescue();
     refusedLinks = saved.refusedLinks();
     lastImport = saved.lastImport();
+    followed = saved.followed().stream().findAny();
     nodes = new PlacedNodes(saved.topology(), clockMs());
     cut = saved.cut();
     analysed = saved.analysed();
@@ -171,7 +186,8 @@ public final class LedgerState {
         unswept,
         refusedRescue,
         members,
-        refusedLinks());
+        refusedLinks(),
+ followed.stream().toList());
   }
 
   void apply(Batch batch) {
@@ -203,6 +219,7 @@ public final class LedgerState {
           staged.committed(position, commit);
           metadata.add(position, commit.metadata());
         }
+        case Replayed _ -> lastCommit = position;
         case SweepRecord record -> apply(record);
         case Notice notice -> apply(notice);
         case LedgerRecord record -> apply(record);
@@ -273,7 +290,7 @@ public final class LedgerState {
       }
       case Notice.Base base -> {
         index.wantBuild("data was imported", new IdSet());
-        lastImport = new Import(lastImport.load(), lastImport.tid(), false, position);
+        lastImport = new Import(lastImport.load(), lastImport.tid(), followed.isPresent(), position);
         lastCommit = position;
         ids.apply(position, base);
       }
@@ -313,6 +330,13 @@ public final class LedgerState {
       case LedgerRecord.Detached report -> detached = report.summary();
       case LedgerRecord.BodiesHoldIds _ -> bodiesHoldIdsAt = position;
       case LedgerRecord.BackedUp report -> backups.apply(report);
+      case LedgerRecord.Followed next -> followed = Optional.of(next);
+      case LedgerRecord.Promoted promoted -> {
+        index.wantBuild("the standby was promoted", new IdSet());
+        lastImport = new Import(lastImport.load(), position, false, position);
+        lastCommit = position;
+        ids.apply(new LedgerRecord.SkipIds(Math.max(ids.next(), promoted.nextId()), position));
+      }
       case LedgerRecord.ForgetBackups _ -> backups.forget();
       case LedgerRecord.RescueRefused next -> refusedRescue = next;
       case LedgerRecord.LinksRefused refusal ->
@@ -562,6 +586,11 @@ public final class LedgerState {
 
   public Import lastImport() {
     return lastImport;
+  }
+
+  /** Empty unless this cluster is a standby, or has been one. */
+  public Optional<LedgerRecord.Followed> followed() {
+    return followed;
   }
 
   /** Consensus keeps these lists in entries of its own. */

@@ -1,5 +1,6 @@
 package winnow.ledger.state;
 
+import winnow.model.log.Replayed;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -201,6 +202,7 @@ public final class Questions {
           mostObjects += write.creates() ? 1 : 0;
         }
       }
+      case Replayed objects -> mostObjects += objects.versions().size();
       case SweepRecord.Execute execute ->
           mostObjects = Math.max(1, mostObjects - execute.objects());
       case Notice.Base base -> mostObjects = 1 + Arrays.stream(base.objects()).sum();

@@ -56,7 +56,8 @@ record SavedState(
     @Since(5) UnsweptCommits unswept,
     @Since(5) LedgerRecord.RescueRefused refusedRescue,
     @Since(6) LedgerMembers members,
-    @Since(6) RefusedLinks refusedLinks) {
+    @Since(6) RefusedLinks refusedLinks,
+    @Since(6) List<LedgerRecord.Followed> followed) {
   static final SavedState START =
       new SavedState(
           Rebuild.NONE,
@@ -92,5 +93,6 @@ record SavedState(
           UnsweptCommits.NONE,
           LedgerRecord.RescueRefused.NONE,
           LedgerMembers.NONE,
-          RefusedLinks.NONE);
+          RefusedLinks.NONE,
+ List.of());
 }

@@ -187,7 +187,7 @@ class PlannerTest {
   private long cut() {
     LedgerRecord.Cut cut =
         new Truncation(topology, roster, position -> -position / 1_000, false, LogPatience.STANDARD)
-            .next(new LedgerRecord.Cut(0, 0));
+            .next(new LedgerRecord.Cut(0, 0), false);
     assertThat(cut.index()).as("no collector has reported").isZero();
     return cut.stores();
   }

@@ -80,6 +80,7 @@ public record Batch(long previous, List<Entry> entries) {
                     switch (entry.record()) {
                       case Commit commit -> new Entry(entry.tid(), commit.withoutBodies());
                       case CommitPart part -> new Entry(entry.tid(), part.withoutBodies());
+                      case Replayed _ -> new Entry(entry.tid(), Replayed.NOTHING);
                       case LedgerRecord.Validated part ->
                           new Entry(entry.tid(), part.withoutContent());
                       case LedgerRecord.Prepared prepared ->

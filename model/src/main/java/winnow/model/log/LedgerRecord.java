@@ -1,5 +1,6 @@
 package winnow.model.log;
 
+import winnow.model.Standby;
 import java.util.ArrayList;
 import java.util.List;
 import winnow.model.IdSet;
@@ -402,6 +403,21 @@ public sealed interface LedgerRecord extends LogRecord {
    */
   @Tag(70)
   record ConfiguredGrace(long graceMs) implements LedgerRecord {}
+
+  /**
+   * How far a standby has got. The first of these makes the open import end in a standby.
+   *
+   * @param follower a random name for the process that may take the next step
+   * @param step how many that process has taken
+   */
+  @Since(6)
+  @Tag(181)
+  record Followed(long follower, long step, Standby standby) implements LedgerRecord {}
+
+  /** A standby becomes an open database. Like an import's Base, it counts as a commit. */
+  @Since(6)
+  @Tag(182)
+  record Promoted(long nextId) implements LedgerRecord {}
 
   /** Drops every backup's last report. */
   @Tag(104)

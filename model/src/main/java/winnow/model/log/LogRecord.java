@@ -2,4 +2,4 @@ package winnow.model.log;
 
 /** Anything that the log holds. Stores and index replicas are deterministic functions of these. */
 public sealed interface LogRecord
-    permits Commit, CommitPart, Notice, SweepRecord, CollectorRecord, LedgerRecord {}
+    permits Commit, CommitPart, Replayed, Notice, SweepRecord, CollectorRecord, LedgerRecord {}

@@ -61,7 +61,8 @@ public record Status(
     Transactions prepared,
     Slowed slowed,
     int clusterVersion,
-    @Since(6) Resilience resilience) {
+    @Since(6) Resilience resilience,
+ @Since(6) Standby standby) {
 
   /**
    * How the cluster stands against the loss of nodes.
@@ -153,6 +154,16 @@ public record Status(
    */
   public record Backup(long tid, long lagMs, long founded) {
     public static final Backup NONE = new Backup(0, 0, 0);
+  }
+
+  /**
+   * How far a standby has followed its primary.
+   *
+   * @param tid the primary's newest commit that it has, or 0 if this is no standby
+   * @param lagMs since the last moment of which it is known to have all the primary's commits
+   */
+  public record Standby(long tid, long lagMs) {
+    public static final Standby NONE = new Standby(0, 0);
   }
 
   /** The transactions that hold locks: how many, and the oldest of them. */

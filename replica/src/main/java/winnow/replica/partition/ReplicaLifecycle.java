@@ -38,6 +38,10 @@ final class ReplicaLifecycle<S> {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaLifecycle.class);
   static final long RETRY_MS = 500;
   private static final int LOOKS_FOR_A_PEER = 6;
+
+  /** A standby's index has no copy for as long as it is one. */
+  private static final long WARN_EVERY_MS = 600_000;
+
   private static final int LOOKS_AT_SPACE = 4;
   private static final long REPAIR_RETRY_MS = 5_000;
 
@@ -51,6 +55,7 @@ final class ReplicaLifecycle<S> {
   private final RebuildRequests rebuilds;
   private final PartitionRemoval removal;
   private @Nullable LocalReplica<S> replica;
+  private long nextWarningMs = Long.MIN_VALUE;
 
   private ReplicaLifecycle(Lane<S> lane, int partition) {
     this.lane = lane;
@@ -383,7 +388,8 @@ final class ReplicaLifecycle<S> {
       try {
         return copier.copy(reason, stopped, this::reportNotServing);
       } catch (Unavailable e) {
-        if (look == LOOKS_FOR_A_PEER - 1) {
+        if (look == LOOKS_FOR_A_PEER - 1 && loop.millis() >= nextWarningMs) {
+          nextWarningMs = loop.millis() + WARN_EVERY_MS;
           LOG.warn("Partition {} ({}) cannot be copied yet: {}", partition, reason, e.getMessage());
         }
       } catch (Damaged damage) {

@@ -1,5 +1,6 @@
 package winnow.replica.stream;
 
+import winnow.model.log.Replayed;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -125,7 +126,7 @@ public final class BatchSplitter<S> {
       long tid = entry.tid();
       entryTid = tid;
       switch (entry.record()) {
-        case Commit _, CommitPart _, CollectorRecord _ ->
+        case Commit _, CommitPart _, Replayed _, CollectorRecord _ ->
             kind.split(entry.record(), partitions, this);
         case Notice notice -> NOTICES.write(begin(Piece.NOTICES, tid, NOTICE), notice);
         case SweepRecord record -> addSweep(tid, record);

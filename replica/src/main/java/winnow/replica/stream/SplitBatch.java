@@ -1,5 +1,6 @@
 package winnow.replica.stream;
 
+import winnow.model.log.Replayed;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -64,7 +65,7 @@ final class SplitBatch {
     this.hasCommit =
         batch.entries().stream()
             .anyMatch(
-                entry -> entry.record() instanceof Commit || entry.record() instanceof CommitPart);
+                entry -> entry.record() instanceof Commit || entry.record() instanceof CommitPart || entry.record() instanceof Replayed);
     this.bytes = weight;
     this.clockMs = clock;
   }
@@ -140,6 +141,7 @@ final class SplitBatch {
         weight += commit.isInParts() ? commit.graph().bytes() : 0;
       }
       case CommitPart part -> weight += weigh(part.writes());
+      case Replayed objects -> weight += objects.bytes() + 120L * objects.versions().size();
       case LedgerRecord.Validated part -> weight += part.bytes();
       case LedgerRecord.Prepared prepared ->
           weight += prepared.bytes() + 120L * prepared.locked().length;

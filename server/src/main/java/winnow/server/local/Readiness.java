@@ -44,6 +44,10 @@ final class Readiness {
       throw new SetupFailure(
           "the nodes are up, but take no commits until an import or a restore has ended. If it was interrupted, run it again.");
     }
+    if (reply.filter(it -> it.path("standbyTid").asLong() != 0).isPresent()) {
+      // A standby serves no application, so it is as ready as it can be.
+      return true;
+    }
     return reply.isPresent()
         && gateways.stream()
             .allMatch(gateway -> ask(gateway + "/v1/versions", "{\"ids\":[\"0\"]}").isPresent());

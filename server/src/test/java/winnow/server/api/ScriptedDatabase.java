@@ -171,7 +171,8 @@ public final class ScriptedDatabase implements Database, Loop, AutoCloseable {
         Status.Transactions.NONE,
         Status.Slowed.NONE,
         4,
-        Status.Resilience.UNKNOWN);
+        Status.Resilience.UNKNOWN,
+ Status.Standby.NONE);
   }
 
   /** Calls wait, until {@link #release}. */

@@ -1,5 +1,6 @@
 package winnow.simulator.oracle;
 
+import winnow.model.log.Replayed;
 import static winnow.simulator.oracle.Violation.Kind.BROKEN_LOG;
 import static winnow.simulator.oracle.Violation.Kind.WRONG_ANSWER;
 
@@ -219,6 +220,7 @@ public final class Oracle {
     switch (record) {
       case Commit commit -> judgeCommit(graph.withWholeLists(parts.whole(commit)));
       case CommitPart _ -> throw new Violation(BROKEN_LOG, "the log holds a part's bodies again");
+      case Replayed _ -> throw new Violation(BROKEN_LOG, "only a standby replays objects");
       case Notice notice -> judgeNotice(notice);
       case SweepRecord _ when importing -> {} // Ids that were reclaimed in another database.
       case SweepRecord step -> judgeSweep(step);

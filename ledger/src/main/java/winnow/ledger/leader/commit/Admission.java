@@ -113,7 +113,7 @@ public final class Admission {
   /** Until an import is whole, nothing may build on the stores' state or look at it. */
   public void refuseWhileImporting() {
     if (importing) {
-      throw new Unavailable("an import is under way; if it has failed, run it again");
+      throw new Unavailable(state.lastImport().describeOpen());
     }
   }
 

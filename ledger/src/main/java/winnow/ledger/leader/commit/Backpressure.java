@@ -1,5 +1,8 @@
 package winnow.ledger.leader.commit;
 
+import winnow.model.log.RequestKey;
+import java.util.stream.Stream;
+import winnow.model.log.Replayed;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -200,7 +203,7 @@ public final class Backpressure {
   }
 
   /** In a fiber: delays one request. Returns why it must be refused instead, or nothing. */
-  String awaitTurn() {
+  public String awaitTurn() {
     return awaitTurn(storeLagMs);
   }
 
@@ -237,6 +240,19 @@ public final class Backpressure {
     return noRoom
         .or(() -> disks.doubtAbout(proposal))
         .orElse(sequencer.overloaded() ? "the ledger's queue is full" : "");
+  }
+
+  /** Counts a standby's objects like a commit that grows, or says why there is no room for them. */
+  public Optional<String> admit(Replayed objects) {
+    Commit commit = new Commit(new RequestKey(0, 0, 0), Replayed.asWrites(objects.versions()));
+    long[] none = {};
+    Propose proposal = new Propose(commit, 0, 0, none, none, none, /* grows= */ true);
+    Optional<String> objection =
+        Stream.of(excess(proposal), objectionTo(proposal)).filter(it -> !it.isEmpty()).findFirst();
+    if (objection.isEmpty()) {
+      admitted(commit);
+    }
+    return objection;
   }
 
   boolean lacksDiskRoomFor(Propose proposal) {

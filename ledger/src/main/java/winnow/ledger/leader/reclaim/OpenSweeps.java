@@ -103,6 +103,11 @@ public final class OpenSweeps implements GateLog {
     return false;
   }
 
+  /** Whether a pause or a hold stops all reclaiming. */
+  public boolean isStopped() {
+    return !pauses.standing().isEmpty() || state.held() || state.position() < stoppedAt;
+  }
+
   public Sequencer.Appended pause(Notice.Pause pause) {
     return pauses.addOnce(pause.reason());
   }

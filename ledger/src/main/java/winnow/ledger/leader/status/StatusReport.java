@@ -1,5 +1,6 @@
 package winnow.ledger.leader.status;
 
+import winnow.model.Standby;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
@@ -51,6 +52,7 @@ public final class StatusReport {
   private final List<Status.Sweep> asked;
   private final List<Status.Sweep> sweeps;
   private final Status.Transactions prepared;
+  private final boolean isStandby;
   private final List<String> blockers = new ArrayList<>();
 
   public StatusReport(
@@ -68,6 +70,7 @@ public final class StatusReport {
     this.asked = asked;
     this.sweeps = sweeps;
     topology = state.topology();
+    isStandby = state.lastImport().isStandby();
   }
 
   /** The nodes on which health depends: the ledger's members, and those with partitions. */
@@ -93,6 +96,7 @@ public final class StatusReport {
       Lags lags,
       Optional<String> windowStopped,
       Status.Backup backup,
+      Status.Standby standby,
       Optional<String> memberChange) {
     findUnhealthy();
     memberChange.ifPresent(blockers::add);
@@ -103,6 +107,9 @@ public final class StatusReport {
     note("nodes that have just stopped or restarted", unconfirmed.stream());
     boolean hasRoom = roster.up().stream().noneMatch(node -> node.storesCommits() && node.full());
     boolean healthy = blockers.isEmpty() && windowStopped.isEmpty() && hasRoom;
+    if (isStandby) {
+ describeStandby();
+ }
     findWhatHoldsBackReclaiming();
     note(
         "detached objects that commits have kept using for over two windows",
@@ -152,8 +159,8 @@ public final class StatusReport {
         tid,
         Math.min(tid, state.analysed().position()),
         state.clock().graceMs(),
-        lags.analysisMs(),
-        lags.reclaimMs(),
+        isStandby ? 0 : lags.analysisMs(),
+        isStandby ? 0 : lags.reclaimMs(),
         lags.purgeMs(),
         lags.erasureMs(),
         lostBodies,
@@ -181,7 +188,7 @@ public final class StatusReport {
         prepared,
         slowed,
         topology.clusterVersion(),
-        resilience(shortfalls, unconfirmed));
+        resilience(shortfalls, unconfirmed), standby);
   }
 
   private Status.Resilience resilience(Shortfalls shortfalls, List<String> unconfirmed) {
@@ -191,6 +198,9 @@ public final class StatusReport {
     long now = state.clockMs();
     Repairs repairs = topology.repairs();
     Survival survival = new Survival(topology, ledgers, roster, Set.copyOf(unconfirmed), now);
+    if (isStandby) {
+ survival.leaveOutTheIndex();
+ }
     return new Status.Resilience(
         ledgers,
         topology.ledger().wanted(),
@@ -251,12 +261,23 @@ public final class StatusReport {
             roster, Heartbeat.CONFIGURED_PARTITIONS, topology.partitions()));
   }
 
+  private void describeStandby() {
+    Standby standby = state.followed().orElseThrow().standby();
+    blockers.add(state.lastImport().describeOpen());
+    if (!standby.problem().isEmpty()) {
+      blockers.add("the standby does not follow its backup, because " + standby.problem());
+    }
+    if (!standby.place().isWhole()) {
+      blockers.add("the standby is in the middle of a large step, and cannot be promoted until that ends");
+    }
+  }
+
   private void findUnhealthy() {
-    if (state.lastImport().open()) {
+    if (state.lastImport().open() && !isStandby) {
       blockers.add(
           "an import is under way, and no commit is taken; if it has failed, run it again");
     }
-    if (state.rebuild().wanted()) {
+    if (state.rebuild().wanted() && !isStandby) {
       blockers.add("the index is being built from the stores, because " + state.rebuild().reason());
     }
     WrongIndexWatch.objectionToResuming(state).ifPresent(blockers::add);
@@ -283,7 +304,8 @@ public final class StatusReport {
       for (int partition = 0; partition < topology.partitions(); partition++) {
         for (Topology.Node copy : topology.copies(role, partition)) {
           String name = copy.member().name();
-          if (!roster.caughtUp(name, partition, state.clockMs())) {
+          boolean isIdle = isStandby && role == Role.COLLECTOR && roster.isUp(name);
+          if (!isIdle && !roster.caughtUp(name, partition, state.clockMs())) {
             (roster.isUnchecked(name, partition) ? unchecked : roster.isUp(name) ? behind : down)
                 .add(name);
           }
@@ -372,6 +394,15 @@ public final class StatusReport {
         sweeps.stream()
             .filter(it -> it.ageMs() > NOTEWORTHY_LAG_MS)
             .map(it -> it.id() + " (" + it.objects() + " objects, " + it.ageMs() / 1_000 + " s)"));
+    if (!isStandby) {
+      findLateIndexWork();
+    }
+    if (!state.lastAudit().findings().isEmpty()) {
+      blockers.add("the last audit found " + state.lastAudit().findings());
+    }
+  }
+
+  private void findLateIndexWork() {
     note(
         "index partitions with no copy that serves",
         partitions(
@@ -383,9 +414,6 @@ public final class StatusReport {
     note(
         "index partitions with work that is over 10 s late",
         late.partitions().stream().map(partition -> "#" + partition));
-    if (!state.lastAudit().findings().isEmpty()) {
-      blockers.add("the last audit found " + state.lastAudit().findings());
-    }
   }
 
   private Stream<String> olderCollectors() {
@@ -461,7 +489,7 @@ public final class StatusReport {
     ListMultimap<String, Integer> placed = ArrayListMultimap.create();
     topology.nodes(Role.LEDGER).forEach(node -> placed.put(node.member().name(), Request.NODE));
     for (int partition = 0; partition < topology.partitions(); partition++) {
-      for (Role role : List.of(Role.STORE, Role.COLLECTOR)) {
+      for (Role role : isStandby ? List.of(Role.STORE) : List.of(Role.STORE, Role.COLLECTOR)) {
         for (Topology.Node node : topology.copies(role, partition)) {
           placed.put(node.member().name(), partition);
         }

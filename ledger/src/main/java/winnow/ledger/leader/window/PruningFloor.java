@@ -54,6 +54,10 @@ public final class PruningFloor {
 
   /** For the tick that follows the state's last one. */
   Keeping next(Notice.Tick tick) {
+    if (state.lastImport().isStandby()) {
+      // Nothing can be undone there.
+      return Keeping.NOTHING;
+    }
     long due = tick.oldestSnapshot();
     Questions questions = state.questions();
     long beforeQuestions = questions.firstStanding() - 1;

@@ -52,6 +52,8 @@ public final class StatusReplies {
             .setBodiesHoldIds(status.bodiesHoldIds())
             .setBackupTid(status.backup().tid())
             .setBackupLagMs(status.backup().lagMs())
+            .setStandbyTid(status.standby().tid())
+            .setStandbyLagMs(status.standby().lagMs())
             .setFounded(status.backup().founded())
             .setLeader(status.leader());
     status.nodes().stream()
@@ -114,6 +116,8 @@ public final class StatusReplies {
     String verdict;
     if (lagMs >= PROMISE_MS) {
       verdict = "is NOT being kept: " + waited(lagMs);
+    } else if (status.standby().tid() != 0) {
+      verdict = "is the primary's to keep: this is a standby";
     } else if (!status.pauseReason().isEmpty()) {
       verdict = "is suspended: reclaiming is paused";
     } else if (!status.holds().isEmpty()) {

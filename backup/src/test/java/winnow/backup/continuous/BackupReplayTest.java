@@ -1,0 +1,388 @@
+package winnow.backup.continuous;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.OptionalLong;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import winnow.backup.folder.BackupFiles;
+import winnow.backup.folder.BackupFolder;
+import winnow.backup.folder.LogTail;
+import winnow.backup.folder.LogWriter;
+import winnow.backup.folder.PartWriter;
+import winnow.backup.folder.Piece;
+import winnow.backup.folder.ScanWriter;
+import winnow.backup.folder.Stretch;
+import winnow.backup.storage.BadFile;
+import winnow.ledger.BackupCalls;
+import winnow.ledger.StandbyCalls;
+import winnow.model.IdSet;
+import winnow.model.PositionsSeen;
+import winnow.model.Standby;
+import winnow.model.log.LedgerRecord.Followed;
+import winnow.model.log.Replayed;
+import winnow.model.message.Request;
+import winnow.store.BulkCalls;
+import winnow.transfer.ReclaimedSet;
+
+/**
+ * Real files, between a scripted primary and a standby in memory. After each step the standby is
+ * compared with the primary, whenever it claims that it could be promoted.
+ */
+class BackupReplayTest {
+  private static final long LIST = 0;
+
+  /** The follower dies, and does not learn that its last step was taken. */
+  private static final class Killed extends RuntimeException {}
+
+  @TempDir Path path;
+
+  private BackupFiles files;
+  private BackupFolder folder;
+  private LogWriter log;
+  private Random random = new Random(0);
+
+  private long clock = 100;
+  private long nextId = 1;
+  private final Map<Long, BulkCalls.Version> primary = new HashMap<>();
+  private final Map<Long, BulkCalls.Version> everWritten = new HashMap<>();
+  private final NavigableMap<Long, Map<Long, BulkCalls.Version>> commits = new TreeMap<>();
+  private final NavigableMap<Long, IdSet> sweeps = new TreeMap<>();
+  private final List<BulkCalls.Version> unlogged = new ArrayList<>();
+  private long loggedSweeps;
+
+  private final Map<Long, Replayed.Version> standby = new HashMap<>();
+  private final IdSet reclaimed = new IdSet();
+  private Standby progress;
+  private int killedOneIn = Integer.MAX_VALUE;
+  private int stepsNotWhole;
+
+  @BeforeEach
+  void takeABase() {
+    files = BackupFiles.in(path);
+    folder = BackupFolder.open(files, 1, 1, _ -> {});
+    log = new LogWriter(files);
+    commit(1, 10);
+    unlogged.clear();
+    folder.beginAnew(head(), 0);
+    scan();
+  }
+
+  @AfterEach
+  void close() {
+    folder.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void throughGapsAndKillsItIsWholeOnlyInStatesThatThePrimaryHad(long seed) {
+    random = new Random(seed);
+    work(random.nextInt(30));
+    var covered = folder.catalog().coverage();
+    long early = commits.floorKey(covered.get(random.nextInt(covered.size())).through());
+    load(seed % 2 == 0 ? OptionalLong.empty() : OptionalLong.of(early));
+    killedOneIn = 12;
+    for (int round = 0; round < 6; round++) {
+      work(random.nextInt(12));
+      follow();
+
+      assertThat(progress.place().isWhole()).isTrue();
+      assertThat(progress.place().through()).isEqualTo(commits.lastKey());
+      assertThat(standby.keySet()).isEqualTo(primary.keySet());
+    }
+  }
+
+  @Test
+  void aStepOfManyRecordsCanBePromotedBetweenAnyTwoButNotInsideOneCommit() {
+    load(OptionalLong.empty());
+    LongStream.range(0, 20).forEach(_ -> commit(2, 400_000));
+    logStep();
+    follow();
+    assertThat(stepsNotWhole).isZero();
+
+    commit(20, 1_000_000);
+    logStep();
+    follow();
+    assertThat(stepsNotWhole).isPositive();
+    assertThat(progress.place().isWhole()).isTrue();
+  }
+
+  @Test
+  void itWaitsBeforeAGapUntilTheScanHasMadeUpForIt() {
+    load(OptionalLong.empty());
+    long before = commits.lastKey();
+    commit(3, 10);
+    missTheLog();
+    commit(3, 10);
+    logStep();
+
+    assertThatThrownBy(this::follow).hasMessageContaining("has a gap after TID " + before);
+    assertThat(progress.place().through()).isEqualTo(before);
+
+    scan();
+    follow();
+    assertThat(progress.place().through()).isEqualTo(commits.lastKey());
+  }
+
+  @Test
+  void itStaysBeforeAHistoryThatDoesNotGoOnFromItsOwn() {
+    load(OptionalLong.empty());
+    commit(3, 10);
+    logStep();
+    long before = commits.lastKey();
+    commit(3, 10);
+    unlogged.clear();
+    folder.beginAnew(head(), 0);
+    scan();
+
+    assertThatThrownBy(this::follow).hasMessageContainingAll("gap after TID " + before, "recovered");
+    assertThat(progress.place().through()).isEqualTo(before);
+
+    folder.expire(_ -> true, () -> {});
+    assertThatThrownBy(this::follow).hasMessageContainingAll("gap after TID " + before, "expired");
+  }
+
+  @Test
+  void itDoesNotPassAMissingPart() throws IOException {
+    load(OptionalLong.empty());
+    long before = commits.lastKey();
+    for (int step = 0; step < 2; step++) {
+      commit(3, 10);
+      logStep();
+    }
+    Files.delete(path.resolve(last().logFile(0) + "/000000"));
+
+    assertThatThrownBy(this::follow).isInstanceOf(BadFile.class);
+    assertThat(progress.place().through()).isEqualTo(before);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1 << 20})
+  void anEditFindsItsListWhetherOrNotThatIsStillInMemory(long listBytes) {
+    commit(400, 1);
+    for (int step = 0; step < 4; step++) {
+      logStep();
+      commit(1, 1);
+    }
+    logStep();
+    List<Piece.Edited> pages = new ArrayList<>();
+
+    new LogTail(files, last().logFile(0), listBytes)
+        .readOn(last().log().getFirst(), it -> {
+          if (it instanceof Piece.Edited page && !page.edits().isEmpty()) {
+            pages.add(page);
+          }
+        });
+
+    assertThat(pages).hasSize(4);
+    assertThat(pages.getLast().through(clock).versions().getFirst().item().refs())
+        .isEqualTo(primary.get(LIST).item().refs());
+  }
+
+  private void work(int turns) {
+    for (int turn = 0; turn < turns; turn++) {
+      for (int left = random.nextInt(4); left > 0; left--) {
+        commit(1 + random.nextInt(40), random.nextInt(25) == 0 ? 600_000 : 20);
+        sweep();
+      }
+      switch (random.nextInt(12)) {
+        case 0 -> missTheLog();
+        case 1 -> {
+          logStep(false);
+          missTheLog();
+        }
+        case 2 -> {
+          logStep();
+          folder.beginBase();
+        }
+        case 3 -> log = new LogWriter(files);
+        case 4, 5 -> scan();
+        default -> logStep();
+      }
+    }
+    scan();
+    logStep();
+  }
+
+  /** Creates or rewrites objects, and edits the one list. */
+  private void commit(int objects, int mostBytes) {
+    long tid = clock += 10;
+    Map<Long, BulkCalls.Version> written = new HashMap<>();
+    List<Long> listed = new ArrayList<>(primary.isEmpty() ? List.of() : listed());
+    if (listed.size() > 100) {
+      listed.subList(0, objects / 2).clear();
+    }
+    for (int i = 0; i < objects; i++) {
+      boolean creates = listed.isEmpty() || random.nextBoolean();
+      long id = creates ? nextId++ : listed.get(random.nextInt(listed.size()));
+      byte[] body = new byte[mostBytes / 2 + random.nextInt(mostBytes)];
+      Arrays.fill(body, (byte) random.nextInt());
+      written.put(id, new BulkCalls.Version(new BulkCalls.Item(id, new long[0], body), tid, 0));
+      if (creates) {
+        listed.add(id);
+      }
+    }
+    var list = new BulkCalls.Item(LIST, Longs.toArray(listed), new byte[0]);
+    written.put(LIST, new BulkCalls.Version(list, tid, 0));
+    primary.putAll(written);
+    unlogged.addAll(written.values());
+    everWritten.putAll(written);
+    commits.put(tid, Map.copyOf(everWritten));
+  }
+
+  private List<Long> listed() {
+    return Longs.asList(primary.get(LIST).item().refs());
+  }
+
+  /** Takes orphans that the log has had for a while, as the window ensures. */
+  private void sweep() {
+    long floor = last().head().through();
+    IdSet ids = new IdSet();
+    Map<Long, BulkCalls.Version> then = commits.floorEntry(floor).getValue();
+    ids.addAll(IdSet.of(Longs.toArray(then.keySet())).without(IdSet.of(then.get(LIST).item().refs())));
+    ids.remove(LIST);
+    sweeps.values().forEach(ids::removeAll);
+    if (!ids.isEmpty() && random.nextBoolean()) {
+      sweeps.put(++clock, ids);
+      ids.forEach(primary::remove);
+    }
+  }
+
+  private void logStep() {
+    logStep(true);
+  }
+
+  private void logStep(boolean withSweeps) {
+    Stretch stretch = last();
+    unlogged.sort(Comparator.comparingLong(it -> it.item().id()));
+    try (LogWriter.Step step = log.begin(stretch)) {
+      for (List<BulkCalls.Version> page : Lists.partition(unlogged, 16)) {
+        step.add(new Piece.Edited(new Piece.Versions(page, new IdSet(), 0), List.of()));
+      }
+      if (withSweeps) {
+        sweeps.tailMap(loggedSweeps, false).forEach((tid, ids) -> step.add(new Piece.Reclaimed(tid - 1, ids)));
+        loggedSweeps = clock;
+      }
+      step.add(new Piece.StepEnd(commits.lastKey()));
+      step.finish(listed -> folder.update(stretch, it -> it.logged(head(), listed)));
+    }
+    unlogged.clear();
+  }
+
+  private void missTheLog() {
+    unlogged.clear();
+    loggedSweeps = clock;
+    folder.beginCatchingUp(head());
+  }
+
+  /** Does every scan that waits. Each misses the versions that have been replaced meanwhile. */
+  private void scan() {
+    for (Stretch stretch : folder.catalog().toScan()) {
+      List<BulkCalls.Version> versions =
+          primary.values().stream()
+              .filter(it -> stretch.pass().after() < it.version() && it.version() <= stretch.start().tid())
+              .toList();
+      new ScanWriter(files, stretch, 0, new PositionsSeen()).add(new Piece.Versions(versions, new IdSet(), -1));
+      long wholeFrom = commits.lastKey();
+      PartWriter file = new PartWriter(files, stretch.reclaimedFolder(1));
+      sweeps.values().forEach(ids -> file.add(new Piece.Reclaimed(wholeFrom, ids)));
+      file.publish();
+      var done = new Stretch.Scan(List.of(), ++clock, 1, 1, 0);
+      folder.update(stretch, it -> it.scanned(wholeFrom, 1, done));
+    }
+  }
+
+  private Stretch last() {
+    return folder.catalog().stretches().getLast();
+  }
+
+  private Stretch.Head head() {
+    return new Stretch.Head(commits.lastKey(), new BackupCalls.Place(clock, 0), nextId, 0);
+  }
+
+  private void load(OptionalLong at) {
+    BackedUpState state = BackedUpState.of(files, folder.catalog(), at);
+    BackedUpState.Found found =
+        state.read(items -> items.forEach(it -> standby.put(it.id(), StepReplay.replayed(it, false))));
+    found.reclaimed().forEachBatch(1_000, reclaimed::addAll);
+    progress = BackupReplay.start(state, found.swept().get(), standby.size());
+    compareIfWhole();
+  }
+
+  private void follow() {
+    for (int oneIn = killedOneIn; ; oneIn = (int) Math.min(Integer.MAX_VALUE, oneIn + 2L)) {
+      int chance = oneIn;
+      var writer = new StandbyWriter(call -> answer(call, chance), new Followed(1, 0, progress), _ -> {});
+      try {
+        new BackupReplay(files, writer, _ -> ReclaimedSet.of(reclaimed), _ -> {}).catchUpWith(folder.catalog());
+        return;
+      } catch (Killed _) {
+        // The next one goes on.
+      }
+    }
+  }
+
+  private StandbyCalls.Answer answer(Request<StandbyCalls.Answer> call, int oneIn) {
+    if (call instanceof StandbyCalls.Step(Followed next, Replayed objects, IdSet ids)) {
+      assertThat(objects.bytes()).isLessThanOrEqualTo(StandbyWriter.RECORD_BYTES);
+      for (Replayed.Version version : objects.versions()) {
+        assertThat(reclaimed.contains(version.id())).as("written when reclaimed").isFalse();
+        standby.put(version.id(), version);
+      }
+      assertThat(ids.intersects(reclaimed)).as("reclaimed twice").isFalse();
+      ids.forEach(id -> assertThat(primary).doesNotContainKey(id));
+      ids.forEach(standby::remove);
+      reclaimed.addAll(ids);
+      assertThat(next.standby().place().through()).isGreaterThanOrEqualTo(progress.place().through());
+      progress = next.standby();
+      compareIfWhole();
+      if (random.nextInt(oneIn) == 0) {
+        throw new Killed();
+      }
+    }
+    return new StandbyCalls.Done(0);
+  }
+
+  private void compareIfWhole() {
+    if (!progress.place().isWhole()) {
+      stepsNotWhole++;
+      return;
+    }
+    IdSet swept = new IdSet();
+    sweeps.headMap(progress.place().swept(), true).values().forEach(swept::addAll);
+    assertThat(reclaimed).isEqualTo(swept);
+    Map<Long, BulkCalls.Version> wanted = new HashMap<>(commits.get(progress.place().through()));
+    swept.forEach(wanted::remove);
+    assertThat(standby.keySet()).isEqualTo(wanted.keySet());
+    wanted.forEach(
+        (id, version) -> {
+          Replayed.Version own = standby.get(id);
+          assertThat(
+                  own.original() == version.version()
+                      && Arrays.equals(own.refs(), version.item().refs())
+                      && Arrays.equals(own.body(), version.item().body()))
+              .as("object %d at %s", id, progress.place())
+              .isTrue();
+        });
+  }
+}

@@ -1,0 +1,206 @@
+package winnow.cli;
+
+import winnow.model.message.Request;
+import winnow.ledger.CommitCalls;
+import winnow.model.log.RequestKey;
+import winnow.model.log.Commit;
+import winnow.server.local.ClusterFile;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static winnow.cli.SharedCluster.await;
+import static winnow.cli.SharedCluster.command;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.io.UncheckedIOException;
+import winnow.model.message.LedgerCalls;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import winnow.backup.DirectClient;
+import winnow.backup.continuous.Backup;
+import winnow.cli.SharedCluster.Output;
+import winnow.client.WinnowClient;
+import winnow.ledger.StandbyCalls;
+import winnow.model.IdSet;
+import winnow.model.Standby;
+import winnow.model.log.LedgerRecord.Followed;
+import winnow.model.log.Replayed;
+import winnow.testkit.TestCluster;
+import winnow.v1.StatusReply;
+import winnow.v1.StoredObject.State;
+
+/** A standby's own rules. {@link BucketBackupTest} follows one through kills, under load. */
+class StandbyTest extends BackedUpCluster {
+  private TestCluster standby;
+
+  @BeforeEach
+  void startTheStandby() {
+    standby = TestCluster.throwaway(scratch, TestCluster.smallest().grace(GRACE).partitions(3));
+  }
+
+  @AfterEach
+  void stopTheStandby() {
+    standby.close();
+  }
+
+  @Test
+  void itTakesNothingButThePrimarysChangesUntilItIsPromoted() {
+    assertThat(onStandby("promote").err()).contains("is not a standby");
+    client.operator().setGrace(LONG_GRACE);
+    long kept = child(0, "a first body");
+    long deleted = child(0, "a deleted body");
+    long orphan;
+    long written;
+    CompletableFuture<Output> follower;
+    try (DirectClient visit = live.visit();
+        Backup backup = new Backup(visit, folder, Backup.Retention.STANDARD, _ -> {})) {
+      following = Optional.of(backup);
+      catchUp(backup);
+      follower = follow();
+      await("it is a standby", () -> status().getStandbyTid() != 0);
+      rewrite(kept, "a second body");
+      awaitFollowed(rewrite(deleted, "a deleted body again"));
+      await("the stores have it", () -> standbyHolds("a deleted body again"));
+      requireRefusals();
+
+      standby.client().operator().pause("to look");
+      written = rewrite(kept, "a third body");
+      client.update(tx -> tx.unlink(0, deleted));
+      awaitReclaimed(deleted);
+      await("it says why it waits", () -> status().getBlockersList().toString().contains("a pause or a hold"));
+      assertThat(status().getObjectsReclaimed()).isZero();
+      standby.client().operator().resume();
+      await("it erases what the primary did", () -> Stream.of("a deleted body", "a first body", "a second body").noneMatch(this::standbyHolds));
+
+      client.operator().pause("so that an orphan stays");
+      client.operator().setSweepLimit(1_234);
+      orphan = child(0, "an orphan");
+      long detach = client.update(tx -> tx.unlink(0, orphan));
+      awaitFollowed(detach);
+      long followedAt = status().getTid();
+      await("its own window has passed", () -> hasLeftTheWindow(followedAt));
+      assertThat(status().getHealthy()).isTrue();
+      assertThat(status().getObjectsReclaimed()).isOne();
+      assertThat(onStandby("promote", "--at-least", detach + 1, "--timeout", "1s").err())
+          .contains("only reached TID " + detach);
+      assertThat(onStandby("promote").out()).contains("TID " + detach).doesNotContain("may have later");
+    }
+
+    assertThat(follower.join().out()).contains("has been promoted");
+    WinnowClient promoted = standby.client();
+    long fresh = promoted.transact(tx -> tx.create(List.of(kept), text("new"))).value();
+    assertThat(fresh).isGreaterThan(client.allocate(1));
+    assertThat(promoted.read(kept).getData()).isEqualTo(text("a third body"));
+    assertThat(promoted.read(kept).getOriginalVersion()).isEqualTo(written);
+    assertThat(promoted.read(deleted).getState()).isEqualTo(State.RECLAIMED);
+    assertThat(promoted.read(orphan).getState()).isEqualTo(State.PRESENT);
+    assertThat(status().getPauseReason()).contains("promoted");
+    assertThat(status().getGraceMs()).isEqualTo(LONG_GRACE.toMillis());
+    assertThat(status().getSweepLimit()).isEqualTo(1_234);
+    assertThat(status().getStandbyTid()).isZero();
+
+    standby.awaitHealthy();
+    assertThat(onStandby("audit").exitCode()).isZero();
+    promoted.operator().setGrace(GRACE);
+    promoted.operator().resume();
+    await("it reclaims by itself", () -> promoted.read(orphan).getState() == State.RECLAIMED);
+  }
+
+  @Test
+  void oneFollowerWritesAtATimeAndHalfAStepIsNeverPromoted() {
+    long id = child(0, "a body");
+    backUpOnce();
+    CompletableFuture<Output> first = follow();
+    await("it is a standby", () -> status().getStandbyTid() != 0);
+    await("it has caught up", () -> lastStep().standby().rounds() > 0);
+
+    try (DirectClient visit = standby.visit()) {
+      Standby whole = visit.askLedger(new StandbyCalls.Claim(7)).last().getFirst().standby();
+      assertThat(first.join().err()).contains("another follower has taken over");
+      long tid = whole.place().through();
+      var half = new Replayed(List.of(new Replayed.Version(id, new long[0], new byte[0], tid + 1, true)));
+      var step = new StandbyCalls.Step(new Followed(7, 1, whole.at(whole.place().aheadTo(tid + 1))), half, new IdSet());
+      assertThat(visit.askLedger(step)).isInstanceOf(StandbyCalls.Done.class);
+      assertThat(visit.askLedger(new StandbyCalls.Promote())).isInstanceOf(StandbyCalls.NotNow.class);
+
+      long later = rewrite(id, "a later body");
+      backUpOnce();
+      CompletableFuture<Output> second = follow();
+      assertThat(onStandby("promote", "--at-least", later, "--timeout", "2m").err()).isEmpty();
+      assertThat(second.join().exitCode()).isZero();
+      assertThat(visit.askLedger(step)).isInstanceOf(StandbyCalls.Refused.class);
+    }
+    assertThat(standby.client().read(id).getData()).isEqualTo(text("a later body"));
+  }
+
+  private void requireRefusals() {
+    var access = standby.access();
+    try (WinnowClient hasty = WinnowClient.builder(access.gateways(), access.token()).timeout(Duration.ofSeconds(3)).connect()) {
+      assertThatThrownBy(() -> hasty.read(0)).hasMessageContaining("UNAVAILABLE");
+    }
+    String leader = ClusterFile.read(standby.local().dir()).ledgers().getFirst().toString();
+    long[] none = {};
+    var commit = new Commit(new RequestKey(1, 1, 1), List.of());
+    try (DirectClient visit = standby.visit()) {
+      LedgerCalls.Newest newest = visit.askLedger(new LedgerCalls.GetNewest());
+      var proposal = new CommitCalls.Propose(commit, newest.position(), newest.term(), none, none, none, false);
+      for (Request<?> call : List.of(proposal, new CommitCalls.Allocate(1))) {
+        assertThatThrownBy(() -> visit.call(it -> it.network().call(leader, call, 60_000).await()))
+            .hasMessageContaining("is a standby");
+      }
+    }
+    assertThat(onStandby("restore", "--from", folder).err()).contains("give --follow");
+    assertThat(onStandby("rebuild").err()).contains("has no index");
+  }
+
+  private CompletableFuture<Output> follow() {
+    return CompletableFuture.supplyAsync(
+        () -> onStandby("restore", "--follow", "--from", folder), Thread::startVirtualThread);
+  }
+
+  private Followed lastStep() {
+    try (DirectClient visit = standby.visit()) {
+      return visit.askLedger(new StandbyCalls.Get()).last().getFirst();
+    }
+  }
+
+  private boolean hasLeftTheWindow(long tid) {
+    try (DirectClient visit = standby.visit()) {
+      return visit.askLedger(new LedgerCalls.GetNewest()).oldestSnapshot() >= tid;
+    }
+  }
+
+  private void awaitFollowed(long tid) {
+    await("the standby has TID " + tid, () -> status().getStandbyTid() >= tid);
+  }
+
+  private StatusReply status() {
+    return standby.client().status();
+  }
+
+  private Output onStandby(Object... words) {
+    return command(Stream.concat(Stream.of(words), Stream.of("--dir", standby.local().dir())).toArray());
+  }
+
+  /** Of all its nodes' files. One that goes while it is read counts as holding it. */
+  private boolean standbyHolds(String body) {
+    try (Stream<Path> files = Files.walk(standby.local().dir())) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        if (Files.readString(file, StandardCharsets.ISO_8859_1).contains(body)) {
+          return true;
+        }
+      }
+      return false;
+    } catch (IOException | UncheckedIOException _) {
+      return true;
+    }
+  }
+}

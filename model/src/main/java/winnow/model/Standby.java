@@ -1,0 +1,77 @@
+package winnow.model;
+
+import java.util.List;
+import winnow.model.message.Safeguards;
+
+/**
+ * How far a standby has followed its primary's backup, and all that its promotion needs to know. So
+ * it can be promoted when the primary and the backup have both gone.
+ *
+ * @param founded names the primary
+ * @param objects how many were loaded at the start
+ * @param rounds how often a follower has applied all that a catalog listed
+ * @param problem why the follower cannot go on, or nothing
+ */
+public record Standby(long founded, long objects, Place place, Primary primary, long rounds, String problem) {
+  /**
+   * A place in the backup. Its TIDs are the primary's.
+   *
+   * @param stretch the key of the stretch in which to go on
+   * @param file the number of the file of its log
+   * @param through every commit up to this one is applied
+   * @param ahead nothing that is applied is from after this TID
+   * @param swept every sweep up to this TID is applied, and no other
+   */
+  public record Place(long stretch, int file, long through, long ahead, long swept) {
+    /** Whether the stores hold the primary's state at {@code through}, and nothing else. */
+    public boolean isWhole() {
+      return ahead <= through;
+    }
+
+    public Place in(long otherStretch, int otherFile) {
+      return new Place(otherStretch, otherFile, through, ahead, swept);
+    }
+
+    public Place aheadTo(long tid) {
+      return new Place(stretch, file, through, Math.max(ahead, tid), swept);
+    }
+
+    public Place after(long commit, long sweep) {
+      return new Place(stretch, file, Math.max(through, commit), ahead, Math.max(swept, sweep));
+    }
+  }
+
+  /**
+   * What the backup last said of the primary.
+   *
+   * @param position in the primary's log, at which its {@link IdLine} had reached {@code nextId}
+   * @param backedUp the backup's newest commit
+   * @param currentAt the primary had no later commit at this TID
+   * @param safeguards none, if the backup does not know them
+   */
+  public record Primary(
+      long position, long nextId, long backedUp, long currentAt, List<Safeguards> safeguards) {}
+
+  /** The primary's last moment of which the standby is known to lack no commit. */
+  public long currentAt() {
+    return place.through() == primary.backedUp()
+        ? Math.max(place.through(), primary.currentAt())
+        : place.through();
+  }
+
+  public Standby at(Place next) {
+    return new Standby(founded, objects, next, primary, rounds, "");
+  }
+
+  public Standby knowing(Primary news) {
+    return new Standby(founded, objects, place, news, rounds, problem);
+  }
+
+  public Standby afterARound() {
+    return new Standby(founded, objects, place, primary, rounds + 1, "");
+  }
+
+  public Standby stoppedBy(String why) {
+    return new Standby(founded, objects, place, primary, rounds, why);
+  }
+}
