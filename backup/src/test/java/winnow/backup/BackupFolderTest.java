@@ -230,7 +230,8 @@ class BackupFolderTest {
             new BackupCalls.Place(90, 0),
             0,
             0,
-            List.of(new Topology.Gap(2, 8, false), new Topology.Gap(40, 70, false)), 0);
+            List.of(new Topology.Gap(2, 8, false), new Topology.Gap(40, 70, false)),
+            0);
     folder.update(folder.catalog().stretches().getLast(), it -> it.logged(head, List.of()));
     logThrough(95);
 

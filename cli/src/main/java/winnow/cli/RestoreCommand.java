@@ -1,9 +1,5 @@
 package winnow.cli;
 
-import winnow.transfer.TransferClient;
-import winnow.ledger.StandbyCalls.Stage;
-import winnow.backup.continuous.Follower;
-import winnow.backup.storage.Patience;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
@@ -15,18 +11,23 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import winnow.backup.DirectClient;
+import winnow.backup.continuous.Follower;
 import winnow.backup.continuous.Restore;
 import winnow.backup.continuous.Share;
 import winnow.backup.folder.BackupFiles;
 import winnow.backup.folder.FolderCheck;
+import winnow.backup.storage.Patience;
 import winnow.cli.operator.BackupPlace;
 import winnow.cli.operator.Reading;
+import winnow.ledger.StandbyCalls.Stage;
 import winnow.model.IdSet;
+import winnow.transfer.TransferClient;
 import winnow.transfer.TransferFailure;
 
 @Command(name = "restore", description = "Restores a backup into a new cluster, paused.")
 final class RestoreCommand extends TransferCommand implements Reading {
-  static final String PAUSED = "Reclaiming is paused, as after every restore. Start it with 'winnow resume'.";
+  static final String PAUSED =
+      "Reclaiming is paused, as after every restore. Start it with 'winnow resume'.";
 
   /** A follower waits out any outage of a bucket, and after this time the status names it. */
   private static final Duration UNTIL_THE_STATUS_SAYS = Duration.ofSeconds(15);
@@ -69,7 +70,8 @@ final class RestoreCommand extends TransferCommand implements Reading {
 
   @Option(
       names = "--follow",
-      description = "Makes the cluster a standby, and applies the backup's log until 'promote'. Run again, it goes on where it was.")
+      description =
+          "Makes the cluster a standby, and applies the backup's log until 'promote'. Run again, it goes on where it was.")
   boolean follow;
 
   @Mixin Losses losses = new Losses();
@@ -146,12 +148,15 @@ final class RestoreCommand extends TransferCommand implements Reading {
     Restore restore =
         at == null
             ? Restore.interruptedOrNewest(cluster, files, progress())
-            : new Restore(files, OptionalLong.of(at), finish == null ? Share.ALL : Share.NONE, progress());
+            : new Restore(
+                files, OptionalLong.of(at), finish == null ? Share.ALL : Share.NONE, progress());
     restore.notes().forEach(this::say);
     say("Loading a standby as of TID %d.".formatted(restore.tid()));
     restore.loadStandby(cluster, finish == null ? OptionalLong.empty() : OptionalLong.of(finish));
     if (!restore.lost().isEmpty()) {
-      say("The backup has lost the bodies of these objects: " + TransferFailure.some(restore.lost()));
+      say(
+          "The backup has lost the bodies of these objects: "
+              + TransferFailure.some(restore.lost()));
     }
   }
 

@@ -1,6 +1,5 @@
 package winnow.cli;
 
-import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static winnow.cli.SharedCluster.await;
 import static winnow.cli.SharedCluster.command;
@@ -14,6 +13,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
@@ -55,7 +55,9 @@ class BucketBackupTest extends BackedUpCluster {
 
   @AfterEach
   void stopTheServer() {
-    Stream.of(backup, follower).filter(Objects::nonNull).forEach(it -> it.destroyForcibly().onExit().join());
+    Stream.of(backup, follower)
+        .filter(Objects::nonNull)
+        .forEach(it -> it.destroyForcibly().onExit().join());
     if (standby != null) {
       standby.close();
     }
@@ -114,7 +116,17 @@ class BucketBackupTest extends BackedUpCluster {
     assertThat(run("restore", "--check", "--from", url).err()).isEmpty();
     assertThat(notes()).contains("has a gap after TID");
     long last = load.states.lastKey();
-    assertThat(command("promote", "--dir", standby.local().dir(), "--at-least", last, "--timeout", "2m").err()).isEmpty();
+    assertThat(
+            command(
+                    "promote",
+                    "--dir",
+                    standby.local().dir(),
+                    "--at-least",
+                    last,
+                    "--timeout",
+                    "2m")
+                .err())
+        .isEmpty();
     assertThat(follower.waitFor()).as(notes()).isZero();
     load.assertIsAt(last, standby.client());
     for (Catalog.Covered range : Catalog.read(files).coverage()) {

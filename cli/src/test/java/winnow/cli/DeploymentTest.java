@@ -50,7 +50,12 @@ class DeploymentTest {
   void systemdHasNoComplaintAboutTheUnit() throws Exception {
     SharedCluster.needs(SharedCluster.onPath("systemd-analyze").isPresent(), "systemd");
     run("cp", "-r", released("deploy").toString(), "units");
-    for (String name : List.of("winnow.service", "winnow@.service", "winnow-backup.service", "winnow-standby.service")) {
+    for (String name :
+        List.of(
+            "winnow.service",
+            "winnow@.service",
+            "winnow-backup.service",
+            "winnow-standby.service")) {
       Path unit = folder.resolve("units").resolve(name);
       Files.writeString(
           unit, Files.readString(unit).replace("=/opt/winnow/winnow", "=" + released("winnow")));
@@ -64,7 +69,8 @@ class DeploymentTest {
             "verify",
             "winnow.service",
             "winnow@collector.service",
-            "winnow-backup.service", "winnow-standby.service");
+            "winnow-backup.service",
+            "winnow-standby.service");
 
     assertThat(complaints).doesNotContain("winnow");
   }

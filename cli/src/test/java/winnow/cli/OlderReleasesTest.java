@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.contentOf;
 import static winnow.cli.SharedCluster.await;
 import static winnow.cli.SharedCluster.command;
 
-import com.google.common.base.Preconditions;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
@@ -23,7 +22,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import winnow.backup.DirectClient;
+import winnow.backup.continuous.Backup;
 import winnow.cli.Programs.Result;
 import winnow.client.WinnowClient;
 import winnow.model.codec.Codec;
@@ -94,25 +94,45 @@ class OlderReleasesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/backup-changed-format-before-finalizing.md",
-      withExceptions = AssertionError.class)
   void theLastReleaseCanUseItsBackupUntilTheUpgradeIsFinalized() throws Exception {
+    OlderRelease last = OlderRelease.of(OlderRelease.V_0_4_0);
     Path dir = Files.createDirectory(folder.resolve("cluster"));
     Fixture.unpack(Fixture.FOLDER.resolve("0.4.0.zip"), dir);
     Path backup = dir.resolve(Fixture.BACKUP);
+    Object[] backUp = {"backup", "--once", "--dir", dir, "--to", backup, "--base-every", "1s"};
     LocalCluster local = LocalCluster.up(dir, TestCluster.smallest());
-    try {
-      SharedCluster.Output run = command("backup", "--once", "--dir", dir, "--to", backup);
-      Preconditions.checkState(run.exitCode() == 0, run.err());
+    try (TestCluster cluster = TestCluster.in(dir)) {
+      WinnowClient client = cluster.client();
+      long list = publish(client, 100);
+      long tid = 0;
+      try (DirectClient visit = cluster.visit();
+          Backup running = new Backup(visit, backup, Backup.Retention.STANDARD, _ -> {})) {
+        for (int step = 0; step < 3; step++) {
+          BackedUpCluster.catchUp(running);
+          tid = client.update(edit -> edit.link(list, edit.create(List.of(), ByteString.EMPTY)));
+        }
+        BackedUpCluster.catchUp(running);
+      }
+      assertThat(last.run("restore", "--check", "--from", backup).output())
+          .contains("is sound for", "as of TID " + tid);
+      assertThat(command(backUp).err()).isEmpty();
+
+      tid = client.update(edit -> edit.link(list, 0));
+      last.run(backUp).succeeded();
+      assertThat(last.run("restore", "--check", "--from", backup).output())
+          .contains("is sound for", "as of TID " + tid);
+
+      assertThat(command(backUp).err()).isEmpty();
+      assertThat(command("upgrade", "--finalize", "--dir", dir, "--timeout=2m").err()).isEmpty();
+      tid = client.update(edit -> edit.unlink(list, 0));
+      assertThat(command(backUp).err()).isEmpty();
+      assertThat(command("restore", "--check", "--from", backup).out())
+          .contains("as of TID " + tid);
+      assertThat(last.run("restore", "--check", "--from", backup).output())
+          .contains("has format 5");
     } finally {
       local.down();
     }
-
-    Result check =
-        OlderRelease.of(OlderRelease.V_0_4_0).run("restore", "--check", "--from", backup);
-
-    assertThat(check.output()).doesNotContain("has format");
   }
 
   @Test

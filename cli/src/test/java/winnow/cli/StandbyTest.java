@@ -1,24 +1,18 @@
 package winnow.cli;
 
-import winnow.model.message.Request;
-import winnow.ledger.CommitCalls;
-import winnow.model.log.RequestKey;
-import winnow.model.log.Commit;
-import winnow.server.local.ClusterFile;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.cli.SharedCluster.await;
 import static winnow.cli.SharedCluster.command;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.io.UncheckedIOException;
-import winnow.model.message.LedgerCalls;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -28,11 +22,17 @@ import winnow.backup.DirectClient;
 import winnow.backup.continuous.Backup;
 import winnow.cli.SharedCluster.Output;
 import winnow.client.WinnowClient;
+import winnow.ledger.CommitCalls;
 import winnow.ledger.StandbyCalls;
 import winnow.model.IdSet;
 import winnow.model.Standby;
+import winnow.model.log.Commit;
 import winnow.model.log.LedgerRecord.Followed;
 import winnow.model.log.Replayed;
+import winnow.model.log.RequestKey;
+import winnow.model.message.LedgerCalls;
+import winnow.model.message.Request;
+import winnow.server.local.ClusterFile;
 import winnow.testkit.TestCluster;
 import winnow.v1.StatusReply;
 import winnow.v1.StoredObject.State;
@@ -75,10 +75,16 @@ class StandbyTest extends BackedUpCluster {
       written = rewrite(kept, "a third body");
       client.update(tx -> tx.unlink(0, deleted));
       awaitReclaimed(deleted);
-      await("it says why it waits", () -> status().getBlockersList().toString().contains("a pause or a hold"));
+      await(
+          "it says why it waits",
+          () -> status().getBlockersList().toString().contains("a pause or a hold"));
       assertThat(status().getObjectsReclaimed()).isZero();
       standby.client().operator().resume();
-      await("it erases what the primary did", () -> Stream.of("a deleted body", "a first body", "a second body").noneMatch(this::standbyHolds));
+      await(
+          "it erases what the primary did",
+          () ->
+              Stream.of("a deleted body", "a first body", "a second body")
+                  .noneMatch(this::standbyHolds));
 
       client.operator().pause("so that an orphan stays");
       client.operator().setSweepLimit(1_234);
@@ -91,7 +97,9 @@ class StandbyTest extends BackedUpCluster {
       assertThat(status().getObjectsReclaimed()).isOne();
       assertThat(onStandby("promote", "--at-least", detach + 1, "--timeout", "1s").err())
           .contains("only reached TID " + detach);
-      assertThat(onStandby("promote").out()).contains("TID " + detach).doesNotContain("may have later");
+      assertThat(onStandby("promote").out())
+          .contains("TID " + detach)
+          .doesNotContain("may have later");
     }
 
     assertThat(follower.join().out()).contains("has been promoted");
@@ -126,10 +134,14 @@ class StandbyTest extends BackedUpCluster {
       Standby whole = visit.askLedger(new StandbyCalls.Claim(7)).last().getFirst().standby();
       assertThat(first.join().err()).contains("another follower has taken over");
       long tid = whole.place().through();
-      var half = new Replayed(List.of(new Replayed.Version(id, new long[0], new byte[0], tid + 1, true)));
-      var step = new StandbyCalls.Step(new Followed(7, 1, whole.at(whole.place().aheadTo(tid + 1))), half, new IdSet());
+      var half =
+          new Replayed(List.of(new Replayed.Version(id, new long[0], new byte[0], tid + 1, true)));
+      var step =
+          new StandbyCalls.Step(
+              new Followed(7, 1, whole.at(whole.place().aheadTo(tid + 1))), half, new IdSet());
       assertThat(visit.askLedger(step)).isInstanceOf(StandbyCalls.Done.class);
-      assertThat(visit.askLedger(new StandbyCalls.Promote())).isInstanceOf(StandbyCalls.NotNow.class);
+      assertThat(visit.askLedger(new StandbyCalls.Promote()))
+          .isInstanceOf(StandbyCalls.NotNow.class);
 
       long later = rewrite(id, "a later body");
       backUpOnce();
@@ -143,7 +155,10 @@ class StandbyTest extends BackedUpCluster {
 
   private void requireRefusals() {
     var access = standby.access();
-    try (WinnowClient hasty = WinnowClient.builder(access.gateways(), access.token()).timeout(Duration.ofSeconds(3)).connect()) {
+    try (WinnowClient hasty =
+        WinnowClient.builder(access.gateways(), access.token())
+            .timeout(Duration.ofSeconds(3))
+            .connect()) {
       assertThatThrownBy(() -> hasty.read(0)).hasMessageContaining("UNAVAILABLE");
     }
     String leader = ClusterFile.read(standby.local().dir()).ledgers().getFirst().toString();
@@ -151,7 +166,9 @@ class StandbyTest extends BackedUpCluster {
     var commit = new Commit(new RequestKey(1, 1, 1), List.of());
     try (DirectClient visit = standby.visit()) {
       LedgerCalls.Newest newest = visit.askLedger(new LedgerCalls.GetNewest());
-      var proposal = new CommitCalls.Propose(commit, newest.position(), newest.term(), none, none, none, false);
+      var proposal =
+          new CommitCalls.Propose(
+              commit, newest.position(), newest.term(), none, none, none, false);
       for (Request<?> call : List.of(proposal, new CommitCalls.Allocate(1))) {
         assertThatThrownBy(() -> visit.call(it -> it.network().call(leader, call, 60_000).await()))
             .hasMessageContaining("is a standby");
@@ -187,7 +204,8 @@ class StandbyTest extends BackedUpCluster {
   }
 
   private Output onStandby(Object... words) {
-    return command(Stream.concat(Stream.of(words), Stream.of("--dir", standby.local().dir())).toArray());
+    return command(
+        Stream.concat(Stream.of(words), Stream.of("--dir", standby.local().dir())).toArray());
   }
 
   /** Of all its nodes' files. One that goes while it is read counts as holding it. */

@@ -12,7 +12,8 @@ import winnow.model.message.Safeguards;
  * @param rounds how often a follower has applied all that a catalog listed
  * @param problem why the follower cannot go on, or nothing
  */
-public record Standby(long founded, long objects, Place place, Primary primary, long rounds, String problem) {
+public record Standby(
+    long founded, long objects, Place place, Primary primary, long rounds, String problem) {
   /**
    * A place in the backup. Its TIDs are the primary's.
    *

@@ -1,8 +1,8 @@
 package winnow.store;
 
-import winnow.model.log.Replayed;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import winnow.model.log.Replayed;
 import winnow.model.log.Write;
 import winnow.replica.Replica;
 import winnow.replica.Rows;

@@ -1,6 +1,5 @@
 package winnow.store;
 
-import winnow.model.log.Replayed;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.Optional;
 import winnow.gate.OpenSet;
 import winnow.model.IdSet;
 import winnow.model.log.Notice;
+import winnow.model.log.Replayed;
 import winnow.model.log.Write;
 import winnow.model.message.StoreCalls;
 import winnow.model.message.Upkeep;
@@ -186,7 +186,9 @@ final class Store implements PartitionState<StoreKind.Writes> {
 
   @Override
   public Expansion expansionOf(StoreKind.Writes share) {
-    long pages = HeaderPage.mostBytesRewrittenBy(share.replayed().isEmpty() ? share.writes() : Replayed.asWrites(share.replayed()));
+    long pages =
+        HeaderPage.mostBytesRewrittenBy(
+            share.replayed().isEmpty() ? share.writes() : Replayed.asWrites(share.replayed()));
     Expansion sum = new Expansion(pages, pages);
     for (Write write : share.writes()) {
       if (write.isEdit() && !contents.lacksListOf(write.id())) {
@@ -207,7 +209,10 @@ final class Store implements PartitionState<StoreKind.Writes> {
                 .filter(write -> !write.isEdit() || write.previousRefs().length > 0)
                 .mapToLong(Write::id));
     long[] replayed =
-        shares.stream().flatMap(it -> it.replayed().stream()).mapToLong(Replayed.Version::id).toArray();
+        shares.stream()
+            .flatMap(it -> it.replayed().stream())
+            .mapToLong(Replayed.Version::id)
+            .toArray();
     return () -> {
       new ObjectsAhead(replica, contents).references(ids, needed::contains);
       if (replayed.length > 0) {

@@ -1,19 +1,19 @@
 package winnow.store;
 
-import java.util.stream.Collectors;
-import winnow.model.log.Replayed;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import winnow.model.Ids;
 import winnow.model.Role;
 import winnow.model.codec.Since;
 import winnow.model.log.Commit;
 import winnow.model.log.CommitPart;
 import winnow.model.log.LogRecord;
+import winnow.model.log.Replayed;
 import winnow.model.log.Write;
 import winnow.model.message.StoreCalls;
 import winnow.model.view.StoreView;
@@ -39,7 +39,11 @@ public final class StoreKind implements ReplicaKind<StoreKind.Writes> {
    *     version, so no snapshot shows them until the copy has applied all its parts
    * @param replayed in a standby, what takes the place of the writes
    */
-  public record Writes(List<Write> writes, @Since(6) boolean isPlain, @Since(6) long aheadOf, @Since(6) List<Replayed.Version> replayed) {
+  public record Writes(
+      List<Write> writes,
+      @Since(6) boolean isPlain,
+      @Since(6) long aheadOf,
+      @Since(6) List<Replayed.Version> replayed) {
     public Writes(List<Write> writes, boolean isPlain, long aheadOf) {
       this(writes, isPlain, aheadOf, List.of());
     }
@@ -87,7 +91,9 @@ public final class StoreKind implements ReplicaKind<StoreKind.Writes> {
     } else if (record instanceof Replayed(List<Replayed.Version> all)) {
       // Nothing that a standby replaces can be undone, so it goes when its window ends.
       all.stream()
-          .collect(Collectors.groupingBy(it -> Ids.partition(it.id(), partitions), TreeMap::new, Collectors.toList()))
+          .collect(
+              Collectors.groupingBy(
+                  it -> Ids.partition(it.id(), partitions), TreeMap::new, Collectors.toList()))
           .forEach((partition, own) -> shares.add(partition, new Writes(List.of(), true, 0, own)));
     }
   }

@@ -26,6 +26,10 @@ public record Assistant(
     if (catalog.founded() != founded) {
       throw files.bad("", "holds the backup of another database");
     }
+    if (Catalog.isOld(files)) {
+      // Until the upgrade is finalized, the backup takes its scans alone.
+      return;
+    }
     catalog.toScan().stream()
         .filter(Stretch::hasObjects)
         .forEach(it -> copy(it, catalog.partitions()));

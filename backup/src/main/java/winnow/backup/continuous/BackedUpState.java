@@ -1,6 +1,5 @@
 package winnow.backup.continuous;
 
-import java.util.function.LongConsumer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -16,6 +15,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
@@ -231,7 +231,12 @@ record BackedUpState(
 
   private Found read(
       Scope scope, Consumer<List<BulkCalls.Item>> receiver, LongPredicate mayBeLost) {
-    Found found = new Found(new IdSet(), new ReclaimedSet(), new IdSet(), new AtomicLong(scans().stream().mapToLong(Stretch::reclaimedThrough).max().orElse(0)));
+    Found found =
+        new Found(
+            new IdSet(),
+            new ReclaimedSet(),
+            new IdSet(),
+            new AtomicLong(scans().stream().mapToLong(Stretch::reclaimedThrough).max().orElse(0)));
     List<BulkCalls.Version> lost = new ArrayList<>();
     Consumer<Piece> taker = piece -> receiver.accept(take(piece, scope, found, lost));
     // A scan's reclaimed ids are newer than the first part of its stretch's log.

@@ -60,14 +60,22 @@ final class BackupReplay {
     boolean isNewest = state.sweptThrough() == Long.MAX_VALUE;
     List<Stretch> ahead = isNewest ? List.of(state.sources().getLast()) : state.sources();
     int file = isNewest ? Math.max(0, ahead.getFirst().log().size() - 1) : 0;
-    if (ahead.stream().flatMap(it -> it.log().stream()).skip(file).anyMatch(Stretch.LogFile::isOld)) {
+    if (ahead.stream()
+        .flatMap(it -> it.log().stream())
+        .skip(file)
+        .anyMatch(Stretch.LogFile::isOld)) {
       throw new TransferFailure(
           "a standby cannot follow the log that an earlier release wrote. Let this release's backup take a commit, and give no --at");
     }
     var place = new Standby.Place(ahead.getFirst().start().key(), file, state.tid(), 0, swept);
     Stretch last = state.sources().getLast();
     return new Standby(
-        state.catalog().founded(), objects, place, news(state.catalog(), last, place, objects), 0, "");
+        state.catalog().founded(),
+        objects,
+        place,
+        news(state.catalog(), last, place, objects),
+        0,
+        "");
   }
 
   /** Applies all that the catalog lists. */
@@ -223,6 +231,7 @@ final class BackupReplay {
   }
 
   private Gap gap(String why) {
-    return new Gap("the backup has a gap after TID %d: %s".formatted(writer.place().through(), why));
+    return new Gap(
+        "the backup has a gap after TID %d: %s".formatted(writer.place().through(), why));
   }
 }

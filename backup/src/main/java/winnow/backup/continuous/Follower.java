@@ -1,6 +1,5 @@
 package winnow.backup.continuous;
 
-import winnow.transfer.TransferClient;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
@@ -14,6 +13,7 @@ import winnow.ledger.StandbyCalls;
 import winnow.ledger.StandbyCalls.Stage;
 import winnow.model.log.LedgerRecord.Followed;
 import winnow.transfer.ReclaimedSet;
+import winnow.transfer.TransferClient;
 import winnow.transfer.TransferFailure;
 
 /**
@@ -45,12 +45,14 @@ public final class Follower {
   }
 
   public static Stage stageOf(DirectClient cluster) {
-    return canFollow(cluster) ? cluster.askLedger(new StandbyCalls.Get()).stage() : Stage.NO_STANDBY;
+    return canFollow(cluster)
+        ? cluster.askLedger(new StandbyCalls.Get()).stage()
+        : Stage.NO_STANDBY;
   }
 
   /**
-   * Returns when the standby is promoted, or when {@code goesOn} says no. Throws if the backup is of
-   * another database, or another follower takes over.
+   * Returns when the standby is promoted, or when {@code goesOn} says no. Throws if the backup is
+   * of another database, or another follower takes over.
    */
   public void run(BooleanSupplier goesOn) {
     StandbyCalls.State before = cluster.askLedger(new StandbyCalls.Get());
@@ -92,7 +94,9 @@ public final class Follower {
     while (goesOn.getAsBoolean()) {
       try {
         Catalog catalog = Catalog.read(files);
-        if (!isDeclared && catalog.bodiesHoldIds() && catalog.founded() == claimed.standby().founded()) {
+        if (!isDeclared
+            && catalog.bodiesHoldIds()
+            && catalog.founded() == claimed.standby().founded()) {
           isDeclared = cluster.declare(true);
         }
         replay.catchUpWith(catalog);
@@ -116,7 +120,10 @@ public final class Follower {
 
   private void note(String problem) {
     if (!problem.equals(lastProblem)) {
-      notes.accept(problem.isEmpty() ? "The standby has caught up." : "The standby does not follow, because " + problem + ".");
+      notes.accept(
+          problem.isEmpty()
+              ? "The standby has caught up."
+              : "The standby does not follow, because " + problem + ".");
     }
     lastProblem = problem;
   }

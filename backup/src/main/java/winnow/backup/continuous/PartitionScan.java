@@ -4,7 +4,9 @@ import java.util.function.Consumer;
 import winnow.backup.DirectClient;
 import winnow.backup.Workers;
 import winnow.backup.folder.BackupFiles;
+import winnow.backup.folder.OldScanFiles;
 import winnow.backup.folder.Piece;
+import winnow.backup.folder.PieceWriter;
 import winnow.backup.folder.ScanWriter;
 import winnow.backup.folder.Stretch;
 import winnow.store.BulkCalls;
@@ -41,19 +43,39 @@ record PartitionScan(
   void copy(int partition) {
     ScanWriter file = writerOf(partition);
     for (long next = file.isDone() ? -1 : file.resume(); next >= 0; ) {
-      goOn.run();
-      BulkCalls.Objects page = read(partition, next);
-      limit.pay(page.versions().stream().mapToLong(it -> it.item().bytes()).sum(), goOn);
-      Backup.noteLost(page.lost(), notes);
-      next = file.add(new Piece.Versions(page.versions(), page.lost(), page.next()));
+      next = file.add(read(partition, next));
     }
+  }
+
+  /**
+   * Copies it whole and alone, in format 4. {@code saveSeen} makes the pass's positions durable.
+   */
+  void copyInOldFormat(int partition, Runnable saveSeen) {
+    OldScanFiles old = new OldScanFiles(files, stretch);
+    if (!old.hasObjectsOf(partition)) {
+      try (PieceWriter file = old.objects(partition)) {
+        for (long next = 0; next >= 0; ) {
+          Piece.Versions page = read(partition, next);
+          file.add(page);
+          next = page.next();
+        }
+        saveSeen.run();
+        file.publish();
+      }
+    }
+    old.addSeenByAssistants(partition, pass.seen());
   }
 
   ScanWriter writerOf(int partition) {
     return new ScanWriter(files, stretch, partition, pass.seen());
   }
 
-  private BulkCalls.Objects read(int partition, long from) {
-    return cluster.call(transferClient -> pass.read(transferClient, partition, from));
+  private Piece.Versions read(int partition, long from) {
+    goOn.run();
+    BulkCalls.Objects page =
+        cluster.call(transferClient -> pass.read(transferClient, partition, from));
+    limit.pay(page.versions().stream().mapToLong(it -> it.item().bytes()).sum(), goOn);
+    Backup.noteLost(page.lost(), notes);
+    return new Piece.Versions(page.versions(), page.lost(), page.next());
   }
 }

@@ -35,7 +35,8 @@ public record Promotion(DirectClient cluster, Duration patience, Consumer<String
     List<String> settings = List.of();
     if (stage == Stage.FOLLOWING) {
       Standby standby = least == 0 ? awaitTheBackup(waited) : awaitTid(least, waited);
-      settings = RestoredSafeguards.apply(cluster, standby.primary().safeguards().stream().findAny());
+      settings =
+          RestoredSafeguards.apply(cluster, standby.primary().safeguards().stream().findAny());
     }
     while (true) {
       switch (cluster.askLedger(new StandbyCalls.Promote())) {
@@ -74,7 +75,10 @@ public record Promotion(DirectClient cluster, Duration patience, Consumer<String
         notes.accept("The backup may have later commits than the standby, because " + why + ".");
         return standby;
       }
-      pause(waited, "it is still catching up, at TID %d. Wait, or stop its follower to promote it as it is".formatted(standby.place().through()));
+      pause(
+          waited,
+          "it is still catching up, at TID %d. Wait, or stop its follower to promote it as it is"
+              .formatted(standby.place().through()));
       Followed now = last();
       if (!now.equals(last) && now.standby().problem().isEmpty()) {
         silent.reset().start();

@@ -1,7 +1,5 @@
 package winnow.backup.continuous;
 
-import winnow.ledger.StandbyCalls;
-import winnow.model.Standby;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -25,7 +23,9 @@ import winnow.backup.folder.Stretch;
 import winnow.backup.storage.BadFile;
 import winnow.backup.storage.StorageFailure;
 import winnow.ledger.BackupCalls;
+import winnow.ledger.StandbyCalls;
 import winnow.model.IdSet;
+import winnow.model.Standby;
 import winnow.model.message.Safeguards;
 import winnow.store.BulkCalls;
 import winnow.transfer.TransferFailure;

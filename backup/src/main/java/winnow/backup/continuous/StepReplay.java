@@ -80,7 +80,8 @@ final class StepReplay implements Consumer<Piece> {
       // A list that is edited goes whole into each record, so wide ones make for fewer records.
       long limit = Math.max(StandbyWriter.RECORD_BYTES / 2, editedBytes);
       long bytes = 0;
-      for (var commit : bytesAt.subMap(writer.place().through(), false, Long.MAX_VALUE, true).entrySet()) {
+      for (var commit :
+          bytesAt.subMap(writer.place().through(), false, Long.MAX_VALUE, true).entrySet()) {
         if (bytes > 0 && bytes + commit.getValue() > limit) {
           long before = bytesAt.lowerKey(commit.getKey());
           addThrough(before);

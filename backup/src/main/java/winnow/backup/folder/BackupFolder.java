@@ -2,6 +2,7 @@ package winnow.backup.folder;
 
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -29,6 +30,7 @@ public final class BackupFolder implements AutoCloseable {
           FolderStorage.NAMING_LOCK,
           CatalogFiles.FOLDER,
           CatalogFiles.OLD + ".partial",
+          CatalogFiles.OLD + OldFileWriter.UNPUBLISHED,
           "lost+found");
   private static final Pattern STRETCH =
       Pattern.compile("(\\p{Nd}{6,9})-(base|more)-\\p{XDigit}{16}");
@@ -38,6 +40,8 @@ public final class BackupFolder implements AutoCloseable {
   private final CatalogFiles catalogFiles;
   private final Consumer<String> notes;
   private volatile Catalog catalog;
+  private volatile boolean writesOldFormat;
+  private boolean isFinalized;
 
   private BackupFolder(
       BackupFiles files,
@@ -85,6 +89,24 @@ public final class BackupFolder implements AutoCloseable {
 
   public Catalog catalog() {
     return catalog;
+  }
+
+  /**
+   * To be called before the first write, and from then on whenever the version may have risen.
+   * Until the upgrade is finalized, a place that 0.4.0 could use stays in its format.
+   */
+  public synchronized void noteClusterVersion(int version) {
+    isFinalized |= version >= BackupFiles.SCHEMA;
+    writesOldFormat =
+        !isFinalized
+            && catalogFiles.hasNoGeneration()
+            && files.storage().folder().isPresent()
+            && files.key().isEmpty();
+  }
+
+  /** Once it is false, it stays so. Files that were begun in format 4 may still be finished. */
+  public boolean writesOldFormat() {
+    return writesOldFormat;
   }
 
   /** See {@link Storage.Writer#reportAs}. */
@@ -159,7 +181,7 @@ public final class BackupFolder implements AutoCloseable {
       }
     }
     synchronized (this) {
-      if (!catalogFiles.bothHold(catalog)) {
+      if (!catalogFiles.bothHold(catalog, writesOldFormat)) {
         save(catalog);
       }
     }
@@ -231,7 +253,13 @@ public final class BackupFolder implements AutoCloseable {
     if (!holders.isEmpty()) {
       makeRoom(it -> it.withDamageBefore(base));
       all.stream().filter(it -> !holders.contains(it)).forEach(BackupFile::delete);
-      bodies.save(files, base, holders, goOn);
+      String key = HexFormat.of().toHexDigits(BackupFiles.newNameKey());
+      try (PieceWriter file =
+          writesOldFormat
+              ? OldFileWriter.whole(files, base.oldRescuedFile())
+              : new PartWriter(files, base.rescuedFolder() + "/" + key)) {
+        bodies.save(file, holders, goOn);
+      }
       listRescued(base);
     }
   }
@@ -244,7 +272,7 @@ public final class BackupFolder implements AutoCloseable {
         save(rest);
       } catch (BadFile e) {
         // The disk may be full. If it has failed instead, so does this.
-        catalogFiles.writeOnAFullDisk(rest);
+        catalogFiles.writeOnAFullDisk(rest, writesOldFormat);
         catalog = rest;
       }
     }
@@ -285,7 +313,12 @@ public final class BackupFolder implements AutoCloseable {
   }
 
   private void save(Catalog next) {
-    catalogFiles.write(next);
+    if (writesOldFormat) {
+      catalogFiles.writeOld(next, false);
+      catalogFiles.writeOld(next, true);
+    } else {
+      catalogFiles.write(next);
+    }
     catalog = next;
   }
 }

@@ -52,6 +52,11 @@ public record Catalog(
         : 0;
   }
 
+  /** Whether it is still in a format that 0.4.0 reads. */
+  public static boolean isOld(BackupFiles files) {
+    return new CatalogFiles(files).newest() == 0;
+  }
+
   public static boolean exists(BackupFiles files) {
     return new CatalogFiles(files).exist();
   }

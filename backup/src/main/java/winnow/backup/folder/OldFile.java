@@ -19,9 +19,9 @@ import winnow.runtime.Network;
  * @param durable for a file of the log, the part that counts. Any other has a {@link Piece.End}
  */
 record OldFile(BackupFiles files, String name, Optional<Extent> durable) implements BackupFile {
-  private static final int FIRST = BackupFiles.SIGNATURE.length + 1;
-  private static final int HEAD_BYTES = 2 * Integer.BYTES;
-  private static final Codec<Piece> PIECE = Codec.of(Piece.class);
+  static final int FIRST = BackupFiles.SIGNATURE.length + 1;
+  static final int HEAD_BYTES = 2 * Integer.BYTES;
+  static final Codec<Piece> PIECE = Codec.of(Piece.class);
 
   OldFile(BackupFiles files, String name) {
     this(files, name, Optional.empty());
@@ -35,9 +35,7 @@ record OldFile(BackupFiles files, String name, Optional<Extent> durable) impleme
       reader.readBackwards(durable.get(), joined);
       joined.requireAllJoined(files, reader.name);
     } else {
-      for (Piece piece = reader.next(); !(piece instanceof Piece.End); piece = reader.next()) {
-        receiver.accept(piece);
-      }
+      reader.readToTheEnd(receiver);
     }
   }
 
@@ -61,6 +59,27 @@ record OldFile(BackupFiles files, String name, Optional<Extent> durable) impleme
     files.storage().deleteStartingWith(storedName());
   }
 
+  /** Reads a whole file from the disk, while it is still stored under another name. */
+  static void readBack(BackupFiles files, String name, String storedAs) {
+    files.storage().dropFromCache(storedAs);
+    new Reader(files, name, storedAs).readToTheEnd(_ -> {});
+  }
+
+  /**
+   * It covers the frame's place too. A label is sound anywhere, so that errors can quote it. From
+   * format 3 on, the label's also covers the file's version.
+   */
+  static int checksum(String name, int version, long offset, byte[] piece) {
+    CRC32C crc = new CRC32C();
+    if (offset == FIRST && version >= 3) {
+      crc.update(version);
+    }
+    crc.update((offset == FIRST ? "" : name).getBytes(StandardCharsets.UTF_8));
+    crc.update(ByteBuffer.allocate(Long.BYTES).putLong(offset).flip());
+    crc.update(piece);
+    return (int) crc.getValue();
+  }
+
   private String storedName() {
     return LocalDigits.find(files.storage(), name);
   }
@@ -70,16 +89,22 @@ record OldFile(BackupFiles files, String name, Optional<Extent> durable) impleme
 
     private final BackupFiles files;
     private final String name;
+    private final String storedAs;
     private final int version;
 
     /** What has been passed. */
     private Extent read = new Extent(FIRST, 0);
 
-    /** Passes the label. */
     Reader(BackupFiles files, String name) {
+      this(files, name, name);
+    }
+
+    /** Passes the label. */
+    Reader(BackupFiles files, String name, String storedAs) {
+      this.storedAs = storedAs;
       this.files = files;
       this.name = name;
-      version = files.versionOf(name, files.storage().read(name, 0, FIRST));
+      version = files.versionOf(name, files.storage().read(storedAs, 0, FIRST));
       files.requireKeyIf(false, name);
       if (!next().equals(new Piece.Label(name))) {
         throw files.bad(name, BadFile.FOREIGN);
@@ -88,6 +113,12 @@ record OldFile(BackupFiles files, String name, Optional<Extent> durable) impleme
 
     Piece next() {
       return pieceAt(pass());
+    }
+
+    void readToTheEnd(Consumer<Piece> receiver) {
+      for (Piece piece = next(); !(piece instanceof Piece.End); piece = next()) {
+        receiver.accept(piece);
+      }
     }
 
     boolean endsAt(long size) {
@@ -121,7 +152,7 @@ record OldFile(BackupFiles files, String name, Optional<Extent> durable) impleme
     private Piece pieceAt(long offset) {
       Head head = headAt(offset);
       byte[] bytes = bytesAt(offset + HEAD_BYTES, head.length());
-      if (checksum(offset, bytes) != head.checksum()) {
+      if (checksum(name, version, offset, bytes) != head.checksum()) {
         throw damaged(offset);
       }
       try {
@@ -129,21 +160,6 @@ record OldFile(BackupFiles files, String name, Optional<Extent> durable) impleme
       } catch (Malformed _) {
         throw damaged(offset);
       }
-    }
-
-    /**
-     * It covers the frame's place too. A label is sound anywhere, so that errors can quote it. From
-     * format 3 on, the label's also covers the file's version.
-     */
-    private int checksum(long offset, byte[] piece) {
-      CRC32C crc = new CRC32C();
-      if (offset == FIRST && version >= 3) {
-        crc.update(version);
-      }
-      crc.update((offset == FIRST ? "" : name).getBytes(StandardCharsets.UTF_8));
-      crc.update(ByteBuffer.allocate(Long.BYTES).putLong(offset).flip());
-      crc.update(piece);
-      return (int) crc.getValue();
     }
 
     private Head headAt(long offset) {
@@ -156,7 +172,7 @@ record OldFile(BackupFiles files, String name, Optional<Extent> durable) impleme
     }
 
     private byte[] bytesAt(long offset, int length) {
-      byte[] bytes = files.storage().read(name, offset, length);
+      byte[] bytes = files.storage().read(storedAs, offset, length);
       if (bytes.length < length) {
         throw files.bad(name, BadFile.CUT + ", or is damaged before byte " + offset);
       }

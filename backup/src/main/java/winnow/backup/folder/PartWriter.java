@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
  * Writes pieces into numbered parts, in a folder that nobody else writes. Several threads may add
  * at once, and each stores the part that it has filled while the others go on.
  */
-public final class PartWriter {
+public final class PartWriter implements PieceWriter {
   private record Numbered(int number, Draft draft) {}
 
   private final BackupFiles files;
@@ -34,6 +34,7 @@ public final class PartWriter {
     return String.format(Locale.ROOT, "%s/%06d", folder, number);
   }
 
+  @Override
   public void add(Piece piece) {
     Numbered full;
     synchronized (this) {
@@ -46,7 +47,8 @@ public final class PartWriter {
     store(full);
   }
 
-  /** Once nothing is being added: makes it all durable, as an {@link IndexedFile}. */
+  /** It becomes an {@link IndexedFile}. */
+  @Override
   public void publish() {
     new IndexedFile(files, folder).writeIndex(flush());
   }

@@ -110,7 +110,7 @@ public sealed interface Piece {
   @Since(6)
   record Indexed(Part part) implements Piece {}
 
-  /** Before format 5, an assistant left this for the backup. Nothing reads it now. */
+  /** Before format 5, an assistant left this for the backup. */
   @Tag(100)
   record Seen(List<Position> bounds) implements Piece {}
 }

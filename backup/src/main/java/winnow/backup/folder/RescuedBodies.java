@@ -3,7 +3,6 @@ package winnow.backup.folder;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
-import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -77,9 +76,7 @@ public final class RescuedBodies {
     return holders;
   }
 
-  void save(BackupFiles files, Stretch base, List<BackupFile> holders, Runnable goOn) {
-    String key = HexFormat.of().toHexDigits(BackupFiles.newNameKey());
-    PartWriter file = new PartWriter(files, base.rescuedFolder() + "/" + key);
+  void save(PieceWriter file, List<BackupFile> holders, Runnable goOn) {
     try {
       holders.forEach(holder -> takeFrom(holder, wanted, goOn, version -> copy(version, file)));
       file.publish();
@@ -117,7 +114,7 @@ public final class RescuedBodies {
             });
   }
 
-  private static void copy(BulkCalls.Version version, PartWriter file) {
+  private static void copy(BulkCalls.Version version, PieceWriter file) {
     try {
       file.add(new Piece.Versions(List.of(version), new IdSet(), 0));
     } catch (BadFile e) {

@@ -59,7 +59,8 @@ public record Stretch(
       BackupCalls.Place place,
       long nextId,
       @Since(3) long term,
-      @Since(3) List<Topology.Gap> gaps, @Since(6) long currentAt) {
+      @Since(3) List<Topology.Gap> gaps,
+      @Since(6) long currentAt) {
     public Head(long through, BackupCalls.Place place, long nextId, long term) {
       this(through, place, nextId, term, List.of(), 0);
     }
@@ -123,7 +124,14 @@ public record Stretch(
             .filter(gap -> gap.before() > start.tid())
             .distinct()
             .toList();
-    var next = new Head(newHead.through(), newHead.place(), newHead.nextId(), newHead.term(), gaps, newHead.currentAt());
+    var next =
+        new Head(
+            newHead.through(),
+            newHead.place(),
+            newHead.nextId(),
+            newHead.term(),
+            gaps,
+            newHead.currentAt());
     return new Stretch(start, wholeFrom, scannedMs, next, newLog, scan, damaged, hasRescued);
   }
 
@@ -177,14 +185,12 @@ public record Stretch(
 
   /** The file that is there once the scan has the partition: its index, or all of it. */
   public String objectsFile(int partition) {
-    return hasOldScan()
-        ? path("objects-%04d", partition)
-        : objectsFolder(partition) + IndexedFile.INDEX;
+    return hasOldScan() ? oldObjectsFile(partition) : objectsFolder(partition) + IndexedFile.INDEX;
   }
 
   /** The same for the reclaimed ids. */
   public String reclaimedFile() {
-    return hasOldScan() ? path("reclaimed") : reclaimedFolder(scan.key()) + IndexedFile.INDEX;
+    return hasOldScan() ? oldReclaimedFile() : reclaimedFolder(scan.key()) + IndexedFile.INDEX;
   }
 
   /** The folder of its parts, or the file itself. */
@@ -198,6 +204,14 @@ public record Stretch(
 
   public String rescuedFolder() {
     return path("lost-bodies");
+  }
+
+  String oldObjectsFile(int partition) {
+    return path("objects-%04d", partition);
+  }
+
+  String oldReclaimedFile() {
+    return path("reclaimed");
   }
 
   String oldRescuedFile() {

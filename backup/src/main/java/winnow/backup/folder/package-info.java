@@ -15,5 +15,8 @@
  * Each of the last four is a {@link BackupFile} in parts, with an {@code index} of them. A key is
  * random, so that an attempt which failed never takes a name that the next one needs. The catalog
  * lists a file only once that is durable.
+ *
+ * <p>Until an upgrade from 0.4.0 is finalized, a folder gets that release's files instead. The
+ * classes whose names begin with Old read and write those.
  */
 package winnow.backup.folder;

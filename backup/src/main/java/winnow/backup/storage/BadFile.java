@@ -14,7 +14,7 @@ public final class BadFile extends RuntimeException {
     super(storage.describe(name) + " " + problem);
   }
 
-  BadFile(Path file, IOException cause) {
+  public BadFile(Path file, IOException cause) {
     super(
         file + " " + (cause instanceof NoSuchFileException ? MISSING : "cannot be used: " + cause),
         cause);

@@ -1,5 +1,7 @@
 package winnow.backup.storage;
 
+import java.nio.file.Path;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.function.LongConsumer;
@@ -40,6 +42,11 @@ public interface Storage {
 
   /** Whether calls take long and cost money, and the store guards the files against decay. */
   boolean isRemote();
+
+  /** Its path, if it is one. Only format 4 needs that, since its files grow and are replaced. */
+  default Optional<Path> folder() {
+    return Optional.empty();
+  }
 
   /** For an operator: a file's path or URL. */
   String describe(String name);

@@ -155,7 +155,8 @@ class BackupReplayTest {
     folder.beginAnew(head(), 0);
     scan();
 
-    assertThatThrownBy(this::follow).hasMessageContainingAll("gap after TID " + before, "recovered");
+    assertThatThrownBy(this::follow)
+        .hasMessageContainingAll("gap after TID " + before, "recovered");
     assertThat(progress.place().through()).isEqualTo(before);
 
     folder.expire(_ -> true, () -> {});
@@ -188,11 +189,13 @@ class BackupReplayTest {
     List<Piece.Edited> pages = new ArrayList<>();
 
     new LogTail(files, last().logFile(0), listBytes)
-        .readOn(last().log().getFirst(), it -> {
-          if (it instanceof Piece.Edited page && !page.edits().isEmpty()) {
-            pages.add(page);
-          }
-        });
+        .readOn(
+            last().log().getFirst(),
+            it -> {
+              if (it instanceof Piece.Edited page && !page.edits().isEmpty()) {
+                pages.add(page);
+              }
+            });
 
     assertThat(pages).hasSize(4);
     assertThat(pages.getLast().through(clock).versions().getFirst().item().refs())
@@ -259,7 +262,8 @@ class BackupReplayTest {
     long floor = last().head().through();
     IdSet ids = new IdSet();
     Map<Long, BulkCalls.Version> then = commits.floorEntry(floor).getValue();
-    ids.addAll(IdSet.of(Longs.toArray(then.keySet())).without(IdSet.of(then.get(LIST).item().refs())));
+    ids.addAll(
+        IdSet.of(Longs.toArray(then.keySet())).without(IdSet.of(then.get(LIST).item().refs())));
     ids.remove(LIST);
     sweeps.values().forEach(ids::removeAll);
     if (!ids.isEmpty() && random.nextBoolean()) {
@@ -280,7 +284,9 @@ class BackupReplayTest {
         step.add(new Piece.Edited(new Piece.Versions(page, new IdSet(), 0), List.of()));
       }
       if (withSweeps) {
-        sweeps.tailMap(loggedSweeps, false).forEach((tid, ids) -> step.add(new Piece.Reclaimed(tid - 1, ids)));
+        sweeps
+            .tailMap(loggedSweeps, false)
+            .forEach((tid, ids) -> step.add(new Piece.Reclaimed(tid - 1, ids)));
         loggedSweeps = clock;
       }
       step.add(new Piece.StepEnd(commits.lastKey()));
@@ -300,9 +306,13 @@ class BackupReplayTest {
     for (Stretch stretch : folder.catalog().toScan()) {
       List<BulkCalls.Version> versions =
           primary.values().stream()
-              .filter(it -> stretch.pass().after() < it.version() && it.version() <= stretch.start().tid())
+              .filter(
+                  it ->
+                      stretch.pass().after() < it.version()
+                          && it.version() <= stretch.start().tid())
               .toList();
-      new ScanWriter(files, stretch, 0, new PositionsSeen()).add(new Piece.Versions(versions, new IdSet(), -1));
+      new ScanWriter(files, stretch, 0, new PositionsSeen())
+          .add(new Piece.Versions(versions, new IdSet(), -1));
       long wholeFrom = commits.lastKey();
       PartWriter file = new PartWriter(files, stretch.reclaimedFolder(1));
       sweeps.values().forEach(ids -> file.add(new Piece.Reclaimed(wholeFrom, ids)));
@@ -323,7 +333,8 @@ class BackupReplayTest {
   private void load(OptionalLong at) {
     BackedUpState state = BackedUpState.of(files, folder.catalog(), at);
     BackedUpState.Found found =
-        state.read(items -> items.forEach(it -> standby.put(it.id(), StepReplay.replayed(it, false))));
+        state.read(
+            items -> items.forEach(it -> standby.put(it.id(), StepReplay.replayed(it, false))));
     found.reclaimed().forEachBatch(1_000, reclaimed::addAll);
     progress = BackupReplay.start(state, found.swept().get(), standby.size());
     compareIfWhole();
@@ -332,9 +343,11 @@ class BackupReplayTest {
   private void follow() {
     for (int oneIn = killedOneIn; ; oneIn = (int) Math.min(Integer.MAX_VALUE, oneIn + 2L)) {
       int chance = oneIn;
-      var writer = new StandbyWriter(call -> answer(call, chance), new Followed(1, 0, progress), _ -> {});
+      var writer =
+          new StandbyWriter(call -> answer(call, chance), new Followed(1, 0, progress), _ -> {});
       try {
-        new BackupReplay(files, writer, _ -> ReclaimedSet.of(reclaimed), _ -> {}).catchUpWith(folder.catalog());
+        new BackupReplay(files, writer, _ -> ReclaimedSet.of(reclaimed), _ -> {})
+            .catchUpWith(folder.catalog());
         return;
       } catch (Killed _) {
         // The next one goes on.
@@ -353,7 +366,8 @@ class BackupReplayTest {
       ids.forEach(id -> assertThat(primary).doesNotContainKey(id));
       ids.forEach(standby::remove);
       reclaimed.addAll(ids);
-      assertThat(next.standby().place().through()).isGreaterThanOrEqualTo(progress.place().through());
+      assertThat(next.standby().place().through())
+          .isGreaterThanOrEqualTo(progress.place().through());
       progress = next.standby();
       compareIfWhole();
       if (random.nextInt(oneIn) == 0) {

@@ -39,7 +39,9 @@ public final class StatusCommand extends ClusterCommand implements Reading {
             List.of("purge lag", Figures.time(status.getPurgeLagMs())),
             List.of("space waiting", Figures.bytes(status.getBytesWaiting())),
             List.of("erasure lag", Figures.time(status.getErasureLagMs())),
-            status.getStandbyTid() == 0 ? List.of("backup lag", backupLag(status)) : List.of("standby lag", standbyLag(status)),
+            status.getStandbyTid() == 0
+                ? List.of("backup lag", backupLag(status))
+                : List.of("standby lag", standbyLag(status)),
             List.of(
                 "reclaimed",
                 Figures.objects(status.getObjectsReclaimed())
@@ -119,7 +121,9 @@ public final class StatusCommand extends ClusterCommand implements Reading {
   }
 
   private static String standbyLag(StatusReply status) {
-    return Figures.time(status.getStandbyLagMs()) + ", at the primary's TID " + status.getStandbyTid();
+    return Figures.time(status.getStandbyLagMs())
+        + ", at the primary's TID "
+        + status.getStandbyTid();
   }
 
   private static String backupLag(StatusReply status) {

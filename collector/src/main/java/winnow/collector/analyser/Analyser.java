@@ -1,6 +1,5 @@
 package winnow.collector.analyser;
 
-import winnow.model.log.Replayed;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
@@ -19,6 +18,7 @@ import winnow.model.log.CommitPart;
 import winnow.model.log.GraphChange;
 import winnow.model.log.JudgeRecord;
 import winnow.model.log.LogRecord;
+import winnow.model.log.Replayed;
 import winnow.replica.ReplicaKind;
 
 /** Divides the log's records among the index partitions. A pure function of each record. */

@@ -1,7 +1,5 @@
 package winnow.ledger.feed;
 
-import winnow.model.log.LedgerRecord;
-import winnow.model.log.Replayed;
 import java.util.ArrayList;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -9,7 +7,9 @@ import winnow.model.codec.Codec;
 import winnow.model.log.Batch;
 import winnow.model.log.Commit;
 import winnow.model.log.Entry;
+import winnow.model.log.LedgerRecord;
 import winnow.model.log.Notice;
+import winnow.model.log.Replayed;
 import winnow.runtime.KeyValueReader;
 import winnow.runtime.KeyValues;
 import winnow.runtime.Keys;
@@ -55,7 +55,9 @@ public final class ChangeHistory {
     for (Entry entry : batch.entries()) {
       if (entry.record() instanceof Commit commit) {
         recent.commits().add(new ChangePage.Change(entry.tid(), commit.writtenIds()));
-      } else if (entry.record() instanceof Notice.Base || entry.record() instanceof Replayed || entry.record() instanceof LedgerRecord.Promoted) {
+      } else if (entry.record() instanceof Notice.Base
+          || entry.record() instanceof Replayed
+          || entry.record() instanceof LedgerRecord.Promoted) {
         // An import makes objects without commits, so no subscriber may pass over it.
         recent = startAfter(entry.tid());
       } else {

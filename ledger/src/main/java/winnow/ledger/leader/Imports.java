@@ -1,7 +1,5 @@
 package winnow.ledger.leader;
 
-import winnow.model.log.LogRecord;
-import winnow.model.log.LedgerRecord;
 import java.util.BitSet;
 import winnow.ledger.ImportCalls;
 import winnow.ledger.ImportCalls.Answer;
@@ -10,6 +8,8 @@ import winnow.ledger.leader.reclaim.OpenSweeps;
 import winnow.ledger.state.LedgerState;
 import winnow.model.IdSet;
 import winnow.model.Topology;
+import winnow.model.log.LedgerRecord;
+import winnow.model.log.LogRecord;
 import winnow.model.log.Notice;
 import winnow.model.log.SweepRecord;
 

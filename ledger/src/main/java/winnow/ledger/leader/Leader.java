@@ -1,6 +1,5 @@
 package winnow.ledger.leader;
 
-import winnow.ledger.StandbyCalls;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
@@ -11,6 +10,7 @@ import winnow.ledger.ImportCalls;
 import winnow.ledger.News;
 import winnow.ledger.PartCalls;
 import winnow.ledger.PrepareCalls;
+import winnow.ledger.StandbyCalls;
 import winnow.ledger.leader.commit.Admission;
 import winnow.ledger.leader.commit.Backpressure;
 import winnow.ledger.leader.commit.LeasePauses;
@@ -447,6 +447,12 @@ public final class Leader {
     controller.recordAnalysis();
     return new StatusReport(
             state, roster, peers, asked, sweeps.describe(), holders.describe(state.clockMs()))
-        .build(unconfirmed, lags, relinks.obstacle(), backups.describe(), standby.describe(), members.obstacle());
+        .build(
+            unconfirmed,
+            lags,
+            relinks.obstacle(),
+            backups.describe(),
+            standby.describe(),
+            members.obstacle());
   }
 }

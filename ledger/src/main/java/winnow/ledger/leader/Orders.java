@@ -354,7 +354,11 @@ final class Orders {
     require(
         only.isEmpty() || only.last() < partitions,
         "the partitions are numbered from 0 to " + (partitions - 1));
-    require(!state.lastImport().open(), state.lastImport().isStandby() ? "a standby has no index; it is built after 'winnow promote'" : "an import is under way; the index is built when it ends");
+    require(
+        !state.lastImport().open(),
+        state.lastImport().isStandby()
+            ? "a standby has no index; it is built after 'winnow promote'"
+            : "an import is under way; the index is built when it ends");
     var wish = LostIndexWatch.wish(state.topology(), "an operator asked for it", only);
     return Change.ofSetting("began a rebuild", () -> sequencer.append(wish));
   }

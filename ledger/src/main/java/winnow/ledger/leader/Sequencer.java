@@ -1,6 +1,5 @@
 package winnow.ledger.leader;
 
-import winnow.model.log.Replayed;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.function.DoubleSupplier;
@@ -14,6 +13,7 @@ import winnow.model.log.Entry;
 import winnow.model.log.JudgeRecord;
 import winnow.model.log.LedgerRecord;
 import winnow.model.log.LogRecord;
+import winnow.model.log.Replayed;
 import winnow.model.log.SweepRecord;
 import winnow.runtime.Consensus;
 import winnow.runtime.Loop;

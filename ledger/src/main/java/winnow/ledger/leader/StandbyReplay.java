@@ -1,6 +1,5 @@
 package winnow.ledger.leader;
 
-import winnow.model.message.Status;
 import java.util.Optional;
 import winnow.ledger.StandbyCalls;
 import winnow.ledger.StandbyCalls.Answer;
@@ -13,6 +12,7 @@ import winnow.model.Standby;
 import winnow.model.log.LedgerRecord;
 import winnow.model.log.LedgerRecord.Followed;
 import winnow.model.log.Notice;
+import winnow.model.message.Status;
 import winnow.runtime.Loop;
 
 /**

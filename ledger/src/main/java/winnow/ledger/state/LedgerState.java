@@ -1,6 +1,5 @@
 package winnow.ledger.state;
 
-import winnow.model.log.Replayed;
 import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
@@ -26,6 +25,7 @@ import winnow.model.log.LedgerRecord.Analysed;
 import winnow.model.log.LedgerRecord.Cut;
 import winnow.model.log.LedgerRecord.Hold;
 import winnow.model.log.Notice;
+import winnow.model.log.Replayed;
 import winnow.model.log.RequestKey;
 import winnow.model.log.SweepRecord;
 import winnow.model.message.DetachCalls;
@@ -187,7 +187,7 @@ public final class LedgerState {
         refusedRescue,
         members,
         refusedLinks(),
- followed.stream().toList());
+        followed.stream().toList());
   }
 
   void apply(Batch batch) {
@@ -290,7 +290,8 @@ public final class LedgerState {
       }
       case Notice.Base base -> {
         index.wantBuild("data was imported", new IdSet());
-        lastImport = new Import(lastImport.load(), lastImport.tid(), followed.isPresent(), position);
+        lastImport =
+            new Import(lastImport.load(), lastImport.tid(), followed.isPresent(), position);
         lastCommit = position;
         ids.apply(position, base);
       }

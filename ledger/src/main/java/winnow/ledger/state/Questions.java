@@ -1,6 +1,5 @@
 package winnow.ledger.state;
 
-import winnow.model.log.Replayed;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -22,6 +21,7 @@ import winnow.model.log.Entry;
 import winnow.model.log.JudgeRecord;
 import winnow.model.log.LedgerRecord;
 import winnow.model.log.Notice;
+import winnow.model.log.Replayed;
 import winnow.model.log.SweepRecord;
 import winnow.model.log.Write;
 import winnow.model.message.LimitCalls;

@@ -94,5 +94,5 @@ record SavedState(
           LedgerRecord.RescueRefused.NONE,
           LedgerMembers.NONE,
           RefusedLinks.NONE,
- List.of());
+          List.of());
 }

@@ -1,9 +1,9 @@
 package winnow.model.log;
 
-import winnow.model.Standby;
 import java.util.ArrayList;
 import java.util.List;
 import winnow.model.IdSet;
+import winnow.model.Standby;
 import winnow.model.SweepLimit;
 import winnow.model.Token;
 import winnow.model.Topology;

@@ -62,7 +62,7 @@ public record Status(
     Slowed slowed,
     int clusterVersion,
     @Since(6) Resilience resilience,
- @Since(6) Standby standby) {
+    @Since(6) Standby standby) {
 
   /**
    * How the cluster stands against the loss of nodes.

@@ -1,6 +1,5 @@
 package winnow.replica.stream;
 
-import winnow.model.log.Replayed;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -20,6 +19,7 @@ import winnow.model.log.CommitPart;
 import winnow.model.log.Entry;
 import winnow.model.log.LedgerRecord;
 import winnow.model.log.Notice;
+import winnow.model.log.Replayed;
 import winnow.model.log.SweepRecord;
 import winnow.replica.ReplicaKind;
 import winnow.replica.stream.StreamCalls.Piece;

@@ -1,6 +1,5 @@
 package winnow.replica.stream;
 
-import winnow.model.log.Replayed;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -17,6 +16,7 @@ import winnow.model.log.JudgeRecord;
 import winnow.model.log.LedgerRecord;
 import winnow.model.log.LogRecord;
 import winnow.model.log.Notice;
+import winnow.model.log.Replayed;
 import winnow.model.log.Write;
 import winnow.replica.stream.StreamCalls.Piece;
 
@@ -65,7 +65,10 @@ final class SplitBatch {
     this.hasCommit =
         batch.entries().stream()
             .anyMatch(
-                entry -> entry.record() instanceof Commit || entry.record() instanceof CommitPart || entry.record() instanceof Replayed);
+                entry ->
+                    entry.record() instanceof Commit
+                        || entry.record() instanceof CommitPart
+                        || entry.record() instanceof Replayed);
     this.bytes = weight;
     this.clockMs = clock;
   }

@@ -66,7 +66,10 @@ final class ClusterMetrics {
         "backup_lag_seconds",
         "How long the backup has lacked a commit.",
         status.getBackupLagMs() / 1e3);
-    gauge("standby_lag_seconds", "How far a standby is behind its primary.", status.getStandbyLagMs() / 1e3);
+    gauge(
+        "standby_lag_seconds",
+        "How far a standby is behind its primary.",
+        status.getStandbyLagMs() / 1e3);
     gauge("holds", "Operators' holds.", status.getHoldsCount());
     gauge("sweeps", "Open sweeps.", status.getSweepsCount());
     gauge(

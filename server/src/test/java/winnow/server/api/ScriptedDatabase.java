@@ -172,7 +172,7 @@ public final class ScriptedDatabase implements Database, Loop, AutoCloseable {
         Status.Slowed.NONE,
         4,
         Status.Resilience.UNKNOWN,
- Status.Standby.NONE);
+        Status.Standby.NONE);
   }
 
   /** Calls wait, until {@link #release}. */

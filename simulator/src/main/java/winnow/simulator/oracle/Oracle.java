@@ -1,6 +1,5 @@
 package winnow.simulator.oracle;
 
-import winnow.model.log.Replayed;
 import static winnow.simulator.oracle.Violation.Kind.BROKEN_LOG;
 import static winnow.simulator.oracle.Violation.Kind.WRONG_ANSWER;
 
@@ -29,6 +28,7 @@ import winnow.model.log.JudgeRecord;
 import winnow.model.log.LedgerRecord;
 import winnow.model.log.LogRecord;
 import winnow.model.log.Notice;
+import winnow.model.log.Replayed;
 import winnow.model.log.SweepRecord;
 import winnow.model.log.Write;
 import winnow.world.JudgeOracle;

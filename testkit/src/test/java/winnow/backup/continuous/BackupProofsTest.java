@@ -37,7 +37,6 @@ import winnow.backup.DirectClient;
 import winnow.backup.folder.BackupFiles;
 import winnow.backup.folder.BackupFolder;
 import winnow.backup.folder.Catalog;
-import winnow.backup.folder.LogWriter;
 import winnow.backup.folder.Piece;
 import winnow.backup.folder.ScanWriter;
 import winnow.backup.folder.Selection;
@@ -399,9 +398,7 @@ class BackupProofsTest {
 
     withFolder(
         folder -> {
-          var log =
-              new LogTaker(
-                  visit, folder, notes::add, new LogWriter(files()), new StepSize(3 << 20));
+          var log = new LogTaker(visit, folder, notes::add, new StepSize(3 << 20));
           for (boolean done = false; !done; ) {
             long before = loggedBytes(folder);
             done = log.step(newest());

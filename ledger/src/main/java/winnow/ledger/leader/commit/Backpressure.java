@@ -1,11 +1,9 @@
 package winnow.ledger.leader.commit;
 
-import winnow.model.log.RequestKey;
-import java.util.stream.Stream;
-import winnow.model.log.Replayed;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.ledger.CommitCalls;
@@ -20,6 +18,8 @@ import winnow.model.Role;
 import winnow.model.log.Amount;
 import winnow.model.log.Commit;
 import winnow.model.log.LedgerRecord.RescueRefused;
+import winnow.model.log.Replayed;
+import winnow.model.log.RequestKey;
 import winnow.model.message.Heartbeat;
 import winnow.runtime.Loop;
 

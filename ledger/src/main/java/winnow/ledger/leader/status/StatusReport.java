@@ -1,6 +1,5 @@
 package winnow.ledger.leader.status;
 
-import winnow.model.Standby;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
@@ -26,6 +25,7 @@ import winnow.ledger.state.LedgerState;
 import winnow.model.Member;
 import winnow.model.Repairs;
 import winnow.model.Role;
+import winnow.model.Standby;
 import winnow.model.SweepLimit;
 import winnow.model.Topology;
 import winnow.model.log.LedgerRecord;
@@ -108,8 +108,8 @@ public final class StatusReport {
     boolean hasRoom = roster.up().stream().noneMatch(node -> node.storesCommits() && node.full());
     boolean healthy = blockers.isEmpty() && windowStopped.isEmpty() && hasRoom;
     if (isStandby) {
- describeStandby();
- }
+      describeStandby();
+    }
     findWhatHoldsBackReclaiming();
     note(
         "detached objects that commits have kept using for over two windows",
@@ -188,7 +188,8 @@ public final class StatusReport {
         prepared,
         slowed,
         topology.clusterVersion(),
-        resilience(shortfalls, unconfirmed), standby);
+        resilience(shortfalls, unconfirmed),
+        standby);
   }
 
   private Status.Resilience resilience(Shortfalls shortfalls, List<String> unconfirmed) {
@@ -199,8 +200,8 @@ public final class StatusReport {
     Repairs repairs = topology.repairs();
     Survival survival = new Survival(topology, ledgers, roster, Set.copyOf(unconfirmed), now);
     if (isStandby) {
- survival.leaveOutTheIndex();
- }
+      survival.leaveOutTheIndex();
+    }
     return new Status.Resilience(
         ledgers,
         topology.ledger().wanted(),
@@ -268,7 +269,8 @@ public final class StatusReport {
       blockers.add("the standby does not follow its backup, because " + standby.problem());
     }
     if (!standby.place().isWhole()) {
-      blockers.add("the standby is in the middle of a large step, and cannot be promoted until that ends");
+      blockers.add(
+          "the standby is in the middle of a large step, and cannot be promoted until that ends");
     }
   }
 
