@@ -158,6 +158,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [Relinking the preview's rows missed most tops](relinked-rows-missed-tops.md)
 - [The outcome of an undo did not say how it differed from its plan](undo-outcome-hid-differences.md)
 - [The late undo of a tiny commit in parts was refused as too large](undo-of-a-self-link-was-too-large.md)
+- [An undo cut off an object whose old parent its own commit had deleted](undo-missed-a-parent-of-its-own-commit.md)
 
 ## The sweep limit and the judge
 

@@ -46,10 +46,10 @@ public final class RescueEvidence {
     return newestPosition.ask().position();
   }
 
-  /** Whether nothing can have been reclaimed that was detached after this commit. */
+  /** Whether nothing can have been reclaimed that this commit or a later one detached. */
   public boolean isRecent(long tid) {
-    return tid >= newestPosition.ask().oldestSnapshot()
-        || tid >= cluster.askLedger(new UndoCalls.GetReclaimedThrough(position())).tid();
+    return tid > newestPosition.ask().oldestSnapshot()
+        || tid > cluster.askLedger(new UndoCalls.GetReclaimedThrough(position())).tid();
   }
 
   /**

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** All that ever happened to one object. */
 public final class Life {
@@ -73,6 +74,12 @@ public final class Life {
 
   Optional<Version> at(long tid) {
     return versions.reversed().stream().filter(version -> version.tid() <= tid).findFirst();
+  }
+
+  /** The TIDs at which it was written or reclaimed. */
+  Stream<Long> changes() {
+    return Stream.concat(
+        versions().stream().map(it -> it.tid()), Stream.of(reclaimedAt).filter(at -> at != 0));
   }
 
   boolean wasReclaimedBy(long tid) {

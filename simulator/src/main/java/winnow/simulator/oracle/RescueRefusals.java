@@ -113,9 +113,9 @@ final class RescueRefusals {
   private boolean wouldHaveCutOff(Refusal refusal, long tid, long since) {
     List<Set<Long>> outcomes =
         graph.all().stream()
-            .flatMap(life -> life.versions().stream())
-            .filter(version -> version.tid() > tid)
-            .map(version -> Math.max(version.tid(), since))
+            .flatMap(Life::changes)
+            .filter(at -> at > tid)
+            .map(at -> Math.max(at, since))
             .distinct()
             .map(at -> later.reachableIfUndone(tid, at))
             .toList();

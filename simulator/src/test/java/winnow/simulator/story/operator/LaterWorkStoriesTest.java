@@ -21,6 +21,7 @@ import winnow.gateway.Rescues;
 import winnow.ledger.CommitCalls;
 import winnow.model.Role;
 import winnow.model.log.CollectorRecord;
+import winnow.model.log.SweepRecord;
 import winnow.model.message.Api;
 import winnow.model.message.IndexCalls;
 import winnow.model.message.LedgerCalls;
@@ -69,6 +70,16 @@ class LaterWorkStoriesTest extends RescueStories {
     story.unlink(ROOT, other);
     story.world.runFor(700_000);
     assertThat(story.present(other)).isEmpty();
+    assertThat(inTheWayOf(tid, false)).containsExactly(moved);
+  }
+
+  /** The stores still have the commit's earlier versions for a moment. */
+  @Test
+  void soIsOneWhoseOtherParentThatVeryCommitDeleted() {
+    story.order(new Order.SetGrace(Story.GRACE_MS));
+    long tid = story.commit(draft -> draft.link(parent, moved).unlink(ROOT, other));
+    story.runUntil(record -> record instanceof SweepRecord.Execute);
+
     assertThat(inTheWayOf(tid, false)).containsExactly(moved);
   }
 
