@@ -48,7 +48,7 @@ The ledger now logs the time of such a refusal, and the floor waits where it was
 | Do this for every refused commit, and delete the lists of ids | Every full disk would be freed 20 minutes late |
 | Keep only what was an orphan at the refusal | The gate does not know when a member was detached, and the judge may be behind |
 
-- **Cost.** Later orphans and replaced versions wait behind the floor too, for at most a window and ten minutes.
+- **Cost.** Later orphans and replaced versions wait behind the floor too, at first for up to a window and ten minutes.
 - **Bound.** An attempt that comes after an orphan's own window gives it no more time, since nothing tells it from any other upload. Only named links and `keep` do.
 - **Tests.** `WayBackStoriesTest.noWindowEndsWhileWorkWithUnseenLinksWaitsForRoom` failed first, and the one after it shows that the disk is freed. The test of `keep` now looks after that wait.
 
@@ -56,7 +56,14 @@ The ledger now logs the time of such a refusal, and the floor waits where it was
 
 An independent tester (a model) saw that the floor stood for a whole window after room was made, which is three days in the guide for ZODB. A story with a window of 20 minutes showed it.
 Now the floor moves again once there has been room for ten minutes. It stays behind by as long as it stood, so each window that was open gains that time. Windows of ten minutes or less behave as before.
-That story took too long to keep, so `RefusedLinksTest` checks the rule. While the disk stays full, the floor still stands for up to a window and ten minutes, and an election begins the ten minutes again.
+But while the disk stayed full the floor still stood for up to a window and ten minutes, and only reclaiming could have made room.
+
+The hold had borrowed its length from the window, which is sized for undoing. What it must cover is the time until there is room, or until the links are named, and neither grows with the window.
+So the floor now stands for twenty minutes at most, as it did with the default window. It then follows twenty minutes behind at its usual speed, however often uploads are refused.
+The ZODB storage was the one client that never named its links, because a blob is stored before the rest. It now holds the refusal back until the vote, and calls `keep`. Those orphans get their whole window again.
+
+- **Bound.** With a longer window, an orphan that a client never names gains twenty minutes, and not a window.
+- **Tests.** `WayBackStoriesTest.norDoesALongWindowMakeThatLastLonger` and `RefusedLinksTest` failed first. `test_blobs.py` has the storage's part.
 
 ## A full disk in German
 

@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from datetime import timedelta
 from functools import partial
-from typing import Generic, TypeVar
+from typing import Generic, NoReturn, TypeVar
 
 from winnow._attachments import Attachments
 from winnow._calls import POLL_MS, Calls
@@ -246,12 +246,16 @@ class Client:
         try:
             return [self.stage(request_id, *part, lease=lease) for part in split(writes, checks)]
         except UnavailableError as refusal:
-            try:
-                for ids in targets(writes):
-                    self.keep(ids)
-            except WinnowError as error:
-                raise refusal from error
-            raise
+            self.give_up(writes, refusal)
+
+    def give_up(self, writes: Sequence[api.Write], refusal: UnavailableError) -> NoReturn:
+        """Keeps what these writes would link, and raises the refusal of the work ahead of them."""
+        try:
+            for ids in targets(writes):
+                self.keep(ids)
+        except WinnowError as error:
+            raise refusal from error
+        raise refusal
 
     def finish(self, request_id: str, *, recovery: int = 0) -> api.CommitReply:
         """Commits a prepared transaction, or raises `ExpiredError`. It may be repeated.

@@ -51,6 +51,8 @@ class Commit:
         self._blob_writes: list[api.Write] = []
         self._inline_bytes = 0
         self._uploads: list[int] = []
+        self._refused_upload: winnow.UnavailableError | None = None
+        """It fails the vote, since only then are all of the transaction's links known."""
         self._vote = Vote(self.writes.keys(), self.checks.keys(), self._renew)
         self._request_id = ""
         self._history = ""
@@ -77,10 +79,16 @@ class Commit:
         path = self._blob_files[id] = self._database.blob_files.take(file_name)
         self._cleanup.callback(path.unlink, missing_ok=True)
         self.store(id, serial, data)
-        self.writes[id].refs.insert(0, self._attach(path))
+        if not self._refused_upload:
+            try:
+                self.writes[id].refs.insert(0, self._attach(path))
+            except winnow.UnavailableError as refusal:
+                self._refused_upload = refusal
 
     def vote(self) -> set[int]:
         """Returns the objects whose conflicts it resolved."""
+        if self._refused_upload:
+            self._client.give_up(list(self.writes.values()), self._refused_upload)
         votes = self._database.votes.get()
         if ids := votes.own_locks_in_the_way(self._vote):
             raise POSException.StorageTransactionError(

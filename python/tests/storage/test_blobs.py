@@ -9,6 +9,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 import pytest
 from cluster import await_reclaimed, needs, run, until
@@ -63,6 +64,23 @@ def test_small_blobs_do_not_count_toward_the_limit(
         session.put(text=bytes(110_000), more=Blob(b"small"))
 
     assert [content(it) for it in databases.session().root["all"]] == contents
+
+
+def test_a_refused_upload_keeps_what_its_transaction_links(databases: Databases) -> None:
+    session = databases.session()
+    session.put(old=Blob(b"old"))
+    old = session.root["old"]
+    full = winnow.UnavailableError("full")
+    with (
+        mock.patch.object(type(databases.client.attachments), "write", side_effect=full) as write,
+        mock.patch.object(winnow.Client, "keep") as keep,
+        pytest.raises(Exception, match="full"),
+    ):
+        session.put(new=[Blob(bytes(2 << 20)), Blob(bytes(2 << 20))], pasted=old)
+
+    assert write.call_count == 1
+    assert id_of(old) in keep.call_args.args[0]
+    assert "new" not in databases.session().root
 
 
 def test_a_snapshot_keeps_the_old_content_until_it_is_reclaimed(databases: Databases) -> None:

@@ -13,7 +13,7 @@ import winnow.model.log.LedgerRecord;
  * leaves out outages.
  *
  * <p>An upload or a part comes ahead of its transaction, whose links nobody has seen. So it keeps
- * every orphan whose window is still open: the floor waits where it was due at the refusal. A later
+ * every orphan whose window is still open, for long enough to make room or to name the links. A later
  * refusal gives those orphans no more time, or a job that is tried again and again would never let
  * one go.
  *
@@ -46,12 +46,16 @@ public record RefusedLinks(List<Group> groups) {
     }
 
     /**
-     * While it lasts, the floor waits where it was due at this time. Once there has been room for
-     * {@link #WAITS_MS}, that moves on, so each window has gained that much and the whole wait.
+     * While it lasts, the floor waits where it was due at this time. That moves on {@link
+     * #WAITS_MS} after there is room, or should have been. So however long the window is, the floor
+     * stands for twice that at most, and then follows as far behind.
      */
     public long windowsOpenAtMs(long clockMs, long fullAtMs) {
-      long withRoomMs = clockMs - Math.max(fullAtMs, atMs);
-      return unseenAtMs == NEVER ? NEVER : unseenAtMs + Math.max(0, withRoomMs - WAITS_MS);
+      if (unseenAtMs == NEVER) {
+        return NEVER;
+      }
+      long roomAtMs = Math.clamp(fullAtMs, unseenAtMs, unseenAtMs + WAITS_MS);
+      return unseenAtMs + Math.max(0, clockMs - roomAtMs - WAITS_MS);
     }
   }
 
@@ -66,8 +70,8 @@ public record RefusedLinks(List<Group> groups) {
     }
     if (groups.stream().anyMatch(group -> group.unseenAtMs() != NEVER)) {
       return Optional.of(
-          "a full disk has refused an upload or a part, whose transaction may link any orphan, so windows end up to one window and %d minutes late"
-              .formatted(WAITS_MS / 60_000));
+          "a full disk has refused an upload or a part, whose transaction may link any orphan, so windows end up to %d minutes late"
+              .formatted(2 * WAITS_MS / 60_000));
     }
     return Optional.of(
         groups.stream().anyMatch(Group::keepsAll)

@@ -9,6 +9,7 @@ import winnow.model.log.LedgerRecord.LinksRefused;
 
 class RefusedLinksTest {
   private static final long GRACE_MS = 60_000;
+  private static final long THREE_DAYS_MS = 3 * 86_400_000;
 
   @Test
   void steadyRefusalsKeepOnlyTheRecentInAFewGroups() {
@@ -29,16 +30,27 @@ class RefusedLinksTest {
 
   @Test
   void unseenLinksStopTheFloorOnlyUntilThereHasBeenRoomForTenMinutes() {
-    long threeDaysMs = 3 * 86_400_000;
-    RefusedLinks.Group refusal =
-        RefusedLinks.NONE
-            .plus(new LinksRefused(new IdSet(), true), 5_000, threeDaysMs)
-            .groups()
-            .getFirst();
+    RefusedLinks.Group refusal = unseen(RefusedLinks.NONE, 5_000).groups().getFirst();
 
-    assertThat(refusal.windowsOpenAtMs(3_600_000, 3_600_000)).as("still full").isEqualTo(5_000);
     assertThat(refusal.windowsOpenAtMs(700_000, 100_000)).isEqualTo(5_000);
     assertThat(refusal.windowsOpenAtMs(760_000, 100_000)).isEqualTo(65_000);
+  }
+
+  @Test
+  void whileUploadsAreRefusedForDaysTheFloorFollowsTwentyMinutesBehind() {
+    RefusedLinks links = RefusedLinks.NONE;
+    for (long nowMs = 0; nowMs < 2 * THREE_DAYS_MS; nowMs += 60_000) {
+      long fullAtMs = nowMs;
+      links = unseen(links.at(nowMs, THREE_DAYS_MS), nowMs);
+
+      assertThat(
+              links.groups().stream().mapToLong(it -> it.windowsOpenAtMs(fullAtMs, fullAtMs)).min())
+          .hasValue(Math.max(0, nowMs - 1_200_000));
+    }
+  }
+
+  private static RefusedLinks unseen(RefusedLinks links, long nowMs) {
+    return links.plus(new LinksRefused(new IdSet(), true), nowMs, THREE_DAYS_MS);
   }
 
   @Test

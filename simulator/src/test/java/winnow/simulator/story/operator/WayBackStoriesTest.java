@@ -355,8 +355,24 @@ class WayBackStoriesTest extends RescueStories {
     assertThat(story.present(folder[1], folder[2])).isEmpty();
   }
 
+  @Test
+  void norDoesALongWindowMakeThatLastLonger() {
+    Runnable attempt = refusalAheadOfItsLink("a part", 900_000);
+    story.world.runFor(890_000);
+    for (int i = 0; i < 21; i++) {
+      attempt.run();
+      story.world.runFor(60_000);
+    }
+
+    assertThat(story.present(folder[1], folder[2])).isEmpty();
+  }
+
   private Runnable refusalAheadOfItsLink(String refused) {
-    story.order(new Order.SetGrace(20_000));
+    return refusalAheadOfItsLink(refused, 20_000);
+  }
+
+  private Runnable refusalAheadOfItsLink(String refused, long graceMs) {
+    story.order(new Order.SetGrace(graceMs));
     long chunk = story.newId();
     long manifest = story.newId();
     story.commit(draft -> draft.create(manifest));
