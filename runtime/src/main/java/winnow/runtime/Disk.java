@@ -38,6 +38,11 @@ public interface Disk {
   /** Durably removes a file, or a folder and all in it, if it exists. All of it must be closed. */
   void delete(String path);
 
+  /** The same for several, which share an fsync. A crash can leave any of them. */
+  default void deleteAll(List<String> paths) {
+    paths.forEach(this::delete);
+  }
+
   /** The length of a file; 0 if it does not exist. */
   long size(String path);
 

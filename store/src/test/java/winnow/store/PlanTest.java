@@ -53,10 +53,39 @@ class PlanTest {
 
     assertThat(stores.fileBytes()).isLessThan(log.liveBytes() * 101 / 100);
     assertThat(work()).isEqualTo(before);
+    assertThat(stores.counter("store_maps_made_late")).isZero();
     assertThat(stores.counter("store_purged_objects")).isZero();
     stores.settle();
     assertThat(stores.counter("store_objects")).isEqualTo(log.objects.size());
     assertThat(stores.holdsPartOf(log.deadBodies(SIZE))).isFalse();
+    stores.assertReadsAllBelow(IDS);
+  }
+
+  @Test
+  void aFinalMapIsNotUsedOnceANeighbourHasDied() {
+    long sweep = prepare();
+    log.execute(log.condemn(LongStream.of(6), 0));
+    stores.world.runFor(10_000);
+
+    log.execute(sweep);
+    stores.settle();
+
+    assertThat(stores.counter("store_maps_made_late")).isEqualTo(1);
+    assertThat(stores.counter("store_live_bytes")).isEqualTo(log.liveBytes());
+    assertThat(stores.holdsPartOf(log.deadBodies(SIZE))).isFalse();
+    stores.assertReadsAllBelow(IDS);
+  }
+
+  @Test
+  void norOnceAMemberHasBeenSpared() {
+    long sweep = prepare();
+    log.spare(sweep, LongStream.of(0));
+
+    log.execute(sweep);
+    stores.settle();
+
+    assertThat(stores.counter("store_maps_made_late")).isEqualTo(1);
+    assertThat(stores.counter("store_live_bytes")).isEqualTo(log.liveBytes());
     stores.assertReadsAllBelow(IDS);
   }
 

@@ -1,5 +1,7 @@
 package winnow.platform.disk;
 
+import java.util.stream.Collectors;
+import java.util.ArrayList;
 import com.google.common.base.Suppliers;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
@@ -145,19 +147,33 @@ public final class FolderDisk implements Disk, AutoCloseable {
   /** It is renamed away first, so no crash leaves half a table that might pass for a whole one. */
   @Override
   public void delete(String path) {
-    Path doomed = resolve(path);
-    attempt(
-        "delete",
-        doomed,
-        () -> {
-          Path moved = trash.resolve(UUID.randomUUID().toString());
-          if (Folders.exists(doomed)) {
-            Files.move(doomed, moved, StandardCopyOption.ATOMIC_MOVE);
-            Folders.sync(Folders.parent(doomed));
-            MoreFiles.deleteRecursively(moved);
-          }
-          return moved;
-        });
+    deleteAll(List.of(path));
+  }
+
+  @Override
+  public void deleteAll(List<String> paths) {
+    paths.stream()
+        .map(this::resolve)
+        .collect(Collectors.groupingBy(Folders::parent))
+        .forEach(
+            (folder, doomed) -> attempt("delete", doomed.getFirst(), () -> deleteIn(folder, doomed)));
+  }
+
+  private List<Path> deleteIn(Path folder, List<Path> doomed) throws IOException {
+    List<Path> moved = new ArrayList<>();
+    for (Path each : doomed) {
+      if (Folders.exists(each)) {
+        Path aside = trash.resolve(UUID.randomUUID().toString());
+        moved.add(Files.move(each, aside, StandardCopyOption.ATOMIC_MOVE));
+      }
+    }
+    if (!moved.isEmpty()) {
+      Folders.sync(folder);
+    }
+    for (Path each : moved) {
+      MoreFiles.deleteRecursively(each);
+    }
+    return moved;
   }
 
   @Override

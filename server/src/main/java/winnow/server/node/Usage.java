@@ -1,5 +1,6 @@
 package winnow.server.node;
 
+import java.lang.management.ThreadMXBean;
 import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -33,15 +34,20 @@ final class Usage {
           set(host.counters().get("resident_bytes"), residentBytes());
         });
     loop.repeat(
-        2000,
+        500,
         () -> {
-          long start = loop.millis();
-          set(
-              host.counters().get("disk_used_bytes"),
-              loop.offload(() -> Ballast.bytesBeside(folder)).await());
-          // A folder of very many files is measured less often.
-          loop.sleep(100 * Math.min(loop.millis() - start, 600));
+          long cpuMs = loop.offload(() -> measureDisk(host, folder)).await();
+          // A folder of very many files is measured less often, but not that of a busy machine.
+          loop.sleep(100 * Math.min(cpuMs, 600));
         });
+  }
+
+  /** Returns the CPU time that it took, in milliseconds. */
+  private static long measureDisk(Host host, Path folder) {
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    long start = threads.getCurrentThreadCpuTime();
+    set(host.counters().get("disk_used_bytes"), Ballast.bytesBeside(folder));
+    return (threads.getCurrentThreadCpuTime() - start) / 1_000_000;
   }
 
   private static long residentBytes() {

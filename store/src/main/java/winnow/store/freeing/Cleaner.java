@@ -24,10 +24,12 @@ public final class Cleaner {
   private static final long POLL_MS = 100;
   private static final int PARTITIONS_A_PAUSE = 32;
   private static final int MOST_PAUSES = 4;
+  private static final int REGIONS_A_MAPPING = 16;
 
   /** The node shows these from its start. */
   private static final List<String> COUNTERS =
       List.of(
+          "store_maps_made_late",
           "store_punches",
           "store_returned_bytes",
           "store_rewritten_bytes",
@@ -105,12 +107,12 @@ public final class Cleaner {
   private void turn() {
     boolean freedPlan = freePlan();
     boolean freedDeaths = !(freedPlan && mayDeathsWait()) && freeDeaths();
-    if (freedPlan || prepare() || freedDeaths || repack() || specks.returnSome()) {
+    if (freedPlan || prepare() || makeFinalMaps() || freedDeaths || repack() || specks.returnSome()) {
       return;
     }
     if (!deaths.isEmpty() || deaths.toRepack().size() > 0) {
       replica.loop().sleep(POLL_MS);
-    } else if (planner.plans().stream().anyMatch(it -> it.mayFree() || it.isToPrepare())) {
+    } else if (planner.plans().stream().anyMatch(it -> it.mayFree() || it.isToPrepare() || it.isToMap())) {
       contents.cleaner().awaitAtMost(POLL_MS);
     } else {
       contents.cleaner().awaitAtMost(specks.msUntilDue());
@@ -128,7 +130,7 @@ public final class Cleaner {
       return false;
     }
     List<Long> regions = plan.toFree(tuning.regionsAVisit());
-    if (plan.freed(regions.isEmpty() ? 0 : visit(plan, plan.dueMs()).free(regions, plan::dead))) {
+    if (plan.freed(regions.isEmpty() ? 0 : visit(plan, plan.dueMs()).free(regions, plan))) {
       planner.freed(plan);
     }
     return true;
@@ -190,12 +192,28 @@ public final class Cleaner {
     return true;
   }
 
+  private boolean makeFinalMaps() {
+    for (Plan plan : planner.plans()) {
+      List<Long> regions = plan.takeToMap(REGIONS_A_MAPPING, clockMs());
+      if (!regions.isEmpty() && planner.hasMemoryToSpare()) {
+        visit(plan.dueMs()).makeFinalMaps(regions, plan);
+        return true;
+      }
+    }
+    return false;
+  }
+
   private RegionRewrite visit(long dueMs) {
-    return new RegionRewrite(replica, contents, dueMs);
+    return new RegionRewrite(replica, contents, dueMs, this::urgencyOfOthers);
+  }
+
+  private double urgencyOfOthers() {
+    return planner.plans().stream().mapToDouble(it -> it.urgencyOfOthers(clockMs())).max().orElse(0);
   }
 
   private RegionRewrite visit(Plan plan, long dueMs) {
-    return new RegionRewrite(replica, contents, dueMs, plan.urgency(clockMs()));
+    double urgency = plan.urgency(clockMs());
+    return new RegionRewrite(replica, contents, dueMs, () -> urgency);
   }
 
   private long clockMs() {

@@ -129,12 +129,25 @@ public final class FreeingPlanner {
     memory.show(0);
   }
 
+  /** Whether final maps may take more. They leave half for the plans of other sets. */
+  boolean hasMemoryToSpare() {
+    return !takesOver(replica.tuning(PlanMemory.STANDARD).bytes() / 2);
+  }
+
+  private boolean takesOver(long bytes) {
+    showMemory();
+    return replica.counters().get(PLAN_BYTES).sum() > bytes;
+  }
+
+  private void showMemory() {
+    memory.show(plans.stream().mapToLong(Plan::memoryBytes).sum());
+  }
+
   /** The purge frees a set that has no plan, though more slowly. */
   private void giveUpPlansThatDoNotFit() {
-    memory.show(plans.stream().mapToLong(Plan::memoryBytes).sum());
-    if (replica.counters().get(PLAN_BYTES).sum() > replica.tuning(PlanMemory.STANDARD).bytes()) {
+    if (takesOver(replica.tuning(PlanMemory.STANDARD).bytes())) {
       plans.removeIf(plan -> !plan.hasFoundAll());
-      memory.show(plans.stream().mapToLong(Plan::memoryBytes).sum());
+      showMemory();
     }
   }
 

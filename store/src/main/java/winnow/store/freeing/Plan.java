@@ -1,5 +1,7 @@
 package winnow.store.freeing;
 
+import winnow.store.segments.Region;
+import java.util.Optional;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +26,15 @@ final class Plan {
   /** Finding the addresses may take one part in so many of the time until the set is due. */
   private static final int FINDING_PARTS = 5;
 
+  /** So long before a set is due, visits that would be in its way stop resting. */
+  private static final long CLEARING_MS = 3_000;
+
+  /** The final maps are made this long before the set is due, so that few regions change after. */
+  private static final long MAPS_AHEAD_MS = 10_000;
+
+  /** And so much earlier for each region, since the lane has other partitions' to make too. */
+  private static final long MAPS_AHEAD_MS_A_REGION = 100;
+
   private final OpenSet set;
   private final int readyPercent;
   private final RangesByRegion condemned = new RangesByRegion();
@@ -33,6 +44,7 @@ final class Plan {
   private final IdSet excluded;
 
   private final IdSet headersToLeave = new IdSet();
+  private final FinalMaps finalMaps = new FinalMaps();
 
   private final long madeMs;
   private long nextId;
@@ -41,6 +53,9 @@ final class Plan {
 
   /** The regions below this have had their doomed bytes set aside. */
   private long nextRegion;
+
+  /** The regions below this have had their final maps made. */
+  private long nextToMap;
 
   private int regionsPrepared;
   private long preparingSinceMs;
@@ -72,7 +87,7 @@ final class Plan {
   }
 
   long memoryBytes() {
-    return condemned.memoryBytes() + spared.memoryBytes();
+    return condemned.memoryBytes() + spared.memoryBytes() + finalMaps.memoryBytes();
   }
 
   boolean isExecuted() {
@@ -112,6 +127,7 @@ final class Plan {
   /** Takes every address that these ids have, since any may be the one that was found. */
   void exclude(IdSet ids, Ranges addresses) {
     spared.add(addresses);
+    addresses.forEachUnit(Region.BYTES, (region, _) -> finalMaps.drop(region));
     excluded.addAll(ids);
   }
 
@@ -129,10 +145,38 @@ final class Plan {
   }
 
   Ranges dead(long region) {
+    requireMayFree();
+    return doomed(region);
+  }
+
+  Optional<MapChange> takeFinalMap(long region, RegionMap space) {
+    requireMayFree();
+    return finalMaps.take(region, space);
+  }
+
+  private void requireMayFree() {
     if (!mayFree()) {
       throw new IllegalStateException("the plan of sweep " + set.sweep() + " is not ready to free");
     }
-    return doomed(region);
+  }
+
+  FinalMaps finalMaps() {
+    return finalMaps;
+  }
+
+  boolean isToMap() {
+    return !isExecuted() && hasFoundAll() && condemned.regions().ceiling(nextToMap) != null;
+  }
+
+  /** The next regions whose final maps should be made now. They count as done. */
+  List<Long> takeToMap(int most, long clockMs) {
+    long aheadMs = MAPS_AHEAD_MS + MAPS_AHEAD_MS_A_REGION * condemned.regions().size();
+    if (!isToMap() || isToPrepare() || clockMs < dueMs - aheadMs) {
+      return List.of();
+    }
+    List<Long> regions = condemned.regions().tailSet(nextToMap).stream().limit(most).toList();
+    nextToMap = regions.getLast() + 1;
+    return regions;
   }
 
   boolean isToPrepare() {
@@ -162,6 +206,11 @@ final class Plan {
     return isExecuted()
         ? URGENCY_WHEN_EXECUTED
         : Math.clamp(2.0 * lateMs(clockMs) / Math.max(1, dueMs - readyMs()), 0, 1);
+  }
+
+  /** What the cleaner's other visits take on, since the plan would wait behind them. */
+  double urgencyOfOthers(long clockMs) {
+    return isExecuted() || Math.abs(dueMs - clockMs) < CLEARING_MS ? URGENCY_WHEN_EXECUTED : 0;
   }
 
   List<Long> toPrepare(int most, long clockMs) {

@@ -1,12 +1,17 @@
 package winnow.store.freeing;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
+import com.google.common.collect.Iterables;
+import java.util.function.DoubleSupplier;
+import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.function.LongToIntFunction;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import winnow.model.codec.Codec;
@@ -38,6 +43,7 @@ final class RegionRewrite {
   private static final int BYTES_A_MOVE = 4 << 20;
 
   private static final int REGIONS_A_MOVE = 16;
+  private static final int FILES_A_DELETE = 48;
   private static final double ON_TIME_URGENCY = 0.25;
   private static final byte[] MARK_KEY = Keys.of(Kinds.MARKED);
   private static final Codec<long[]> MARK = Codec.of(long[].class);
@@ -49,7 +55,7 @@ final class RegionRewrite {
   private final RegionMap space;
 
   private final long dueMs;
-  private final double urgency;
+  private final DoubleSupplier urgency;
   private final Wipe wipe = new Wipe();
 
   /** By segment. An area that this visit gives up is in use until its end, so it is not added. */
@@ -63,11 +69,11 @@ final class RegionRewrite {
 
   /** {@code dueMs} is on the log's clock. */
   RegionRewrite(Replica replica, Contents contents, long dueMs) {
-    this(replica, contents, dueMs, 0);
+    this(replica, contents, dueMs, () -> 0);
   }
 
   /** {@code urgency} is that of {@link Replica#paceDisk}. */
-  RegionRewrite(Replica replica, Contents contents, long dueMs, double urgency) {
+  RegionRewrite(Replica replica, Contents contents, long dueMs, DoubleSupplier urgency) {
     this.urgency = urgency;
     this.replica = replica;
     this.contents = contents;
@@ -101,16 +107,44 @@ final class RegionRewrite {
 
   /** Frees the dead addresses. Returns how many of the regions it had room and time for. */
   int free(List<Long> regions, LongFunction<Ranges> dead) {
+    return change(regions, region -> remap(afterDeaths(region, dead.apply(region))));
+  }
+
+  /** The same for an executed plan, which has most of the new maps ready. */
+  int free(List<Long> regions, Plan plan) {
     return change(
         regions,
-        before ->
-            Repack.afterDeaths(
-                before, before.without(dead.apply(before.number())), segments.written()));
+        region -> {
+          Optional<MapChange> ready = plan.takeFinalMap(region, space);
+          ready.ifPresent(this::putMap);
+          count("store_maps_made_late", ready.isPresent() ? 0 : 1);
+          return ready.isPresent() ? 0 : remap(afterDeaths(region, plan.dead(region)));
+        });
+  }
+
+  /**
+   * Works out the maps that these regions will have after the plan's deaths, and changes nothing. A
+   * region in which survivors will have to move gets none.
+   */
+  void makeFinalMaps(List<Long> regions, Plan plan) {
+    readAhead(regions);
+    for (long region : regions) {
+      replica.paceBriefly(overdueMs());
+      Repack repack = afterDeaths(region, plan.doomed(region));
+      if (repack.movedBytes() == 0 && repack.after().liveBytes() < repack.before().liveBytes()) {
+        plan.finalMaps().put(MapChange.of(repack.before(), repack.after()), space);
+      }
+    }
+  }
+
+  private Repack afterDeaths(long region, Ranges dead) {
+    Region before = space.region(region);
+    return Repack.afterDeaths(before, before.without(dead), segments.written());
   }
 
   /** Returns the space of dead bytes that are already erased, however little it is. */
   void rewrite(long region) {
-    change(List.of(region), before -> Repack.whole(before, segments.written()));
+    change(List.of(region), _ -> remap(Repack.whole(space.region(region), segments.written())));
   }
 
   /**
@@ -120,30 +154,34 @@ final class RegionRewrite {
    * plan that falls behind passes over those, and so catches up.
    */
   int prepare(List<Long> regions, LongFunction<Ranges> doomed) {
-    int worth = urgency < ON_TIME_URGENCY ? PageChoice.WORTH_AT_LEISURE : PageChoice.USUAL_WORTH;
+    int worth = urgency.getAsDouble() < ON_TIME_URGENCY ? PageChoice.WORTH_AT_LEISURE : PageChoice.USUAL_WORTH;
     return change(
         regions,
-        before ->
-            Repack.beforeDeaths(
-                before,
-                doomed.apply(before.number()),
+        region ->
+            remap(Repack.beforeDeaths(
+                space.region(region),
+                doomed.apply(region),
                 segments.written(),
                 contents.tuning().planning().longRunPages(),
                 worth,
-                pages -> takeArea(before.segment(), pages)));
+                pages -> takeArea(RegionMap.segmentOf(region), pages))));
   }
 
-  private int change(List<Long> regions, Function<Region, Repack> repacks) {
-    long[] numbers = regions.stream().mapToLong(it -> it).toArray();
-    replica.rows().readAhead(numbers, region -> replica.rows().get(RegionMap.key(region)));
-    replica.rows().put(MARK_KEY, MARK.encode(numbers));
+  private void readAhead(List<Long> regions) {
+    replica.rows().readAhead(Longs.toArray(regions), it -> replica.rows().get(RegionMap.key(it)));
+  }
+
+  /** {@code step} changes one region's map, and returns the bytes to move. */
+  private int change(List<Long> regions, LongToIntFunction step) {
+    readAhead(regions);
+    replica.rows().put(MARK_KEY, MARK.encode(Longs.toArray(regions)));
     long room = Math.min(tuning.movedBytesAVisit(), replica.disk().freeBytes() / FREE_SPACE_SHARE);
     long endMs = replica.loop().millis() + tuning.longestMovingMs();
     int visited = 0;
     do {
       Slice slice = Slice.await(replica, dueMs, regions.size());
       do {
-        room -= remap(repacks.apply(space.region(regions.get(visited++))));
+        room -= step.applyAsInt(regions.get(visited++));
       } while (visited < regions.size() && room >= 0 && slice.hasRoom());
     } while (visited < regions.size() && room >= 0 && replica.loop().millis() < endMs);
     moveGathered();
@@ -215,10 +253,14 @@ final class RegionRewrite {
   }
 
   private void putMap(Region before, Region after) {
-    replica.rows().put(RegionMap.key(after.number()), after.encode());
-    contents.totals().liveBytes -= before.liveBytes() - after.liveBytes();
-    wipe.addChange(before, after);
-    returnedBytes += Math.max(0, before.pageBytes() - after.pageBytes());
+    putMap(MapChange.of(before, after));
+  }
+
+  private void putMap(MapChange change) {
+    replica.rows().put(RegionMap.key(change.region()), change.row());
+    contents.totals().liveBytes -= change.deadBytes();
+    wipe.add(change);
+    returnedBytes += change.returnedBytes();
     changed = true;
   }
 
@@ -235,13 +277,27 @@ final class RegionRewrite {
     return Optional.empty();
   }
 
+  /** Whole files go first, and together, since that returns most for one fsync. */
   private void carryOutWipe() {
+    Set<Long> unused = new LinkedHashSet<>();
+    List<Wipe.Part> inUse = new ArrayList<>();
     for (Wipe.Part part : wipe.byFile()) {
-      long[] unused = space.unusedWith(part.file());
-      if (unused.length > 0) {
-        inTurn(() -> segments.delete(unused));
-        space.deletedWith(part.file(), replica.rows());
-      } else if (segments.size(part.file()) > 0) {
+      long[] files = space.unusedWith(part.file());
+      unused.addAll(Longs.asList(files));
+      if (files.length == 0) {
+        inUse.add(part);
+      }
+      replica.loop().giveWay();
+    }
+    for (List<Long> files : Iterables.partition(unused, FILES_A_DELETE)) {
+      inTurn(() -> segments.delete(Longs.toArray(files)));
+    }
+    for (long file : unused) {
+      space.deletedWith(file, replica.rows());
+      replica.loop().giveWay();
+    }
+    for (Wipe.Part part : inUse) {
+      if (segments.size(part.file()) > 0) {
         for (Consumer<SegmentFiles> slice : part.slices(tuning)) {
           inTurn(() -> segments.offload(slice));
         }
@@ -254,7 +310,7 @@ final class RegionRewrite {
   private void inTurn(Runnable work) {
     replica.paceDisk(
         overdueMs(),
-        urgency,
+        urgency.getAsDouble(),
         () -> {
           work.run();
           return true;

@@ -53,15 +53,26 @@ final class Wipe {
     holes.add(pages);
   }
 
+  void add(MapChange change) {
+    holes.add(change.holes());
+    zeros.add(change.zeros());
+  }
+
+  Ranges holes() {
+    return holes.build();
+  }
+
+  Ranges zeros() {
+    return zeros.build();
+  }
+
   /** The files that give most back come first. */
   List<Part> byFile() {
     NavigableMap<Long, Part> parts = new TreeMap<>();
     long unit = SegmentFiles.SEGMENT_BYTES;
-    holes
-        .build()
+    holes()
         .forEachUnit(unit, (file, some) -> parts.put(file, new Part(file, some, Ranges.NONE)));
-    zeros
-        .build()
+    zeros()
         .forEachUnit(
             unit,
             (file, some) ->

@@ -1,5 +1,6 @@
 package winnow.store.segments;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -36,8 +37,12 @@ public final class RegionMap {
   }
 
   public Region region(long number) {
-    return Region.decode(
-        number, isDeleted(segmentOf(number)) ? new byte[0] : rows.get(key(number)));
+    return Region.decode(number, row(number));
+  }
+
+  /** A region's map in its stored form. Null while nothing in it has died or moved. */
+  public byte @Nullable [] row(long number) {
+    return isDeleted(segmentOf(number)) ? new byte[0] : rows.get(key(number));
   }
 
   /** The lowest regions that have a map, from this number on. */

@@ -1,5 +1,6 @@
 package winnow.store.segments;
 
+import java.util.stream.LongStream;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.UncheckedIOException;
@@ -260,8 +261,8 @@ public final class SegmentFiles implements AutoCloseable {
     close(numbers);
     for (long number : numbers) {
       lengths.forget(number);
-      disk.delete(path(number));
     }
+    disk.deleteAll(LongStream.of(numbers).mapToObj(this::path).toList());
   }
 
   void close(long[] numbers) {
