@@ -115,6 +115,18 @@ public interface Replica {
   void paceIdly();
 
   /**
+   * In a fiber: for long work that nobody waits for. Until its deadline it yields to commits and to
+   * all other work, and after that it is paced like them.
+   */
+  default void paceIdlyUnlessLate(long overdueMs) {
+    if (overdueMs < 0) {
+      paceIdly();
+    } else {
+      pace(overdueMs);
+    }
+  }
+
+  /**
    * In a fiber: like {@link #pace}, for a slice of half a millisecond or less that does all its
    * work on the loop. It is charged about the time that it takes.
    */

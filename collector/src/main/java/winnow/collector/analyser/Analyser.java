@@ -1,5 +1,6 @@
 package winnow.collector.analyser;
 
+import winnow.model.log.ReleasedPairs;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
@@ -78,14 +79,18 @@ public final class Analyser {
 
   private static void splitRelease(
       CollectorRecord.Release release, int partitions, ReplicaKind.Shares<Share> shares) {
+    boolean keepsPairs = shares.schema() >= 6;
     Map<Integer, List<CollectorRecord.Released>> references =
-        byPartition(release.references(), CollectorRecord.Released::survivor, partitions);
+        byPartition(keepsPairs ? release.references() : release.all(), CollectorRecord.Released::survivor, partitions);
+    Map<Integer, ReleasedPairs> pairs = keepsPairs ? release.pairs().byPartition(partitions) : Map.of();
+    pairs.keySet().forEach(partition -> references.putIfAbsent(partition, List.of()));
     Map<Integer, IdSet> purged = IdSet.of(release.purged()).byPartition(partitions);
     purged.keySet().forEach(partition -> references.putIfAbsent(partition, List.of()));
     references.forEach(
         (partition, released) -> {
           long[] batches = purged.getOrDefault(partition, new IdSet()).toArray();
-          shares.add(partition, new Share.Releases(released, batches, release.due()));
+          ReleasedPairs own = pairs.getOrDefault(partition, ReleasedPairs.NONE);
+          shares.add(partition, new Share.Releases(released, batches, release.due(), own));
         });
   }
 

@@ -1,5 +1,7 @@
 package winnow.collector.analyser;
 
+import winnow.model.log.ReleasedPairs;
+import winnow.model.codec.Since;
 import java.util.List;
 import winnow.model.IdSet;
 import winnow.model.codec.Tag;
@@ -16,7 +18,7 @@ public sealed interface Share {
   record Suspects(IdSet ids) implements Share {}
 
   @Tag(2)
-  record Releases(List<CollectorRecord.Released> references, long[] purged, long due)
+  record Releases(List<CollectorRecord.Released> references, long[] purged, long due, @Since(6) ReleasedPairs pairs)
       implements Share {}
 
   @Tag(3)

@@ -209,7 +209,7 @@ public final class Index {
       case Share.Uses commit -> commits.apply(tid, commit, maySave);
       case Share.Suspects named -> suspects.suspect(tid, named.ids(), _ -> false);
       case Share.Releases releases -> {
-        suspects.release(tid, releases.references(), releases.due());
+        suspects.release(tid, releases.pairs().after(releases.references()), releases.due());
         Arrays.stream(releases.purged()).forEach(batch -> dead.moveTo(released, batch));
       }
       case Share.Settled(long position, long after) when after == 0 -> queue.settle(position);

@@ -1,5 +1,6 @@
 package winnow.collector.purge;
 
+import winnow.model.log.ReleasedPairs;
 import com.google.common.collect.Iterables;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -46,6 +47,9 @@ public final class Purger {
 
   /** About as many as they park in one slice. */
   private static final int PARKED_A_SLICE = 1_024;
+
+  /** A survivor that loses more referrers takes less room with a set of its own. */
+  private static final int MOST_AS_PAIRS = 4;
 
   /** Few referents are at most two for each row, and one part in so many of a batch. */
   private static final int UNASKED_PART = 64;
@@ -162,7 +166,7 @@ public final class Purger {
      * through the set's further batches while it has room. Returns how many batches it released.
      */
     int run(List<DeadRows.Batch> further) {
-      Reading reading = new Reading(replica, index, view, "purge_rows_read");
+      Reading reading = new Reading(replica, index, view, "purge_rows_read").pacedBy(this::pace);
       // It takes on no further batch after this, since newer small ones may be waiting.
       long endMs = replica.loop().millis() + Records.gatherMs(replica) * 5 / 2;
       LongArrayList names = new LongArrayList();
@@ -193,7 +197,15 @@ public final class Purger {
         while (overdueMs() < 0 && sweepsAreBehind.getAsBoolean()) {
           replica.loop().sleep(Records.gatherMs(replica));
         }
+        pace();
+      }
+    }
+
+    private void pace() {
+      if (isSmall(batches.getFirst())) {
         replica.pace(overdueMs());
+      } else {
+        replica.paceIdlyUnlessLate(overdueMs());
       }
     }
 
@@ -202,7 +214,7 @@ public final class Purger {
     }
 
     private void collect(Reading reading, long id) {
-      Row row = reading.dead(id);
+      Row row = reading.stored(id);
       if (row != null) {
         // By the safety rule, every referrer of a reclaimed object is reclaimed.
         long[] dead = row.referrers().inline();
@@ -236,22 +248,20 @@ public final class Purger {
       referents.clear();
       LongArrays.radixSort(targets, sources);
       SurvivorLookup.Survivors survivors = survivorsAmong(IdSet.of(targets));
-      List<CollectorRecord.Released> released = ofSurvivors(survivors.ids(), targets, sources);
-      long slices = survivors.rowsToRead() / RELEASES_A_SLICE + released.size() / PARKED_A_SLICE;
-      replica.counters().get("survivors_released").add(released.size());
+      IdSet rest = survivors.ids().copy();
+      long count = rest.size();
+      long slices = survivors.rowsToRead() / RELEASES_A_SLICE + count / PARKED_A_SLICE;
+      replica.counters().get("survivors_released").add(count);
       long tid = 0;
-      int from = 0;
       do {
-        int to = Math.min(from + index.limits().paging().recordIds(), released.size());
-        long[] finished = to == released.size() ? purged : new long[0];
-        if (to > from || finished.length > 0) {
-          var record =
-              new CollectorRecord.Release(List.copyOf(released.subList(from, to)), finished, due);
-          payFor(slices * (to - from) / Math.max(1, released.size()));
+        long[] some = rest.take(index.limits().paging().recordIds()).toArray();
+        long[] finished = rest.isEmpty() ? purged : new long[0];
+        if (some.length > 0 || finished.length > 0) {
+          CollectorRecord.Release record = recordOf(some, targets, sources, finished);
+          payFor(slices * some.length / Math.max(1, count));
           tid = repeater.call(() -> replica.cluster().submit(record));
         }
-        from = to;
-      } while (from < released.size());
+      } while (!rest.isEmpty());
       return tid;
     }
 
@@ -267,22 +277,28 @@ public final class Purger {
     }
 
     /** The references go from {@code from} to {@code to}, and are sorted by the latter. */
-    private static List<CollectorRecord.Released> ofSurvivors(
-        IdSet survivors, long[] to, long[] from) {
-      List<CollectorRecord.Released> released = new ArrayList<>();
-      int first = 0;
-      for (long survivor : survivors.toArray()) {
-        while (to[first] < survivor) {
-          first++;
+    private CollectorRecord.Release recordOf(
+        long[] survivors, long[] to, long[] from, long[] purged) {
+      int mostAsPairs = replica.cluster().topology().clusterVersion() >= 6 ? MOST_AS_PAIRS : 0;
+      List<CollectorRecord.Released> many = new ArrayList<>();
+      ReleasedPairs.Builder few = new ReleasedPairs.Builder();
+      int end = 0;
+      for (long survivor : survivors) {
+        while (to[end] < survivor) {
+          end++;
         }
-        int end = first;
+        int first = end;
         while (end < to.length && to[end] == survivor) {
           end++;
         }
-        released.add(
-            new CollectorRecord.Released(survivor, IdSet.of(Arrays.copyOfRange(from, first, end))));
+        if (end - first > mostAsPairs) {
+          many.add(
+              new CollectorRecord.Released(survivor, IdSet.of(Arrays.copyOfRange(from, first, end))));
+        } else {
+          Arrays.stream(from, first, end).forEach(referrer -> few.add(survivor, referrer));
+        }
       }
-      return released;
+      return new CollectorRecord.Release(List.copyOf(many), purged, due, few.build());
     }
   }
 }

@@ -32,6 +32,7 @@ public final class Reading {
   private final CollectorTuning.Paging paging;
   private final Viewpoint view;
   private final LongAdder rowsRead;
+  private Runnable rest;
   private IdSet expected = NOTHING;
   private @Nullable RowsAhead ahead;
   private long linksRead;
@@ -53,6 +54,16 @@ public final class Reading {
     replica.awaitPosition(view.position());
     index.alarm().requireSilent();
     sliceBegan = replica.loop().nanos();
+    rest =
+        view.background()
+            ? () -> replica.pace(replica.time().clockMs() - view.dueMs())
+            : replica.loop()::giveWay;
+  }
+
+  /** Has it wait in this way between its slices, whatever the viewpoint says. */
+  public Reading pacedBy(Runnable pace) {
+    rest = pace;
+    return this;
   }
 
   /** Says that these rows will be read next, in their order, so that cold ones come in batches. */
@@ -316,11 +327,7 @@ public final class Reading {
     if (++checks % paging.sliceChecks() != 0 && replica.loop().nanos() - sliceBegan < SLICE_NANOS) {
       return;
     }
-    if (view.background()) {
-      replica.pace(replica.time().clockMs() - view.dueMs());
-    } else {
-      replica.loop().giveWay();
-    }
+    rest.run();
     sliceBegan = replica.loop().nanos();
   }
 }

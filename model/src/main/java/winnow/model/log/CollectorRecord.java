@@ -27,12 +27,23 @@ public sealed interface CollectorRecord extends LogRecord
    * @param purged the lowest id of each batch of reclaimed objects that has no reference left to
    *     release, and whose rows can go
    * @param due no referrer's window ended before this TID's did; 0 if that is not known
+   * @param pairs the references to other survivors, each of which loses few
    */
   @Tag(31)
-  record Release(List<Released> references, long[] purged, @Since(3) long due)
+  record Release(
+      List<Released> references, long[] purged, @Since(3) long due, @Since(6) ReleasedPairs pairs)
       implements CollectorRecord {
     public Release(List<Released> references, long[] purged) {
-      this(references, purged, 0);
+      this(references, purged, 0, ReleasedPairs.NONE);
+    }
+
+    /** Those of both forms. */
+    public List<Released> all() {
+      return pairs.after(references);
+    }
+
+    public boolean releasesAny() {
+      return !references.isEmpty() || pairs.size() > 0;
     }
   }
 

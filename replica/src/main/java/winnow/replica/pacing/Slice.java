@@ -10,21 +10,31 @@ import winnow.runtime.Loop;
  */
 public final class Slice {
   private static final long NANOS = 500_000;
+  private static final long LONG_NANOS = 1_500_000;
 
   private final Loop loop;
   private final long endNanos;
   private int stepsLeft;
 
-  private Slice(Loop loop, int maxSteps) {
+  private Slice(Loop loop, long nanos, int maxSteps) {
     this.loop = loop;
-    this.endNanos = loop.nanos() + NANOS;
+    this.endNanos = loop.nanos() + nanos;
     this.stepsLeft = maxSteps;
   }
 
   /** In a fiber: waits for a turn, for work that fell due at {@code dueMs} on the log's clock. */
   public static Slice await(Replica replica, long dueMs, int maxSteps) {
     replica.paceBriefly(replica.time().clockMs() - dueMs);
-    return new Slice(replica.loop(), maxSteps);
+    return new Slice(replica.loop(), NANOS, maxSteps);
+  }
+
+  /**
+   * In a fiber: waits for a longer turn, by {@link Replica#paceIdlyUnlessLate}. It is for a lane on
+   * which no commit waits.
+   */
+  public static Slice awaitIdle(Replica replica, long dueMs, int maxSteps) {
+    replica.paceIdlyUnlessLate(replica.time().clockMs() - dueMs);
+    return new Slice(replica.loop(), LONG_NANOS, maxSteps);
   }
 
   /** Counts a step that was just done, and says whether another fits. */

@@ -376,7 +376,7 @@ public final class Oracle {
         suspect.ids().forEach(id -> suspect(id));
       }
       case CollectorRecord.Release release -> {
-        for (CollectorRecord.Released released : release.references()) {
+        for (CollectorRecord.Released released : release.all()) {
           released
               .referrers()
               .forEach(dead -> coverage.release(position, released.survivor(), dead));

@@ -109,15 +109,19 @@ public final class Compaction {
       bytesBefore = rows.rewrittenBytes();
     }
 
+    /** Whether the pass should report to {@link #passed} before it goes on. */
+    boolean isFull() {
+      return rows.rewrittenBytes() - bytesBefore >= rangeBytes;
+    }
+
     /** In a fiber: the pass has gone from the id {@code from} through the block of this bound. */
     void passed(long from, long bound) {
       first = first < 0 ? from : first;
       last = bound;
-      long bytes = rows.rewrittenBytes() - bytesBefore;
-      if (bytes >= rangeBytes) {
+      if (isFull()) {
         rangeBytes = Math.max(leastRangeBytes, Math.min(measureTable() / RANGES, MOST_RANGE_BYTES));
       }
-      if (bytes >= rangeBytes) {
+      if (isFull()) {
         first = tryCompact(this::compactRange) ? -1 : first;
         bytesBefore = rows.rewrittenBytes();
       }

@@ -96,13 +96,12 @@ public final class ParkedReleases {
 
   /** The ascending referrers that the caller must now take out of this object's row. */
   public long[] take(long survivor) {
-    long[] taken = referrers.isEmpty() ? null : referrers.remove(survivor);
-    if (taken == null) {
+    // Most rows have none, and the set tells that with fewer misses in the processor's cache.
+    if (referrers.isEmpty() || !survivors.remove(survivor)) {
       return LongArrays.EMPTY_ARRAY;
     }
-    survivors.remove(survivor);
     untaken.remove(survivor);
-    return taken;
+    return referrers.remove(survivor);
   }
 
   Backlog backlog() {

@@ -1,5 +1,6 @@
 package winnow.collector.index.dead;
 
+import java.util.function.BiFunction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,10 @@ public final class RowRemoval {
   private static final long CHECK_MS = 1_000;
   private static final long RELEASES_POLL_MS = 100;
   private static final int BLOCKS_A_SLICE = 8;
+  private static final int BLOCKS_A_LONG_SLICE = 48;
+
+  /** A large removal yields for half of the promised ten minutes. */
+  private static final long IDLE_FOR_MS = 300_000;
 
   /** The removed rows are reported in batches of about this many. */
   private static final int REPORTED_ROWS = 16_384;
@@ -33,15 +38,15 @@ public final class RowRemoval {
   /**
    * What a pass may take.
    *
-   * @param deadlineMs after the Execute, which sets its share of the loop's time
+   * @param turn waits for a slice, given when the oldest of its sets was executed
    * @param idBytes once its ids take this much memory, it leaves further batches to the next pass
    */
-  private record Allowance(long deadlineMs, long idBytes) {}
+  private record Allowance(BiFunction<Replica, Long, Slice> turn, long idBytes) {}
 
-  private static final Allowance AT_LEISURE = new Allowance(Replica.LAZY_MS, 512 << 10);
+  private static final Allowance AT_LEISURE = new Allowance((replica, sinceMs) -> Slice.await(replica, sinceMs + Replica.LAZY_MS, BLOCKS_A_SLICE), 512 << 10);
 
-  /** Half of the time, for the one large removal that a loop runs at once. */
-  private static final Allowance ALONE = new Allowance(180_000, 4 << 20);
+  /** The idle time, for the one large removal that a loop runs at once. */
+  private static final Allowance ALONE = new Allowance((replica, sinceMs) -> Slice.awaitIdle(replica, sinceMs + IDLE_FOR_MS, BLOCKS_A_LONG_SLICE), 4 << 20);
 
   /** A removal is worth a compaction of its own if it takes so many rows, and one in so many. */
   private static final int LARGE_ROWS = 16_384;
@@ -179,7 +184,7 @@ public final class RowRemoval {
     /** False if the disk has no room. */
     private boolean purgeSome(IdSet rest, RowsAhead ahead) {
       ahead.reach(rest.next(0));
-      Slice slice = Slice.await(replica, oldestMs + allowance.deadlineMs(), BLOCKS_A_SLICE);
+      Slice slice = allowance.turn().apply(replica, oldestMs);
       boolean cramped = replica.disk().space() != Heartbeat.Space.AMPLE;
       if (cramped && !awaitRoom()) {
         return false;
@@ -189,7 +194,7 @@ public final class RowRemoval {
       long bound;
       do {
         bound = rows.purgeBlock(rest, dead, gone::add);
-      } while (!rest.isEmpty() && ahead.covers(rest.next(0)) && !cramped && slice.hasRoom());
+      } while (!rest.isEmpty() && ahead.covers(rest.next(0)) && !cramped && !trail.isFull() && slice.hasRoom());
       removed.accept(gone);
       Map<Long, DeadRows.Batch> finished = batches.headMap(bound, true);
       finished.values().forEach(released::remove);

@@ -1,5 +1,6 @@
 package winnow.simulator.story.sweep;
 
+import winnow.model.log.CollectorRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 import static winnow.model.Ids.ROOT;
 
@@ -85,10 +86,19 @@ class IndexPurgeStoriesTest {
               return false;
             });
 
+    int[] pairs = {0};
+    story.oracle.watch(
+        entry -> {
+          if (entry.record() instanceof CollectorRecord.Release release) {
+            pairs[0] += release.pairs().size();
+          }
+        });
+
     story.unlink(ROOT, top);
     story.world.runFor(20_000);
 
     assertThat(questions[0]).as("questions").isBetween(partitions, partitions * partitions / 2);
+    assertThat(pairs[0]).as("references that travel as pairs").isEqualTo(partitions * partitions);
     assertThat(story.counted("survivors_released")).isEqualTo((long) partitions * partitions);
     assertThat(story.counted("index_dead_rows")).isZero();
     assertThat(story.ask(story.client::unjudgedAudit).examples()).isEmpty();
