@@ -1,6 +1,5 @@
 package winnow.collector.analyser;
 
-import winnow.model.log.ReleasedPairs;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
@@ -19,6 +18,7 @@ import winnow.model.log.CommitPart;
 import winnow.model.log.GraphChange;
 import winnow.model.log.JudgeRecord;
 import winnow.model.log.LogRecord;
+import winnow.model.log.ReleasedPairs;
 import winnow.model.log.Replayed;
 import winnow.replica.ReplicaKind;
 
@@ -81,8 +81,12 @@ public final class Analyser {
       CollectorRecord.Release release, int partitions, ReplicaKind.Shares<Share> shares) {
     boolean keepsPairs = shares.schema() >= 6;
     Map<Integer, List<CollectorRecord.Released>> references =
-        byPartition(keepsPairs ? release.references() : release.all(), CollectorRecord.Released::survivor, partitions);
-    Map<Integer, ReleasedPairs> pairs = keepsPairs ? release.pairs().byPartition(partitions) : Map.of();
+        byPartition(
+            keepsPairs ? release.references() : release.all(),
+            CollectorRecord.Released::survivor,
+            partitions);
+    Map<Integer, ReleasedPairs> pairs =
+        keepsPairs ? release.pairs().byPartition(partitions) : Map.of();
     pairs.keySet().forEach(partition -> references.putIfAbsent(partition, List.of()));
     Map<Integer, IdSet> purged = IdSet.of(release.purged()).byPartition(partitions);
     purged.keySet().forEach(partition -> references.putIfAbsent(partition, List.of()));

@@ -1,12 +1,12 @@
 package winnow.collector.analyser;
 
-import winnow.model.log.ReleasedPairs;
-import winnow.model.codec.Since;
 import java.util.List;
 import winnow.model.IdSet;
+import winnow.model.codec.Since;
 import winnow.model.codec.Tag;
 import winnow.model.log.CollectorRecord;
 import winnow.model.log.JudgeRecord;
+import winnow.model.log.ReleasedPairs;
 
 /** What one record means for one index partition. */
 public sealed interface Share {
@@ -18,7 +18,11 @@ public sealed interface Share {
   record Suspects(IdSet ids) implements Share {}
 
   @Tag(2)
-  record Releases(List<CollectorRecord.Released> references, long[] purged, long due, @Since(6) ReleasedPairs pairs)
+  record Releases(
+      List<CollectorRecord.Released> references,
+      long[] purged,
+      long due,
+      @Since(6) ReleasedPairs pairs)
       implements Share {}
 
   @Tag(3)

@@ -105,7 +105,8 @@ public final class IndexAhead {
       case Share.Suspects suspects -> ids.addAll(suspects.ids());
       case Share.Releases releases ->
           LongStream.concat(
-              releases.references().stream().mapToLong(CollectorRecord.Released::survivor), LongStream.of(releases.pairs().survivors()))
+                  releases.references().stream().mapToLong(CollectorRecord.Released::survivor),
+                  LongStream.of(releases.pairs().survivors()))
               .filter(index.parking().readsAtOnce(releases.due()))
               .forEach(ids::add);
       case Share.Reranks reranks -> reranks.lines().forEach(line -> ids.add(line.id()));

@@ -101,7 +101,7 @@ public final class LostReleases {
     survivors.clear();
     referrers.clear();
     if (!released.isEmpty()) {
-      replica.cluster().submit(new CollectorRecord.Release(released, new long[0], 0));
+      replica.cluster().submit(new CollectorRecord.Release(released, new long[0]));
     }
   }
 }

@@ -1,6 +1,5 @@
 package winnow.collector.purge;
 
-import winnow.model.log.ReleasedPairs;
 import com.google.common.collect.Iterables;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -23,6 +22,7 @@ import winnow.collector.reading.Viewpoint;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.log.CollectorRecord;
+import winnow.model.log.ReleasedPairs;
 import winnow.replica.Replica;
 
 /**
@@ -293,7 +293,8 @@ public final class Purger {
         }
         if (end - first > mostAsPairs) {
           many.add(
-              new CollectorRecord.Released(survivor, IdSet.of(Arrays.copyOfRange(from, first, end))));
+              new CollectorRecord.Released(
+                  survivor, IdSet.of(Arrays.copyOfRange(from, first, end))));
         } else {
           Arrays.stream(from, first, end).forEach(referrer -> few.add(survivor, referrer));
         }

@@ -44,8 +44,7 @@ public final class Handovers {
       case Notice.Tick tick -> floors.tick(tick);
       case SweepRecord.Execute execute ->
           sets.find(execute.sweep()).ifPresent(set -> add(tid, set.due()));
-      case CollectorRecord.Release release when release.releasesAny() ->
-          add(tid, release.due());
+      case CollectorRecord.Release release when release.releasesAny() -> add(tid, release.due());
       case CollectorRecord.Rerank rerank -> add(tid, rerank.due());
       case LedgerRecord.Rebuilt _ -> add(tid, 0); // The age of old garbage is not known.
       case LedgerRecord.Analysed analysed -> {

@@ -13,9 +13,9 @@ import winnow.model.log.LedgerRecord;
  * leaves out outages.
  *
  * <p>An upload or a part comes ahead of its transaction, whose links nobody has seen. So it keeps
- * every orphan whose window is still open, for long enough to make room or to name the links. A later
- * refusal gives those orphans no more time, or a job that is tried again and again would never let
- * one go.
+ * every orphan whose window is still open, for long enough to make room or to name the links. A
+ * later refusal gives those orphans no more time, or a job that is tried again and again would
+ * never let one go.
  *
  * @param groups oldest first. An id is in one at most
  */

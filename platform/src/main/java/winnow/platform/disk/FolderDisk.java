@@ -1,7 +1,5 @@
 package winnow.platform.disk;
 
-import java.util.stream.Collectors;
-import java.util.ArrayList;
 import com.google.common.base.Suppliers;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
@@ -11,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -23,6 +22,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import winnow.platform.Folders;
 import winnow.platform.Libc;
 import winnow.platform.SetupFailure;
@@ -156,7 +156,8 @@ public final class FolderDisk implements Disk, AutoCloseable {
         .map(this::resolve)
         .collect(Collectors.groupingBy(Folders::parent))
         .forEach(
-            (folder, doomed) -> attempt("delete", doomed.getFirst(), () -> deleteIn(folder, doomed)));
+            (folder, doomed) ->
+                attempt("delete", doomed.getFirst(), () -> deleteIn(folder, doomed)));
   }
 
   private List<Path> deleteIn(Path folder, List<Path> doomed) throws IOException {

@@ -150,7 +150,8 @@ final class SplitBatch {
           weight += prepared.bytes() + 120L * prepared.locked().length;
       case LedgerRecord.Staged part -> weight += part.content().length;
       case CollectorRecord.Suspect suspect -> weight += suspect.ids().size();
-      case CollectorRecord.Release release -> weight += 200L * release.references().size() + 16L * release.pairs().size();
+      case CollectorRecord.Release release ->
+          weight += 200L * release.references().size() + 16L * release.pairs().size();
       case CollectorRecord.Rerank rerank -> weight += 100L * rerank.lines().size();
       case JudgeRecord.Verdict verdict -> weight += 100L * verdict.entries();
       case JudgeRecord.Piece piece -> weight += piece.setBytes();

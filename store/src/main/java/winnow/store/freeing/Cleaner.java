@@ -107,12 +107,18 @@ public final class Cleaner {
   private void turn() {
     boolean freedPlan = freePlan();
     boolean freedDeaths = !(freedPlan && mayDeathsWait()) && freeDeaths();
-    if (freedPlan || prepare() || makeFinalMaps() || freedDeaths || repack() || specks.returnSome()) {
+    if (freedPlan
+        || prepare()
+        || makeFinalMaps()
+        || freedDeaths
+        || repack()
+        || specks.returnSome()) {
       return;
     }
     if (!deaths.isEmpty() || deaths.toRepack().size() > 0) {
       replica.loop().sleep(POLL_MS);
-    } else if (planner.plans().stream().anyMatch(it -> it.mayFree() || it.isToPrepare() || it.isToMap())) {
+    } else if (planner.plans().stream()
+        .anyMatch(it -> it.mayFree() || it.isToPrepare() || it.isToMap())) {
       contents.cleaner().awaitAtMost(POLL_MS);
     } else {
       contents.cleaner().awaitAtMost(specks.msUntilDue());
@@ -208,7 +214,10 @@ public final class Cleaner {
   }
 
   private double urgencyOfOthers() {
-    return planner.plans().stream().mapToDouble(it -> it.urgencyOfOthers(clockMs())).max().orElse(0);
+    return planner.plans().stream()
+        .mapToDouble(it -> it.urgencyOfOthers(clockMs()))
+        .max()
+        .orElse(0);
   }
 
   private RegionRewrite visit(Plan plan, long dueMs) {

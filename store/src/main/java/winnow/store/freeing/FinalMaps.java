@@ -1,11 +1,9 @@
 package winnow.store.freeing;
 
 import com.google.common.hash.HashCode;
-import com.google.common.hash.Hashing;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 import winnow.store.segments.RegionMap;
 
 /**
@@ -13,7 +11,7 @@ import winnow.store.segments.RegionMap;
  * that. Each holds only while its region's map is the one that it was made from.
  */
 final class FinalMaps {
-  private record Entry(Optional<HashCode> madeFrom, MapChange change) {}
+  private record Entry(HashCode madeFrom, MapChange change) {}
 
   private final Map<Long, Entry> byRegion = new HashMap<>();
   private long memoryBytes;
@@ -25,7 +23,7 @@ final class FinalMaps {
   /** The change must be from the region's present map. */
   void put(MapChange change, RegionMap space) {
     drop(change.region());
-    byRegion.put(change.region(), new Entry(digest(space.row(change.region())), change));
+    byRegion.put(change.region(), new Entry(space.digest(change.region()), change));
     memoryBytes += change.memoryBytes();
   }
 
@@ -33,15 +31,11 @@ final class FinalMaps {
   Optional<MapChange> take(long region, RegionMap space) {
     Optional<Entry> entry = Optional.ofNullable(byRegion.get(region));
     drop(region);
-    return entry.filter(it -> it.madeFrom().equals(digest(space.row(region)))).map(Entry::change);
+    return entry.filter(it -> it.madeFrom().equals(space.digest(region))).map(Entry::change);
   }
 
   void drop(long region) {
     Entry dropped = byRegion.remove(region);
     memoryBytes -= dropped == null ? 0 : dropped.change().memoryBytes();
-  }
-
-  private static Optional<HashCode> digest(byte @Nullable [] row) {
-    return Optional.ofNullable(row).map(Hashing.murmur3_128()::hashBytes);
   }
 }

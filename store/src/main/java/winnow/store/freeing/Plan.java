@@ -1,15 +1,15 @@
 package winnow.store.freeing;
 
-import winnow.store.segments.Region;
-import java.util.Optional;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import winnow.gate.OpenSet;
 import winnow.model.IdSet;
 import winnow.model.log.SweepRecord;
 import winnow.store.segments.Ranges;
+import winnow.store.segments.Region;
 import winnow.store.segments.RegionMap;
 
 /**
@@ -168,14 +168,15 @@ final class Plan {
     return !isExecuted() && hasFoundAll() && condemned.regions().ceiling(nextToMap) != null;
   }
 
-  /** The next regions whose final maps should be made now. They count as done. */
+  /** The next prepared regions whose final maps should be made now. They count as done. */
   List<Long> takeToMap(int most, long clockMs) {
     long aheadMs = MAPS_AHEAD_MS + MAPS_AHEAD_MS_A_REGION * condemned.regions().size();
-    if (!isToMap() || isToPrepare() || clockMs < dueMs - aheadMs) {
+    if (!isToMap() || clockMs < dueMs - aheadMs) {
       return List.of();
     }
-    List<Long> regions = condemned.regions().tailSet(nextToMap).stream().limit(most).toList();
-    nextToMap = regions.getLast() + 1;
+    List<Long> regions =
+        condemned.regions().subSet(nextToMap, nextRegion).stream().limit(most).toList();
+    nextToMap = regions.isEmpty() ? nextToMap : regions.getLast() + 1;
     return regions;
   }
 

@@ -1,18 +1,18 @@
 package winnow.store.freeing;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import com.google.common.collect.Iterables;
-import java.util.function.DoubleSupplier;
 import com.google.common.primitives.Longs;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.LongToIntFunction;
+import java.util.function.DoubleSupplier;
 import java.util.function.LongFunction;
+import java.util.function.LongToIntFunction;
 import java.util.stream.LongStream;
 import winnow.model.codec.Codec;
 import winnow.replica.Replica;
@@ -154,17 +154,21 @@ final class RegionRewrite {
    * plan that falls behind passes over those, and so catches up.
    */
   int prepare(List<Long> regions, LongFunction<Ranges> doomed) {
-    int worth = urgency.getAsDouble() < ON_TIME_URGENCY ? PageChoice.WORTH_AT_LEISURE : PageChoice.USUAL_WORTH;
+    int worth =
+        urgency.getAsDouble() < ON_TIME_URGENCY
+            ? PageChoice.WORTH_AT_LEISURE
+            : PageChoice.USUAL_WORTH;
     return change(
         regions,
         region ->
-            remap(Repack.beforeDeaths(
-                space.region(region),
-                doomed.apply(region),
-                segments.written(),
-                contents.tuning().planning().longRunPages(),
-                worth,
-                pages -> takeArea(RegionMap.segmentOf(region), pages))));
+            remap(
+                Repack.beforeDeaths(
+                    space.region(region),
+                    doomed.apply(region),
+                    segments.written(),
+                    contents.tuning().planning().longRunPages(),
+                    worth,
+                    pages -> takeArea(RegionMap.segmentOf(region), pages))));
   }
 
   private void readAhead(List<Long> regions) {

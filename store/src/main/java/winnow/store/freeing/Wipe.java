@@ -70,8 +70,7 @@ final class Wipe {
   List<Part> byFile() {
     NavigableMap<Long, Part> parts = new TreeMap<>();
     long unit = SegmentFiles.SEGMENT_BYTES;
-    holes()
-        .forEachUnit(unit, (file, some) -> parts.put(file, new Part(file, some, Ranges.NONE)));
+    holes().forEachUnit(unit, (file, some) -> parts.put(file, new Part(file, some, Ranges.NONE)));
     zeros()
         .forEachUnit(
             unit,

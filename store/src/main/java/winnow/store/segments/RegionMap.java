@@ -1,10 +1,12 @@
 package winnow.store.segments;
 
-import org.jspecify.annotations.Nullable;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import winnow.model.codec.Codec;
 import winnow.replica.Rows;
 import winnow.runtime.KeyValueReader;
@@ -25,6 +27,8 @@ public final class RegionMap {
   private static final byte[] DELETED_KEY = Keys.of(Kinds.DELETED);
   private static final Codec<Ranges> DELETED = Codec.of(Ranges.class);
 
+  private static final HashCode NO_ROW = Hashing.murmur3_128().newHasher().putBoolean(false).hash();
+
   private final KeyValueReader rows;
 
   /** Numbers of segments. There is at most one range for each segment that is left. */
@@ -40,8 +44,14 @@ public final class RegionMap {
     return Region.decode(number, row(number));
   }
 
-  /** A region's map in its stored form. Null while nothing in it has died or moved. */
-  public byte @Nullable [] row(long number) {
+  /** It changes whenever the region's map does, and costs far less than decoding that. */
+  public HashCode digest(long number) {
+    byte[] row = row(number);
+    return row == null ? NO_ROW : Hashing.murmur3_128().hashBytes(row);
+  }
+
+  /** Null while nothing in the region has died or moved. */
+  private byte @Nullable [] row(long number) {
     return isDeleted(segmentOf(number)) ? new byte[0] : rows.get(key(number));
   }
 

@@ -1,11 +1,11 @@
 package winnow.collector.index.dead;
 
-import java.util.function.BiFunction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import winnow.collector.index.IndexAhead;
 import winnow.collector.index.IndexHeader;
@@ -43,10 +43,17 @@ public final class RowRemoval {
    */
   private record Allowance(BiFunction<Replica, Long, Slice> turn, long idBytes) {}
 
-  private static final Allowance AT_LEISURE = new Allowance((replica, sinceMs) -> Slice.await(replica, sinceMs + Replica.LAZY_MS, BLOCKS_A_SLICE), 512 << 10);
+  private static final Allowance AT_LEISURE =
+      new Allowance(
+          (replica, sinceMs) -> Slice.await(replica, sinceMs + Replica.LAZY_MS, BLOCKS_A_SLICE),
+          512 << 10);
 
   /** The idle time, for the one large removal that a loop runs at once. */
-  private static final Allowance ALONE = new Allowance((replica, sinceMs) -> Slice.awaitIdle(replica, sinceMs + IDLE_FOR_MS, BLOCKS_A_LONG_SLICE), 4 << 20);
+  private static final Allowance ALONE =
+      new Allowance(
+          (replica, sinceMs) ->
+              Slice.awaitIdle(replica, sinceMs + IDLE_FOR_MS, BLOCKS_A_LONG_SLICE),
+          4 << 20);
 
   /** A removal is worth a compaction of its own if it takes so many rows, and one in so many. */
   private static final int LARGE_ROWS = 16_384;
@@ -194,7 +201,11 @@ public final class RowRemoval {
       long bound;
       do {
         bound = rows.purgeBlock(rest, dead, gone::add);
-      } while (!rest.isEmpty() && ahead.covers(rest.next(0)) && !cramped && !trail.isFull() && slice.hasRoom());
+      } while (!rest.isEmpty()
+          && ahead.covers(rest.next(0))
+          && !cramped
+          && !trail.isFull()
+          && slice.hasRoom());
       removed.accept(gone);
       Map<Long, DeadRows.Batch> finished = batches.headMap(bound, true);
       finished.values().forEach(released::remove);

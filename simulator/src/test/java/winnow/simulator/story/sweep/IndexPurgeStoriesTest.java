@@ -1,6 +1,5 @@
 package winnow.simulator.story.sweep;
 
-import winnow.model.log.CollectorRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 import static winnow.model.Ids.ROOT;
 
@@ -11,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import winnow.collector.index.CollectorTuning;
 import winnow.model.Ids;
 import winnow.model.Role;
+import winnow.model.log.CollectorRecord;
 import winnow.simulator.cluster.Layout;
 import winnow.simulator.story.Story;
 import winnow.world.RequestNames;
