@@ -42,6 +42,7 @@ Each is for one node, and is in the status and the metrics.
 
 | counter | meaning |
 | --- | --- |
+| `store_old_version_bytes`, `index_small_detach_bytes` | The bodies of old versions; those of the orphans of commits that orphaned under 4,096. The status makes its `bodies` of them |
 | `store_objects`, `store_live_bytes` | Objects that are not purged; the bytes of all bodies that are not yet freed, old versions included |
 | `store_file_bytes`, `store_table_bytes` | The space of the segments and of the tables, as the file system counts it |
 | `store_waiting_bytes` | The space that is erased and has yet to come back: in the segments, as measured with the files' lengths, and in dead headers |

@@ -45,14 +45,24 @@ class Operator:
         candidates: int = 0,
         page: str = "",
         commits: int = 0,
+        sort: str = "objects",
+        author: str = "",
+        parent: int | None = None,
+        id: int | None = None,
     ) -> api.PreviewReply:
-        """The detached subtrees that wait to be reclaimed. `page` is a reply's `next_page`."""
+        """The detached subtrees that wait to be reclaimed. `page` is a reply's `next_page`.
+        They may also be sorted by "bytes" or "time", and narrowed to the commits of one token's
+        name, one former parent or one orphan."""
         request = api.PreviewRequest(
             since=since,
             last_ms=milliseconds(last),
             candidates=candidates,
             page=page,
             commits=commits,
+            sort=sort,
+            author=author,
+            parent=parent,
+            id=id,
         )
         return self._calls.call("preview", request, api.PreviewReply, may_take=_SCAN_SECONDS)
 

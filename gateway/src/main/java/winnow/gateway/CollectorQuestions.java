@@ -67,6 +67,9 @@ final class CollectorQuestions {
   }
 
   ExplainCalls.Pending preview(ExplainCalls.Selection selection) {
+    if (selection.sort() != ExplainCalls.Sort.OBJECTS || !selection.only().isEmpty()) {
+      Refusal.requireVersion(cluster.topology(), 6, "sorting or searching the trash");
+    }
     long since = selection.since();
     Newest before = newestPosition.ask();
     int partition = loop.random().nextInt(cluster.topology().partitions());

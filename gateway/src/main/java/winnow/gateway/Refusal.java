@@ -27,16 +27,32 @@ public final class Refusal extends RuntimeException {
   private final Code code;
   private final long[] ids;
   private final long recovery;
+  private final String advice;
 
   public Refusal(Code code, String message, long... ids) {
-    this(0, code, message, ids);
+    this(0, code, message, "", ids);
   }
 
-  private Refusal(long recovery, Code code, String message, long... ids) {
-    super(message, null, false, false);
+  private Refusal(long recovery, Code code, String fact, String advice, long... ids) {
+    super(fact, null, false, false);
+    this.advice = advice;
     this.recovery = recovery;
     this.code = code;
     this.ids = ids;
+  }
+
+  /** Adds what to do with the command. The page offers buttons instead, and shows only the fact. */
+  public Refusal advising(String withTheCommand) {
+    return new Refusal(recovery, code, fact(), ". " + withTheCommand, ids);
+  }
+
+  public String fact() {
+    return String.valueOf(super.getMessage());
+  }
+
+  @Override
+  public String getMessage() {
+    return fact() + advice;
   }
 
   /** For a read past its limit, which a gateway with a small heap lowers. */
@@ -63,7 +79,7 @@ public final class Refusal extends RuntimeException {
         recovery,
         Code.FORGOTTEN,
         "this transaction is prepared, but a forced recovery may have lost its abort. If it is still to commit, send a finish with \"recovery\": \"%d\" within its lease"
-            .formatted(recovery));
+            .formatted(recovery), "");
   }
 
   public static Refusal expired() {
@@ -118,10 +134,6 @@ public final class Refusal extends RuntimeException {
     return ids;
   }
 
-  @Override
-  public String getMessage() {
-    return Objects.requireNonNull(super.getMessage());
-  }
 
   /** The message gets the first few ids. */
   public static Refusal naming(Code code, long[] ids, String message) {

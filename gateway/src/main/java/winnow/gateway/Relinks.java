@@ -91,7 +91,7 @@ record Relinks(RescueReads reads, long parentId) {
         ? refusal
         : new Refusal(
             refusal.code(),
-            "some tops are linked as of TID %d, but 'preview' may list more: %s"
+            "some tops are linked as of TID %d, but the trash may list more: %s"
                 .formatted(version, refusal.getMessage()),
             refusal.ids());
   }

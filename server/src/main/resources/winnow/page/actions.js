@@ -39,7 +39,7 @@ export function pause() {
  */
 export function undo(commit, row) {
   const stake = row
-    ? `It was made at ${timeOfDay(commit)}, and has ${row.counted ? "" : "at least "}${objects(row.objects)} in the trash.`
+    ? `It was made at ${timeOfDay(commit)}${row.author && ` by ${row.author}`}, and has ${row.counted ? "" : "at least "}${objects(row.objects)} in the trash.`
     : "";
   /** The explanation's Undo may be for a row that is on another page. */
   const orphan = row?.top ?? explainedObject();

@@ -1,7 +1,7 @@
 // The calls that the page makes, with this tab's token. 64-bit numbers arrive as strings.
 
 /**
- * @typedef {{name: string, address: string, up: boolean, draining: boolean, copies: number,
+ * @typedef {{name: string, role: string, rack: string, totalBytes: string, address: string, up: boolean, draining: boolean, copies: number,
  *   serving: number, version: string, freeBytes: string, counters: Record<string, string>}} ClusterNode
  * @typedef {{id: string, objects: string, ageMs: string, sealed: boolean,
  *   awaitsApproval: boolean, dueInMs: string, top: string}} Sweep
@@ -13,11 +13,14 @@
  *   graceMs: string, analysisLagMs: string, reclaimLagMs: string, purgeLagMs: string,
  *   erasureLagMs: string, commits: string, objectsReclaimed: string, bytesReclaimed: string, partitions: number,
  *   leader: string, nodes: ClusterNode[], sweeps: Sweep[], holds: Hold[], detaches: Detach[],
- *   pauses: Pause[], bodiesHoldIds: boolean}} Status
+ *   pauses: Pause[], bodiesHoldIds: boolean, bodies?: {live: string, trash: string, oldVersions: string},
+ *   survives: string, needed: {name: string, isRack: boolean, leaves: string}[]}} Status
  * @typedef {{fate: string, summary: string, path: string[], omittedSteps?: string, cutOff?: string,
- *   formerParent?: string, detachedBy?: string, id?: string, top?: string, mark?: string}} Explanation
+ *   formerParent?: string, detachedBy?: string, id?: string, top?: string, mark?: string,
+ *   author?: string, note?: string}} Explanation
  * @typedef {{top: string, tops: string, objects: string, bytes: string, detachedBy: string, dueInMs: string,
- *   counted: boolean, bytesCounted: boolean, awaitsApproval: boolean, mark: string, keptBySweep: string}} Subtree
+ *   counted: boolean, bytesCounted: boolean, awaitsApproval: boolean, mark: string, keptBySweep: string,
+ *   author: string, note: string, droppedBy?: string}} Subtree
  * @typedef {{subtrees: Subtree[], totalObjects: string, totalBytes: string, complete: boolean,
  *   nextPage: string, judgedTid: string}} Preview
  * @typedef {{written: string[], reclaimed: string[], skipped: string[], inBoth: string[]}} UndoEffect
@@ -67,7 +70,11 @@ export const status = () => call("status", {}, PATIENCE_MS);
 /** @param {string} id @returns {Promise<Explanation>} */
 export const explain = (id) => call("explain", { id });
 
-/** @param {{commits?: number, page?: string, lastMs?: string, candidates?: number}} request @returns {Promise<Preview>} */
+/**
+ * @typedef {{author?: string, parent?: string, id?: string}} Search
+ * @param {Search & {commits?: number, page?: string, sort?: string, lastMs?: string, candidates?: number}} request
+ * @returns {Promise<Preview>}
+ */
 export const preview = (request) => call("preview", request);
 
 /** @returns {Promise<{ticket: string}>} */
@@ -116,7 +123,7 @@ async function call(name, request, patienceMs = LONG_PATIENCE_MS) {
   }
   if (!response.ok) {
     // A proxy's own error has no name, and leaves the outcome open.
-    throw new Failure(reply.error ?? "UNAVAILABLE", reply.message ?? `HTTP status ${response.status}`);
+    throw new Failure(reply.error ?? "UNAVAILABLE", reply.fact ?? reply.message ?? `HTTP status ${response.status}`);
   }
   return reply;
 }

@@ -1,7 +1,7 @@
 // Explains one object, and draws the path to it.
 
 import * as api from "./api.js";
-import { button, byId, count, element, input, onPress, reason, update } from "./text.js";
+import { button, byId, count, element, input, onPress, reason, signature, update } from "./text.js";
 
 const AGAIN_MS = 2000;
 /** A folded path keeps so many steps at each end. */
@@ -59,7 +59,7 @@ async function keepExplaining(id, question) {
 /** @param {api.Explanation} answer */
 function show(answer) {
   shown = answer;
-  const { fate, summary, path, omittedSteps, id = "", top, cutOff, formerParent, detachedBy = "0" } = answer;
+  const { fate, summary, path, omittedSteps, id = "", top, cutOff, formerParent, detachedBy = "0", author = "", note = "" } = answer;
   const known = cutOff !== undefined && formerParent !== undefined;
   // Apart, because the summary's ages change while the command is being copied.
   update("story", summary.replace(/(\d) (s|min|h)\b/g, "$1\u00a0$2"));
@@ -68,7 +68,9 @@ function show(answer) {
     : `, ${known ? "undo that commit, or else " : ""}pause reclaiming and link ${cutOff ?? id} again through the application.`;
   const isOrphan = fate === "DETACHED";
   update("undo", isOrphan ? ` To keep it${advice}` : "");
-  update("rescues", known ? button("Undo…", "undo", detachedBy) : "", isOrphan ? button("Link again…", "link-object", id) : "");
+  update("culprit", ...(author || note ? [`Commit ${detachedBy} came from `, signature(author, note)] : []));
+  const mayUndo = known || (isOrphan && detachedBy !== "0");
+  update("rescues", mayUndo ? button("Undo…", "undo", detachedBy) : "", isOrphan ? button("Link again…", "link-object", id) : "");
 
   /** @type {(Node | string)[]} */
   const steps = path.map(objectButton);

@@ -7,17 +7,23 @@ import { forgetDialogs } from "./dialog.js";
 import { adviseFor, forgetExplanation } from "./explain.js";
 import { linkObject, linkRow } from "./relink.js";
 import { approve, pauseText, resume } from "./reclaiming.js";
-import { age, button, byId, bytes, count, element, fill, input, onPress, reason, time, update } from "./text.js";
+import { age, button, byId, bytes, count, element, fill, input, onPress, reason, time, update, warning } from "./text.js";
 import { forgetTrash, rowOf, showTrash } from "./trash.js";
 
 const POLL_MS = 1000;
 const MOST_SAMPLES = 1800;
+/** More would push the trash off the screen. */
+const BLOCKERS_SHOWN = 4;
+/** A wrong token is refused sooner than this, so it never sees the page. */
+const BLANK_MS = 300;
 
 /** @type {import("./charts.js").Sample[]} */
 const samples = [];
 /** What each node last reported. A new leader has heard nothing from one that is down. */
 const usedBytes = /** @type {Map<string, number>} */ (new Map());
 let lastStatusAt = 0;
+let blockers = /** @type {string[]} */ ([]);
+let showsAllBlockers = false;
 /** Why there is no current status. Empty if there is one. */
 let outage = "";
 /** The token whose rights are known, or being asked for. @type {string | null} */
@@ -26,6 +32,7 @@ let askedAbout = null;
 async function poll() {
   const given = api.token();
   const silence = setTimeout(showOld, GAP_MS, "The gateway has not answered yet.");
+  const blank = setTimeout(() => showSignedIn(api.token() !== null), BLANK_MS);
   try {
     const status = given === null ? null : await api.status();
     if (status && given === api.token()) show(status);
@@ -36,6 +43,7 @@ async function poll() {
     }
   }
   clearTimeout(silence);
+  clearTimeout(blank);
   showSignedIn(api.token() !== null);
   setTimeout(poll, POLL_MS);
 }
@@ -75,7 +83,7 @@ function useToken(token, complaint = "") {
   forgetDialogs();
   forgetTrash();
   forgetExplanation();
-  ["facts", "charts", "nodes", "pauses", "sweeps", "holds"].forEach((id) => update(id));
+  ["facts", "bodies", "survives", "charts", "nodes", "pauses", "sweeps", "holds"].forEach((id) => update(id));
   showVerdict("at-risk", "No status yet.", []);
 }
 
@@ -92,6 +100,9 @@ function show({ nodes, ...status }) {
   byId("facts").textContent =
     `grace window ${time(status.graceMs)} · ${status.partitions}\u00a0partitions · ` +
     `${count(status.commits)}\u00a0commits`;
+  const { bodies } = status;
+  update("bodies", bodies ? `Bodies: ${bytes(bodies.live)} live, ${bytes(bodies.trash)} in the trash, ${bytes(bodies.oldVersions)} in old versions.` : "");
+  update("survives", survives(status));
 
   for (const { name, counters } of nodes) {
     if ("disk_used_bytes" in counters) usedBytes.set(name, Number(counters.disk_used_bytes));
@@ -103,14 +114,17 @@ function show({ nodes, ...status }) {
   byId("charts").replaceChildren(...charts(samples, true));
 
   const troubledFirst = [...nodes].sort((a, b) => Number(isWell(a)) - Number(isWell(b)));
-  const nodeColumns = ["node", "address", "state", "copies", "used", "free", "version"];
+  const nodeColumns = ["node", "role", "rack", "address", "state", "copies", "used", "free", "capacity", "version"];
   fill("nodes", nodeColumns, troubledFirst, (node) => [
     node.name,
+    node.role,
+    element("bdi", "words", node.rack),
     node.address,
     nodeState(node, status.leader),
     node.copies ? `${node.serving} of ${node.copies}` : "",
     usedBytes.has(node.name) ? bytes(usedBytes.get(node.name) ?? 0) : "not known",
     node.up ? bytes(node.freeBytes) : "not known",
+    node.up && Number(node.totalBytes) ? bytes(node.totalBytes) : "not known",
     node.version,
   ]);
   fill("sweeps", ["sweep", "objects", "due for", "state", ""], status.sweeps, (sweep) => [
@@ -151,7 +165,26 @@ function sweepState(sweep) {
 function showVerdict(mood, summary, details) {
   byId("verdict").className = `card ${mood}`;
   update("summary", summary);
-  update("blockers", ...details.map((detail) => element("li", "", detail)));
+  blockers = details;
+  showBlockers();
+}
+
+function showBlockers() {
+  const more = blockers.length - BLOCKERS_SHOWN;
+  const shown = more > 1 && !showsAllBlockers ? blockers.slice(0, BLOCKERS_SHOWN) : blockers;
+  const toggle = more > 1 ? [button(showsAllBlockers ? "Show fewer" : `Show ${count(more)} more`, "blockers", "")] : [];
+  update("blockers", ...[...shown, ...toggle].map((each) => element("li", "", each)));
+}
+
+/** @param {Pick<api.Status, "survives" | "needed">} status */
+function survives({ survives, needed: [first] }) {
+  if (survives === "ANY_RACK") return "The cluster would survive the loss of any one rack.";
+  if (!first) return "";
+  if (!first.name) return warning(`The cluster would survive no loss: it has ${first.leaves}.`);
+  const loss = [element("bdi", "words", first.name), `, which would leave ${first.leaves}.`];
+  return survives === "ANY_NODE"
+    ? element("span", "", "The cluster would survive the loss of any one node, but not of rack ", ...loss)
+    : element("strong", "warn", "The cluster would not survive the loss of ", ...loss);
 }
 
 /** @param {api.ClusterNode} node */
@@ -170,6 +203,10 @@ byId("sign-in").addEventListener("submit", (event) => {
   useToken(input("token").value.trim());
 });
 onPress("sign-out", () => useToken(null));
+onPress("blockers", () => {
+  showsAllBlockers = !showsAllBlockers;
+  showBlockers();
+});
 onPress("pause", pause);
 onPress("resume", resume);
 onPress("approve", approve);
@@ -177,4 +214,5 @@ onPress("undo", (commit) => undo(commit, rowOf(commit)));
 onPress("link-row", (commit) => linkRow(commit, rowOf(commit)));
 onPress("link-object", linkObject);
 setInterval(() => outage && showOld(outage), POLL_MS);
+showVerdict("at-risk", "No status yet.", []);
 poll();

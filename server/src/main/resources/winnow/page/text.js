@@ -16,6 +16,10 @@ export function element(tag, className, ...children) {
 /** @param {string} text */
 export const warning = (text) => element("strong", "warn", text);
 
+/** Who made a commit, and its note. Neither can turn the text around it. @param {string} author @param {string} note */
+export const signature = (author, note) =>
+  element("span", "words", element("bdi", "author", author), note && " ", note && element("bdi", "note", note));
+
 /** @param {string} id */
 export const input = (id) => /** @type {HTMLInputElement} */ (byId(id));
 

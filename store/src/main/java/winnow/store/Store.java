@@ -83,7 +83,7 @@ final class Store implements PartitionState<StoreKind.Writes> {
     compaction = new Compaction(replica, contents, purge);
     files = new FileCheck(replica, contents);
     objects = new Gauge(replica.counters(), "store_objects");
-    liveBytes = new Gauge(replica.counters(), "store_live_bytes");
+    liveBytes = new Gauge(replica.counters(), Upkeep.BODY_BYTES);
     insideACommit = mayBeInsideACommit(replica.rows());
     showTotals();
   }

@@ -25,7 +25,7 @@ public final class PreviewCommand extends ClusterCommand implements Reading {
       names = "--candidates",
       paramLabel = "N",
       description =
-          "With --last: about how many objects to examine for the totals (500000, the most).")
+          "About how many objects to examine for bytes and totals (500000, the most).")
   int candidates;
 
   @Option(names = "--page", paramLabel = "PAGE", description = "Goes on where another page ended.")
@@ -37,20 +37,48 @@ public final class PreviewCommand extends ClusterCommand implements Reading {
       description = "The most commits on a page (30, or with --json 1000, the most).")
   int commits;
 
+  @Option(
+      names = "--sort",
+      paramLabel = "ORDER",
+      description = "bytes, objects, or time for the newest first (bytes, or with --json objects).")
+  @Nullable String sort;
+
+  @Option(names = "--by", paramLabel = "NAME", description = "Only what this token cut off.")
+  String author = "";
+
+  @Option(names = "--parent", paramLabel = "ID", converter = WholeNumber.class, description = "Only the commits that cut something from this object.")
+  @Nullable Long parent;
+
+  @Option(names = "--id", paramLabel = "ID", converter = WholeNumber.class, description = "Only the commit that orphaned this object.")
+  @Nullable Long id;
+
   @Override
   int run(WinnowClient client, Screen screen) {
     PreviewRequest.Builder request =
         PreviewRequest.newBuilder()
             .setCandidates(candidates)
-            .setPage(page)
+            .setPage(page).setSort(sort(client)).setAuthor(author)
             .setCommits(commits == 0 && !json ? COMMITS_A_SCREEN : commits);
     if (last != null) {
       request.setLastMs(last.toMillis());
+    }
+    if (parent != null) {
+      request.setParent(parent);
+    }
+    if (id != null) {
+      request.setId(id);
     }
     PreviewReply reply =
         screen.whileWaiting("Previewing", () -> client.operator().preview(request.build()));
     screen.result(reply, () -> print(reply, screen));
     return 0;
+  }
+
+  private String sort(WinnowClient client) {
+    if (sort != null) {
+      return sort;
+    }
+    return !json && client.status().getClusterVersion() >= 6 ? "bytes" : "objects";
   }
 
   private static void print(PreviewReply reply, Screen screen) {
@@ -62,11 +90,11 @@ public final class PreviewCommand extends ClusterCommand implements Reading {
                 Figures.bytes(reply.getTotalBytes())));
     if (!reply.getComplete()) {
       screen.line(
-          "This list is INCOMPLETE: subtrees of any size may be missing. Commits after %d are not yet counted; ask again, and narrow --last if you gave it."
+          "This list is INCOMPLETE: subtrees of any size may be missing. Commits after %d are not yet counted, so ask again. If the trash is too large to examine, narrow it with --last, or use --sort objects."
               .formatted(reply.getJudgedTid()));
     }
     List<List<String>> rows = new ArrayList<>();
-    rows.add(List.of("TOP", "OBJECTS", "BYTES", "DUE IN", "DETACHED BY", "FORMER PARENT"));
+    rows.add(List.of("TOP", "OBJECTS", "BYTES", "DUE IN", "DETACHED BY", "FORMER PARENT", "TOKEN", "NOTE"));
     Multiset<Long> shown = HashMultiset.create();
     reply.getSubtreesList().stream()
         .filter(subtree -> shown.add(subtree.getDetachedBy(), 1) < ROWS_A_COMMIT)
@@ -81,7 +109,7 @@ public final class PreviewCommand extends ClusterCommand implements Reading {
       screen.line("'winnow explain TOP' says how to get one back.");
     }
     if (!reply.getNextPage().isEmpty()) {
-      screen.line("For smaller detaches, repeat with --page " + reply.getNextPage());
+      screen.line("For further detaches, repeat with --page " + reply.getNextPage());
     }
   }
 
@@ -96,7 +124,7 @@ public final class PreviewCommand extends ClusterCommand implements Reading {
         subtree.getDetachedBy() == 0
             ? subtree.getMark() + " (a rebuild's)"
             : Long.toString(subtree.getDetachedBy()),
-        parent(subtree));
+        parent(subtree), subtree.getAuthor(), subtree.getNote());
   }
 
   static String soFar(String figure, boolean isFinal) {

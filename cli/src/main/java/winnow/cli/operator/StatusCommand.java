@@ -37,6 +37,7 @@ public final class StatusCommand extends ClusterCommand implements Reading {
             List.of("analysis lag", Figures.time(status.getAnalysisLagMs())),
             List.of("reclaim lag", Figures.time(status.getReclaimLagMs())),
             List.of("purge lag", Figures.time(status.getPurgeLagMs())),
+            List.of("bodies", bodies(status)),
             List.of("space waiting", Figures.bytes(status.getBytesWaiting())),
             List.of("erasure lag", Figures.time(status.getErasureLagMs())),
             status.getStandbyTid() == 0
@@ -69,6 +70,14 @@ public final class StatusCommand extends ClusterCommand implements Reading {
     if (status.getGoneCount() > 0) {
       printGone(status.getGoneList(), screen);
     }
+  }
+
+  private static String bodies(StatusReply status) {
+    StatusReply.Bodies bodies = status.getBodies();
+    return status.hasBodies()
+        ? "%s live, %s in the trash, %s in old versions"
+            .formatted(Figures.bytes(bodies.getLive()), Figures.bytes(bodies.getTrash()), Figures.bytes(bodies.getOldVersions()))
+        : "not known";
   }
 
   private static String survives(StatusReply status) {

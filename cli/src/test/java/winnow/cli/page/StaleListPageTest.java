@@ -33,7 +33,7 @@ class StaleListPageTest extends OperatorsPage {
     long smallest = folder(0, 1);
     long commit = detach(0, smallest);
     page.awaitText("trash-total", "66 objects");
-    page.click("[name=smaller]");
+    page.click("[name=next]");
     page.awaitText("trash", Long.toString(commit));
 
     client.operator().relink(smallest, 0);

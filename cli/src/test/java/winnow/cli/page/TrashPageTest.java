@@ -26,9 +26,9 @@ class TrashPageTest extends OperatorsPage {
         .containsExactly("2,048", "11", "10", "9", "8", "7", "6", "5", "4", "3");
     assertThat(String.join("|", page.textsOf("#trash tr:nth-child(2) td")))
         .matches(
-            "2,048\\|2.0 MiB\\|.*\\d\\d:\\d\\d:\\d\\d\\|in \\d+ min\\|\\d+\\|"
+            "2,048\\|2.0 MiB\\|.*\\d\\d:\\d\\d:\\d\\d\\|in \\d+ min\\|\\d+\\|root\\|"
                 + large
-                + "\\|Undo…");
+                + "\\|operator\\|Undo…");
     page.click("#trash [name=explain]");
     page.awaitText("explanation", "is detached");
     for (int width : List.of(1280, 900, 600, 360)) {
@@ -37,7 +37,7 @@ class TrashPageTest extends OperatorsPage {
       page.assertFits();
     }
 
-    page.click("[name=smaller]");
+    page.click("[name=next]");
     SharedCluster.await(
         "the rest shows", () -> page.textsOf("#trash td:first-child").equals(List.of("2", "1")));
 
@@ -92,6 +92,7 @@ class TrashPageTest extends OperatorsPage {
 
     ask("undo", commit);
     page.awaitText("effects", "It would leave detached");
+    assertThat(page.textOf("effects")).doesNotContain("--");
     assertThat(page.textOf("effects")).contains(Long.toString(moved));
     confirm("The references are back");
     assertThat(client.read(parent).getRefsList()).containsExactly(lost, moved);

@@ -185,6 +185,16 @@ class WebPageTest {
   }
 
   @Test
+  void manyBlockersAreFolded() {
+    page.whenStatusArrives("status.blockers = Array.from({length: 130}, (_, i) => 'sweep ' + i);");
+    signIn();
+
+    assertThat(page.textsOf("#blockers li")).hasSize(5).endsWith("Show 126 more");
+    page.click("[name=blockers]");
+    page.awaitText("blockers", "sweep 129");
+  }
+
+  @Test
   void eachNodeHasItsOwnVersion() {
     page.whenStatusArrives(
         "status.nodes.forEach(it => it.version = it.name === 'store-2' ? '9.1' : '9.0');");

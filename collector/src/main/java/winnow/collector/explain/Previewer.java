@@ -28,10 +28,7 @@ import winnow.replica.MemoryUse;
 import winnow.replica.Replica;
 import winnow.runtime.Unavailable;
 
-/**
- * Makes one page of a preview from the marks, in a fiber. Every partition orders its commits by how
- * much each orphaned in all, so a page needs only the first few of each.
- */
+/** Makes one page of a preview from the marks, in a fiber. */
 final class Previewer {
   private static final long JUDGE_PATIENCE_MS = 1_500;
 
@@ -96,15 +93,8 @@ final class Previewer {
   }
 
   private Pending page(Allowance allowance) {
-    int most = selection.commits();
-    List<Size> listed =
-        TrashReader.largest(
-            trash.askAll(
-                (to, asOf) ->
-                    new Questions.ListDetaches(
-                        to, asOf, selection.since(), selection.after(), most + 1)),
-            Questions.Listed::sizes,
-            most + 1);
+    Ranking ranking = Ranking.of(selection, trash);
+    List<Size> listed = ranking.commits().stream().map(Ranking.Ranked::size).toList();
     List<Size> read = fewEnoughToRead(listed);
     Map<Long, List<Share>> byCommit =
         trash.shares(read.stream().mapToLong(Size::commit), true).stream()
@@ -114,21 +104,38 @@ final class Previewer {
     while (taken < read.size() && shares.size() < ENOUGH_SUBTREES) {
       shares.addAll(byCommit.getOrDefault(read.get(taken++).commit(), List.of()));
     }
-    Cursor next = taken < listed.size() ? Cursor.at(listed.get(taken - 1)) : Cursor.END;
+    Cursor next = taken < listed.size() ? ranking.commits().get(taken - 1).place() : Cursor.END;
 
     boolean isFirst = selection.after().equals(Cursor.START);
-    Questions.Sum sum = isFirst && next.equals(Cursor.END) ? sumOf(shares) : sumOfAll();
+    Questions.Sum sum =
+        ranking
+            .totals()
+            .map(totals -> new Questions.Sum(totals, true))
+            .orElseGet(() -> isFirst && next.equals(Cursor.END) && ranking.isWhole() ? sumOf(shares) : sumOfAll());
     List<Subtree> subtrees = describe(shares, allowance);
     Totals totals = sum.totals();
-    if (walking.isPresent() && walking.get().objects() > 0) {
+    if (walking.filter(it -> it.objects() > 0 && isSelected(it.commit())).isPresent()) {
       Judge.Progress walk = walking.get();
       totals = totals.plus(new Totals(1, walk.objects(), 0));
       if (isFirst) {
         subtrees.add(Subtree.uncounted(walk.commit(), walk.top(), walk.objects()));
       }
     }
-    subtrees.sort(Comparator.comparingLong(Subtree::objects).reversed());
-    return new Pending(subtrees, isCurrent && sum.isWhole(), totals, judged, next);
+    subtrees.sort(Comparator.comparingLong(this::rankOf).thenComparingLong(Subtree::mark).thenComparingLong(Subtree::objects).reversed());
+    return new Pending(subtrees, isCurrent && sum.isWhole() && ranking.isWhole(), totals, judged, next);
+  }
+
+  private boolean isSelected(long commit) {
+    return selection.only().isEmpty() || selection.only().contains(commit);
+  }
+
+  private long rankOf(Subtree row) {
+    return switch (selection.sort()) {
+      case OBJECTS -> row.objects();
+      // The detach that is being searched has no bytes yet, and is large.
+      case BYTES -> row.counted() ? row.bytes() : Long.MAX_VALUE;
+      case TIME -> row.mark();
+    };
   }
 
   private List<Size> fewEnoughToRead(List<Size> sizes) {

@@ -97,7 +97,32 @@ final class Questions {
   record ListDetaches(int partition, AsOf asOf, long since, Cursor after, int most)
       implements Request<Listed> {}
 
+  /** The same, newest first. */
+  @RequestId(0x92d47c0be8a1f365L)
+  record ListNewest(int partition, AsOf asOf, long since, long before, int most)
+      implements Request<Listed> {}
+
   record Listed(List<JudgeRecord.Size> sizes) {}
+
+  /**
+   * Asks what is left of each commit after one. No index has that, so it reads their rows.
+   *
+   * @param only unless it is empty, just these commits
+   * @param mostObjects it examines those that orphaned the most first, until it has read so many
+   * @param most it gives only so many, with the most bytes
+   */
+  @RequestId(0x4fa81e65d03c7b92L)
+  record Weigh(int partition, AsOf asOf, long since, IdSet only, long mostObjects, int most)
+      implements Request<Weighed> {}
+
+  record Weighed(List<Load> loads, boolean isWhole) {}
+
+  /** What is left of one commit's orphans. */
+  record Load(JudgeRecord.Size size, Totals left) {
+    Load plus(Load other) {
+      return new Load(size, left.plus(other.left));
+    }
+  }
 
   /** Asks what is left of these commits' orphans. Bytes are added up only if {@code weigh}. */
   @RequestId(0xa7e24d6815c3b09fL)

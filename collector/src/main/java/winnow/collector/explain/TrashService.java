@@ -1,5 +1,10 @@
 package winnow.collector.explain;
 
+import winnow.collector.explain.Questions.Load;
+import com.google.common.primitives.Longs;
+import com.google.common.collect.Comparators;
+import java.util.stream.Stream;
+import java.util.Iterator;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -26,6 +31,10 @@ import winnow.runtime.Unavailable;
 /** Lists and counts one partition's marked objects that are not reclaimed. It changes nothing. */
 public final class TrashService {
   private static final int DETACHES_A_TURN = 128;
+
+  /** In TIDs, so about a second. */
+  private static final long FIRST_STRETCH = 1_000_000;
+
   private static final int ROWS_A_TURN = 512;
   private static final int MOST_UNFOLDED = 32_768;
   private static final long JUDGE_PATIENCE_MS = 1_000;
@@ -46,6 +55,8 @@ public final class TrashService {
     weights = new Weights(replica, index);
     Network network = replica.network();
     network.serve(Questions.ListDetaches.class, replica.partition(), this::list);
+    network.serve(Questions.ListNewest.class, replica.partition(), this::newest);
+    network.serve(Questions.Weigh.class, replica.partition(), this::weigh);
     network.serve(Questions.GetShares.class, replica.partition(), this::shares);
     network.serve(Questions.GetSum.class, replica.partition(), this::sum);
     network.serve(Questions.GetNews.class, replica.partition(), this::news);
@@ -96,8 +107,7 @@ public final class TrashService {
         if (sizes.size() == most || detach.size().objects() < leastObjects) {
           return sizes;
         }
-        if (detach.commit() <= asOf.judged()
-            && detach.groups().stream().anyMatch(group -> !waiting(group).isEmpty())) {
+        if (detach.commit() <= asOf.judged() && waits(detach)) {
           sizes.add(detach.size());
         }
         after = Cursor.at(detach.size());
@@ -106,6 +116,75 @@ public final class TrashService {
         return sizes;
       }
     }
+  }
+
+  /** Rows are only read forward, so it goes back in stretches that it fits to how dense they are. */
+  private Questions.Listed newest(Questions.ListNewest question) {
+    await(question.asOf());
+    List<JudgeRecord.Size> sizes = new ArrayList<>();
+    long before = Math.min(question.before(), question.asOf().judged() + 1);
+    for (long span = FIRST_STRETCH;
+        sizes.size() < question.most() && before > question.since() + 1;
+        replica.loop().giveWay()) {
+      long from = Math.max(question.since() + 1, before - span);
+      List<Long> commits = trash.commitsBetween(from - 1, before, DETACHES_A_TURN + 1);
+      if (commits.size() > DETACHES_A_TURN) {
+        span = Math.max(1, (before - from) / 4);
+      } else {
+        commits.reversed().stream()
+            .flatMap(commit -> trash.find(commit).stream())
+            .filter(this::waits)
+            .limit(question.most() - sizes.size())
+            .forEach(detach -> sizes.add(detach.size()));
+        before = from;
+        span = commits.size() < DETACHES_A_TURN / 2 ? Math.min(2 * span, before) : span;
+      }
+    }
+    return new Questions.Listed(sizes);
+  }
+
+  private Questions.Weighed weigh(Questions.Weigh question) {
+    await(question.asOf());
+    List<Load> loads = new ArrayList<>();
+    long examined = 0;
+    boolean isWhole = true;
+    for (Iterator<Detach> detaches = toWeigh(question); detaches.hasNext() && isWhole; ) {
+      Detach detach = detaches.next();
+      isWhole = examined < question.mostObjects();
+      if (isWhole && detach.commit() > question.since() && detach.commit() <= question.asOf().judged()) {
+        Totals left = totalsOf(detach);
+        examined += trash.isLarge(detach.commit()) ? 0 : Math.max(1, left.objects());
+        if (left.objects() > 0) {
+          loads.add(new Load(detach.size(), left));
+        }
+      }
+      replica.loop().giveWay();
+    }
+    return new Questions.Weighed(
+        loads.stream()
+            .collect(
+                Comparators.greatest(
+                    question.most(), Comparator.comparingLong(load -> load.left().bytes()))),
+        isWhole && loads.size() <= question.most());
+  }
+
+  /** It reads as it goes. */
+  private Iterator<Detach> toWeigh(Questions.Weigh question) {
+    if (!question.only().isEmpty()) {
+      return Longs.asList(question.only().toArray()).reversed().stream()
+          .flatMap(commit -> trash.find(commit).stream())
+          .iterator();
+    }
+    return Stream.iterate(
+            trash.largest(Cursor.START, question.since(), DETACHES_A_TURN),
+            some -> !some.isEmpty(),
+            some -> trash.largest(Cursor.at(some.getLast().size()), question.since(), DETACHES_A_TURN))
+        .flatMap(List::stream)
+        .iterator();
+  }
+
+  private boolean waits(Detach detach) {
+    return detach.groups().stream().anyMatch(group -> !waiting(group).isEmpty());
   }
 
   private Questions.Shares shares(Questions.GetShares question) {

@@ -274,6 +274,7 @@ public final class Index {
     parked.close();
     searchCache.close();
     marks.filter().stop();
+    marks.totals().close();
   }
 
   public void flush() {

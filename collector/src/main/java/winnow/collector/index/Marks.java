@@ -90,7 +90,7 @@ public final class Marks {
     trash = new Trash(stored);
     filter = new MarkFilter(replica.loop(), trash, spare);
     drafts = new Drafts(stored);
-    totals = new RowTotals(stored, largeObjects);
+    totals = new RowTotals(stored, largeObjects, replica.counters());
     this.replica = replica;
     mostInRows = limits.sweepCandidates();
     Saved saved = savedIn(stored);

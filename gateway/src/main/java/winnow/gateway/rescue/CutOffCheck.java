@@ -152,8 +152,7 @@ final class CutOffCheck {
     return Refusal.naming(
         Refusal.Code.CONFLICT,
         ids,
-        "nothing was undone. Undo only the links of commit %d, or link the objects that are in the way elsewhere first, or let the undo detach them with --may-detach. It would leave detached, with all below them, objects %s"
-            .formatted(tid, which));
+        "nothing was undone. It would leave detached, with all below them, objects " + which).advising("Undo only the links of commit %d, or link the objects that are in the way elsewhere first, or let the undo detach them with --may-detach".formatted(tid));
   }
 
   private Refusal tooMany() {
@@ -161,12 +160,11 @@ final class CutOffCheck {
       return Refusal.naming(
           Refusal.Code.CONFLICT,
           IdSet.of(removed.ids()).toArray(),
-          "nothing was undone. Undo only the links of commit %d, or leave out the check with --may-detach. It took too long to find out what the undo would detach by removing references to these"
-              .formatted(tid));
+          "nothing was undone. It took too long to find out what the undo would detach by removing references to these").advising("Undo only the links of commit %d, or leave out the check with --may-detach".formatted(tid));
     }
     return cannotTell(
         Refusal.Code.TOO_LARGE,
-        "there are too many objects to look through. With --may-detach it does not look");
+        "there are too many objects to look through").advising("With --may-detach it does not look");
   }
 
   private Refusal cannotTell(Refusal.Code code, String why) {

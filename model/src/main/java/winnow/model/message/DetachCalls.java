@@ -12,6 +12,9 @@ public final class DetachCalls {
   /** The oldest sets in use that are kept track of. */
   public static final int MOST_IN_USE = 64;
 
+  /** A collector's figure: the bodies of the orphans that a {@link Summary} leaves out. */
+  public static final String SMALL_BYTES = "index_small_detach_bytes";
+
   private DetachCalls() {}
 
   @RequestId(0x6d1f0c93b47ae528L)

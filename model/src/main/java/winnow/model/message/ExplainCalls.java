@@ -140,16 +140,46 @@ public final class ExplainCalls {
    * Which page of which list.
    *
    * @param since only commits after this TID
-   * @param candidates unless that is 0, about how many objects to examine for the totals
+   * @param candidates about how many objects to examine, for an order by bytes and for the totals
+   *     of less than the whole trash
    * @param commits the most on the page
+   * @param only unless it is empty, just these commits
    */
-  public record Selection(long since, int candidates, int commits, Cursor after) {
+  public record Selection(
+      long since, int candidates, int commits, Cursor after, @Since(6) Sort sort, @Since(6) IdSet only) {
+    public Selection(long since, int candidates, int commits, Cursor after) {
+      this(since, candidates, commits, after, Sort.OBJECTS, new IdSet());
+    }
+
+    public Selection narrowedTo(IdSet marks) {
+      return new Selection(since, candidates, commits, after, sort, marks);
+    }
+
     public static Selection firstPage(long since, int candidates) {
       return new Selection(since, candidates, MOST_COMMITS, Cursor.START);
     }
   }
 
-  /** A commit's place in a preview: by how many objects it orphaned, and then newest first. */
+  /** What comes first in a preview: the most objects, the most bytes, or the newest commit. */
+  public enum Sort {
+    OBJECTS,
+    BYTES,
+    TIME;
+
+    /** No rank is 0, which is that of the end. */
+    public Cursor placeOf(JudgeRecord.Size size, long bytes) {
+      return switch (this) {
+        case OBJECTS -> Cursor.at(size);
+        case BYTES -> new Cursor(1 + bytes, size.commit());
+        case TIME -> new Cursor(1, size.commit());
+      };
+    }
+  }
+
+  /**
+   * A commit's place in a preview: by how many objects it orphaned, or what a {@link Sort} puts in
+   * their place, and then newest first.
+   */
   public record Cursor(long objects, long commit) implements Comparable<Cursor> {
     public static final Cursor START = new Cursor(Long.MAX_VALUE, Long.MAX_VALUE);
     public static final Cursor END = new Cursor(0, 0);
@@ -182,7 +212,7 @@ public final class ExplainCalls {
   /**
    * One page of a preview.
    *
-   * @param subtrees largest first
+   * @param subtrees in the selection's order
    * @param complete false unless every orphan is known to be in the totals, and on some page
    * @param totals of all pages
    * @param judged what the commits after this TID detached is not yet counted

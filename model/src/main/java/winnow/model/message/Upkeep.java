@@ -23,6 +23,11 @@ public record Upkeep(
   /** For a store that waits for room, and has no body of the partition in its files. */
   public static final Upkeep EMPTY = new Upkeep(NOTHING_TO_ERASE, false, 0, new long[0], 0);
 
+  /** A store's figures: all bodies that it has not freed, and those of old versions among them. */
+  public static final String BODY_BYTES = "store_live_bytes";
+
+  public static final String OLD_VERSION_BYTES = "store_old_version_bytes";
+
   /** A node's figure: the partitions that have moved away, and whose files it still has. */
   public static final String PARTITIONS_TO_DELETE = "partitions_to_delete";
 

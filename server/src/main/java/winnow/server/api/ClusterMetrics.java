@@ -84,6 +84,12 @@ final class ClusterMetrics {
         "detached_bytes",
         "The bodies of those objects, one copy.",
         (double) status.getDetachedBytes());
+    if (status.hasBodies()) {
+      StatusReply.Bodies bodies = status.getBodies();
+      gauge("live_bytes", "The bodies of reachable objects, one copy.", (double) bodies.getLive());
+      gauge("trash_bytes", "The bodies of all orphans, one copy.", (double) bodies.getTrash());
+      gauge("old_version_bytes", "The bodies of replaced versions, one copy.", (double) bodies.getOldVersions());
+    }
     gauge(
         "largest_detach_ratio",
         "The largest share of the reachable objects that one commit has detached, or NaN if none is known.",

@@ -47,7 +47,12 @@ public final class Rejection extends RuntimeException {
 
   public static Rejection unavailable(String cause) {
     return new Rejection(
-        Failure.Error.UNAVAILABLE, cause + "; send the request again, with the same requestId");
+        Failure.newBuilder()
+            .setError(Failure.Error.UNAVAILABLE)
+            .setMessage(cause + "; send the request again, with the same requestId")
+            .setFact(cause)
+            .build(),
+        statusOf(Failure.Error.UNAVAILABLE));
   }
 
   /** Whatever was not foreseen leaves the outcome open. */
@@ -61,6 +66,9 @@ public final class Rejection extends RuntimeException {
             forgotten ? Failure.Error.UNAVAILABLE : Failure.Error.valueOf(refusal.code().name());
         Failure.Builder failure =
             Failure.newBuilder().setError(error).setMessage(refusal.getMessage());
+        if (!refusal.fact().equals(refusal.getMessage())) {
+          failure.setFact(refusal.fact());
+        }
         if (forgotten) {
           failure.setForgotten(true);
           refusal.recovery().ifPresent(failure::setRecovery);

@@ -85,6 +85,7 @@ public final class OldVersions {
   private final Wakeup wakeup = new Wakeup();
   private final LongAdder pruned;
   private final SavedDueTime saved;
+  private final OldBodyBytes bodyBytes;
 
   /** All that was due at this time, on the log's clock, is pruned. */
   private long prunedThroughMs;
@@ -103,6 +104,7 @@ public final class OldVersions {
         .new Editor(
             rows, replica.tuning(RunTuning.STANDARD), () -> rows.cacheBytes() / CACHE_TO_RUNS);
     this.totals = totals;
+    bodyBytes = new OldBodyBytes(replica, totals);
     this.deaths = deaths;
     int group = tuning.versionsAnItem();
     plain = new PruningQueue(replica, group, Kinds.PLAIN_TO_PRUNE, Kinds.PLAIN_TO_PRUNE_COPIED);
@@ -319,10 +321,12 @@ public final class OldVersions {
     undoable.flush();
     saved.set(settledMs(SavedDueTime.NOT_DUE));
     undoLag.flush();
+    bodyBytes.flush();
   }
 
   public void close() {
     undoLag.close();
+    bodyBytes.close();
   }
 
   /** A copy that is being filled may have to {@link #mend} or {@link #forget} a version. */
@@ -341,6 +345,7 @@ public final class OldVersions {
     totals.oldVersions++;
     totals.oldVersionRowBytes += row.length;
     int size = header.body().size();
+    bodyBytes.add(version.replacedAt(), size);
     return new Replaced(
         header.id(), version.replacedAt(), header.body().address(), isInRun ? ~size : size);
   }
@@ -396,6 +401,7 @@ public final class OldVersions {
         rows.delete(key(version.id(), version.tid()));
       }
       bodies.add(version.address(), version.end());
+      bodyBytes.add(version.tid(), version.address() - version.end());
     }
     deaths.add(bodies.build(), prunedThroughMs);
     countRemoved(due.size());

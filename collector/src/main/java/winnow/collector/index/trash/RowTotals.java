@@ -1,5 +1,8 @@
 package winnow.collector.index.trash;
 
+import winnow.model.message.DetachCalls;
+import winnow.runtime.Counters;
+import winnow.runtime.Gauge;
 import winnow.model.codec.Codec;
 import winnow.model.message.ExplainCalls.Totals;
 import winnow.replica.Rows;
@@ -17,12 +20,14 @@ public final class RowTotals {
 
   private final Rows stored;
   private final long largeObjects;
+  private final Gauge smallBytes;
   private Totals all = Totals.NONE;
   private Totals ofLargeCommits = Totals.NONE;
   private boolean changed;
 
   /** A commit is large if it orphaned at least {@code largeObjects}. */
-  public RowTotals(Rows stored, long largeObjects) {
+  public RowTotals(Rows stored, long largeObjects, Counters counters) {
+ smallBytes = new Gauge(counters, DetachCalls.SMALL_BYTES);
     this.stored = stored;
     this.largeObjects = largeObjects;
     byte[] bytes = stored.get(KEY);
@@ -31,6 +36,7 @@ public final class RowTotals {
       all = saved.all();
       ofLargeCommits = saved.ofLargeCommits();
     }
+    show();
   }
 
   public Totals all() {
@@ -63,5 +69,14 @@ public final class RowTotals {
       stored.put(KEY, CODEC.encode(new Saved(all, ofLargeCommits)));
     }
     changed = false;
+    show();
+  }
+
+  public void close() {
+    smallBytes.show(0);
+  }
+
+  private void show() {
+    smallBytes.show(all.bytes() - ofLargeCommits.bytes());
   }
 }

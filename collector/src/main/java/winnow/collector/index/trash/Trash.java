@@ -111,6 +111,19 @@ public final class Trash {
     return found;
   }
 
+  /** The first commits between two that have a detach, or have had one lately. Ascending. */
+  public List<Long> commitsBetween(long after, long before, int most) {
+    List<Long> found = new ArrayList<>();
+    try (KeyValueReader.Scan scan =
+        stored.scan(Keys.of(SMALL, after + 1), Keys.of(SMALL, before))) {
+      while (found.size() < most && scan.next()) {
+        found.add(Keys.number(scan.key(), 0));
+      }
+    }
+    found.addAll(large.subMap(after, false, before, false).keySet());
+    return found.stream().sorted().limit(most).toList();
+  }
+
   public boolean isLarge(long commit) {
     return large.containsKey(commit);
   }

@@ -1,5 +1,6 @@
 package winnow.server.api.calls;
 
+import winnow.model.IdSet;
 import static winnow.gateway.RequestChecks.inRange;
 
 import com.google.common.primitives.Longs;
@@ -197,11 +198,13 @@ public final class OperatorCalls {
     }
     int commits = request.getCommits() == 0 ? ExplainCalls.MOST_COMMITS : request.getCommits();
     ExplainCalls.Cursor after = Previews.cursorOf(request.getPage());
+    ExplainCalls.Sort sort = Previews.sortOf(request.getSort());
+    TrashSearch search = TrashSearch.of(request);
     return lanes.run(
         database -> {
           long from = lastMs == 0 ? since : Math.max(since, database.positionAgo(lastMs));
-          return Previews.preview(
-              database, new ExplainCalls.Selection(from, candidates, commits, after));
+          return search.preview(
+              database, new ExplainCalls.Selection(from, candidates, commits, after, sort, new IdSet()));
         });
   }
 

@@ -35,6 +35,15 @@ final class Previews {
     return new Cursor(Long.parseLong(parts.group(1)), Long.parseLong(parts.group(2)));
   }
 
+  static ExplainCalls.Sort sortOf(String word) {
+    return switch (word) {
+      case "", "objects" -> ExplainCalls.Sort.OBJECTS;
+      case "bytes" -> ExplainCalls.Sort.BYTES;
+      case "time" -> ExplainCalls.Sort.TIME;
+      default -> throw Rejection.invalid("the trash is sorted by objects, bytes or time");
+    };
+  }
+
   /** In a fiber. */
   static ApprovalPlan planApproval(Database database, long sweep) {
     if (!database.status().awaitsApproval(sweep)) {

@@ -1,0 +1,39 @@
+package winnow.server.api.calls;
+
+import java.util.List;
+import java.util.Optional;
+import winnow.model.message.DetachCalls;
+import winnow.model.message.Upkeep;
+import winnow.v1.StatusReply;
+import winnow.v1.StatusReplyOrBuilder;
+
+/** Works out from the nodes' figures how many bytes are live, in the trash and in old versions. */
+final class BodyBytes {
+  private BodyBytes() {}
+
+  static Optional<StatusReply.Bodies> of(StatusReplyOrBuilder status) {
+    List<StatusReply.Node> stores = caughtUp(status, "store");
+    List<StatusReply.Node> collectors = caughtUp(status, "collector");
+    if (status.getClusterVersion() < 6 || stores.isEmpty() || collectors.isEmpty()) {
+      return Optional.empty();
+    }
+    int partitions = status.getPartitions();
+    long old = ofOneCopy(stores, Upkeep.OLD_VERSION_BYTES, partitions);
+    long trash = status.getDetachedBytes() + ofOneCopy(collectors, DetachCalls.SMALL_BYTES, partitions);
+    long live = Math.max(0, ofOneCopy(stores, Upkeep.BODY_BYTES, partitions) - old - trash);
+    return Optional.of(
+        StatusReply.Bodies.newBuilder().setLive(live).setTrash(trash).setOldVersions(old).build());
+  }
+
+  private static List<StatusReply.Node> caughtUp(StatusReplyOrBuilder status, String role) {
+    return status.getNodesList().stream()
+        .filter(it -> it.getRole().equals(role) && it.getUp())
+        .filter(it -> it.getCopies() > 0 && it.getServing() == it.getCopies())
+        .toList();
+  }
+
+  private static long ofOneCopy(List<StatusReply.Node> nodes, String figure, int partitions) {
+    double sum = nodes.stream().mapToLong(it -> it.getCountersOrDefault(figure, 0)).sum();
+    return Math.round(sum * partitions / nodes.stream().mapToLong(StatusReply.Node::getCopies).sum());
+  }
+}

@@ -1,0 +1,71 @@
+package winnow.server.api.calls;
+
+import java.util.OptionalLong;
+import static winnow.gateway.RequestChecks.inRange;
+import winnow.gateway.Database;
+import winnow.model.IdSet;
+import winnow.model.message.ActivityCalls;
+import winnow.model.message.ExplainCalls.Explanation;
+import winnow.model.message.ExplainCalls.Fate;
+import winnow.model.message.ExplainCalls.Selection;
+import winnow.v1.PreviewReply;
+import winnow.v1.PreviewRequest;
+
+/**
+ * Narrows a preview to the commits of one token, one former parent or one orphan. The ledger knows
+ * the first two and the index the third, so the collectors are only given a list of commits.
+ */
+record TrashSearch(ActivityCalls.Filter filter, OptionalLong orphan) {
+  private static final int MOST_COMMITS = 10_000;
+
+  /** Each answer of the ledger looks through about 250,000 commits. */
+  private static final int MOST_ANSWERS = 200;
+
+  static TrashSearch of(PreviewRequest request) {
+    return new TrashSearch(
+        AuthorCalls.filterOf(request.getAuthor(), false, request.hasParent(), request.getParent()),
+        request.hasId() ? OptionalLong.of(inRange(request.getId(), "id")) : OptionalLong.empty());
+  }
+
+  /** In a fiber. */
+  PreviewReply preview(Database database, Selection selection) {
+    boolean asksLedger = !filter.author().isEmpty() || filter.parents().length > 0;
+    if (!asksLedger && orphan.isEmpty()) {
+      return Previews.preview(database, selection);
+    }
+    IdSet commits = new IdSet();
+    boolean isWhole;
+    if (orphan.isPresent()) {
+      Explanation found = database.explain(orphan.getAsLong());
+      boolean isOrphan = found.fate() == Fate.DETACHED;
+      isWhole = isOrphan ? found.mark() != 0 : found.fate() != Fate.UNDECIDED;
+      if (isOrphan && isWhole && asksLedger) {
+        collect(database, filter, found.mark() - 1, found.mark() + 1, commits);
+      } else if (isOrphan && isWhole) {
+        commits.add(found.mark());
+      }
+    } else {
+      // Most of a token's commits detach nothing.
+      var detaches = new ActivityCalls.Filter(filter.author(), filter.parents().length == 0, filter.parents());
+      isWhole = collect(database, detaches, selection.since(), Long.MAX_VALUE, commits);
+    }
+    // No commit has this TID, and with none at all the whole trash would be listed.
+    commits.add(1);
+    PreviewReply reply = Previews.preview(database, selection.narrowedTo(commits));
+    return isWhole ? reply : reply.toBuilder().setComplete(false).build();
+  }
+
+  /** Adds the newest commits between two TIDs. Returns whether those were all. */
+  private static boolean collect(
+      Database database, ActivityCalls.Filter filter, long after, long before, IdSet commits) {
+    long next = before;
+    for (int i = 0; i < MOST_ANSWERS && next != 0 && commits.size() < MOST_COMMITS; i++) {
+      int limit = (int) (MOST_COMMITS - commits.size());
+      ActivityCalls.Found found =
+          database.activity(new ActivityCalls.Search(after, next, filter, limit, false));
+      found.entries().forEach(entry -> commits.add(entry.activity().tid()));
+      next = found.next();
+    }
+    return next == 0;
+  }
+}
