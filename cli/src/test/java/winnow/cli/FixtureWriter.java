@@ -1,5 +1,7 @@
 package winnow.cli;
 
+import winnow.client.Operator;
+import winnow.v1.NamedToken;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.cli.Fixture.EDITED;
@@ -187,6 +189,10 @@ final class FixtureWriter {
   }
 
   private void leaveWorkPending() {
+    for (String name : List.of("valid", "revoked")) {
+      client.operator().addToken(NamedToken.newBuilder().setName(name).setRole("reader").setSha256(Operator.sha256Of(name)).build());
+    }
+    client.operator().revokeToken("revoked");
     client.operator().addHold(Fixture.HOLD, Duration.ofDays(365));
     client.operator().pause(Fixture.PAUSE);
     client.commit(lastEdit(client.read(EDITED).getVersion()));

@@ -1,0 +1,47 @@
+# Each client has a token of its own, and the ledger says who did what
+
+**Problem.** All application servers shared one token. Shutting one out took a rotation, which was 33 restarts on 11 nodes, and nobody could say who had deleted a folder.
+An independent tester (a model) needed 86 presses to find one small folder in a busy page's trash.
+
+**The limit.** A check cannot cost less than one look-up in memory, and a name on a commit not less than its bytes. A gateway that hears nothing cannot know of a revocation, so it must either stop trusting its list or be wrong.
+
+## How a gateway learns of tokens
+
+| option | why not, or why |
+| --- | --- |
+| Ask the leader on every call | A round trip more for each call, and `fetch` exists to avoid the leader |
+| Signed tokens | A revocation needs a list anyway |
+| Put them in the topology | It goes to every node, and into the ledger's head row at every save. 10,000 tokens are about a megabyte |
+| The leader checks the name on each commit | Exact for commits, but reads and the feed need another way |
+| **Poll for changes twice a second, under a lease of 5 s** | Chosen. A call asks nobody, and an idle poll is one small answer |
+
+- The lease runs from the question, and the leader proves that it still leads before it answers. So a deposed leader and a frozen gateway vouch for nothing.
+- **An election may outlast any lease.** A call with a known token then waits for the lease for as long as it would wait for a leader, and ends as `UNAVAILABLE`, which clients repeat. It is never told that its token is wrong.
+- Letting an unknown token wait for the next poll would make a new one work at once, but would let a stranger hold a stream's 8 MiB window. It is refused at once, and `token add` waits a second instead.
+- Changes are asked for by TID, which a forced recovery can take back. Each answer has a sum over all entries, and a copy with another sum is loaded again. The same sum covers revoked entries that the ledger has dropped.
+- The caller makes the token and sends its hash. A repeated order is then the same order, and no log of a gateway or the ledger can hold the text.
+- A restore brings no tokens, since a backup's list would revive those revoked after it. `token import` carries a list over on purpose.
+
+## Who did what
+
+The name is text in the commit's record, and reaches no partition. A number would be shorter, but would need every name kept for ever.
+The change feed's pages go to every subscriber, so the names have pages of their own, `ActivityLog`. Their keys are inverted, because tables scan only forward and every search wants the newest first.
+
+The note is the commit's metadata, which ZODB already fills, so no request gained a field. It is erased with the window like any body. A detach that awaits approval therefore keeps its name, but not its note.
+
+`log --detaches` shows commits that dropped a reference without moving it. Whether that orphaned anything is known only after the judge's verdict, and `preview` shows it.
+
+## Searching the trash
+
+| question | how | bound |
+| --- | --- | --- |
+| By name or parent | The ledger finds the commits, and the collectors weigh only those. The index stores no names | The newest 10,000 matches among about 50 million commits |
+| By an orphan's id | `explain` gives its commit | |
+| Newest first | Each partition reads its commits backward in stretches, which it fits to their density | A page |
+| Most bytes first | No row holds a detach's bytes, since a verdict reads no sizes. Each partition weighs its commits, those with the most objects first | 500,000 objects |
+
+Past a bound the answer says that it is incomplete. **An exact order by bytes for any trash would need an index row for each detach**, which every detaching commit would pay for. So the page polls by objects unless asked, and only the command begins with bytes.
+
+## Bytes in the status
+
+Stores sum their old versions' bodies, and collectors those of small detaches. Both travel as counters, so no record of the log changed. Live bytes are what remains of the stores' bodies, and so include reclaimed ones until they are freed.
