@@ -290,3 +290,26 @@ def test_another_database_refuses_a_snapshot(client: winnow.Client, tmp_path: Pa
         client.get(ROOT, at=foreign)
     with pytest.raises(winnow.SnapshotTooOldError, match="database"):
         next(client.subscribe(foreign))
+
+
+def test_a_named_token_signs_its_commits_until_it_is_revoked(
+    cluster: Cluster, client: winnow.Client
+) -> None:
+    token = client.operator.add_token("python", "application", timedelta(hours=1))
+    with winnow.Client(cluster.gateways[:1], token) as named:
+
+        def is_refused() -> bool:
+            try:
+                named.get(ROOT)
+            except winnow.UnauthenticatedError:
+                return True
+            return False
+
+        until(lambda: not is_refused())
+        tid = named.transact(lambda it: it.create(b"abc"), note="caf\u00e9 \udc80").tid
+        client.operator.revoke_token("python")
+        until(is_refused)
+
+    entries = client.operator.log(author="python").entries
+    assert [(it.tid, it.bytes, it.note) for it in entries] == [(tid, 3, "caf\u00e9 \\udc80")]
+    assert [it.name for it in client.operator.list_tokens() if it.revoked_at] == ["python"]

@@ -1,7 +1,5 @@
 package winnow.cli;
 
-import winnow.client.Operator;
-import winnow.v1.NamedToken;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.cli.Fixture.EDITED;
@@ -22,6 +20,7 @@ import winnow.backup.DirectClient;
 import winnow.backup.Export;
 import winnow.backup.Import;
 import winnow.backup.continuous.Backup;
+import winnow.client.Operator;
 import winnow.client.WinnowClient;
 import winnow.client.WinnowException;
 import winnow.model.IdSet;
@@ -33,6 +32,7 @@ import winnow.testkit.TestCluster;
 import winnow.v1.CommitRequest;
 import winnow.v1.Edit;
 import winnow.v1.KeepRequest;
+import winnow.v1.NamedToken;
 import winnow.v1.PrepareRequest;
 import winnow.v1.StageRequest;
 import winnow.v1.StatusReply;
@@ -190,7 +190,14 @@ final class FixtureWriter {
 
   private void leaveWorkPending() {
     for (String name : List.of("valid", "revoked")) {
-      client.operator().addToken(NamedToken.newBuilder().setName(name).setRole("reader").setSha256(Operator.sha256Of(name)).build());
+      client
+          .operator()
+          .addToken(
+              NamedToken.newBuilder()
+                  .setName(name)
+                  .setRole("reader")
+                  .setSha256(Operator.sha256Of(name))
+                  .build());
     }
     client.operator().revokeToken("revoked");
     client.operator().addHold(Fixture.HOLD, Duration.ofDays(365));

@@ -48,10 +48,12 @@ final class PastCommits {
       }
       if (whole) {
         throw new Refusal(
-            Refusal.Code.SNAPSHOT_TOO_OLD,
-            "TID "
-                + tid
-                + " has left the grace window, and the bodies that it replaced are no longer kept").advising("If preview still lists its orphans, pause reclaiming. --links-only can then put them back, unless bodies hold ids");
+                Refusal.Code.SNAPSHOT_TOO_OLD,
+                "TID "
+                    + tid
+                    + " has left the grace window, and the bodies that it replaced are no longer kept")
+            .advising(
+                "If preview still lists its orphans, pause reclaiming. --links-only can then put them back, unless bodies hold ids");
       }
       if (noted.parents().isEmpty()) {
         throw tooLarge(tid, false);

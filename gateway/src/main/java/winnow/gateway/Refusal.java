@@ -2,7 +2,6 @@ package winnow.gateway;
 
 import com.google.common.primitives.Longs;
 import java.util.Arrays;
-import java.util.Objects;
 import java.util.OptionalLong;
 import winnow.gateway.commit.Validation;
 import winnow.ledger.CommitCalls;
@@ -79,7 +78,8 @@ public final class Refusal extends RuntimeException {
         recovery,
         Code.FORGOTTEN,
         "this transaction is prepared, but a forced recovery may have lost its abort. If it is still to commit, send a finish with \"recovery\": \"%d\" within its lease"
-            .formatted(recovery), "");
+            .formatted(recovery),
+        "");
   }
 
   public static Refusal expired() {
@@ -133,7 +133,6 @@ public final class Refusal extends RuntimeException {
   public long[] ids() {
     return ids;
   }
-
 
   /** The message gets the first few ids. */
   public static Refusal naming(Code code, long[] ids, String message) {

@@ -71,6 +71,7 @@ public final class Kinds {
 
   /** Like {@link #TO_PRUNE_COPIED}: the versions that release 0.4.0 kept past their window. */
   public static final char OLD_BODY_BYTES = '$';
+
   public static final char KEPT = 'k';
 
   /** One row each, while that work is due: a {@link SavedDueTime}. */

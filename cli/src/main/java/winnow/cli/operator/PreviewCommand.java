@@ -24,8 +24,7 @@ public final class PreviewCommand extends ClusterCommand implements Reading {
   @Option(
       names = "--candidates",
       paramLabel = "N",
-      description =
-          "About how many objects to examine for bytes and totals (500000, the most).")
+      description = "About how many objects to examine for bytes and totals (500000, the most).")
   int candidates;
 
   @Option(names = "--page", paramLabel = "PAGE", description = "Goes on where another page ended.")
@@ -46,10 +45,18 @@ public final class PreviewCommand extends ClusterCommand implements Reading {
   @Option(names = "--by", paramLabel = "NAME", description = "Only what this token cut off.")
   String author = "";
 
-  @Option(names = "--parent", paramLabel = "ID", converter = WholeNumber.class, description = "Only the commits that cut something from this object.")
+  @Option(
+      names = "--parent",
+      paramLabel = "ID",
+      converter = WholeNumber.class,
+      description = "Only the commits that cut something from this object.")
   @Nullable Long parent;
 
-  @Option(names = "--id", paramLabel = "ID", converter = WholeNumber.class, description = "Only the commit that orphaned this object.")
+  @Option(
+      names = "--id",
+      paramLabel = "ID",
+      converter = WholeNumber.class,
+      description = "Only the commit that orphaned this object.")
   @Nullable Long id;
 
   @Override
@@ -57,7 +64,9 @@ public final class PreviewCommand extends ClusterCommand implements Reading {
     PreviewRequest.Builder request =
         PreviewRequest.newBuilder()
             .setCandidates(candidates)
-            .setPage(page).setSort(sort(client)).setAuthor(author)
+            .setPage(page)
+            .setSort(sort(client))
+            .setAuthor(author)
             .setCommits(commits == 0 && !json ? COMMITS_A_SCREEN : commits);
     if (last != null) {
       request.setLastMs(last.toMillis());
@@ -94,7 +103,9 @@ public final class PreviewCommand extends ClusterCommand implements Reading {
               .formatted(reply.getJudgedTid()));
     }
     List<List<String>> rows = new ArrayList<>();
-    rows.add(List.of("TOP", "OBJECTS", "BYTES", "DUE IN", "DETACHED BY", "FORMER PARENT", "TOKEN", "NOTE"));
+    rows.add(
+        List.of(
+            "TOP", "OBJECTS", "BYTES", "DUE IN", "DETACHED BY", "FORMER PARENT", "TOKEN", "NOTE"));
     Multiset<Long> shown = HashMultiset.create();
     reply.getSubtreesList().stream()
         .filter(subtree -> shown.add(subtree.getDetachedBy(), 1) < ROWS_A_COMMIT)
@@ -124,7 +135,9 @@ public final class PreviewCommand extends ClusterCommand implements Reading {
         subtree.getDetachedBy() == 0
             ? subtree.getMark() + " (a rebuild's)"
             : Long.toString(subtree.getDetachedBy()),
-        parent(subtree), subtree.getAuthor(), subtree.getNote());
+        parent(subtree),
+        subtree.getAuthor(),
+        subtree.getNote());
   }
 
   static String soFar(String figure, boolean isFinal) {

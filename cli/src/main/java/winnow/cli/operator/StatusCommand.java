@@ -76,7 +76,10 @@ public final class StatusCommand extends ClusterCommand implements Reading {
     StatusReply.Bodies bodies = status.getBodies();
     return status.hasBodies()
         ? "%s live, %s in the trash, %s in old versions"
-            .formatted(Figures.bytes(bodies.getLive()), Figures.bytes(bodies.getTrash()), Figures.bytes(bodies.getOldVersions()))
+            .formatted(
+                Figures.bytes(bodies.getLive()),
+                Figures.bytes(bodies.getTrash()),
+                Figures.bytes(bodies.getOldVersions()))
         : "not known";
   }
 

@@ -1,5 +1,7 @@
 package winnow.cli.page;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.Collections;
@@ -7,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 import winnow.cli.SharedCluster;
 import winnow.client.WinnowClient;
 import winnow.client.WinnowException;
@@ -36,7 +37,8 @@ class AuthorPageTest extends OperatorsPage {
       page.awaitText("trash-total", "35 objects");
       assertThat(page.textOf("trash")).doesNotContain("intern");
 
-      for (var field : Map.of("by", "intern", "from", "" + parent, "holding", "" + small).entrySet()) {
+      for (var field :
+          Map.of("by", "intern", "from", "" + parent, "holding", "" + small).entrySet()) {
         page.click("#search [type=reset]");
         page.awaitText("trash-total", "35 objects");
         page.type(field.getKey(), field.getValue());
@@ -45,7 +47,9 @@ class AuthorPageTest extends OperatorsPage {
       }
       String escaped = "<img src=x> \\u001b[2J tidy";
       assertThat(winnow("log", "--detaches", "--by", "intern")).contains("" + commit, escaped);
-      assertThat(winnow("preview", "--parent", "" + parent)).contains("intern", escaped).doesNotContain("operator");
+      assertThat(winnow("preview", "--parent", "" + parent))
+          .contains("intern", escaped)
+          .doesNotContain("operator");
       assertThat(winnow("explain", "" + small)).contains("token intern", escaped);
 
       page.type("object", "" + small);
@@ -79,7 +83,9 @@ class AuthorPageTest extends OperatorsPage {
   private void awaitObjects(String... counts) {
     SharedCluster.await(
         "the first rows have " + List.of(counts),
-        () -> Collections.indexOfSubList(page.textsOf("#trash td:first-child"), List.of(counts)) == 0);
+        () ->
+            Collections.indexOfSubList(page.textsOf("#trash td:first-child"), List.of(counts))
+                == 0);
   }
 
   private static boolean isRefused(WinnowClient holder) {
@@ -92,7 +98,9 @@ class AuthorPageTest extends OperatorsPage {
   }
 
   private String winnow(String... words) {
-    var output = SharedCluster.command(Stream.concat(Stream.of(words), Stream.of("--dir", cluster.local().dir())).toArray());
+    var output =
+        SharedCluster.command(
+            Stream.concat(Stream.of(words), Stream.of("--dir", cluster.local().dir())).toArray());
     assertThat(output.exitCode()).as(output.err()).isZero();
     return output.out();
   }

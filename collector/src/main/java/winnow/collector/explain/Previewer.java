@@ -111,7 +111,11 @@ final class Previewer {
         ranking
             .totals()
             .map(totals -> new Questions.Sum(totals, true))
-            .orElseGet(() -> isFirst && next.equals(Cursor.END) && ranking.isWhole() ? sumOf(shares) : sumOfAll());
+            .orElseGet(
+                () ->
+                    isFirst && next.equals(Cursor.END) && ranking.isWhole()
+                        ? sumOf(shares)
+                        : sumOfAll());
     List<Subtree> subtrees = describe(shares, allowance);
     Totals totals = sum.totals();
     if (walking.filter(it -> it.objects() > 0 && isSelected(it.commit())).isPresent()) {
@@ -121,8 +125,13 @@ final class Previewer {
         subtrees.add(Subtree.uncounted(walk.commit(), walk.top(), walk.objects()));
       }
     }
-    subtrees.sort(Comparator.comparingLong(this::rankOf).thenComparingLong(Subtree::mark).thenComparingLong(Subtree::objects).reversed());
-    return new Pending(subtrees, isCurrent && sum.isWhole() && ranking.isWhole(), totals, judged, next);
+    subtrees.sort(
+        Comparator.comparingLong(this::rankOf)
+            .thenComparingLong(Subtree::mark)
+            .thenComparingLong(Subtree::objects)
+            .reversed());
+    return new Pending(
+        subtrees, isCurrent && sum.isWhole() && ranking.isWhole(), totals, judged, next);
   }
 
   private boolean isSelected(long commit) {

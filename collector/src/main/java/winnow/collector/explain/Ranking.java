@@ -17,8 +17,8 @@ import winnow.model.message.ExplainCalls.Totals;
 /**
  * The commits from a preview's cursor on: those of its page, and one more if there is another.
  *
- * <p>Every partition can list its commits by objects and by time, so those orders need only the first
- * few of each. For bytes, or for some commits alone, the partitions weigh what they have.
+ * <p>Every partition can list its commits by objects and by time, so those orders need only the
+ * first few of each. For bytes, or for some commits alone, the partitions weigh what they have.
  *
  * @param isWhole false if commits were left unexamined
  * @param totals of all pages, if the ranking has had to find them
@@ -39,8 +39,10 @@ record Ranking(List<Ranked> commits, boolean isWhole, Optional<Totals> totals) {
         trash.askAll(
             (to, asOf) ->
                 selection.sort() == Sort.TIME
-                    ? new Questions.ListNewest(to, asOf, selection.since(), selection.after().commit(), most)
-                    : new Questions.ListDetaches(to, asOf, selection.since(), selection.after(), most));
+                    ? new Questions.ListNewest(
+                        to, asOf, selection.since(), selection.after().commit(), most)
+                    : new Questions.ListDetaches(
+                        to, asOf, selection.since(), selection.after(), most));
     Stream<Ranked> ranked =
         lists.stream()
             .flatMap(list -> list.sizes().stream())
@@ -54,20 +56,24 @@ record Ranking(List<Ranked> commits, boolean isWhole, Optional<Totals> totals) {
     int most = Math.ceilDiv(MOST_WEIGHED, trash.partitions());
     List<Questions.Weighed> answers =
         trash.askAll(
-            (to, asOf) -> new Questions.Weigh(to, asOf, selection.since(), selection.only(), objects, most));
+            (to, asOf) ->
+                new Questions.Weigh(to, asOf, selection.since(), selection.only(), objects, most));
     Map<Long, Load> loads = new TreeMap<>();
     answers.stream()
         .flatMap(answer -> answer.loads().stream())
         .forEach(load -> loads.merge(load.size().commit(), load, Load::plus));
     Stream<Ranked> ranked =
         loads.values().stream()
-            .map(it -> new Ranked(it.size(), selection.sort().placeOf(it.size(), it.left().bytes())));
+            .map(
+                it ->
+                    new Ranked(it.size(), selection.sort().placeOf(it.size(), it.left().bytes())));
     return new Ranking(
         next(ranked, selection),
         answers.stream().allMatch(Questions.Weighed::isWhole),
         selection.only().isEmpty()
             ? Optional.empty()
-            : Optional.of(loads.values().stream().map(Load::left).reduce(Totals.NONE, Totals::plus)));
+            : Optional.of(
+                loads.values().stream().map(Load::left).reduce(Totals.NONE, Totals::plus)));
   }
 
   private static List<Ranked> next(Stream<Ranked> all, Selection selection) {

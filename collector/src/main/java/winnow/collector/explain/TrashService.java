@@ -1,15 +1,15 @@
 package winnow.collector.explain;
 
-import winnow.collector.explain.Questions.Load;
-import com.google.common.primitives.Longs;
 import com.google.common.collect.Comparators;
-import java.util.stream.Stream;
-import java.util.Iterator;
+import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import winnow.collector.explain.Questions.Load;
 import winnow.collector.explain.Questions.Share;
 import winnow.collector.index.Index;
 import winnow.collector.index.Row;
@@ -118,7 +118,9 @@ public final class TrashService {
     }
   }
 
-  /** Rows are only read forward, so it goes back in stretches that it fits to how dense they are. */
+  /**
+   * Rows are only read forward, so it goes back in stretches that it fits to how dense they are.
+   */
   private Questions.Listed newest(Questions.ListNewest question) {
     await(question.asOf());
     List<JudgeRecord.Size> sizes = new ArrayList<>();
@@ -151,7 +153,9 @@ public final class TrashService {
     for (Iterator<Detach> detaches = toWeigh(question); detaches.hasNext() && isWhole; ) {
       Detach detach = detaches.next();
       isWhole = examined < question.mostObjects();
-      if (isWhole && detach.commit() > question.since() && detach.commit() <= question.asOf().judged()) {
+      if (isWhole
+          && detach.commit() > question.since()
+          && detach.commit() <= question.asOf().judged()) {
         Totals left = totalsOf(detach);
         examined += trash.isLarge(detach.commit()) ? 0 : Math.max(1, left.objects());
         if (left.objects() > 0) {
@@ -178,7 +182,8 @@ public final class TrashService {
     return Stream.iterate(
             trash.largest(Cursor.START, question.since(), DETACHES_A_TURN),
             some -> !some.isEmpty(),
-            some -> trash.largest(Cursor.at(some.getLast().size()), question.since(), DETACHES_A_TURN))
+            some ->
+                trash.largest(Cursor.at(some.getLast().size()), question.since(), DETACHES_A_TURN))
         .flatMap(List::stream)
         .iterator();
   }

@@ -150,21 +150,26 @@ final class CutOffCheck {
       throw new Unavailable("objects were moved during the search, which can hide a path");
     }
     return Refusal.naming(
-        Refusal.Code.CONFLICT,
-        ids,
-        "nothing was undone. It would leave detached, with all below them, objects " + which).advising("Undo only the links of commit %d, or link the objects that are in the way elsewhere first, or let the undo detach them with --may-detach".formatted(tid));
+            Refusal.Code.CONFLICT,
+            ids,
+            "nothing was undone. It would leave detached, with all below them, objects " + which)
+        .advising(
+            "Undo only the links of commit %d, or link the objects that are in the way elsewhere first, or let the undo detach them with --may-detach"
+                .formatted(tid));
   }
 
   private Refusal tooMany() {
     if (paths.ranOutOfTime()) {
       return Refusal.naming(
-          Refusal.Code.CONFLICT,
-          IdSet.of(removed.ids()).toArray(),
-          "nothing was undone. It took too long to find out what the undo would detach by removing references to these").advising("Undo only the links of commit %d, or leave out the check with --may-detach".formatted(tid));
+              Refusal.Code.CONFLICT,
+              IdSet.of(removed.ids()).toArray(),
+              "nothing was undone. It took too long to find out what the undo would detach by removing references to these")
+          .advising(
+              "Undo only the links of commit %d, or leave out the check with --may-detach"
+                  .formatted(tid));
     }
-    return cannotTell(
-        Refusal.Code.TOO_LARGE,
-        "there are too many objects to look through").advising("With --may-detach it does not look");
+    return cannotTell(Refusal.Code.TOO_LARGE, "there are too many objects to look through")
+        .advising("With --may-detach it does not look");
   }
 
   private Refusal cannotTell(Refusal.Code code, String why) {

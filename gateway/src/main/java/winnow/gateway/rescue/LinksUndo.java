@@ -101,11 +101,12 @@ final class LinksUndo implements UndoPlanner {
     skipped.removeAll(gone);
     if (!skipped.isEmpty() && !undo.despiteLaterWork()) {
       throw Refusal.naming(
-          Refusal.Code.CONFLICT,
-          skipped.toArray(),
-          "nothing was undone. After commit "
-              + undo.tid()
-              + ", these were linked again or stood where it had moved them, and other commits deleted or moved them").advising("With --skip-conflicts, the undo leaves out the objects that are in the way");
+              Refusal.Code.CONFLICT,
+              skipped.toArray(),
+              "nothing was undone. After commit "
+                  + undo.tid()
+                  + ", these were linked again or stood where it had moved them, and other commits deleted or moved them")
+          .advising("With --skip-conflicts, the undo leaves out the objects that are in the way");
     }
     ReferenceSet links = linking.build();
     ReferenceSet moves = evidence.movesOf(undo.tid(), IdSet.of(links.ids()).toArray());
@@ -160,9 +161,14 @@ final class LinksUndo implements UndoPlanner {
     RescueEvidence.Dropped noted = evidence.droppedAfter(undo.tid(), doubted, evidence.position());
     if (!noted.possible().equals(noted.certain()) && !undo.despiteLaterWork()) {
       throw Refusal.naming(
-          Refusal.Code.CONFLICT,
-          noted.possible().stream().mapToLong(place -> doubted.ids()[place]).distinct().toArray(),
-          "nothing was undone. It is not known whether commits from before an upgrade from 0.3.0 have deleted or moved these").advising("With --skip-conflicts, the undo puts back all but what is known to be in the way");
+              Refusal.Code.CONFLICT,
+              noted.possible().stream()
+                  .mapToLong(place -> doubted.ids()[place])
+                  .distinct()
+                  .toArray(),
+              "nothing was undone. It is not known whether commits from before an upgrade from 0.3.0 have deleted or moved these")
+          .advising(
+              "With --skip-conflicts, the undo puts back all but what is known to be in the way");
     }
     return noted.certain();
   }

@@ -146,7 +146,12 @@ public final class ExplainCalls {
    * @param only unless it is empty, just these commits
    */
   public record Selection(
-      long since, int candidates, int commits, Cursor after, @Since(6) Sort sort, @Since(6) IdSet only) {
+      long since,
+      int candidates,
+      int commits,
+      Cursor after,
+      @Since(6) Sort sort,
+      @Since(6) IdSet only) {
     public Selection(long since, int candidates, int commits, Cursor after) {
       this(since, candidates, commits, after, Sort.OBJECTS, new IdSet());
     }

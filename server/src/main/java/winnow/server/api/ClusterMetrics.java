@@ -88,7 +88,10 @@ final class ClusterMetrics {
       StatusReply.Bodies bodies = status.getBodies();
       gauge("live_bytes", "The bodies of reachable objects, one copy.", (double) bodies.getLive());
       gauge("trash_bytes", "The bodies of all orphans, one copy.", (double) bodies.getTrash());
-      gauge("old_version_bytes", "The bodies of replaced versions, one copy.", (double) bodies.getOldVersions());
+      gauge(
+          "old_version_bytes",
+          "The bodies of replaced versions, one copy.",
+          (double) bodies.getOldVersions());
     }
     gauge(
         "largest_detach_ratio",

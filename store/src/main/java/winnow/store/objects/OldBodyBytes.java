@@ -12,7 +12,8 @@ import winnow.store.Totals;
 
 /**
  * The running sum of the old versions' bodies, which only the status uses. Release 0.4.0 does not
- * keep it. If that has changed the store, the sum begins again, with the versions replaced from then on.
+ * keep it. If that has changed the store, the sum begins again, with the versions replaced from
+ * then on.
  */
 final class OldBodyBytes {
   private static final byte[] KEY = Keys.of(Kinds.OLD_BODY_BYTES);

@@ -1,11 +1,11 @@
 package winnow.collector.index.trash;
 
-import winnow.model.message.DetachCalls;
-import winnow.runtime.Counters;
-import winnow.runtime.Gauge;
 import winnow.model.codec.Codec;
+import winnow.model.message.DetachCalls;
 import winnow.model.message.ExplainCalls.Totals;
 import winnow.replica.Rows;
+import winnow.runtime.Counters;
+import winnow.runtime.Gauge;
 import winnow.runtime.Keys;
 
 /**
@@ -27,7 +27,7 @@ public final class RowTotals {
 
   /** A commit is large if it orphaned at least {@code largeObjects}. */
   public RowTotals(Rows stored, long largeObjects, Counters counters) {
- smallBytes = new Gauge(counters, DetachCalls.SMALL_BYTES);
+    smallBytes = new Gauge(counters, DetachCalls.SMALL_BYTES);
     this.stored = stored;
     this.largeObjects = largeObjects;
     byte[] bytes = stored.get(KEY);

@@ -19,7 +19,8 @@ final class BodyBytes {
     }
     int partitions = status.getPartitions();
     long old = ofOneCopy(stores, Upkeep.OLD_VERSION_BYTES, partitions);
-    long trash = status.getDetachedBytes() + ofOneCopy(collectors, DetachCalls.SMALL_BYTES, partitions);
+    long trash =
+        status.getDetachedBytes() + ofOneCopy(collectors, DetachCalls.SMALL_BYTES, partitions);
     long live = Math.max(0, ofOneCopy(stores, Upkeep.BODY_BYTES, partitions) - old - trash);
     return Optional.of(
         StatusReply.Bodies.newBuilder().setLive(live).setTrash(trash).setOldVersions(old).build());
@@ -34,6 +35,7 @@ final class BodyBytes {
 
   private static long ofOneCopy(List<StatusReply.Node> nodes, String figure, int partitions) {
     double sum = nodes.stream().mapToLong(it -> it.getCountersOrDefault(figure, 0)).sum();
-    return Math.round(sum * partitions / nodes.stream().mapToLong(StatusReply.Node::getCopies).sum());
+    return Math.round(
+        sum * partitions / nodes.stream().mapToLong(StatusReply.Node::getCopies).sum());
   }
 }

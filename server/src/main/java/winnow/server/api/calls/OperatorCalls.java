@@ -1,6 +1,5 @@
 package winnow.server.api.calls;
 
-import winnow.model.IdSet;
 import static winnow.gateway.RequestChecks.inRange;
 
 import com.google.common.primitives.Longs;
@@ -204,7 +203,8 @@ public final class OperatorCalls {
         database -> {
           long from = lastMs == 0 ? since : Math.max(since, database.positionAgo(lastMs));
           return search.preview(
-              database, new ExplainCalls.Selection(from, candidates, commits, after, sort, new IdSet()));
+              database,
+              new ExplainCalls.Selection(from, candidates, commits, after, sort, new IdSet()));
         });
   }
 

@@ -1,7 +1,8 @@
 package winnow.server.api.calls;
 
-import java.util.OptionalLong;
 import static winnow.gateway.RequestChecks.inRange;
+
+import java.util.OptionalLong;
 import winnow.gateway.Database;
 import winnow.model.IdSet;
 import winnow.model.message.ActivityCalls;
@@ -46,7 +47,8 @@ record TrashSearch(ActivityCalls.Filter filter, OptionalLong orphan) {
       }
     } else {
       // Most of a token's commits detach nothing.
-      var detaches = new ActivityCalls.Filter(filter.author(), filter.parents().length == 0, filter.parents());
+      var detaches =
+          new ActivityCalls.Filter(filter.author(), filter.parents().length == 0, filter.parents());
       isWhole = collect(database, detaches, selection.since(), Long.MAX_VALUE, commits);
     }
     // No commit has this TID, and with none at all the whole trash would be listed.

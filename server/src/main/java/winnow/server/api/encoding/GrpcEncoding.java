@@ -91,7 +91,8 @@ public record GrpcEncoding() implements Encoding {
     Failure whole = rejection.failure();
     String message = whole.getMessage();
     return whole.toBuilder()
-        .clearIds().clearFact()
+        .clearIds()
+        .clearFact()
         .setMessage(message.substring(0, Math.min(message.length(), MAX_FAILURE_CHARS)))
         .addAllIds(whole.getIdsList().stream().limit(MAX_FAILURE_IDS).toList())
         .build();

@@ -1,8 +1,9 @@
 package winnow.simulator.story.api;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static winnow.simulator.story.Story.ROOT;
+
+import org.junit.jupiter.api.Test;
 import winnow.model.message.DetachCalls;
 import winnow.model.message.Order;
 import winnow.model.message.Upkeep;

@@ -1,12 +1,13 @@
 package winnow.simulator.story.api;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 import winnow.model.IdSet;
 import winnow.model.message.ExplainCalls.Cursor;
 import winnow.model.message.ExplainCalls.Pending;
@@ -77,7 +78,8 @@ class TrashOrderStoriesTest {
     for (Cursor after = Cursor.START; !after.equals(Cursor.END); ) {
       Pending page = page(sort, only, after, 500_000);
       assertThat(page.complete()).isTrue();
-      page.subtrees().forEach(row -> listed.add(new Detach(row.mark(), row.objects(), row.bytes())));
+      page.subtrees()
+          .forEach(row -> listed.add(new Detach(row.mark(), row.objects(), row.bytes())));
       after = page.next();
     }
     return listed;
