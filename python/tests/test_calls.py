@@ -296,7 +296,7 @@ def test_a_named_token_signs_its_commits_until_it_is_revoked(
     cluster: Cluster, client: winnow.Client
 ) -> None:
     token = client.operator.add_token("python", "application", timedelta(hours=1))
-    with winnow.Client(cluster.gateways[:1], token) as named:
+    with winnow.Client(cluster.urls[:1], token) as named:
 
         def is_refused() -> bool:
             try:
