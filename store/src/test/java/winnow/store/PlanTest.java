@@ -90,6 +90,26 @@ class PlanTest {
   }
 
   @Test
+  void theHeadersOfHashedIdsWaitForIdleTime() {
+    long[] ids = LongStream.range(0, 8_000).map(i -> i * 1_000_003).toArray();
+    LongStream.of(ids).forEach(id -> log.write(id, stores.body(SIZE)));
+    log.commit();
+    long sweep = log.condemn(LongStream.of(ids).filter(id -> id % 4 == 0), WINDOW_MS);
+    stores.world.runFor(WINDOW_MS);
+    stores.replica().neverIdle = true;
+
+    log.execute(sweep);
+    stores.world.runFor(30_000);
+    assertThat(stores.counter("store_live_bytes")).isEqualTo(log.liveBytes());
+    assertThat(stores.counter("store_purged_objects")).isZero();
+
+    stores.replica().neverIdle = false;
+    stores.settle();
+    assertThat(stores.counter("store_objects")).isEqualTo(6_000);
+    stores.assertReads(log.position(), ids);
+  }
+
+  @Test
   void versionsThatAreKeptForAnUndoGoWithTheirObjectsAndNoOthersDo() {
     stores.fill(IDS, SIZE);
     LongStream.range(0, 60).forEach(id -> log.write(id, stores.body(SIZE), id));

@@ -28,10 +28,7 @@ public final class Slice {
     return new Slice(replica.loop(), NANOS, maxSteps);
   }
 
-  /**
-   * In a fiber: waits for a longer turn, by {@link Replica#paceIdlyUnlessLate}. It is for a lane on
-   * which no commit waits.
-   */
+  /** In a fiber: waits for a turn by {@link Replica#paceIdlyUnlessLate}, which is longer. */
   public static Slice awaitIdle(Replica replica, long dueMs, int maxSteps) {
     replica.paceIdlyUnlessLate(replica.time().clockMs() - dueMs);
     return new Slice(replica.loop(), LONG_NANOS, maxSteps);

@@ -27,7 +27,10 @@ import winnow.store.segments.Ranges;
 public final class Purge {
   private static final long GATHER_MS = 250;
 
-  /** Work gets all of the loop eight minutes past its deadline, which must be within the ten. */
+  /**
+   * For so long the headers of a freed set get only idle time. Work gets all of the loop eight
+   * minutes past its deadline, which must be within the ten.
+   */
   private static final long SLACK_AFTER_A_PLAN_MS = 90_000;
 
   private final Replica replica;
@@ -108,7 +111,7 @@ public final class Purge {
     }
     IdSet erased = planner.erasedAmong(gathered);
     freeOldBodies(erased, dueMs + slackMs);
-    IdSet withoutRoom = remove(gathered.without(erased), dueMs + slackMs);
+    IdSet withoutRoom = remove(gathered.without(erased), dueMs + slackMs, slackMs > 0);
     leave(dueMs, erased);
     leave(dueMs, withoutRoom);
     backlog.removeOldest(items);
@@ -142,13 +145,16 @@ public final class Purge {
    * Frees all bodies, and returns the ids whose headers stay for lack of room. No header goes
    * without its body, so an item that a crash cut short can be done again.
    */
-  private IdSet remove(IdSet reclaimed, long dueMs) {
+  private IdSet remove(IdSet reclaimed, long dueMs, boolean yields) {
     IdSet left = new IdSet();
     long[] ids = reclaimed.toArray();
     RowsAhead ahead = contents.headers().ahead(reclaimed);
     for (int next = 0; next < ids.length; ) {
       ahead.reach(ids[next]);
-      Slice slice = Slice.await(replica, dueMs, tuning.pagesASlice());
+      Slice slice =
+          yields
+              ? Slice.awaitIdle(replica, dueMs, tuning.pagesASlice())
+              : Slice.await(replica, dueMs, tuning.pagesASlice());
       Ranges.Builder bodies = new Ranges.Builder();
       long room = RowRoom.forRewriting(replica);
       boolean rewrites = room > 0;
