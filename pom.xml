@@ -137,7 +137,7 @@
       <version>${junit.version}</version>
       <scope>test</scope>
     </dependency>
-    <!-- For @ExpectedToFail, which marks the tests of the README's known issues. -->
+    <!-- For @ExpectedToFail, which marks the tests of docs/known-issues.md. -->
     <dependency>
       <groupId>org.junit-pioneer</groupId>
       <artifactId>junit-pioneer</artifactId>
