@@ -115,18 +115,16 @@ public final class RealHost implements Host, AutoCloseable {
   @Override
   public Loop newCallingLoop(String name) {
     EventLoop thread = transport.newThread(threads().name(name).factory());
-    Loop loop = new SocketLoop(thread, blocking, onFatal);
-    networks.put(loop, transport.network(loop, thread, NioSocketChannel.class, _ -> true));
-    return loop;
+    return newLoopOn(thread, NioSocketChannel.class, Set.of());
   }
 
   /**
-   * A loop that runs on a socket thread, and has connections of its own there to these few peers.
+   * A loop that runs on a socket thread, and has connections of its own there, to these peers first.
    * The thread must outlive the host.
    */
   public Loop newLoopOn(EventLoop thread, Class<? extends Channel> socketType, Set<String> peers) {
     Loop loop = new SocketLoop(thread, blocking, onFatal);
-    networks.put(loop, transport.network(loop, thread, socketType, peers::contains));
+    networks.put(loop, transport.network(loop, thread, socketType, peers));
     return loop;
   }
 

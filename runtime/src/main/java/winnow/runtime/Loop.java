@@ -112,7 +112,7 @@ public interface Loop extends Executor {
         });
   }
 
-  /** In a fiber: the pause of {@link #repeat}, which a loop may shorten. */
+  /** In a fiber: the pause of {@link #repeat}, which a loop may move a little. */
   default void pauseBetweenTurns(long millis) {
     sleep(millis);
   }

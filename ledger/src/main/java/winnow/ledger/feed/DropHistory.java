@@ -1,5 +1,6 @@
 package winnow.ledger.feed;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
@@ -123,20 +124,24 @@ public final class DropHistory {
       if (replaced == 0) {
         return Optional.empty();
       }
-      List<Write> rewrites = writes.stream().filter(write -> !write.creates()).toList();
-      long[] rewritten = rewrites.stream().mapToLong(Write::id).toArray();
-      if (clusterVersion < 5 && replaced > MOST_EXAMINED_BY_VERSION_4) {
-        return Optional.of(new Drop(tid, rewritten, new long[0], true));
+      LongArrayList rewrites = new LongArrayList(writes.size());
+      IntArrayList counts = new IntArrayList(writes.size());
+      LongArrayList lost = new LongArrayList();
+      boolean examines = clusterVersion >= 5 || replaced <= MOST_EXAMINED_BY_VERSION_4;
+      for (Write write : writes) {
+        if (!write.creates()) {
+          rewrites.add(write.id());
+          counts.add(examines ? addDropped(write, lost) : 0);
+        }
       }
-      long[][] each = rewrites.stream().map(Drop::droppedBy).toArray(long[][]::new);
-      long[] dropped = Longs.concat(each);
-      if (dropped.length == 0) {
+      long[] rewritten = rewrites.toLongArray();
+      long[] dropped = lost.toLongArray();
+      if (examines && dropped.length == 0) {
         return Optional.empty();
       }
       if (clusterVersion < 5) {
-        return Optional.of(new Drop(tid, rewritten, dropped, false));
+        return Optional.of(new Drop(tid, rewritten, dropped, !examines));
       }
-      int[] counts = Arrays.stream(each).mapToInt(ids -> ids.length).toArray();
       LongArrayList moved = new LongArrayList();
       LongArrayList movedTo = new LongArrayList();
       if (writes.size() > 1) {
@@ -150,7 +155,7 @@ public final class DropHistory {
       }
       return Optional.of(
           new Drop(
-              tid, rewritten, dropped, false, counts, moved.toLongArray(), movedTo.toLongArray()));
+              tid, rewritten, dropped, false, counts.toIntArray(), moved.toLongArray(), movedTo.toLongArray()));
     }
 
     /** The references that it added to those of these objects that it also dropped. */
@@ -165,44 +170,36 @@ public final class DropHistory {
     }
 
     private static long[] addedBy(Write write, LongOpenHashSet wanted) {
-      LongLinkedOpenHashSet added = new LongLinkedOpenHashSet();
-      Arrays.stream(write.refs(), write.undo().head(), write.refs().length - write.undo().tail())
-          .filter(id -> id != write.id() && wanted.contains(id))
-          .forEach(added::add);
+      long[] refs = write.refs();
+      LongLinkedOpenHashSet added = new LongLinkedOpenHashSet(0);
+      for (int i = write.undo().head(); i < refs.length - write.undo().tail(); i++) {
+        if (refs[i] != write.id() && wanted.contains(refs[i])) {
+          added.add(refs[i]);
+        }
+      }
       if (!added.isEmpty()) {
         Arrays.stream(write.previousRefs()).forEach(added::remove);
       }
       return added.toLongArray();
     }
 
-    /** It sorts nothing, since the log waits for it. */
-    private static long[] droppedBy(Write write) {
+    /** Returns how many it has added. It sorts nothing, since the log waits for it. */
+    private static int addDropped(Write write, LongArrayList dropped) {
       long[] replaced = write.undo().middle();
+      if (replaced.length == 0) {
+        return 0;
+      }
       LongOpenHashSet gone = new LongOpenHashSet(replaced);
       for (int i = 0; i < write.refs().length && !gone.isEmpty(); i++) {
         gone.remove(write.refs()[i]);
       }
-      return Arrays.stream(replaced).filter(gone::contains).toArray();
-    }
-
-    /** How many references it dropped to objects that it did not link elsewhere. */
-    int unmoved() {
-      if (moved.length == 0) {
-        return dropped.length;
-      }
-      LongOpenHashSet linked = new LongOpenHashSet(moved);
-      return (int) Arrays.stream(dropped).filter(id -> !linked.contains(id)).count();
-    }
-
-    /** The objects that lost a reference. */
-    long[] parents() {
-      LongArrayList parents = new LongArrayList(counts.length);
-      for (int i = 0; i < counts.length; i++) {
-        if (counts[i] > 0) {
-          parents.add(rewritten[i]);
+      int before = dropped.size();
+      for (long id : replaced) {
+        if (gone.contains(id)) {
+          dropped.add(id);
         }
       }
-      return parents.toLongArray();
+      return dropped.size() - before;
     }
 
     private boolean knowsParents() {

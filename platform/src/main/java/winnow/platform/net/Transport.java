@@ -1,5 +1,6 @@
 package winnow.platform.net;
 
+import java.util.Set;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -58,6 +59,9 @@ public final class Transport implements AutoCloseable {
   public static final long TICK_MS = 1000;
 
   private static final int CONNECT_TIMEOUT_MS = 2_500;
+
+  /** With one for each lane and store, a gateway of a large fleet would have many thousands. */
+  private static final int MOST_OWN_CONNECTIONS = 80;
 
   /**
    * For so long after a new connection has failed, calls fail at once, so a dead peer causes no
@@ -121,11 +125,19 @@ public final class Transport implements AutoCloseable {
     return network(loop, address -> link(shared, address));
   }
 
-  /** The same for a loop that calls these peers on connections of its own, from that thread. */
+  /**
+   * The same for a loop that has connections of its own, on that thread: to these peers, and to as
+   * many others as {@link #MOST_OWN_CONNECTIONS} allows.
+   */
   public Network network(
-      Loop loop, EventLoop thread, Class<? extends Channel> socketType, Predicate<String> peers) {
+      Loop loop, EventLoop thread, Class<? extends Channel> socketType, Set<String> peers) {
     Callers own = new Callers(thread, socketType);
-    return network(loop, address -> link(peers.test(address) ? own : shared, address));
+    Predicate<String> isOwn =
+        address ->
+            own.byAddress.size() < MOST_OWN_CONNECTIONS
+                || own.byAddress.containsKey(address)
+                || peers.contains(address);
+    return network(loop, address -> link(isOwn.test(address) ? own : shared, address));
   }
 
   /** One more socket thread, which ends with the transport and gets no connection unasked. */

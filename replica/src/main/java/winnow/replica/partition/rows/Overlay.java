@@ -311,8 +311,10 @@ public final class Overlay implements Rows {
   }
 
   private void putStored(byte[] key, byte[] value) {
-    if (cache.remove(key) && !isRemoved(value) && isToCache(key)) {
-      cache.add(key, value);
+    if (isRemoved(value) || !isToCache(key)) {
+      cache.remove(key);
+    } else {
+      cache.replace(key, value);
     }
     Layer layer = layers.getFirst();
     byte[] before = layer.rows.put(key, value);

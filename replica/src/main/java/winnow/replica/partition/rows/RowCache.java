@@ -48,9 +48,7 @@ final class RowCache {
     if (value.length <= LARGEST_ROW_BYTES) {
       rows.put(key, value);
       bytes += weight(key, value);
-      while (bytes > limit.getAsLong()) {
-        remove(rows.firstKey());
-      }
+      shrink();
     }
   }
 
@@ -58,11 +56,28 @@ final class RowCache {
     return bytes;
   }
 
-  /** Says whether the row was there. */
-  boolean remove(byte[] key) {
+  /** Gives a row that is there another value. It keeps its key and its place. */
+  void replace(byte[] key, byte[] value) {
+    if (value.length > LARGEST_ROW_BYTES) {
+      remove(key);
+      return;
+    }
+    byte[] old = rows.replace(key, value);
+    if (old != null) {
+      bytes += value.length - old.length;
+      shrink();
+    }
+  }
+
+  void remove(byte[] key) {
     byte[] value = rows.remove(key);
     bytes -= value == null ? 0 : weight(key, value);
-    return value != null;
+  }
+
+  private void shrink() {
+    while (bytes > limit.getAsLong()) {
+      remove(rows.firstKey());
+    }
   }
 
   private static long weight(byte[] key, byte[] value) {
