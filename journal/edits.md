@@ -29,6 +29,20 @@ A drop costs more than an add because it makes an orphan, and because each copy 
 | a copy that is being filled | It applies the edit to an empty list, notes the id, and fetches the true lists last |
 | exports, salvage | They read versions, as before |
 
+## Finding an id in a wide list
+
+A drop searched the list in memory, once to try the edit and once to apply it, and then closed the gap. `ListIndex` chains the slots of each hash instead, and leaves the gaps until the list is next written whole.
+Open addressing would take quadratic time on a list that repeats one id, which is allowed.
+
+| CPU of one store to try and apply an edit that drops one id and adds one, µs | 10,000 wide | 100,000 | 999,000 |
+| --- | --- | --- | --- |
+| searching | 7.0 | 49 | 515 |
+| with the index | 3.8 | 3.7 | 5.6 |
+| besides: its share of copying and indexing the list anew, before and after | 0.8, 1.5 | 1.8, 2.3 | 19, 23 |
+
+That is one run of the classes alone, on a busy machine. A list takes 13 bytes a reference in memory, where it took 11.
+**The cost is still not the same at any width.** The list is written whole after 2,048 changes, and one that is not in memory is [loaded whole](bugs/steps-that-are-still-undercharged.md). Both need a format that stores lists in pieces.
+
 ## Rejected
 
 - **Sharing the body between versions.** Freeing, erasure, repair and evacuation all take a body to have one version. So an edit logs the body again, and a folder should keep its body small.

@@ -76,6 +76,26 @@ Parallel and Serial would stop for the whole old generation, and a node that is 
 
 Stores and gateways keep their goal, since clients wait for their pauses. A fixed young generation for stores is the closest call: about 20 µs over three copies, for pauses that are a third longer. The ledger's flags and ZGC were not tried again.
 
+## A floor under the young generation
+
+Starved of CPU, G1 misses its goal of 10 ms at any size, and shrinks the young generation to a few regions. All that lives for a second is then promoted, and G1's refinement threads cost as much as its pauses.
+Again the copies of one cluster got different flags, under the saturating load of `tools/peers`, on six busy cores. It is one run. Pauses are wall time, over 40 s.
+
+| | the collector's threads, µs a transaction | pauses: count, median, sum in ms |
+| --- | --- | --- |
+| store, as before | 11 | 141, 14, 2,238 |
+| with 128 MB young in a heap of 300 | under 4 | 37, 22, 921 |
+| gateway, as before | 21 | 104, 21, 2,407 |
+| with 128 MB | 12 | 22, 51, 1,130 |
+
+So every node with a heap of 400 MB now starts with half of it, up to 512 MB, and G1 keeps 35% of its heap young. A share cannot outgrow a heap that an operator has made smaller, as a size could.
+Each pause is longer, and a loaded node keeps that much memory resident.
+
+| also tried | gain | why not |
+| --- | --- | --- |
+| Serial | With 256 partitions, a store's loop and collector took 104 µs against 132, since G1's write barrier goes too | Ledger members paused for up to 330 ms, near an election's 500. On a store a full collection grows with the heap |
+| `-XX:MaxInlineLevel=6 -XX:FreqInlineSize=100 -XX:InlineSmallCode=1000` | Half the compiler's CPU while warming up, which is otherwise half of six cores for two minutes | The loops were 3 to 9% slower for good |
+
 ## Starting on two cores
 
 `taskset -c 30,31 ./winnow up`, a new default cluster each time, alternately. Other programs used the same two cores.

@@ -14,7 +14,7 @@ A trial ran every role's loops on the node's socket thread, and gained nothing a
 | ledger | unchanged | Its loop is the one part that cannot be spread, and its socket thread must carry appends while the loop applies a huge commit |
 | store, collector | unchanged | A loop may wait for the disk, and would stop answering pings. With [the gateways' memory](gateway-cache.md) and [lazy pulls](stream-pulls.md) they get far fewer messages |
 
-Calls to stores keep the shared connections, since a connection for each lane and store would be thousands on a large fleet.
+Calls to stores at first kept the shared connections, since one for each lane and store would be thousands on a large fleet. [A lane now has up to 80](commit-cpu.md).
 A call goes to another lane if its own has over twice as many open, so that one busy connection can still use them all.
 
 **A mistake, found by reading.** Lanes were half the cores, and the server's threads the other half. Merged, a gateway with two cores would have had one thread for everything. It now has lanes for three quarters of its cores.

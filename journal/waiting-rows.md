@@ -65,6 +65,15 @@ The cleaner keeps its pace, and still asks for saves of its own, so a store that
 I first made all saves late, and two stories failed. A copy that is being filled has no log to replay, so a power cut cost it five seconds of copying.
 And near a full disk the ledger counts unsaved bytes against the room. Both cases still save every second.
 
+### What a salvage can lose
+
+A salvage ends at the newest TID that every partition has saved. After a crash of all stores and the loss of every ledger disk, that is now up to 5 s back on a busy cluster, where it was 1 s. **That bound was never a promise,** so it was not restored:
+
+- The manual of 0.4.0 says that "acknowledged commits after that TID are lost", with no time. Its guarantees cover the loss of one ledger disk, or two of five.
+- 0.4.0 did not keep 1 s either. A copy with no changes saved its position every 5 s, and one such partition held back the whole salvage. [A bug of that release](bugs/salvage-lacked-the-last-commits.md) was just that.
+
+Stores that are stopped with SIGTERM still save everything. On 64 machines, saving each second would take the stores from 268 saves a second to at least 768, each with two fsyncs. The manual now gives the five seconds.
+
 ## Hubs
 
 On 64 machines, removing referrers from hubs took a fifth of the hottest collector's Java samples. Each removal sought its chunk, decoded 256 ids, and encoded 255.

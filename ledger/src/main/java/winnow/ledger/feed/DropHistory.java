@@ -202,6 +202,26 @@ public final class DropHistory {
       return dropped.size() - before;
     }
 
+    /** How many references it dropped to objects that it did not link elsewhere. */
+    int unmoved() {
+      if (moved.length == 0) {
+        return dropped.length;
+      }
+      LongOpenHashSet linked = new LongOpenHashSet(moved);
+      return (int) Arrays.stream(dropped).filter(id -> !linked.contains(id)).count();
+    }
+
+    /** The objects that lost a reference. */
+    long[] parents() {
+      LongArrayList parents = new LongArrayList(counts.length);
+      for (int i = 0; i < counts.length; i++) {
+        if (counts[i] > 0) {
+          parents.add(rewritten[i]);
+        }
+      }
+      return parents.toLongArray();
+    }
+
     private boolean knowsParents() {
       return !unexamined && (counts.length > 0 || rewritten.length == 1);
     }

@@ -1,0 +1,1 @@
+# Where a commit's CPU goes
