@@ -2,6 +2,7 @@
 
 Each worker is a process that reads its own two objects, rewrites both and creates a third, again
 and again. The objects count their rewrites, and a worker fails unless it reads what it wrote.
+ZODB needs an empty database, so name it first.
 """
 
 import argparse
@@ -177,6 +178,8 @@ def cpu_seconds(nodes: list[Any]) -> dict[str, float]:
 
 def measure(name: str, options: Any) -> str:
     cluster = json.loads((options.folder / "cluster.json").read_bytes())
+    if name == "zodb":  # The workers would all try to create the root.
+        ZODB.DB(WinnowStorage(cluster["gateways"], cluster["applicationToken"])).close()
     start = time.time() + options.warm_up
     end = start + options.seconds
     arguments = cluster["gateways"][0], cluster["applicationToken"], start, end

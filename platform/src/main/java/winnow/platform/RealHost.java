@@ -119,8 +119,8 @@ public final class RealHost implements Host, AutoCloseable {
   }
 
   /**
-   * A loop that runs on a socket thread, and has connections of its own there, to these peers first.
-   * The thread must outlive the host.
+   * A loop that runs on a socket thread, and has connections of its own there, to these peers
+   * first. The thread must outlive the host.
    */
   public Loop newLoopOn(EventLoop thread, Class<? extends Channel> socketType, Set<String> peers) {
     Loop loop = new SocketLoop(thread, blocking, onFatal);

@@ -1,7 +1,7 @@
 package winnow.ledger.feed;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import com.google.common.primitives.Longs;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -155,7 +155,13 @@ public final class DropHistory {
       }
       return Optional.of(
           new Drop(
-              tid, rewritten, dropped, false, counts.toIntArray(), moved.toLongArray(), movedTo.toLongArray()));
+              tid,
+              rewritten,
+              dropped,
+              false,
+              counts.toIntArray(),
+              moved.toLongArray(),
+              movedTo.toLongArray()));
     }
 
     /** The references that it added to those of these objects that it also dropped. */
