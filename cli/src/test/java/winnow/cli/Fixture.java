@@ -5,6 +5,7 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -56,6 +57,15 @@ final class Fixture {
    * number is the metadata of the last commit but one.
    */
   static final String STAGED = "a staged edit";
+
+  /** After 0.4.0: a transaction that is prepared in parts, and would give a document a child. */
+  static final String PREPARED_IN_PARTS = "a prepared edit in parts";
+
+  /** After 0.4.0: the names of two tokens, and the time before a repair. */
+  static final String TOKEN = "a-reader";
+
+  static final String REVOKED_TOKEN = "a-former-reader";
+  static final Duration REPAIR_AFTER = Duration.ofMinutes(17);
 
   /** From 0.3.0: a backup's folder, whose log has every commit since the import. */
   static final String BACKUP = "backup";

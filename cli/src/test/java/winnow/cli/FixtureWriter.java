@@ -85,6 +85,9 @@ final class FixtureWriter {
         long folder = leaveHoles();
         leaveAQuestion();
         stopTheCollectorWithParkedReleases(client.read(folder).getRefsList());
+        giveOrders();
+        client.finish(prepareInParts("a commit in parts", FAR));
+        prepareInParts(Fixture.PREPARED_IN_PARTS, client.read(folder).getRefs(1));
         leaveWorkPending();
         moveTheFirstEntryToTheEnd(folder, Long.toString(stageAPart()));
         client.declareBodiesHoldIds();
@@ -188,6 +191,38 @@ final class FixtureWriter {
     return top;
   }
 
+  private void giveOrders() {
+    for (String name : List.of(Fixture.TOKEN, Fixture.REVOKED_TOKEN)) {
+      String sha256 = Operator.sha256Of(Operator.newToken());
+      client
+          .operator()
+          .addToken(NamedToken.newBuilder().setName(name).setRole("reader").setSha256(sha256).build());
+    }
+    client.operator().revokeToken(Fixture.REVOKED_TOKEN);
+    client.operator().setRepairAfter(Fixture.REPAIR_AFTER);
+  }
+
+  /** One part creates an object, and the next links it. Returns the request id. */
+  private String prepareInParts(String requestId, long parent) {
+    StoredObject before = client.read(parent);
+    long child = client.newId();
+    PrepareRequest.Builder prepare =
+        PrepareRequest.newBuilder().setRequestId(requestId).setLeaseMs(Api.MAX_LEASE_MS);
+    for (Write.Builder write :
+        List.of(
+            Write.newBuilder().setId(child).setData(body(child, 10)),
+            Write.newBuilder()
+                .setId(parent)
+                .setVersion(before.getVersion())
+                .setData(before.getData())
+                .addAllRefs(before.getRefsList())
+                .addRefs(child))) {
+      prepare.addParts(stage(requestId, write));
+    }
+    client.prepare(prepare.build());
+    return requestId;
+  }
+
   private void leaveWorkPending() {
     for (String name : List.of("valid", "revoked")) {
       client
@@ -221,12 +256,17 @@ final class FixtureWriter {
   }
 
   private long stageAPart() {
+    return stage(
+        Fixture.STAGED, Write.newBuilder().setId(FAR).setVersion(client.read(FAR).getVersion()));
+  }
+
+  private long stage(String requestId, Write.Builder write) {
     return client
         .stage(
             StageRequest.newBuilder()
-                .setRequestId(Fixture.STAGED)
+                .setRequestId(requestId)
                 .setLeaseMs(Api.MAX_LEASE_MS)
-                .addWrites(Write.newBuilder().setId(FAR).setVersion(client.read(FAR).getVersion()))
+                .addWrites(write)
                 .build())
         .getPart();
   }

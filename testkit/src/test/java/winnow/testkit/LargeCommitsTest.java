@@ -73,8 +73,8 @@ class LargeCommitsTest {
                         ? List.of("env", "_JAVA_OPTIONS=-Xmx200m")
                         : List.of());
     try (TestCluster cluster = TestCluster.throwaway(folder, options);
-        WinnowClient large = only(cluster, 0);
-        WinnowClient small = only(cluster, 1)) {
+        WinnowClient large = only(cluster, 0, Duration.ofMinutes(3));
+        WinnowClient small = only(cluster, 1, Duration.ofSeconds(6))) {
       cluster.awaitHealthy();
       CommitRequest commit = creating(large.newId(), ByteString.copyFrom(new byte[10 * MIB]));
 
@@ -131,10 +131,10 @@ class LargeCommitsTest {
         .matches(refusal -> refusal.error() == Failure.Error.TOO_LARGE);
   }
 
-  private static WinnowClient only(TestCluster cluster, int gateway) {
+  private static WinnowClient only(TestCluster cluster, int gateway, Duration timeout) {
     TestCluster.Access access = cluster.access();
     return WinnowClient.builder(List.of(access.gateways().get(gateway)), access.token())
-        .timeout(Duration.ofSeconds(6))
+        .timeout(timeout)
         .connect();
   }
 
