@@ -17,6 +17,34 @@ Tests on simulated time run under `nice`, since only the others have deadlines. 
 Nodes still plan for 80% of the machine's memory, because a smaller plan would change their collector and limits, and so what is tested.
 They take far less: the whole machine peaked at about 83 GiB of 125. The number of forks is bounded by memory as well as by cores.
 
+## Who gets the cores
+
+At 4,555 tests the run took 24 minutes here and 32 on CI's machine, where tests of real clusters failed.
+
+**`nice` had done nothing for them.** This kernel shares the cores equally among sessions (`sched_autogroup_enabled`), and niceness counts only within one. On one core, a process at niceness 19 in a session of its own got 4.45 s in 10, and each of four at niceness 0 in a shared session got 1.27 s.
+Every node has its own session, but all 25 forks shared the runner's. So the tests' own clients, their browsers and every test of Ratis together weighed as much as one of perhaps 80 nodes.
+Each fork on real time now has its own session. The simulated ones stay in the runner's, at niceness 19, so they yield under either kind of kernel. A real fork is given four cores, where it had three: one with 13 nodes averaged 2.2 on crowded cores.
+
+The same holds for users: on such a kernel, the `nice` with which `up` starts a collector does not put its store first.
+
+Pinning each fork to four cores was not tried. Its nodes would plan for one core each, and no test would have several lanes.
+
+## Compiling was most of the work
+
+CPU seconds, from one run each on crowded cores. "Later" multiplies the optimizing compiler's four thresholds by ten.
+
+| tests | default | quick compiler only | later | other |
+| --- | --- | --- | --- | --- |
+| `OperatorCommandsTest`, with its 13 nodes | 374, 393 | **179** | | |
+| 52 short stories | 131 | 47 | **53** | 126 with the serial collector and huge pages |
+| `PlanStoriesTest`, five long ones | 145 | stopped, with three done when the others had ended | **112** | 111 at a hundred times |
+| 17 mutants | 184 | 110 | 119 | **103**: later, and sharing the libraries' classes |
+
+So the simulated forks compile later, and those of `cli` and `server` give their nodes, commands and builds only the quick compiler. The fault runs and benchmarks in `testkit` keep the flags that users have.
+Each earlier release is now built once, in `target/releases`. Before, each fork built those that it needed.
+
+Deleting the mutants outside the safety rule, the gate and durability would save more, and has not been done. Nor has the whole run been timed after each of these changes.
+
 ## Ports
 
 A probe finds a port free while its node starts or is down. Giving each fork a range would not keep two checkouts apart, and a network namespace for each needs privileges.

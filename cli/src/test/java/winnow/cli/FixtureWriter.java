@@ -196,7 +196,8 @@ final class FixtureWriter {
       String sha256 = Operator.sha256Of(Operator.newToken());
       client
           .operator()
-          .addToken(NamedToken.newBuilder().setName(name).setRole("reader").setSha256(sha256).build());
+          .addToken(
+              NamedToken.newBuilder().setName(name).setRole("reader").setSha256(sha256).build());
     }
     client.operator().revokeToken(Fixture.REVOKED_TOKEN);
     client.operator().setRepairAfter(Fixture.REPAIR_AFTER);

@@ -35,7 +35,14 @@ enum Workload {
 
   List<String> flags() {
     return switch (this) {
-      case SIMULATED -> List.of("-XX:ParallelGCThreads=2");
+      // The optimizing compiler waits ten times as long as usual, or it would take most of the CPU.
+      case SIMULATED ->
+          List.of(
+              "-XX:ParallelGCThreads=2",
+              "-XX:Tier4InvocationThreshold=50000",
+              "-XX:Tier4MinInvocationThreshold=6000",
+              "-XX:Tier4CompileThreshold=150000",
+              "-XX:Tier4BackEdgeThreshold=400000");
       case REAL -> List.of();
       case SHORT_LIVED -> List.of(QUICK_COMPILER);
     };

@@ -33,6 +33,21 @@ class MutantTest {
   private static final int THREADS =
       Integer.getInteger("threads", Runtime.getRuntime().availableProcessors());
 
+  /** All but the project's own classes, so that no mutant loads and compiles those again. */
+  private static final class Libraries extends ClassLoader {
+    Libraries() {
+      super(MutantTest.class.getClassLoader());
+    }
+
+    @Override
+    protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
+      if (name.startsWith("winnow.")) {
+        throw new ClassNotFoundException(name);
+      }
+      return super.loadClass(name, resolve);
+    }
+  }
+
   @TempDir Path scratch;
 
   static Stream<Mutant> mutants() {
@@ -146,6 +161,6 @@ class MutantTest {
     for (String entry : CLASS_PATH.split(File.pathSeparator, -1)) {
       urls.add(Path.of(entry).toUri().toURL());
     }
-    return new URLClassLoader(urls.toArray(URL[]::new), ClassLoader.getPlatformClassLoader());
+    return new URLClassLoader(urls.toArray(URL[]::new), new Libraries());
   }
 }
