@@ -45,7 +45,7 @@ final class Audit {
     try (var _ = new Checkpoints(loop, network, topology, marker, Role.STORE, Role.COLLECTOR)) {
       Comparison comparison =
           new Comparison(
-              loop, new CheckpointHolders(loop, network, topology, marker, tuning, true), true);
+              loop, new CheckpointHolders(loop, network, topology, marker, tuning, _ -> true), Comparison.Depth.VERDICTS);
       Verdicts verdicts = comparison.verdicts();
       Mark mark =
           new Mark(loop, newRun(marker, marker, 0), markers(comparison.soundStores()), tuning);
@@ -89,13 +89,13 @@ final class Audit {
   /**
    * In a fiber: like {@link #check}, for an index that has just been built, and has no marks yet.
    */
-  AuditCalls.Findings checkNew(FoundGarbage garbage) {
+  AuditCalls.Findings checkNew(BuildCalls.Build build, FoundGarbage garbage) {
     long marker = cluster.submit(new Notice.Marker());
     Topology topology = cluster.topology();
     try (var _ = new Checkpoints(loop, network, topology, marker, Role.STORE, Role.COLLECTOR)) {
       var comparison =
           new Comparison(
-              loop, new CheckpointHolders(loop, network, topology, marker, tuning, true), false);
+              loop, new CheckpointHolders(loop, network, topology, marker, tuning, build::builds), build.isPartial() ? Comparison.Depth.INDEX : Comparison.Depth.COPIES);
       AuditCalls.Findings findings =
           findings(
               marker,
@@ -104,7 +104,10 @@ final class Audit {
               garbage.dangling(),
               new IdSet(),
               new IdSet());
-      actOn(findings, new IdSet(), new IdSet(), true);
+      // A clean look at a few partitions must not pass for an audit of all.
+      if (!build.isPartial() || !comparison.isClean()) {
+        actOn(findings, new IdSet(), new IdSet(), true);
+      }
       return findings;
     }
   }
@@ -112,7 +115,7 @@ final class Audit {
   /** In a fiber: a mark that has yet to start, over one store of each partition. */
   Mark markOfStores(long marker, long asOf, int takeovers) {
     var auditCopies =
-        new CheckpointHolders(loop, network, cluster.topology(), marker, tuning, false);
+        new CheckpointHolders(loop, network, cluster.topology(), marker, tuning, _ -> false);
     List<List<Witness>> stores = auditCopies.perPartition(it -> auditCopies.copies(Role.STORE, it));
     return new Mark(loop, newRun(marker, asOf, takeovers), markers(stores), tuning.forBuild());
   }

@@ -1,5 +1,6 @@
 package winnow.audit;
 
+import java.util.function.IntPredicate;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
@@ -34,20 +35,24 @@ final class CheckpointHolders {
   private final List<List<Witness>> stores;
   private final List<List<Witness>> indexes;
 
-  /** In a fiber. Copies that are down or behind are left out, but each partition needs one. */
+  /**
+   * In a fiber. Copies that are down or behind are left out, but each partition needs one.
+   *
+   * @param withIndex the partitions whose index copies are wanted. The others count as having none
+   */
   CheckpointHolders(
       Loop loop,
       Network network,
       Topology topology,
       long marker,
       AuditTuning tuning,
-      boolean withIndex) {
+      IntPredicate withIndex) {
     this.tuning = tuning;
     this.loop = loop;
     this.marker = marker;
     isFinalized = topology.clusterVersion() >= 6;
-    stores = gather(network, topology, Role.STORE);
-    indexes = withIndex ? gather(network, topology, Role.COLLECTOR) : List.of();
+    stores = gather(network, topology, Role.STORE, _ -> true);
+    indexes = gather(network, topology, Role.COLLECTOR, withIndex);
   }
 
   long marker() {
@@ -72,7 +77,7 @@ final class CheckpointHolders {
     List<Witness> copies = new ArrayList<>(all(role, partition));
     Collections.rotate(copies, -partition);
     copies.removeIf(Witness::hasFailed);
-    if (copies.isEmpty()) {
+    if (copies.isEmpty() && !all(role, partition).isEmpty()) {
       throw new Unavailable(
           "every %s of partition %d has failed".formatted(role.word(), partition));
     }
@@ -124,13 +129,13 @@ final class CheckpointHolders {
         .toList();
   }
 
-  private List<List<Witness>> gather(Network network, Topology topology, Role role) {
+  private List<List<Witness>> gather(Network network, Topology topology, Role role, IntPredicate wanted) {
     List<List<Witness>> candidates =
         IntStream.range(0, topology.partitions())
             .mapToObj(
                 partition ->
                     topology.copies(role, partition).stream()
-                        .filter(Topology.Node::up)
+                        .filter(node -> node.up() && wanted.test(partition))
                         .map(
                             node ->
                                 new Witness(
@@ -140,7 +145,7 @@ final class CheckpointHolders {
     List<List<Witness>> auditCopies = new ArrayList<>();
     for (List<Promise<Optional<Witness>>> answers : forkAll(candidates, this::ifReady)) {
       List<Witness> copies = Promise.awaitAll(answers).stream().flatMap(Optional::stream).toList();
-      if (copies.isEmpty()) {
+      if (copies.isEmpty() && wanted.test(auditCopies.size())) {
         throw new Unavailable(
             "no " + role.word() + " of partition " + auditCopies.size() + " is up and caught up");
       }

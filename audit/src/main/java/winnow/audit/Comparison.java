@@ -34,6 +34,16 @@ final class Comparison {
     }
   }
 
+  /** How much is compared. */
+  enum Depth {
+    /** The index with one store of each partition. */
+    INDEX,
+    /** The stores with each other as well. */
+    COPIES,
+    /** All that, and {@link #unsupported} and {@link #verdicts} will be asked. */
+    VERDICTS
+  }
+
   private record IndexTotals(long rows, long edges, long marks) {}
 
   private final CheckpointHolders auditCopies;
@@ -48,13 +58,9 @@ final class Comparison {
   private final RankCheck ranks;
   private final List<List<Witness>> soundStores = new ArrayList<>();
 
-  /**
-   * In a fiber.
-   *
-   * @param sampled whether {@link #unsupported} and {@link #verdicts} will be asked
-   */
-  Comparison(Loop loop, CheckpointHolders auditCopies, boolean sampled) {
-    this.sampled = sampled;
+  /** In a fiber. */
+  Comparison(Loop loop, CheckpointHolders auditCopies, Depth depth) {
+    sampled = depth == Depth.VERDICTS;
     this.auditCopies = auditCopies;
     ranks = new RankCheck(auditCopies, verdicts);
 
@@ -68,18 +74,8 @@ final class Comparison {
     var summing = loop.fork(() -> auditCopies.askAll(Role.COLLECTOR, this::sumIndex));
     List<List<Witness>> copies = auditCopies.perPartition(it -> auditCopies.copies(Role.STORE, it));
     List<Promise<StoreTotals>> whole = sumInFull(loop, copies);
-    List<Map<Witness, Long>> contents =
-        auditCopies.askAll(
-            Role.STORE,
-            copy ->
-                copy.equals(copies.get(copy.partition()).getFirst())
-                    ? ownContents(copy, whole.get(copy.partition()).await())
-                    : sumContents(copy));
+    boolean isSound = depth == Depth.INDEX || compareStores(copies, whole);
     expected = Promise.awaitAll(whole);
-    boolean isSound = true;
-    for (int partition = 0; partition < auditCopies.partitions(); partition++) {
-      isSound &= compareStores(contents.get(partition)) == expected.get(partition).contents();
-    }
     if (!isSound) {
       Arrays.fill(expectedEdges, 0);
       expected = Promise.awaitAll(sumInFull(loop, soundStores));
@@ -164,6 +160,23 @@ final class Comparison {
       }
     }
     return total;
+  }
+
+  /** Returns whether every partition's whole sums came from copies that are sound. */
+  private boolean compareStores(List<List<Witness>> copies, List<Promise<StoreTotals>> whole) {
+    List<Map<Witness, Long>> contents =
+        auditCopies.askAll(
+            Role.STORE,
+            copy ->
+                copy.equals(copies.get(copy.partition()).getFirst())
+                    ? ownContents(copy, whole.get(copy.partition()).await())
+                    : sumContents(copy));
+    List<StoreTotals> totals = Promise.awaitAll(whole);
+    boolean isSound = true;
+    for (int partition = 0; partition < auditCopies.partitions(); partition++) {
+      isSound &= compareStores(contents.get(partition)) == totals.get(partition).contents();
+    }
+    return isSound;
   }
 
   private static long ownContents(Witness first, StoreTotals whole) {

@@ -74,7 +74,7 @@ final class NewIndexAudit implements BuildAudit {
     if (build.replaysCommits() && !garbage.dangling().isEmpty()) {
       return Result.BUILD_WITHOUT_WINDOW; // Those references may have been mended since.
     }
-    AuditCalls.Findings findings = audit.checkNew(garbage);
+    AuditCalls.Findings findings = audit.checkNew(build, garbage);
     LOG.info("audit of the new index: {}", findings);
     return findings.indexMismatches() == 0 || findings.storesAreWrong()
         ? Result.KEEP

@@ -213,10 +213,11 @@ public final class IndexRebuild {
   }
 
   private Result check(BuildAudit audit) {
+    Promise<Result> audited = loop.fork(() -> insist(audit::check));
     fanout.forAllAtOnce(
         partitions().stream().filter(partition -> !build.builds(partition)).toList(),
         this::releaseLostDead);
-    return insist(audit::check);
+    return audited.await();
   }
 
   private void releaseLostDead(int partition) {
