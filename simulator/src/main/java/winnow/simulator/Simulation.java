@@ -95,6 +95,7 @@ public final class Simulation {
   private static Result run(World world, Trace trace, long wholeSeed) {
     long seed = wholeSeed % MILLION;
     boolean manyRebuilds = seed % REBUILDING_EVERY == REBUILDING_EVERY - 1;
+    boolean partialRebuilds = seed % REBUILDING_EVERY == REBUILDING_EVERY / 2;
     Recipe recipe = Recipe.draw(new Dice(world.random()));
     trace.note(recipe::toString);
     recipe.tunings().forEach(world::tune);
@@ -128,10 +129,10 @@ public final class Simulation {
     List<Promise<Boolean>> previews = new ArrayList<>();
     Runnable preview = () -> previews.add(client.loop().fork(() -> previewNowAndThen(client)));
     for (long ms = 0; ms < recipe.busyMs(); ms += 1_000) {
-      if (manyRebuilds) {
+      if (manyRebuilds || partialRebuilds) {
         preview.run();
       }
-      if (seed % REBUILDING_EVERY == REBUILDING_EVERY / 2) {
+      if (partialRebuilds) {
         nemesis.mayRebuildAPartition();
       }
       if (seed % COLD_EVERY == 1) {

@@ -259,10 +259,9 @@ public final class Index {
     departures.reclaimed(tid, ids);
   }
 
-  /** Notes on this copy that its build's flood came to the object this way. */
-  public void noteParent(long id, long referrer) {
-    Row row = marks.awaitsOldGarbage() ? rows.get(id) : null;
-    if (row != null) {
+  /** Notes on this copy that its build's flood came this way to a row that was just read. */
+  public void noteParent(Row row, long referrer) {
+    if (marks.awaitsOldGarbage()) {
       rows.put(
           row.with(row.hints().supportedBy(referrer, links.isReferrer(referrer, row)), row.rank()));
     }

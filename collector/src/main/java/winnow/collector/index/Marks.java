@@ -1,5 +1,8 @@
 package winnow.collector.index;
 
+import winnow.collector.analyser.Use;
+import java.util.function.LongFunction;
+import java.util.NavigableMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -195,15 +198,23 @@ public final class Marks {
     stored.put(KEY, CODEC.encode(new Saved(builtAt, base, judged)));
   }
 
-  /** Gives a copy of a partial build some of the marks that the lost copies had. */
-  void restore(WindowReplay.MarkBatch batch) {
+  /**
+   * Gives a copy of a partial build some of the marks that the lost copies had.
+   *
+   * @param uses of each commit after the base
+   */
+  void restore(WindowReplay.MarkBatch batch, LongFunction<Iterable<Use>> uses) {
     Map<Long, List<Detach.Group>> groups = groupsByCommit(batch.orphans());
-    Map<Long, Found> found = new TreeMap<>();
+    NavigableMap<Long, Found> found = new TreeMap<>();
     for (JudgeRecord.Size size : batch.sizes()) {
       List<Detach.Group> own = Objects.requireNonNull(groups.get(size.commit()));
-      found.put(size.commit(), mark(size, own, true, List.of()));
+      Found orphans = mark(size, own, true, List.of());
+      found.put(size.commit(), orphans);
+      for (Use use : uses.apply(size.commit())) {
+        noteIfTop(use.id(), use.kind() == Use.Kind.CREATED_ADRIFT, use.referrers().dropped(), orphans);
+      }
     }
-    inherit(batch.madeUp(), batch.formerParents(), found);
+    inherit(batch.madeUp(), batch.formerParents(), found.headMap(base, true));
     found.values().forEach(this::list);
     forgetChangesUsedBy(judged.through());
   }
@@ -266,7 +277,7 @@ public final class Marks {
           for (Dates.Change change : page.changes()) {
             Found orphans = found.get(page.tid());
             if (orphans != null) {
-              noteIfTop(change, orphans);
+              noteIfTop(change.id(), change.adrift(), change.referrers().dropped(), orphans);
             }
             if (change.referrers().dropped().length > 0 && !isHarmless(change)) {
               forgetLostSupport(change, orphans);
@@ -365,15 +376,14 @@ public final class Marks {
     return new Found(new Trash.Entry(size, groups, searched), ids, groups, isLarge);
   }
 
-  private void noteIfTop(Dates.Change change, Found orphans) {
-    long[] dropped = change.referrers().dropped();
-    if ((change.adrift() || dropped.length > 0) && orphans.ids().contains(change.id())) {
-      Row row = dropped.length > 1 ? rows.get(change.id()) : null;
+  private void noteIfTop(long id, boolean adrift, long[] dropped, Found orphans) {
+    if ((adrift || dropped.length > 0) && orphans.ids().contains(id)) {
+      Row row = dropped.length > 1 ? rows.get(id) : null;
       long support = row == null ? Hints.ABSENT : row.hints().support();
       orphans
           .entry()
           .addTop(
-              change.id(),
+              id,
               Arrays.binarySearch(dropped, support) < 0
                   ? dropped
                   : LongStream.concat(LongStream.of(support), Arrays.stream(dropped))

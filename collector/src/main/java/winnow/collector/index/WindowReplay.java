@@ -1,5 +1,6 @@
 package winnow.collector.index;
 
+import winnow.collector.analyser.Use;
 import java.util.ArrayList;
 import java.util.List;
 import winnow.collector.analyser.Share;
@@ -21,6 +22,10 @@ import winnow.runtime.Keys;
  */
 public final class WindowReplay {
   private static final char KIND = 'p';
+
+  /** In place of a TID. The shares of judged commits wait there, to tell their marks' tops. */
+  private static final long JUDGED = 0;
+
   private static final Codec<Share> SHARES = Codec.of(Share.class);
   private static final Codec<MarkBatch> BATCHES = Codec.of(MarkBatch.class);
   private static final int USES_A_SLICE = 512;
@@ -67,6 +72,7 @@ public final class WindowReplay {
         replica.counters().get("index_shares_replayed").increment();
       }
     }
+    replay.forgetJudgedShares();
   }
 
   static void store(List<Step> steps, Rows rows) {
@@ -92,9 +98,35 @@ public final class WindowReplay {
   private void apply(Index index, Step step) {
     if (step.tid() > index.marks().builtAt()) {
       replica.pace(0);
-      index.marks().restore(BATCHES.decode(step.share()));
+      index.marks().restore(BATCHES.decode(step.share()), this::judgedUses);
     } else {
       index.replay(step.tid(), (Share.Uses) SHARES.decode(step.share()), this::pace);
+      if (step.tid() <= index.marks().judged().through()) {
+        replica.rows().put(Keys.of(KIND, JUDGED, step.tid()), step.share());
+      }
+    }
+  }
+
+  private Iterable<Use> judgedUses(long tid) {
+    byte[] share = replica.rows().get(Keys.of(KIND, JUDGED, tid));
+    return share == null ? List.of() : ((Share.Uses) SHARES.decode(share)).uses();
+  }
+
+  private void forgetJudgedShares() {
+    byte[] from = Keys.of(KIND, JUDGED);
+    while (true) {
+      List<byte[]> keys = new ArrayList<>();
+      try (KeyValueReader.Scan scan = replica.rows().scan(from, Keys.of(KIND, JUDGED + 1))) {
+        while (keys.size() < USES_A_SLICE && scan.next()) {
+          keys.add(scan.key());
+        }
+      }
+      if (keys.isEmpty()) {
+        return;
+      }
+      keys.forEach(replica.rows()::delete);
+      from = keys.getLast();
+      replica.pace(0);
     }
   }
 

@@ -265,8 +265,9 @@ public final class HintSetter {
   private boolean note(SetHints request) {
     Reading reading = reading(request.marker()).expecting(LongStream.of(request.ids()));
     for (int i = 0; i < request.ids().length; i++) {
-      if (reading.findIfAnalysed(request.ids()[i]) != null) {
-        index.noteParent(request.ids()[i], request.parents()[i]);
+      Row row = reading.stored(request.ids()[i]);
+      if (row != null) {
+        index.noteParent(row, request.parents()[i]);
       }
     }
     return true;

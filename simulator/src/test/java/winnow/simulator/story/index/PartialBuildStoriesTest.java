@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.simulator.story.Story.ROOT;
 
+import winnow.model.message.ExplainCalls.Detachment;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -83,6 +86,24 @@ class PartialBuildStoriesTest {
     story.world.runFor(30_000);
 
     assertThat(story.present(folder)).isEmpty();
+    assertThat(attempts).containsExactly(true);
+    story.settle();
+  }
+
+  /** The ledger's history has neither so many dropped references, nor a top below another. */
+  @Test
+  void everyTopOfACommitInTheWindowKeepsItsFormerParent() {
+    long[] wide = story.folder(300, 1);
+    story.commit(draft -> IntStream.range(1, 300).forEach(i -> draft.link(wide[i], wide[i + 1])));
+    story.commit(draft -> draft.write(wide[0]).clear());
+    story.world.runFor(5_000);
+    Supplier<Detachment> detachment = () -> story.ask(() -> story.client.explain(wide[200])).detachment();
+Detachment before = detachment.get();
+
+    rebuild(partitionOf(wide[200]));
+
+    assertThat(before.parent()).isEqualTo(wide[0]);
+assertThat(detachment.get()).isEqualTo(before);
     assertThat(attempts).containsExactly(true);
     story.settle();
   }
