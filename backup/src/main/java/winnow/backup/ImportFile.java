@@ -1,5 +1,6 @@
 package winnow.backup;
 
+import java.util.concurrent.CompletableFuture;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,26 +23,32 @@ public final class ImportFile {
   private final List<String> dangling = new ArrayList<>();
   private final IdSet missing;
   private final IdSet lost = new IdSet();
-  private final Unreached unreached;
+
+  /** Only the end of a load needs it, so the walk goes on beside that. */
+  private final CompletableFuture<Unreached> unreached;
 
   /** The one that is being read, or was last. */
   private ImportReader reader;
 
+  private ScratchGraph graph;
+
   private ImportFile(List<Path> paths, boolean missingAsLost, Progress progress) {
     readers = paths.stream().map(path -> new ImportReader(path, progress)).toList();
     reader = readers.getFirst();
-    try (ScratchGraph graph = new ScratchGraph();
-        ScratchGraph recounted = new ScratchGraph()) {
+    graph = new ScratchGraph();
+    try {
       read(
           "checking",
           placed -> {
             inventory.add(placed);
-            placed.part().object().ifPresent(item -> note(placed, item, graph));
+            placed.part().object().ifPresent(item -> note(placed, item));
           });
       if (inventory.hasReplaced()) {
+        graph.close();
+ graph = new ScratchGraph();
         read(
             "checking the newest objects",
-            inventory.recount(item -> recounted.add(item.id(), item.refs(), item.body().length)));
+            inventory.recount(item -> graph.add(item.id(), item.refs(), item.body().length)));
       }
       lost.removeAll(inventory.reclaimed.among(lost));
       missing = inventory.close();
@@ -52,9 +59,10 @@ public final class ImportFile {
               String.join("\n", dangling) + (restores() ? "\n" + Import.MISSING_AS_LOST : ""));
         }
       }
-      unreached = Unreached.in(inventory.hasReplaced() ? recounted : graph, inventory.defined);
-    } catch (Format.Flaw flaw) {
-      throw reader.failure(flaw);
+      unreached = Unreached.find(graph, inventory.defined);
+    } catch (RuntimeException e) {
+ graph.close();
+      throw e instanceof Format.Flaw flaw ? reader.failure(flaw) : e;
     }
   }
 
@@ -87,7 +95,7 @@ public final class ImportFile {
 
   /** What would be reclaimed, once the import's pause is ended. */
   public Unreached unreached() {
-    return unreached;
+    return unreached.join();
   }
 
   /** The objects that the file gives as having lost their body. */
@@ -130,7 +138,7 @@ public final class ImportFile {
           inventory.reclaimed.without(missing),
           (restores() ? "the database was restored from an export" : Import.IMPORTED)
               + ", and "
-              + unreached.summary());
+              + unreached().summary());
       return settings;
     } catch (TransferFailure e) {
       throw new TransferFailure(
@@ -139,7 +147,7 @@ public final class ImportFile {
     }
   }
 
-  private void note(Format.Placed placed, BulkCalls.Item item, ScratchGraph graph) {
+  private void note(Format.Placed placed, BulkCalls.Item item) {
     graph.add(item.id(), item.refs(), item.body().length);
     if (placed.part() instanceof Part.Lost) {
       lost.add(item.id());

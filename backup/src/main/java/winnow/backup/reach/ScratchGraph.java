@@ -28,7 +28,7 @@ public final class ScratchGraph implements AutoCloseable {
   private static final int REFS = 3;
 
   private final FileChannel file;
-  private final Arena mapping = Arena.ofConfined();
+  private final Arena mapping = Arena.ofShared();
   private final ByteBuffer unwritten = ByteBuffer.allocate(1 << 16).order(ByteOrder.nativeOrder());
   private MemorySegment words = MemorySegment.NULL;
   private long length;

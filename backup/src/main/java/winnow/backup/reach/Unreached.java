@@ -1,5 +1,6 @@
 package winnow.backup.reach;
 
+import java.util.concurrent.CompletableFuture;
 import com.google.common.collect.Comparators;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Comparator;
@@ -23,10 +24,25 @@ public record Unreached(long objects, long bytes, List<Top> tops) {
    */
   public record Top(long id, long objects, long bytes) {}
 
-  /** {@code ids} are those of all the graph's objects. */
-  public static Unreached in(ScratchGraph graph, IdSet ids) {
+  /**
+   * Walks the graph on a thread of its own, and then closes it. Only indexing it, which may fill
+   * the disk, is done before this returns.
+   *
+   * @param ids those of all the graph's objects
+   */
+  public static CompletableFuture<Unreached> find(ScratchGraph graph, IdSet ids) {
     graph.index();
-    IdSet unreached = ids.copy();
+    IdSet all = ids.copy();
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try (graph) {
+            return walk(graph, all);
+          }
+        },
+        Thread.ofPlatform().name("reach").daemon()::start);
+  }
+
+  private static Unreached walk(ScratchGraph graph, IdSet unreached) {
     takeFrom(Ids.ROOT, graph, unreached);
 
     // No start is below an earlier one. So, taken from last to first, those that remain are tops.
