@@ -29,4 +29,6 @@ An export of 2.07 GB with the real mix of bodies took the importer 44 s of CPU, 
 
 Together these took the importer to 35 s, and the stores to 36. What each gained alone was not measured, and other changes to the transport came between the two runs.
 
+With 8M small objects, the walk that finds what the root does not reach was half of the samples of the importer's main thread. Only the end of a load needs it, so it now runs beside the load.
+
 **Not built: shares of one file in several processes,** and stores that forward a batch to each other. The importer still sends three copies, so a link of 10 Gbit/s allows 400 MB/s.

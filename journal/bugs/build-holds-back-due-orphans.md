@@ -12,7 +12,7 @@ To reclaim X, one must know that no live object refers to it. Apart from the ind
 Take a second database that differs only in that Y has referred to X since before the oldest record of the log. The method sees the same in both, so in the second it deletes a reachable object.
 So every live object must be read first, and that reading is what takes a build so long.
 
-The partitions that survive a loss do not help enough. A reference from a lost partition to X is still known, but not whether its holder is alive, and no orphan inside the lost partition can be judged. The sweep limit also needs each commit's whole count.
+The partitions that survive a loss are [kept, which shortens the build](../partial-builds.md), but cannot reclaim meanwhile. A reference from a lost partition to X is still known, but not whether its holder is alive, and no orphan inside the lost partition can be judged. The sweep limit also needs each commit's whole count.
 Only objects that were created during the build have all their referrers in the log. Reclaiming just those would need a second collector, and would leave every older orphan waiting.
 
 ## After an operator's order, a way exists, and we did not build it
@@ -22,6 +22,7 @@ Only objects that were created during the build have all their referrers in the 
 | option | why not |
 | --- | --- |
 | The old copies go on beside the new | The new copies start from a snapshot, and would meet sweeps of objects that their judge has not marked, with ranks and marks of another index. Each collector would run two generations, and the ledger two judges |
+| One new copy of each partition follows the old judge | [It would take all but its rows from the old index](../partial-builds.md#an-operators-rebuild-still-stops-reclaiming) |
 | Reclaim what is due, and only then begin | It would pass the test. Whatever falls due a second later would still wait |
 | Audit first, and build only if that finds a fault | That is `winnow audit`, during which reclaiming does go on |
 

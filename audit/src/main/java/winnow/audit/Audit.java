@@ -45,7 +45,9 @@ final class Audit {
     try (var _ = new Checkpoints(loop, network, topology, marker, Role.STORE, Role.COLLECTOR)) {
       Comparison comparison =
           new Comparison(
-              loop, new CheckpointHolders(loop, network, topology, marker, tuning, _ -> true), Comparison.Depth.VERDICTS);
+              loop,
+              new CheckpointHolders(loop, network, topology, marker, tuning, _ -> true),
+              Comparison.Depth.VERDICTS);
       Verdicts verdicts = comparison.verdicts();
       Mark mark =
           new Mark(loop, newRun(marker, marker, 0), markers(comparison.soundStores()), tuning);
@@ -95,7 +97,9 @@ final class Audit {
     try (var _ = new Checkpoints(loop, network, topology, marker, Role.STORE, Role.COLLECTOR)) {
       var comparison =
           new Comparison(
-              loop, new CheckpointHolders(loop, network, topology, marker, tuning, build::builds), build.isPartial() ? Comparison.Depth.INDEX : Comparison.Depth.COPIES);
+              loop,
+              new CheckpointHolders(loop, network, topology, marker, tuning, build::builds),
+              build.isPartial() ? Comparison.Depth.INDEX : Comparison.Depth.COPIES);
       AuditCalls.Findings findings =
           findings(
               marker,

@@ -1,6 +1,5 @@
 package winnow.audit;
 
-import java.util.function.IntPredicate;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
@@ -10,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -129,7 +129,8 @@ final class CheckpointHolders {
         .toList();
   }
 
-  private List<List<Witness>> gather(Network network, Topology topology, Role role, IntPredicate wanted) {
+  private List<List<Witness>> gather(
+      Network network, Topology topology, Role role, IntPredicate wanted) {
     List<List<Witness>> candidates =
         IntStream.range(0, topology.partitions())
             .mapToObj(

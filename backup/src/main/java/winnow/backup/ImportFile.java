@@ -1,9 +1,9 @@
 package winnow.backup;
 
-import java.util.concurrent.CompletableFuture;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import winnow.backup.reach.ScratchGraph;
 import winnow.backup.reach.Unreached;
@@ -45,7 +45,7 @@ public final class ImportFile {
           });
       if (inventory.hasReplaced()) {
         graph.close();
- graph = new ScratchGraph();
+        graph = new ScratchGraph();
         read(
             "checking the newest objects",
             inventory.recount(item -> graph.add(item.id(), item.refs(), item.body().length)));
@@ -61,7 +61,7 @@ public final class ImportFile {
       }
       unreached = Unreached.find(graph, inventory.defined);
     } catch (RuntimeException e) {
- graph.close();
+      graph.close();
       throw e instanceof Format.Flaw flaw ? reader.failure(flaw) : e;
     }
   }

@@ -1,10 +1,10 @@
 package winnow.backup.reach;
 
-import java.util.concurrent.CompletableFuture;
 import com.google.common.collect.Comparators;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import winnow.model.IdSet;

@@ -1,18 +1,18 @@
 package winnow.collector.index;
 
-import winnow.collector.analyser.Use;
-import java.util.function.LongFunction;
-import java.util.NavigableMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import winnow.collector.analyser.Use;
 import winnow.collector.index.past.Dates;
 import winnow.collector.index.past.Past;
 import winnow.collector.index.trash.Detach;
@@ -211,7 +211,8 @@ public final class Marks {
       Found orphans = mark(size, own, true, List.of());
       found.put(size.commit(), orphans);
       for (Use use : uses.apply(size.commit())) {
-        noteIfTop(use.id(), use.kind() == Use.Kind.CREATED_ADRIFT, use.referrers().dropped(), orphans);
+        noteIfTop(
+            use.id(), use.kind() == Use.Kind.CREATED_ADRIFT, use.referrers().dropped(), orphans);
       }
     }
     inherit(batch.madeUp(), batch.formerParents(), found.headMap(base, true));

@@ -1,9 +1,9 @@
 package winnow.collector.index;
 
-import winnow.collector.analyser.Use;
 import java.util.ArrayList;
 import java.util.List;
 import winnow.collector.analyser.Share;
+import winnow.collector.analyser.Use;
 import winnow.model.IdSet;
 import winnow.model.ReferenceSet;
 import winnow.model.codec.Codec;

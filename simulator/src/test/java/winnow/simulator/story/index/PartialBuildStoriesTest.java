@@ -4,13 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.simulator.story.Story.ROOT;
 
-import winnow.model.message.ExplainCalls.Detachment;
-import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,6 +23,7 @@ import winnow.model.log.JudgeRecord;
 import winnow.model.log.LedgerRecord;
 import winnow.model.log.Notice;
 import winnow.model.log.SweepRecord;
+import winnow.model.message.ExplainCalls.Detachment;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.Order;
 import winnow.simulator.cluster.Layout;
@@ -97,13 +97,14 @@ class PartialBuildStoriesTest {
     story.commit(draft -> IntStream.range(1, 300).forEach(i -> draft.link(wide[i], wide[i + 1])));
     story.commit(draft -> draft.write(wide[0]).clear());
     story.world.runFor(5_000);
-    Supplier<Detachment> detachment = () -> story.ask(() -> story.client.explain(wide[200])).detachment();
-Detachment before = detachment.get();
+    Supplier<Detachment> detachment =
+        () -> story.ask(() -> story.client.explain(wide[200])).detachment();
+    Detachment before = detachment.get();
 
     rebuild(partitionOf(wide[200]));
 
     assertThat(before.parent()).isEqualTo(wide[0]);
-assertThat(detachment.get()).isEqualTo(before);
+    assertThat(detachment.get()).isEqualTo(before);
     assertThat(attempts).containsExactly(true);
     story.settle();
   }
