@@ -29,6 +29,7 @@ abstract sealed class QueuedLoop implements Loop permits ThreadLoop, SocketLoop 
   private static final long BEAT_MS = 50;
   private static final long LONGEST_WAIT_MS = TimeUnit.DAYS.toMillis(36_500);
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+  private static final TimerGrid GRID = TimerGrid.OF_THIS_JVM;
   private static final long ORIGIN = System.nanoTime();
 
   private final Executor blocking;
@@ -37,6 +38,10 @@ abstract sealed class QueuedLoop implements Loop permits ThreadLoop, SocketLoop 
   private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
   private final Queue<Runnable> ready = new ArrayDeque<>();
   private final NavigableSet<Alarm> alarms = new TreeSet<>();
+
+  /** Those of the alarms that cannot wait for the grid. */
+  private final NavigableSet<Alarm> hurried = new TreeSet<>();
+
   private final Queue<Runnable> toOffload = new ArrayDeque<>();
   final Handoffs handoffs = new Handoffs();
   volatile boolean stopped;
@@ -120,7 +125,20 @@ abstract sealed class QueuedLoop implements Loop permits ThreadLoop, SocketLoop 
     requireCurrent();
     Alarm alarm = new Alarm(due, alarmsSet++, task);
     alarms.add(alarm);
-    return () -> alarms.remove(alarm);
+    if (GRID.mustHurry(millis)) {
+      hurried.add(alarm);
+    }
+    return () -> remove(alarm);
+  }
+
+  @Override
+  public long timerSlackMs() {
+    return GRID.spacingMs();
+  }
+
+  private void remove(Alarm alarm) {
+    alarms.remove(alarm);
+    hurried.remove(alarm);
   }
 
   @Override
@@ -174,9 +192,10 @@ abstract sealed class QueuedLoop implements Loop permits ThreadLoop, SocketLoop 
     return !inbox.isEmpty() || !ready.isEmpty();
   }
 
-  /** When the next timer is due, or the largest long. */
+  /** When the next timer must ring, or the largest long. */
   final long nextAlarm() {
-    return alarms.isEmpty() ? Long.MAX_VALUE : alarms.first().due;
+    long latest = alarms.isEmpty() ? Long.MAX_VALUE : GRID.latest(alarms.first().due);
+    return hurried.isEmpty() ? latest : Math.min(latest, hurried.first().due);
   }
 
   private void emptyInbox() {
@@ -189,7 +208,9 @@ abstract sealed class QueuedLoop implements Loop permits ThreadLoop, SocketLoop 
   private void ringAlarms() {
     long now = nanos();
     while (!alarms.isEmpty() && alarms.first().due < now) {
-      alarms.removeFirst().task.run();
+      Alarm alarm = alarms.removeFirst();
+      hurried.remove(alarm);
+      alarm.task.run();
     }
   }
 

@@ -95,6 +95,11 @@ public interface Loop extends Executor {
     sendWhatWaits();
   }
 
+  /** How late a timer may ring on purpose, if the loop has nothing else to do. */
+  default long timerSlackMs() {
+    return 0;
+  }
+
   /**
    * Runs the body in a fiber for ever, with a pause between turns. A turn may end in Unavailable.
    */

@@ -16,6 +16,7 @@ import java.util.jar.JarFile;
 import java.util.stream.Collectors;
 import winnow.model.Role;
 import winnow.platform.SetupFailure;
+import winnow.platform.TimerGrid;
 import winnow.runtime.Heap;
 
 /** The command line of a node's JVM, and how to find the process again. */
@@ -36,6 +37,8 @@ public final class NodeJvm {
   /** A small site's process mostly waits. See journal/one-process.md. */
   private static final List<String> SMALL_WHEN_IDLE =
       List.of(
+          "-D" + TimerGrid.SPACING_MS + "=333",
+          "-XX:TieredStopAtLevel=1",
           "-Xms32m",
           "-XX:+UseG1GC",
           "-XX:+UseCompactObjectHeaders",
