@@ -11,7 +11,7 @@ from typing import Any, NamedTuple
 
 import winnow
 from winnow_zodb.migrate import MigrationError
-from winnow_zodb.migrate._sources import Revision
+from winnow_zodb.migrate._sources import Marks, Revision
 
 
 class Step(enum.IntEnum):
@@ -43,6 +43,10 @@ _TABLES = """
     CREATE INDEX IF NOT EXISTS unverified ON objects (step, serial) WHERE step < 4;
     CREATE TABLE IF NOT EXISTS reached (turn INTEGER PRIMARY KEY, id INTEGER UNIQUE);
     CREATE TABLE IF NOT EXISTS dangling (id INTEGER, target INTEGER);
+    CREATE TABLE IF NOT EXISTS marks (name BLOB PRIMARY KEY, value BLOB);
+    CREATE TABLE IF NOT EXISTS stamps (id INTEGER PRIMARY KEY, serial INTEGER, stamp TEXT);
+    DROP TABLE IF EXISTS new_stamps;
+    CREATE TABLE new_stamps (id INTEGER PRIMARY KEY, serial INTEGER, stamp TEXT);
     DROP TABLE IF EXISTS needed;
     CREATE TABLE needed (turn INTEGER PRIMARY KEY, id INTEGER UNIQUE);
 """
@@ -133,6 +137,39 @@ class Checklist:
         """The first objects that were queued after so many others."""
         query = "SELECT id FROM needed WHERE turn > ? ORDER BY turn LIMIT ?"
         return [id for (id,) in self._run(query, [count, most])]
+
+    def needed_count(self) -> int:
+        return int(self._run("SELECT count(*) FROM needed").fetchone()[0])
+
+    def need_unverified(self) -> None:
+        self._run("INSERT OR IGNORE INTO needed (id) SELECT id FROM objects WHERE step < 4")
+
+    def need_nothing(self) -> None:
+        self._run("DELETE FROM needed")
+
+    def excuse_unneeded(self) -> None:
+        """After a walk of everything. These were packed away, and nothing refers to them."""
+        unneeded = "step < 4 AND id NOT IN (SELECT id FROM needed)"
+        self._run(f"UPDATE objects SET step = ? WHERE {unneeded}", [Step.VERIFIED])
+
+    # The old database, as the last comparison that came to its end found it.
+
+    def stamp(self, id: int, serial: int, stamp: str) -> None:
+        """It counts only once the comparison has ended."""
+        self._run("REPLACE INTO new_stamps VALUES (?, ?, ?)", [id, serial, stamp])
+
+    def stamps(self) -> Iterator[tuple[int, int, str]]:
+        return self._run("SELECT id, serial, stamp FROM stamps")
+
+    def marks(self) -> Marks:
+        return self._run("SELECT name, value FROM marks ORDER BY rowid")
+
+    def keep_marks_and_stamps(self, marks: Marks) -> None:
+        self._run("DELETE FROM marks")
+        self._file.executemany("INSERT INTO marks VALUES (?, ?)", marks)
+        self._run("DELETE FROM stamps WHERE id IN (SELECT id FROM needed)")
+        self._run("REPLACE INTO stamps SELECT * FROM new_stamps")
+        self._run("DELETE FROM new_stamps")
 
     def mark(self) -> Iterator[int]:
         """Walks from the root, and gives each object as it is reached."""

@@ -197,13 +197,15 @@ def _advance(
     last_at_start: int,
     options: argparse.Namespace,
 ) -> None:
+    obstacles = [Step.FAILED] if options.allow_missing_blobs else [Step.FAILED, Step.NO_BLOB]
     if not target.finished:
         migration.catch_up()
     if finishing := options.finish and not target.finished:
         migration.refuse_running_source(last_at_start, vouched=options.clients_stopped)
-        migration.check_finally(with_unreachable=not options.release)
+        migration.check_finally(obstacles, with_unreachable=not options.release)
+    elif not target.finished:
+        migration.check_early()
     # The walk may be long, so the end waits for it only if it could find an obstacle.
-    obstacles = [Step.FAILED] if options.allow_missing_blobs else [Step.FAILED, Step.NO_BLOB]
     if doubtful := not target.finished and any(checklist.span(it)[0] for it in obstacles):
         migration.mark()
         report(checklist, options.work)

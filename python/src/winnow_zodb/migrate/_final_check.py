@@ -3,19 +3,23 @@
 It walks from the root as a site does, with the storage's `load` and `loadBlob` and with ZODB's own
 reading of references, and compares each object with its copy. What differs is copied from that
 reading, and compared with another. An object that still differs is left as failed.
+Every run does this, so that the last one needs to compare only what a `Checkpoint` puts in doubt.
 """
 
 import contextlib
+import math
 
+from ZODB.blob import is_blob_record
 from ZODB.serialize import referencesf
 
 import winnow
 from winnow_zodb._serials import id_of
 from winnow_zodb.migrate import MigrationError
 from winnow_zodb.migrate._checklist import GONE, Checklist, Outcome, Step
+from winnow_zodb.migrate._checkpoint import Checkpoint
 from winnow_zodb.migrate._copying import BATCH_BYTES, BATCH_OBJECTS, Copier
 from winnow_zodb.migrate._progress import Progress
-from winnow_zodb.migrate._sources import Revision, Source
+from winnow_zodb.migrate._sources import CannotTellError, Revision, Source
 from winnow_zodb.migrate._target import Target
 from winnow_zodb.migrate._verifying import Verifier
 
@@ -28,24 +32,61 @@ class FinalCheck:
         self._copier = Copier(source, target, checklist)
         self._verifier = Verifier(source, target, checklist)
 
-    def run(self, *, with_unreachable: bool) -> None:
+    def prepare(self) -> None:
+        """While the site runs."""
+        checkpoint = Checkpoint(self._source, self._target, self._checklist)
+        if self._compare_doubtful(checkpoint):
+            self._compare_all(with_unreachable=True)
+            self._checklist.excuse_unneeded()
+        checkpoint.save()
+        self._checklist.need_nothing()
+        self._checklist.save()
+
+    def run(self, obstacles: list[Step], *, with_unreachable: bool) -> None:
         if not self._source.load(winnow.ROOT).data:
             raise MigrationError("the old database has no root object")
+        reason = self._compare_doubtful(Checkpoint(self._source, self._target, self._checklist))
+        if not reason and any(self._checklist.span(it)[0] for it in obstacles):
+            reason = "some have failed, and only a walk shows whether they are needed"
+        if reason:
+            print(f"Every object is compared, since {reason}.", flush=True)
+            self._compare_all(with_unreachable=with_unreachable)
+
+    def _compare_doubtful(self, checkpoint: Checkpoint) -> str | None:
+        """Or says why that is not enough. It takes their referents too, which may dangle."""
+        try:
+            self._checklist.need(checkpoint.doubtful())
+        except CannotTellError as reason:
+            return str(reason)
+        self._checklist.need_unverified()
+        doubtful = self._checklist.needed_count()
+        with Progress("comparing what has changed", "objects") as progress:
+            self._walk(progress, following=doubtful)
+        return None
+
+    def _compare_all(self, *, with_unreachable: bool) -> None:
+        self._checklist.need_nothing()
         with Progress("comparing", "objects") as progress:
             self._checklist.need([winnow.ROOT])
             self._walk(progress)
             if with_unreachable:
                 for id in self._source.ids():
-                    self._target.reserve(id)
                     self._checklist.need([id])
                 self._walk(progress)
 
-    def _walk(self, progress: Progress) -> None:
+    def _walk(self, progress: Progress, following: float = math.inf) -> None:
+        """Takes the queued objects, and queues the referents of so many of them."""
         batch: list[Revision] = []
         size = 0
         while ids := self._checklist.needed_after(progress.count, 1):
             batch.append(revision := self._source.load(ids[0]))
-            self._checklist.need(self._referents(revision))
+            id, serial, data = revision
+            if data:
+                self._target.reserve(id)
+            if is_blob_record(data):
+                self._checklist.stamp(id, serial, self._source.blob_stamp(id, serial))
+            if progress.count < following:
+                self._checklist.need(self._referents(revision))
             progress.add()
             size += len(revision.data)
             if size >= BATCH_BYTES or len(batch) >= BATCH_OBJECTS:

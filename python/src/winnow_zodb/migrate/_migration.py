@@ -37,9 +37,17 @@ class Migration:
         while work and (left := self._round()) <= work // 2:
             work = left
 
-    def check_finally(self, *, with_unreachable: bool) -> None:
+    def check_early(self) -> None:
         with self._open_source() as source:
-            FinalCheck(source, self._target, self._checklist).run(with_unreachable=with_unreachable)
+            if source.tells_changes:
+                FinalCheck(source, self._target, self._checklist).prepare()
+            else:
+                print("Through ZEO, --finish compares every object. From its Data.fs it need not.")
+
+    def check_finally(self, obstacles: list[Step], *, with_unreachable: bool) -> None:
+        with self._open_source() as source:
+            check = FinalCheck(source, self._target, self._checklist)
+            check.run(obstacles, with_unreachable=with_unreachable)
 
     def refuse_running_source(self, last_at_start: int, *, vouched: bool) -> None:
         """Any commit since the command began shows that something still writes.

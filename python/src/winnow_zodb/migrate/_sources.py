@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any, BinaryIO, NamedTuple, TypeVar
 
+from BTrees.fsBTree import fsBucket
 from ZODB.blob import FilesystemHelper
 from ZODB.FileStorage import FileIterator, FileStorage, packed_version
 from ZODB.POSException import POSKeyError, StorageError
@@ -20,6 +21,7 @@ from winnow_zodb.migrate import MigrationError
 from winnow_zodb.migrate._sql_clients import has_clients
 
 T = TypeVar("T")
+Marks = Iterator[tuple[bytes, bytes]]
 
 # In serials.
 _DAY = 24 * 60 << 32
@@ -32,6 +34,10 @@ _NO_FURTHER_OID = "empty tree", "no key satisfies the conditions"
 
 # How long a server gets to notice that a client has left.
 _LEAVING_SECONDS = 5
+
+
+class CannotTellError(Exception):
+    """Says why it cannot be known which objects have changed."""
 
 
 class Revision(NamedTuple):
@@ -47,6 +53,7 @@ class Source(abc.ABC):
     name: str
     last: int
     """The serial of its last transaction."""
+    tells_changes = True
 
     def revisions(self, first: int, last: int) -> Iterator[Revision]:
         """Oldest first."""
@@ -97,6 +104,22 @@ class Source(abc.ABC):
     @abc.abstractmethod
     def open_blob(self, id: int, serial: int) -> BinaryIO | None: ...
 
+    def blob_stamp(self, id: int, serial: int) -> str:
+        """Changes whenever the blob's file does."""
+        if not (file := self.open_blob(id, serial)):
+            return ""
+        with file:
+            known = os.fstat(file.fileno())
+        return f"{known.st_ino} {known.st_size} {known.st_ctime_ns}"
+
+    def marks(self) -> Marks:
+        """The state of the index that `load` uses, or an earlier one, for `changed_since`."""
+        yield b"last", oid_of(self.last)
+
+    @abc.abstractmethod
+    def changed_since(self, marks: Marks) -> Iterator[int]:
+        """By the storage's own index, and not by its iterator. Raises `CannotTellError`."""
+
     @abc.abstractmethod
     def is_open_elsewhere(self) -> bool:
         """Raises an error if that cannot be known. Nothing may be read afterwards."""
@@ -144,7 +167,7 @@ class Source(abc.ABC):
 
 
 class FileSource(Source):
-    """Only the final check opens a FileStorage, which holds an index of all objects in memory."""
+    """Only a comparison opens a FileStorage, which holds an index of all objects in memory."""
 
     def __init__(self, path: Path, blob_dir: Path | None) -> None:
         if blob_dir and not blob_dir.is_dir():
@@ -174,6 +197,24 @@ class FileSource(Source):
         except BlockingIOError:
             return True
         return False
+
+    def marks(self) -> Marks:
+        """The index has a bucket of places in the file for every 65,536 oids."""
+        storage = self._site_storage()
+        yield b"file", b"%d" % os.fstat(storage._file.fileno()).st_ino
+        yield from ((prefix, it.toString()) for prefix, it in storage._index._data.items())
+
+    def changed_since(self, marks: Marks) -> Iterator[int]:
+        buckets, none = dict(self._site_storage()._index._data), fsBucket()
+        for name, value in marks:
+            if name == b"file":
+                if (name, value) != next(self.marks()):
+                    raise CannotTellError("the old database has been packed or replaced")
+            elif (new := buckets.pop(name, none)).toString() != value:
+                old = fsBucket().fromString(value)
+                yield from (id_of(name + key) for key, at in new.iteritems() if old.get(key) != at)
+                yield from (id_of(name + key) for key in old if key not in new)
+        yield from (id_of(name + key) for name, new in buckets.items() for key in new)
 
     def _site_storage(self) -> Any:
         if self._storage is None:
@@ -231,6 +272,10 @@ class StorageSource(Source):
             path.unlink()
         return file
 
+    def blob_stamp(self, id: int, serial: int) -> str:
+        """One that the server keeps changes only in a transaction."""
+        return "" if self._downloads_blobs else super().blob_stamp(id, serial)
+
     def _site_storage(self) -> Any:
         return self._storage
 
@@ -240,6 +285,11 @@ class StorageSource(Source):
 
 
 class ZeoSource(StorageSource):
+    tells_changes = False
+
+    def changed_since(self, marks: Marks) -> Iterator[int]:
+        raise CannotTellError("a ZEO server cannot list what has changed, as its Data.fs can")
+
     def is_open_elsewhere(self) -> bool:
         return _lasts(lambda: self._storage.server_status()["connections"] > 1)
 
@@ -252,6 +302,16 @@ class RelStorageSource(StorageSource):
     def __init__(self, storage: Any, name: str, downloads_blobs: bool, kind: str) -> None:
         super().__init__(storage, name, downloads_blobs)
         self._kind = kind
+
+    def changed_since(self, marks: Marks) -> Iterator[int]:
+        adapter, last = self._storage._adapter, id_of(dict(marks)[b"last"])
+        table = "current_object" if adapter.keep_history else "object_state"
+
+        def changed(_: object, cursor: Any) -> list[int]:
+            cursor.execute(f"SELECT zoid FROM {table} WHERE tid > {last}")
+            return [id for (id,) in cursor.fetchall()]
+
+        yield from adapter.connmanager.open_and_call(changed)
 
     def is_open_elsewhere(self) -> bool:
         self._storage.close()

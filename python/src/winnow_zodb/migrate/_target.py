@@ -16,11 +16,13 @@ from collections.abc import Iterable, Iterator, Sequence
 
 import winnow
 from winnow import api
+from winnow._snapshots import NEWEST
 from winnow_zodb._bodies import MARKER
 from winnow_zodb._reads import read_all
 from winnow_zodb.migrate import MigrationError, _keeper
 from winnow_zodb.migrate._checklist import Checklist
 from winnow_zodb.migrate._progress import Progress
+from winnow_zodb.migrate._sources import CannotTellError
 
 HIGHEST_OID = 1 << 36
 
@@ -93,6 +95,20 @@ class Target:
     def read(self, ids: Iterable[int]) -> Iterator[api.StoredObject]:
         return read_all(self.client, [self.place_of(id) for id in ids], winnow.Snapshot(0))
 
+    def written_since(self, then: winnow.Snapshot) -> Iterator[int]:
+        """The oids whose copies anyone has written."""
+        try:
+            page = self.client.changes(then, limit=1)
+            while page.commits:
+                ids = set(page.commits[0].written) - {winnow.ROOT}
+                added = [id for id in ids if id > self.end_of_oids]
+                if any(it.version for it in self._versions(added, then)):
+                    raise CannotTellError("something else has written to the cluster")
+                yield from (id % self.end_of_oids for id in ids if id <= self.end_of_oids)
+                page = self.client.changes(page, limit=1)
+        except winnow.SnapshotTooOldError:
+            raise CannotTellError("the last comparison began before the grace window") from None
+
     def finish(self) -> None:
         (real,) = self.read([winnow.ROOT])
         if not real.data:
@@ -109,9 +125,11 @@ class Target:
         )
         self.finished = True
 
-    def _versions(self, ids: Sequence[int]) -> Iterator[api.StoredObject]:
+    def _versions(
+        self, ids: Sequence[int], at: winnow.Snapshot = NEWEST
+    ) -> Iterator[api.StoredObject]:
         for start in range(0, len(ids), _IDS_A_CALL):
-            yield from self.client.versions(ids[start : start + _IDS_A_CALL]).objects
+            yield from self.client.versions(ids[start : start + _IDS_A_CALL], at=at).objects
 
     def _commit(self, writes: Sequence[api.Write], pieces: Sequence[api.Write] = ()) -> None:
         """Each rewrites the root, so a killed run's commit cannot land after one of this run."""
