@@ -10,15 +10,13 @@ import subprocess
 import sys
 import urllib.parse
 from collections.abc import Iterator
-from datetime import timedelta
 from pathlib import Path
 
 import pytest
-from cluster import CHECKOUT, run, until, window
+from cluster import CHECKOUT, run, until
 from transaction import TransactionManager
 from ZODB.POSException import UndoError
 
-import winnow
 from storage.databases import Databases
 
 PROGRAMS = Path(sys.executable).parent
@@ -120,58 +118,73 @@ def test_a_deleted_folder_is_undone_deleted_again_and_leaves_the_disk(
     assert (audit.missed_orphans, audit.dangling_references, audit.index_mismatches) == (0, 0, 0)
 
 
-def link_again(home: Path, oid: int | None) -> str:
-    (script,) = re.findall(r"```python\n(.*?)```", MANUAL.read_text(), re.DOTALL)
-    (home / "link_again.py").write_text(script.replace("OID = None", f"OID = {oid}"))
-    return run(PROGRAMS / "zconsole", "run", "etc/zope.conf", "link_again.py", cwd=home)
+def admin(home: Path, command: str, *words: object) -> str:
+    given = [str(it) for it in (PROGRAMS / "winnow-zodb", command, "etc/zope.conf", *words)]
+    ended = subprocess.run(given, cwd=home, capture_output=True, text=True)
+    assert "Traceback" not in ended.stderr
+    assert (ended.returncode != 0) == ("winnow-zodb: " in ended.stderr)
+    return ended.stderr if ended.returncode else ended.stdout
 
 
-@pytest.mark.parametrize("kept_by", ["hold", "pause"])
-def test_the_manuals_script_links_a_folder_that_no_undo_brings_back(
-    kept_by: str, databases: Databases, tmp_path: Path
+@pytest.mark.timeout(900)
+def test_the_trash_lists_and_restores_what_no_undo_brings_back(
+    databases: Databases, tmp_path: Path
+) -> None:
+    db = databases.db()
+    with zope(tmp_path, databases.cluster.folder) as site:
+        site.submit("/manage_addProduct/BTreeFolder2/manage_addBTreeFolder", {"id": "site"})
+        site.submit("/site/manage_addProduct/OFSP/manage_addOrderedFolder", {"id": "press"})
+        for name in "a", "b", "c":
+            site.upload(f"/site/press/{name}", name.encode())
+        site.submit("/site/manage_addFolder", {"id": "draft"})
+        site.submit("/site/press/manage_delObjects", {"ids:list": "b"})
+        site.submit("/site/manage_renameObject", {"id": "press", "new_id": "news"})
+        site.submit("/site/manage_renameObject", {"id": "draft", "new_id": "final"})
+        site.submit("/site/manage_delObjects", {"ids:list": "news"})
+        site.submit("/site/manage_addFolder", {"id": "news"})
+        site.upload("/site/news/later", b"later")
+        with pytest.raises(UndoError), TransactionManager() as transaction:
+            db.undo(db.undoLog()[1]["id"], transaction)
+
+        listed = [line.split()[-2:] for line in admin(tmp_path, "trash").splitlines()[1:]]
+        assert listed == [["admin", "/site/news"], ["admin", "/site/press/b"]]
+
+        assert "restore that first" in admin(tmp_path, "restore", "/site/press/b")
+        assert "rename that first" in admin(tmp_path, "restore", "/site/news")
+        site.submit("/site/manage_renameObject", {"id": "news", "new_id": "later"})
+        assert "with 2 items" in admin(tmp_path, "restore", "/site/news")
+        assert "Restored /site/news/b" in admin(tmp_path, "restore", "/site/press/b")
+
+        assert site.call("GET", "/site/news/b") == (200, b"b")
+        assert site.call("GET", "/site/later/later") == (200, b"later")
+        listing = site.call("GET", "/site/news/manage_main")[1].decode()
+        assert re.findall(r'name="ids:list"[^>]*value="(.)"', listing) == ["a", "b", "c"]
+        assert len(admin(tmp_path, "trash").splitlines()) == 1
+        site.submit("/manage_delObjects", {"ids:list": "site"})
+
+
+@pytest.mark.timeout(900)
+def test_a_folder_that_a_pause_has_kept_past_the_window_is_restored_by_its_oid(
+    databases: Databases, tmp_path: Path
 ) -> None:
     client, db = databases.client, databases.db()
-    # The script goes through all of the window, where earlier tests have left other roots.
-    databases.end_window_until(lambda: not db.undoLog())
     with zope(tmp_path, databases.cluster.folder) as site:
-        site.submit("/manage_addFolder", {"id": "Plone"})
-        site.submit("/Plone/manage_addFolder", {"id": "press"})
-        site.upload("/Plone/press/report.bin", b"annual")
-        before = client.read([])
-        site.submit("/Plone/manage_delObjects", {"ids:list": "press"})
-        deletion = db.undoLog()[0]["id"]
-        site.upload("/Plone/later.bin", b"later")
-        with pytest.raises(UndoError), TransactionManager() as transaction:
-            db.undo(deletion, transaction)
-
-        if kept_by == "hold":
-            client.operator.add_hold("rescue", timedelta(days=1))
-            databases.callback(client.operator.release_hold, "rescue")
-        else:
-            client.operator.pause("rescue")
-            databases.callback(client.operator.resume)
+        site.submit("/manage_addFolder", {"id": "press"})
+        site.upload("/press/report.bin", b"annual")
+        site.submit("/manage_delObjects", {"ids:list": "press"})
+        deletion = int(db.undoLog()[0]["id"])
+        site.upload("/later.bin", b"later")
+        client.operator.pause("rescue")
+        databases.callback(client.operator.resume)
 
         def tops() -> list[int]:
             rows = client.operator.preview().subtrees
-            return [it.top for it in rows if it.counted and it.detached_by == int(deletion)]
+            return [it.top for it in rows if it.counted and it.detached_by == deletion]
 
-        def has_left_the_window() -> bool:
-            try:
-                client.read([winnow.ROOT], at=before)
-            except winnow.SnapshotTooOldError:
-                return True
-            return False
+        databases.end_window_until(lambda: not db.undoLog() and tops())
+        (oid,) = tops()
 
-        with window(client, 0.1):
-            if kept_by == "hold":
-                listed = link_again(tmp_path, None)
-                (oid,) = re.findall(rf"OID = (\d+) was removed by {int(deletion)}", listed)
-            else:
-                until(has_left_the_window)
-                until(tops)
-                (oid,) = tops()
-            link_again(tmp_path, int(oid))
-
-        assert site.call("GET", "/Plone/press/report.bin") == (200, b"annual")
-        assert site.call("GET", "/Plone/later.bin") == (200, b"later")
-        site.submit("/manage_delObjects", {"ids:list": "Plone"})
+        assert "Not restored: its place" in admin(tmp_path, "restore", "/press", f"--oid={oid}")
+        assert site.call("GET", "/press/report.bin") == (200, b"annual")
+        assert site.call("GET", "/later.bin") == (200, b"later")
+        site.submit("/manage_delObjects", {"ids:list": "press"})
