@@ -13,7 +13,7 @@ Now every run makes the whole comparison or brings it up to date, and each side 
 | A blob's file, as when a copy of the folder was still under way | Its inode, size and time of change | An `open` and a `stat` for each blob |
 | A copy in the cluster, whoever wrote it | The change feed | By the changes |
 
-Whatever those name is loaded and compared as before, with the objects that it refers to. The test blinds the iterator altogether, and the copy still comes out equal.
+Whatever those name is loaded and compared as before, with any object that it refers to and the old database lacks. The test blinds the iterator altogether, and the copy still comes out equal.
 After a pack, past the window, after a stranger's write to a blob's piece, or with a failed object in the way, the old whole comparison runs, and says why.
 
 ## What is left

@@ -138,9 +138,6 @@ class Checklist:
         query = "SELECT id FROM needed WHERE turn > ? ORDER BY turn LIMIT ?"
         return [id for (id,) in self._run(query, [count, most])]
 
-    def needed_count(self) -> int:
-        return int(self._run("SELECT count(*) FROM needed").fetchone()[0])
-
     def need_unverified(self) -> None:
         self._run("INSERT OR IGNORE INTO needed (id) SELECT id FROM objects WHERE step < 4")
 

@@ -7,7 +7,6 @@ Every run does this, so that the last one needs to compare only what a `Checkpoi
 """
 
 import contextlib
-import math
 
 from ZODB.blob import is_blob_record
 from ZODB.serialize import referencesf
@@ -53,15 +52,14 @@ class FinalCheck:
             self._compare_all(with_unreachable=with_unreachable)
 
     def _compare_doubtful(self, checkpoint: Checkpoint) -> str | None:
-        """Or says why that is not enough. It takes their referents too, which may dangle."""
+        """Or says why that is not enough. It also takes the references that dangle from them."""
         try:
             self._checklist.need(checkpoint.doubtful())
         except CannotTellError as reason:
             return str(reason)
         self._checklist.need_unverified()
-        doubtful = self._checklist.needed_count()
         with Progress("comparing what has changed", "objects") as progress:
-            self._walk(progress, following=doubtful)
+            self._walk(progress, only_dangling=True)
         return None
 
     def _compare_all(self, *, with_unreachable: bool) -> None:
@@ -74,8 +72,7 @@ class FinalCheck:
                     self._checklist.need([id])
                 self._walk(progress)
 
-    def _walk(self, progress: Progress, following: float = math.inf) -> None:
-        """Takes the queued objects, and queues the referents of so many of them."""
+    def _walk(self, progress: Progress, *, only_dangling: bool = False) -> None:
         batch: list[Revision] = []
         size = 0
         while ids := self._checklist.needed_after(progress.count, 1):
@@ -85,8 +82,10 @@ class FinalCheck:
                 self._target.reserve(id)
             if is_blob_record(data):
                 self._checklist.stamp(id, serial, self._source.blob_stamp(id, serial))
-            if progress.count < following:
-                self._checklist.need(self._referents(revision))
+            referents = self._referents(revision)
+            self._checklist.need(
+                it for it in referents if not (only_dangling and self._source.load(it).data)
+            )
             progress.add()
             size += len(revision.data)
             if size >= BATCH_BYTES or len(batch) >= BATCH_OBJECTS:

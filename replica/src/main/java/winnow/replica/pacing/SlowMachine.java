@@ -74,7 +74,8 @@ public final class SlowMachine {
   private void beat(long dueMs) {
     long nowMs = loop.millis();
     lostMs =
-        Math.clamp(lostMs + Math.clamp(nowMs - dueMs, 0, MOST_COUNTED_MS) - TOLERATED_MS, 0, SLOW_AT_MS);
+        Math.clamp(
+            lostMs + Math.clamp(nowMs - dueMs, 0, MOST_COUNTED_MS) - TOLERATED_MS, 0, SLOW_AT_MS);
     if (lostMs == SLOW_AT_MS) {
       if (!slow) {
         LOG.warn("This node's machine is slow, so it leaves what work it can to other collectors");
