@@ -31,20 +31,30 @@ The rest was spread over what every copy does by the clock: ticks, reports, the 
 ## What was changed
 
 A crowded machine drifts by more than most of these gain. So each figure is that of the threads or frames which only that change touches, from one profile before and one after.
+For the ledger at 1,500 a second, the first profile is scaled by the log's writer, which no change touches.
 
 | change | gain by itself, µs a transaction |
 | --- | --- |
 | [A floor under G1's young generation](jvm-settings.md#a-floor-under-the-young-generation) | 7 or more for each store, and 9 for each gateway, at saturation |
-| A follower hears only every 25 ms how far the log has committed, and tells its term from the socket thread | The ledger's loops, 194 to 133, and the threads that apply, 59 to 28, at 1,500/s |
-| A follower finishes an append on the loop that answers it (`Completions`) | Ratis's pool, 45 to 0 |
-| The leader's appends have their own sockets, on their loop's thread | Socket threads, 245 to 178, with the terms above. That loop rose from 172 to 189, with the pool's work |
+| A follower hears only every 25 ms how far the log has committed, and tells its term from the socket thread | The ledger's loops, 170 to 133, and the threads that apply, 52 to 28, at 1,500/s |
+| A follower finishes an append on the loop that answers it (`Completions`) | Ratis's pool, 40 to 0 |
+| The leader's appends have their own sockets, on their loop's thread | Socket threads, 215 to 178, with the terms above. But that loop rose from 151 to 189, with the pool's work. So these three rows gain about 100 in all |
 | A feed that nobody pulls from keeps its ten seconds as bytes, and relays get the log's own bytes | Not measured apart from the young generation |
 | On a full machine, batches leave up to 8 ms apart and rounds up to 4 (`Spacing`) | Not measured apart. It needs over 2,000 commits a second |
-| A gateway's lanes call up to 80 stores on their own connections | GATEWAYS |
-| The slower follower's answer wakes no thread of Ratis | LEADER |
-| Drops are listed by plain loops, and a cached row is replaced in place | SMALL |
+| A gateway's lanes call up to 80 stores on their own connections | Their socket threads, 87 to 8 at 1,500/s. The second run also read the stores several times less often |
+| Drops are listed by plain loops, and a cached row is replaced in place | About 6 each, at 1,500/s |
 
-TOTALS
+These are single runs of `tools/peers`, one after another, on four cores that the client shares. The machine's load was 100 to 130. "Now" lacks the last two rows above.
+
+| | transactions a second | servers' µs each | at 1,000 a second: µs | p50, ms | p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| 0.4.0 | 2,349 | 1,550 | 3,382 | 28 | 70 |
+| now | 5,127 | 618 | 2,631 | 9.4 | 42 |
+| etcd 3.7.4 | 3,488 | 710 | 2,253 | 8.6 | 54 |
+| PostgreSQL 15 | 5,135 | 572 | 1,215 | 3.2 | 50 |
+
+On six cores, `7a6f71dd` took 901 µs at saturation, and the version with all rows 611 to 687 in four runs. Those were 40 minutes apart, and the first was partly sampled. **The target of 400 µs is missed.**
+The default window, TLS and a database larger than the caches were not measured.
 
 ## Tried or weighed, and dropped
 
@@ -55,13 +65,27 @@ TOTALS
 | Sending the second follower its entries late, in groups | A third of a batch's cost, by count. But the third copy would come late, and no longer cover a slow fsync |
 | Finishing an append on the log's own writer | One wake-up less. But that takes the log's lock, which an append may hold while it waits for the writer |
 | The ledger's loop on its sockets | It is the one thread that cannot be spread, and would take on all the system calls |
+| Not telling Ratis of the slower follower's answer | Built, in `7b9ef7c9`. Its event thread gained no more than the machine's drift |
 | Leaving out Ratis's metrics | 21 µs at 1,500 a second, for a registry of our own |
 
 **A wrong guess.** We expected one or two large items to be left in the stores and collectors. There are dozens of 1%, and most of them are cache misses.
 
 ## The interfaces
 
-INTERFACES
+`python/benchmarks/interfaces.py` makes the same transaction from eight workers, each on its own objects. These are runs of 6 or 8 s on one warm cluster, on six busy cores. JSON and gRPC are Python's `http.client` and `grpcio`.
+
+| | a second | client, µs each | gateways | ledger | stores | collectors |
+| --- | --- | --- | --- | --- | --- | --- |
+| Python client, two runs | 1,133; 1,207 | 627; 618 | 387; 368 | 1,128; 902 | 197; 171 | 375; 258 |
+| Java client | 856 | 409 | 327 | 1,203 | 195 | 237 |
+| gRPC | 714 | 1,589 | 530 | 1,879 | 287 | 479 |
+| JSON | 674 | 1,167 | 571 | 1,521 | 284 | 465 |
+| ZODB, two runs | 423; 417 | 2,369; 2,264 | 1,091; 1,231 | 2,900; 3,751 | 863; 875 | 764; 785 |
+
+With so few callers, a batch holds two or three commits, so the ledger costs most in every row. The encodings hardly matter.
+**ZODB is the worst, at about three times the Python client, and that gap is still open.** It writes to the log twice, for its vote and its finish, and a prepare first asks the ledger whether it is a renewal.
+As we read it, the stores cost more because ZODB reads from its own cache: the gateway has seen none of the objects, and must ask a store that then hurries.
+A gateway could remember what it prepared until the finish. But the index would then depend on that memory being right, so it needs the simulator's scrutiny first.
 
 ## An idle site
 

@@ -72,7 +72,6 @@ final class DirectAppends {
   private long turnEndsAtMs;
   private long toldCommit = RaftLog.INVALID_LOG_INDEX;
   private long tellAtMs;
-  private long reportAtMs;
   private int inFlight;
   private boolean awaitsUnordered;
 
@@ -188,12 +187,7 @@ final class DirectAppends {
     awaitsUnordered &= inFlight > 0;
     follower.updateLastRpcResponseTime();
     appender.getLeaderState().onFollowerCommitIndex(follower, reply.getFollowerCommit());
-    // The slower follower's answer commits nothing. Ratis needs it only to see a newcomer catch up.
-    boolean matters =
-        reply.getMatchIndex() > appender.getRaftLog().getLastCommittedIndex()
-            || loop.millis() >= reportAtMs;
-    if (follower.updateMatchIndex(reply.getMatchIndex()) && matters) {
-      reportAtMs = loop.millis() + NEWS_OF_COMMITS_MS;
+    if (follower.updateMatchIndex(reply.getMatchIndex())) {
       appender.getLeaderState().onFollowerSuccessAppendEntries(follower);
     }
   }
