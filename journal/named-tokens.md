@@ -38,9 +38,12 @@ The note is the commit's metadata, which ZODB already fills, so no request gaine
 | By name or parent | The ledger finds the commits, and the collectors weigh only those. The index stores no names | The newest 10,000 matches among about 50 million commits |
 | By an orphan's id | `explain` gives its commit | |
 | Newest first | Each partition reads its commits backward in stretches, which it fits to their density | A page |
-| Most bytes first | No row holds a detach's bytes, since a verdict reads no sizes. Each partition weighs its commits, those with the most objects first | 500,000 objects |
+| Most bytes first | No row holds a detach's bytes, since a verdict reads no sizes. Each partition weighs its commits, first those with the 1,024 largest bodies that it remembers, then those with the most objects | 500,000 objects |
 
 Past a bound the answer says that it is incomplete. **An exact order by bytes for any trash would need an index row for each detach**, which every detaching commit would pay for. So the page polls by objects unless asked, and only the command begins with bytes.
+The first version went by objects alone, and so came to one large file last: the very fault that it was to mend, once the trash was past the bound. The largest bodies are now noted in memory as they are marked.
+
+With 119,586 detaches of 299,108 objects on one collector, a page took 0.07 s by time, 0.11 s by parent, 0.41 s by name and 1.2 s by bytes.
 
 ## Bytes in the status
 

@@ -1,5 +1,6 @@
 package winnow.cli.operator;
 
+import java.nio.file.NoSuchFileException;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -148,6 +149,8 @@ public final class TokenCommand {
       try {
         byte[] text = Files.readAllBytes(TrustedPaths.require(file));
         list = (ListTokensReply) JsonReader.read(text, ListTokensReply.getDefaultInstance());
+      } catch (NoSuchFileException _) {
+        return screen.refuse("there is no file " + file);
       } catch (IOException | Rejection e) {
         return screen.refuse(file + " cannot be read as a 'token list --json': " + e.getMessage());
       }

@@ -1,5 +1,7 @@
 package winnow.collector.explain;
 
+import com.google.common.collect.Iterators;
+import java.util.Set;
 import com.google.common.collect.Comparators;
 import com.google.common.primitives.Longs;
 import java.util.ArrayList;
@@ -179,13 +181,18 @@ public final class TrashService {
           .flatMap(commit -> trash.find(commit).stream())
           .iterator();
     }
-    return Stream.iterate(
-            trash.largest(Cursor.START, question.since(), DETACHES_A_TURN),
-            some -> !some.isEmpty(),
-            some ->
-                trash.largest(Cursor.at(some.getLast().size()), question.since(), DETACHES_A_TURN))
-        .flatMap(List::stream)
-        .iterator();
+    Set<Long> first = index.marks().totals().largest().commits();
+    Iterator<List<Detach>> byObjects =
+        Stream.iterate(
+                trash.largest(Cursor.START, question.since(), DETACHES_A_TURN),
+                some -> !some.isEmpty(),
+                some -> trash.largest(Cursor.at(some.getLast().size()), question.since(), DETACHES_A_TURN))
+            .iterator();
+    return Iterators.concat(
+        first.stream().flatMap(commit -> trash.find(commit).stream()).iterator(),
+        Iterators.filter(
+            Iterators.concat(Iterators.transform(byObjects, List::iterator)),
+            detach -> !first.contains(detach.commit())));
   }
 
   private boolean waits(Detach detach) {

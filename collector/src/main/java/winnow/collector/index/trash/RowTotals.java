@@ -21,6 +21,7 @@ public final class RowTotals {
   private final Rows stored;
   private final long largeObjects;
   private final Gauge smallBytes;
+  private final LargestBodies largest = new LargestBodies();
   private Totals all = Totals.NONE;
   private Totals ofLargeCommits = Totals.NONE;
   private boolean changed;
@@ -43,6 +44,10 @@ public final class RowTotals {
     return all;
   }
 
+  public LargestBodies largest() {
+ return largest;
+}
+
   public Totals ofLargeCommits() {
     return ofLargeCommits;
   }
@@ -55,6 +60,7 @@ public final class RowTotals {
   /** Adds an object, or takes it out if {@code sign} is -1. */
   public void count(long id, Mark mark, long bytes, int sign) {
     Totals change = of(id, mark, bytes).times(sign);
+    largest.count(id, mark.commit(), bytes, sign);
     all = all.plus(change);
     if (mark.size().objects() >= largeObjects) {
       ofLargeCommits = ofLargeCommits.plus(change);

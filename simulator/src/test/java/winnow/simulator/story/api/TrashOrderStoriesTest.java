@@ -45,7 +45,9 @@ class TrashOrderStoriesTest {
     }
     assertThat(page(Sort.TIME, only, Cursor.START, 500_000).totals().bytes())
         .isEqualTo(some.stream().mapToLong(Detach::bytes).sum());
-    assertThat(page(Sort.BYTES, new IdSet(), Cursor.START, 100).complete()).isFalse();
+    Pending partial = page(Sort.BYTES, new IdSet(), Cursor.START, 100);
+    assertThat(partial.complete()).isFalse();
+    assertThat(partial.subtrees().getFirst().bytes()).isEqualTo(200_000);
   }
 
   private void detach(int objects, int bodyBytes) {
