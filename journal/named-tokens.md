@@ -22,6 +22,20 @@ An independent tester (a model) needed 86 presses to find one small folder in a 
 - The caller makes the token and sends its hash. A repeated order is then the same order, and no log of a gateway or the ledger can hold the text.
 - A restore brings no tokens, since a backup's list would revive those revoked after it. `token import` carries a list over on purpose.
 
+### What it costs
+
+Seven nodes shared three cores of a crowded machine. The cluster had 10,005 named tokens, and took 800 transactions a second, each a read and a commit. Runs of 15 s alternated, after one to warm up.
+
+| microseconds of CPU a transaction | shared token | named token |
+| --- | --- | --- |
+| Both gateways | 471, 454, 465 | 420, 473, 510 |
+| Three ledger members | 1,137, 1,213, 965 | 1,167, 1,305, 1,249 |
+
+The ledger does the same work for both, so its row shows how noisy this is. Both columns record a name. Timed by itself, noting and encoding a commit's entry takes a member 0.2 to 0.4 µs, and 25 bytes before compression. No run compared whole programs from before and after.
+Adding 10,000 tokens took 136 s, since each is an order of its own.
+
+Four clients made 300 commits a second while one's token was revoked. The two gateways refused it after 0.14 and 0.19 s. Then the leader and another member were frozen for 8 s, and later a gateway for 6 s. The other three clients saw no failure in 18,597 commits. The frozen gateway's first answer refused a token that had been revoked meanwhile.
+
 ## Who did what
 
 The name is text in the commit's record, and reaches no partition. A number would be shorter, but would need every name kept for ever.

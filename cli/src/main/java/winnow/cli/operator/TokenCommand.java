@@ -1,9 +1,9 @@
 package winnow.cli.operator;
 
-import java.nio.file.NoSuchFileException;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;

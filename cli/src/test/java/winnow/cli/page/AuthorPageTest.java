@@ -57,6 +57,7 @@ class AuthorPageTest extends OperatorsPage {
       page.photograph("author");
       page.click("#rescues [name=undo]");
       confirm("The commit is undone");
+      page.click("#close");
       winnow("token", "revoke", "intern");
       SharedCluster.await("the token is refused", () -> isRefused(intern));
       assertThat(winnow("log", "--by", "operator"))

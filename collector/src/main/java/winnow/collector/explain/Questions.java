@@ -108,7 +108,8 @@ final class Questions {
    * Asks what is left of each commit after one. No index has that, so it reads their rows.
    *
    * @param only unless it is empty, just these commits
-   * @param mostObjects it stops after so many. It begins with the commits that orphaned the largest bodies, and then the most objects
+   * @param mostObjects it stops after so many. It begins with the commits that orphaned the largest
+   *     bodies, and then the most objects
    * @param most it gives only so many, with the most bytes
    */
   @RequestId(0x4fa81e65d03c7b92L)

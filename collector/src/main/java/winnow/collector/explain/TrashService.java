@@ -1,14 +1,14 @@
 package winnow.collector.explain;
 
-import com.google.common.collect.Iterators;
-import java.util.Set;
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Iterators;
 import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import winnow.collector.explain.Questions.Load;
@@ -186,7 +186,9 @@ public final class TrashService {
         Stream.iterate(
                 trash.largest(Cursor.START, question.since(), DETACHES_A_TURN),
                 some -> !some.isEmpty(),
-                some -> trash.largest(Cursor.at(some.getLast().size()), question.since(), DETACHES_A_TURN))
+                some ->
+                    trash.largest(
+                        Cursor.at(some.getLast().size()), question.since(), DETACHES_A_TURN))
             .iterator();
     return Iterators.concat(
         first.stream().flatMap(commit -> trash.find(commit).stream()).iterator(),

@@ -45,8 +45,8 @@ public final class RowTotals {
   }
 
   public LargestBodies largest() {
- return largest;
-}
+    return largest;
+  }
 
   public Totals ofLargeCommits() {
     return ofLargeCommits;

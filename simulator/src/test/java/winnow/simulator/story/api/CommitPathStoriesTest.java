@@ -21,6 +21,7 @@ import winnow.model.message.Order;
 import winnow.model.message.Request;
 import winnow.model.message.Status;
 import winnow.model.message.StoreCalls;
+import winnow.model.message.TokenCalls;
 import winnow.runtime.Promise;
 import winnow.runtime.Unavailable;
 import winnow.simulator.cluster.Node;
@@ -136,6 +137,11 @@ class CommitPathStoriesTest {
   @Test
   void aDeposedLeaderThatIsUnawareGivesReadersNoPosition() {
     isRefusedByADeposedLeader(new LedgerCalls.GetNewest());
+  }
+
+  @Test
+  void aDeposedLeaderThatIsUnawareVouchesForNoToken() {
+    isRefusedByADeposedLeader(new TokenCalls.GetChanges(0));
   }
 
   private void isRefusedByADeposedLeader(Request<?> question) {
