@@ -101,7 +101,7 @@ abstract sealed class QueuedLoop implements Loop permits ThreadLoop, SocketLoop 
 
   @Override
   public Timer after(long millis, Runnable task) {
-    return at(dueAfter(millis), task);
+    return at(dueAfter(millis), millis, task);
   }
 
   /** Regular turns end their pauses on a common beat, so that one wake-up serves them all. */
@@ -113,7 +113,7 @@ abstract sealed class QueuedLoop implements Loop permits ThreadLoop, SocketLoop 
     }
     long beat = TimeUnit.MILLISECONDS.toNanos(BEAT_MS);
     Promise<Boolean> ended = new Promise<>();
-    at((dueAfter(millis) + beat / 2) / beat * beat, () -> ended.complete(true));
+    at((dueAfter(millis) + beat / 2) / beat * beat, millis, () -> ended.complete(true));
     ended.await();
   }
 
@@ -121,7 +121,7 @@ abstract sealed class QueuedLoop implements Loop permits ThreadLoop, SocketLoop 
     return nanos() + TimeUnit.MILLISECONDS.toNanos(Math.clamp(millis, 0, LONGEST_WAIT_MS));
   }
 
-  private Timer at(long due, Runnable task) {
+  private Timer at(long due, long millis, Runnable task) {
     requireCurrent();
     Alarm alarm = new Alarm(due, alarmsSet++, task);
     alarms.add(alarm);
