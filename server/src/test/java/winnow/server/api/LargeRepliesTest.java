@@ -79,7 +79,9 @@ class LargeRepliesTest {
                 .connect();
         var callers = Executors.newVirtualThreadPerTaskExecutor()) {
       var root = Write.newBuilder().addRefs(7).setData(ByteString.copyFrom(new byte[parentBytes]));
-      client.commit(CommitRequest.newBuilder().setRequestId("a").addWrites(root).build());
+      var child = Write.newBuilder().setId(7);
+      client.commit(
+          CommitRequest.newBuilder().setRequestId("a").addWrites(root).addWrites(child).build());
       gateway.database.stallReadBodies();
       var relinks =
           Stream.generate(() -> callers.submit(() -> client.operator().relink(7, 0)))

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import winnow.gateway.Rescues;
 import winnow.model.message.Api;
@@ -17,6 +18,13 @@ class RelinksTest {
 
   @AutoClose private final ScriptedDatabase database = new ScriptedDatabase();
   private final Order.Ticket ticket = database.newTicket();
+
+  @BeforeEach
+  void createTheChild() {
+    var put = new Api.Put(CHILD, 0, new long[0], new byte[0]);
+    database.commit(new Api.Transaction("create", List.of(put), List.of()));
+    database.commits.clear();
+  }
 
   @Test
   void anAttemptThatItsTwinOvertakesGivesTheTwinsTid() {

@@ -236,6 +236,18 @@ public final class ScriptedDatabase implements Database, Loop, AutoCloseable {
 
   @Override
   public Optional<Api.Snapshot> readWithin(long[] ids, long at, HistoryId history, long maxBytes) {
+    Api.Snapshot found = versions(ids, at, history);
+    long bytes =
+        found.objects().stream().mapToLong(it -> Write.bytes(it.refs(), it.body().length)).sum();
+    if (bytes > maxBytes) {
+      return Optional.empty();
+    }
+    afterRead.run();
+    return Optional.of(found);
+  }
+
+  @Override
+  public Api.Snapshot versions(long[] ids, long at, HistoryId history) {
     histories.add(history);
     enter();
     beforeRead.run();
@@ -246,18 +258,7 @@ public final class ScriptedDatabase implements Database, Loop, AutoCloseable {
         id -> new StoreCalls.Stored(id, StoreCalls.State.ABSENT, 0, new long[0], new byte[0]);
     List<StoreCalls.Stored> found =
         Arrays.stream(ids).mapToObj(id -> objects.getOrDefault(id, absent.apply(id))).toList();
-    long bytes = found.stream().mapToLong(it -> Write.bytes(it.refs(), it.body().length)).sum();
-    if (bytes <= maxBytes) {
-      afterRead.run();
-    }
-    return bytes > maxBytes
-        ? Optional.empty()
-        : Optional.of(new Api.Snapshot(at == 0 ? tid : at, found));
-  }
-
-  @Override
-  public Api.Snapshot versions(long[] ids, long at, HistoryId history) {
-    return readWithin(ids, at, history, Long.MAX_VALUE).orElseThrow();
+    return new Api.Snapshot(at == 0 ? tid : at, found);
   }
 
   @Override
