@@ -348,7 +348,7 @@ final class Mutants {
           new Mutant("order_once", never(ORDERS, "earlier.nonce() == ticket.nonce()")),
           new Mutant(
               "hold_stops_sweeps",
-              swap(SWEEPS, "state.held() || state.position() < stoppedAt", "false")),
+              swap(SWEEPS, "held = state.held() || state.position() < stoppedAt", "held = false")),
           new Mutant(
               "silent_lag",
               swap("ledger/leader/status/Lags", "hasAged ? reportAgeMs", "true ? reportAgeMs")));
