@@ -1,8 +1,6 @@
 package winnow.store.objects;
 
 import it.unimi.dsi.fastutil.HashCommon;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import winnow.model.IdSet;
@@ -125,8 +123,8 @@ public final class Headers {
   }
 
   /**
-   * For a caller that goes through ascending ids: fetches the pages from this one on, by one scan
-   * if they are dense. Its misses would not look in order, with other callers' between them.
+   * For a caller that goes through ascending ids: if they are dense from this one on, fetches their
+   * pages by one scan. Its misses would not look in order, with other callers' between them.
    */
   public void expect(long[] ids, int next) {
     expect(ids, next, READ_AHEAD_PAGES);
@@ -142,39 +140,17 @@ public final class Headers {
     if (isCached(number) || rows.isCold()) {
       return;
     }
-    if (isDense(ids, next)) {
-      readAhead(number, mostPages);
-    } else if (ids.length - next >= READ_AHEAD_PAGES) {
-      readScattered(ids, next);
-    }
-  }
-
-  private static boolean isDense(long[] ids, int next) {
-    long end = HeaderPage.numberOf(ids[next]) + READ_AHEAD_PAGES;
     int wanted = 1;
     for (int i = next + 1; i < ids.length && wanted < PAGES_WORTH_A_SCAN; i++) {
       long page = HeaderPage.numberOf(ids[i]);
-      if (page >= end) {
-        return false;
+      if (page >= number + READ_AHEAD_PAGES) {
+        return;
       }
       wanted += page == HeaderPage.numberOf(ids[i - 1]) ? 0 : 1;
     }
-    return wanted == PAGES_WORTH_A_SCAN;
-  }
-
-  /** Hashed ids are far apart, but their rows may be neighbours all the same. */
-  private void readScattered(long[] ids, int next) {
-    List<HeaderPage> pages = new ArrayList<>();
-    try (var lookups = new AscendingLookups(rows, Kinds.HEADERS)) {
-      for (int i = next; i < next + READ_AHEAD_PAGES; i++) {
-        long number = HeaderPage.numberOf(ids[i]);
-        if (!isCached(number) && (pages.isEmpty() || pages.getLast().number() != number)) {
-          pages.add(HeaderPage.of(number, lookups.get(number)));
-        }
-      }
+    if (wanted == PAGES_WORTH_A_SCAN) {
+      readAhead(number, mostPages);
     }
-    // Of two that share a slot, the one that is needed first stays.
-    pages.reversed().forEach(this::admit);
   }
 
   public void flush() {
