@@ -79,4 +79,4 @@ One store, two collectors and no editors, with a window of 25 s. These sets are 
 | 500,000 hashed ids | 16 s | **17 s** | 96 µs |
 
 Hashed ids are the worst gap, and are not mended. We think that the rows which list them take more than the margin of 10%, so that the goal waits for the headers, and those for the fold's pace.
-Cold caches and a hub's dying referrers were not timed.
+Cold caches and a hub's dying referrers were [timed later](after-the-window.md#other-shapes).
