@@ -57,5 +57,5 @@ Merging the last base with the log would spare the stores, but it reads and writ
 
 - One process takes the whole log, and one thread applies it in a restore.
 - A base is read back when older ones are due, which adds that time to erasure, and begins again if the process does.
-- **There is no standby.** A cluster that replays a backup's log, and drops only what the primary reclaimed, can have no index until it is promoted. The ledger assumes that an index is absent for hours at most: `Truncation` never cuts the index's log without one, and `UnsweptCommits` keeps every drop.
-  It also needs an `Execute` that no gate has passed, outside an import. Keeping the import open instead would put its check of all links, which reads every object, into `promote`.
+
+[A standby](standby.md) came later.
