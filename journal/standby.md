@@ -52,7 +52,10 @@ The backup ran for 20 s and was stopped for 15 s, three times. The p99 is of sma
 | The same: the backup; the follower; the standby's nodes | 84; 60; 295 µs | 70; 51; 463 µs | 68; 41; 332 µs |
 
 The p99 misses its 10% here. The primary's own CPU does not rise, so I take it for the other processes' bursts on the same cores, but only separate machines can show that.
-From starting `promote` to the first commit took 13 s under that load, with the start of its JVM.
+From starting `promote` to the first commit took 13 s under that load, with the start of its JVM. With the load stopped, the command took 1.7 s.
+
+In another run the standby had three ledger members and three stores, and 7 partitions to the primary's 4. Twelve writers made 41,188 commits, some of 6 MB. I killed the follower, a store whose disk I emptied, the backup for longer than the window, MinIO, the primary, the standby's leader, and the whole standby.
+The promoted standby and a restore both equalled the writers' model, and the primary's export in every object, original version and count of reclaimed ids. The audit was clean.
 
 ## What stands in the way
 

@@ -108,7 +108,7 @@ final class BackupCommand extends TransferCommand {
 
   private void backUp(BackupFiles files, ReadLimit limit) {
     Backup.Retention retention = retention(files);
-    DirectClient cluster = visit();
+    DirectClient cluster = visitUnlessAStandby("back it up once it is promoted");
     Backup backup = new Backup(cluster, files, retention, limit, this::say);
     say("Backing up to %s; %s.".formatted(files, backup.catalog().describeCoverage()));
     if (once) {

@@ -5,6 +5,7 @@ import java.io.FileOutputStream;
 import java.io.PrintWriter;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import winnow.backup.DirectClient;
 import winnow.backup.Export;
 
 @Command(
@@ -17,11 +18,12 @@ final class ExportCommand extends TransferCommand {
   @Override
   public void run() {
     boolean piped = target.file.toString().equals("-");
+    DirectClient cluster = visitUnlessAStandby("export its primary, or promote it first");
     Export.Result result =
         piped
             ? Export.stream(
-                visit(), new FileOutputStream(FileDescriptor.out), target.binary(), progress())
-            : Export.write(visit(), target.file, target.binary(), progress());
+                cluster, new FileOutputStream(FileDescriptor.out), target.binary(), progress())
+            : Export.write(cluster, target.file, target.binary(), progress());
     PrintWriter notes = target.notes(spec.commandLine());
     notes.printf("Exported %,d objects as of TID %d.%n", result.objects(), result.tid()).flush();
     ExportTarget.failIfBodiesAreLost(result.lost());

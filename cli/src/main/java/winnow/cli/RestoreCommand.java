@@ -32,6 +32,8 @@ final class RestoreCommand extends TransferCommand implements Reading {
   /** A follower waits out any outage of a bucket, and after this time the status names it. */
   private static final Duration UNTIL_THE_STATUS_SAYS = Duration.ofSeconds(15);
 
+  private static final String GO_ON = "give --follow to go on";
+
   private static final Pattern SHARE = Pattern.compile("([1-9][0-9]{0,3})/([1-9][0-9]{0,3})");
 
   @Option(
@@ -97,7 +99,7 @@ final class RestoreCommand extends TransferCommand implements Reading {
     } else if (share != null) {
       loadShare(at, parse(share));
     } else if (finish != null) {
-      DirectClient cluster = visitUnlessAStandby();
+      DirectClient cluster = visitUnlessAStandby(GO_ON);
       Restore restore =
           new Restore(access.open(place, this::say), OptionalLong.of(at), Share.NONE, progress());
       sayRestored(
@@ -111,15 +113,6 @@ final class RestoreCommand extends TransferCommand implements Reading {
       BackupCommand.awaitAnswer(() -> cluster.call(TransferClient::partitions), this::say);
     }
     super.announceTo(cluster);
-  }
-
-  private DirectClient visitUnlessAStandby() {
-    DirectClient cluster = visit();
-    Stage stage = Follower.stageOf(cluster);
-    if (stage == Stage.LOADING || stage == Stage.FOLLOWING) {
-      throw new TransferFailure("this cluster is a standby; give --follow to go on");
-    }
-    return cluster;
   }
 
   private void follow() {
@@ -201,7 +194,7 @@ final class RestoreCommand extends TransferCommand implements Reading {
 
   private void restoreAll() {
     BackupFiles files = access.open(place, this::say);
-    DirectClient cluster = checkOnly ? null : visitUnlessAStandby();
+    DirectClient cluster = checkOnly ? null : visitUnlessAStandby(GO_ON);
     String coverage = checkOnly && at == null ? "; " + checkEveryFile(files) : "";
     OptionalLong tid = at == null ? OptionalLong.empty() : OptionalLong.of(at);
     Restore restore =

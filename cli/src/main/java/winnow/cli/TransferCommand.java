@@ -7,6 +7,9 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 import winnow.backup.DirectClient;
 import winnow.backup.Progress;
+import winnow.backup.continuous.Follower;
+import winnow.ledger.StandbyCalls.Stage;
+import winnow.transfer.TransferFailure;
 
 /** A command that moves objects between a file and a running cluster's stores. */
 abstract class TransferCommand implements Runnable {
@@ -22,6 +25,15 @@ abstract class TransferCommand implements Runnable {
   DirectClient visit() {
     DirectClient cluster = connect();
     announceTo(cluster);
+    return cluster;
+  }
+
+  DirectClient visitUnlessAStandby(String advice) {
+    DirectClient cluster = visit();
+    Stage stage = Follower.stageOf(cluster);
+    if (stage == Stage.LOADING || stage == Stage.FOLLOWING) {
+      throw new TransferFailure("this cluster is a standby; " + advice);
+    }
     return cluster;
   }
 

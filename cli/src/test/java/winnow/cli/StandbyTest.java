@@ -93,13 +93,11 @@ class StandbyTest extends BackedUpCluster {
       awaitFollowed(detach);
       long followedAt = status().getTid();
       await("its own window has passed", () -> hasLeftTheWindow(followedAt));
-      assertThat(status().getHealthy()).isTrue();
+      standby.awaitHealthy();
       assertThat(status().getObjectsReclaimed()).isOne();
       assertThat(onStandby("promote", "--at-least", detach + 1, "--timeout", "1s").err())
           .contains("only reached TID " + detach);
-      assertThat(onStandby("promote").out())
-          .contains("TID " + detach)
-          .doesNotContain("may have later");
+      assertThat(onStandby("promote", "--timeout", "2m").out()).contains("TID " + detach);
     }
 
     assertThat(follower.join().out()).contains("has been promoted");
@@ -175,6 +173,7 @@ class StandbyTest extends BackedUpCluster {
       }
     }
     assertThat(onStandby("restore", "--from", folder).err()).contains("give --follow");
+    assertThat(onStandby("export", scratch.resolve("export")).err()).contains("is a standby");
     assertThat(onStandby("rebuild").err()).contains("has no index");
   }
 

@@ -116,12 +116,13 @@ final class BackupReplay {
   private static Standby.Primary news(
       Catalog catalog, Stretch lastOfHistory, Standby.Place place, long objects) {
     Stretch.Head newest = catalog.stretches().getLast().head();
+    boolean hasAll = place.through() == newest.through();
     return new Standby.Primary(
         newest.place().position(),
         newest.nextId(),
         lastOfHistory.head().through(),
         lastOfHistory.head().currentAt(),
-        catalog.safeguardsAt(place.through() + 1, objects).stream().toList());
+        catalog.safeguardsAt(hasAll ? Long.MAX_VALUE : place.through(), objects).stream().toList());
   }
 
   private boolean lacksTheScanOf(Stretch stretch) {

@@ -123,7 +123,7 @@ public final class Follower {
       notes.accept(
           problem.isEmpty()
               ? "The standby has caught up."
-              : "The standby does not follow, because " + problem + ".");
+              : "The standby does not follow: " + problem + ".");
     }
     lastProblem = problem;
   }

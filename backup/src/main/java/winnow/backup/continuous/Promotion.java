@@ -72,7 +72,7 @@ public record Promotion(DirectClient cluster, Duration patience, Consumer<String
       }
       if (silent.elapsed().compareTo(SILENCE) > 0) {
         String why = standby.problem().isEmpty() ? "no follower takes any step" : standby.problem();
-        notes.accept("The backup may have later commits than the standby, because " + why + ".");
+        notes.accept("The backup may have later commits than the standby: " + why + ".");
         return standby;
       }
       pause(

@@ -266,7 +266,7 @@ public final class StatusReport {
     Standby standby = state.followed().orElseThrow().standby();
     blockers.add(state.lastImport().describeOpen());
     if (!standby.problem().isEmpty()) {
-      blockers.add("the standby does not follow its backup, because " + standby.problem());
+      blockers.add("the standby does not follow its backup: " + standby.problem());
     }
     if (!standby.place().isWhole()) {
       blockers.add(
