@@ -12,6 +12,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -24,6 +25,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import winnow.backup.DirectClient;
 import winnow.backup.continuous.Backup;
+import winnow.backup.folder.BackupFiles;
+import winnow.backup.folder.Catalog;
+import winnow.backup.folder.Stretch;
 import winnow.cli.Programs.Result;
 import winnow.client.WinnowClient;
 import winnow.model.codec.Codec;
@@ -122,10 +126,20 @@ class OlderReleasesTest {
       assertThat(last.run("restore", "--check", "--from", backup).output())
           .contains("is sound for", "as of TID " + tid);
 
-      assertThat(command(backUp).err()).isEmpty();
-      assertThat(command("upgrade", "--finalize", "--dir", dir, "--timeout=2m").err()).isEmpty();
-      tid = client.update(edit -> edit.unlink(list, 0));
-      assertThat(command(backUp).err()).isEmpty();
+      Stretch.Start oldest = Catalog.read(backup).stretches().getFirst().start();
+      var brief = new Backup.Retention(Duration.ofSeconds(1), Duration.ofDays(1));
+      try (DirectClient visit = cluster.visit();
+          Backup running = new Backup(visit, backup, brief, _ -> {})) {
+        await(
+            "the first base has expired",
+            () -> !running.catalog().stretches().getFirst().start().equals(oldest));
+        BackedUpCluster.catchUp(running);
+        assertThat(Catalog.isOld(BackupFiles.in(backup))).isTrue();
+        assertThat(command("upgrade", "--finalize", "--dir", dir, "--timeout=2m").err()).isEmpty();
+        await("it changes its format", () -> !Catalog.isOld(BackupFiles.in(backup)));
+        tid = client.update(edit -> edit.unlink(list, 0));
+        BackedUpCluster.catchUp(running);
+      }
       assertThat(command("restore", "--check", "--from", backup).out())
           .contains("as of TID " + tid);
       assertThat(last.run("restore", "--check", "--from", backup).output())
