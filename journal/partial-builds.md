@@ -55,6 +55,8 @@ A tree of 8M objects with parent pointers and scattered ids, in 32 partitions, o
 
 The mark is about half of the stores' work. It is there only because the history does not follow what is linked again. Asking the other partitions about the referrers of the listed orphans would replace it by one more scan.
 
+Once, under `bench editorial` at 200 commits a second, all collectors were killed, one partition's folders were deleted, and the ledger was restarted. That partition alone was built, in 31 s on cores that the simulator shared. The benchmark's check passed, and a later audit was clean.
+
 ## Can the tests fail?
 
 Six checks were removed by hand, one at a time: forgetting the ranks, forgetting judged supports, the lost releases, the order of writes, the tops, and queueing the marked. `PartialBuildStoriesTest` failed each time.
