@@ -16,6 +16,9 @@ Now every run makes the whole comparison or brings it up to date, and each side 
 Whatever those name is loaded and compared as before, with any object that it refers to and the old database lacks. The test blinds the iterator altogether, and the copy still comes out equal.
 After a pack, past the window, after a stranger's write to a blob's piece, or with a failed object in the way, the old whole comparison runs, and says why.
 
+On [a Plone site of 420,000 objects](one-process.md#a-plone-site-in-and-out), the whole comparison took 109 s, and `--finish` ended after 19 s. No larger database was tried.
+The first version compared every referent of a changed object too, which for the catalog's nodes was 17 times the changes. It also put a page of the feed and two buckets of the index into sets, and so failed the test of its memory by 25 MiB.
+
 ## What is left
 
 - ZEO's protocol has no second account of its changes: its queue of invalidations holds 100 transactions. So through ZEO the end still compares everything, and the manual says to read the server's `Data.fs`.

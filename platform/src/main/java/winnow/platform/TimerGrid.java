@@ -6,9 +6,9 @@ import java.util.concurrent.TimeUnit;
  * Lets the long timers of an idle loop ring late, at moments that the whole process shares. A loop
  * that wakes for anything else rings them then.
  *
- * <p>An idle database then wakes a third as often, ticks included. It is off unless the property is
- * set, because it would slow down failovers and reclaiming. Turn it on where all nodes are in one
- * process that mostly waits, as 'winnow serve' does. See journal/one-process.md.
+ * <p>An idle database then wakes less than half as often, ticks included. It is off unless the
+ * property is set, because it would slow down failovers and reclaiming. Turn it on where all nodes
+ * are in one process that mostly waits, as 'winnow serve' does. See journal/one-process.md.
  */
 public final class TimerGrid {
   /** The system property with the time between those moments. */
