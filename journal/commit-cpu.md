@@ -89,7 +89,7 @@ A gateway could remember what it prepared until the finish. But the index would 
 
 ## An idle site
 
-An idle `winnow serve` took 12.8% of a core without the JIT, and woke 830 times a second. Ending all regular pauses on a common beat of 50 ms made that 11.6% and 810. **The target of 1% is missed.**
+An idle `winnow serve` took 12.8% of a core without the JIT, and woke 830 times a second. Ending all regular pauses on a common beat of 50 ms (`459923c6`) made that only 11.6% and 810. It was dropped for the coarser grid of [that one process](one-process.md).
 A wake-up costs about 150 µs on this machine, since it finds every cache cold. So 1% allows 70 a second, and the log's ten ticks alone cause more, each with its fsync.
 Stalled feeds, the window's clock and the heartbeats all count on those ticks. A cluster that knows it is idle would have to slow them together.
 

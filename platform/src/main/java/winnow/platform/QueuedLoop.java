@@ -26,7 +26,6 @@ abstract sealed class QueuedLoop implements Loop permits ThreadLoop, SocketLoop 
   /** More blocking work than this waits its turn, so a slow disk cannot breed threads. */
   private static final int MOST_OFFLOADED = 64;
 
-  private static final long BEAT_MS = 50;
   private static final long LONGEST_WAIT_MS = TimeUnit.DAYS.toMillis(36_500);
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final TimerGrid GRID = TimerGrid.OF_THIS_JVM;
@@ -101,28 +100,8 @@ abstract sealed class QueuedLoop implements Loop permits ThreadLoop, SocketLoop 
 
   @Override
   public Timer after(long millis, Runnable task) {
-    return at(dueAfter(millis), millis, task);
-  }
-
-  /** Regular turns end their pauses on a common beat, so that one wake-up serves them all. */
-  @Override
-  public void pauseBetweenTurns(long millis) {
-    if (millis == 0 || millis % BEAT_MS != 0) {
-      sleep(millis);
-      return;
-    }
-    long beat = TimeUnit.MILLISECONDS.toNanos(BEAT_MS);
-    Promise<Boolean> ended = new Promise<>();
-    at((dueAfter(millis) + beat / 2) / beat * beat, millis, () -> ended.complete(true));
-    ended.await();
-  }
-
-  private long dueAfter(long millis) {
-    return nanos() + TimeUnit.MILLISECONDS.toNanos(Math.clamp(millis, 0, LONGEST_WAIT_MS));
-  }
-
-  private Timer at(long due, long millis, Runnable task) {
     requireCurrent();
+    long due = nanos() + TimeUnit.MILLISECONDS.toNanos(Math.clamp(millis, 0, LONGEST_WAIT_MS));
     Alarm alarm = new Alarm(due, alarmsSet++, task);
     alarms.add(alarm);
     if (GRID.mustHurry(millis)) {

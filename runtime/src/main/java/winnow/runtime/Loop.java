@@ -117,7 +117,7 @@ public interface Loop extends Executor {
         });
   }
 
-  /** In a fiber: the pause of {@link #repeat}, which a loop may move a little. */
+  /** In a fiber: the pause of {@link #repeat}, which a loop may shorten. */
   default void pauseBetweenTurns(long millis) {
     sleep(millis);
   }

@@ -398,7 +398,7 @@ public final class Leader {
         () -> {
           try {
             firstRecord.await();
-            for (loop.sleep(pauseMs); !sequencer.stopped(); loop.pauseBetweenTurns(pauseMs)) {
+            for (loop.sleep(pauseMs); !sequencer.stopped(); loop.sleep(pauseMs)) {
               duty.run();
             }
           } catch (Unavailable e) {
