@@ -66,6 +66,7 @@ Six checks were removed by hand, one at a time: forgetting the ranks, forgetting
 - New rows counted as used at the floor, which on an idle database lies after the last judged commit. Their orphans then waited for a verdict that never came. The base is now the earlier of the two.
 - Tops came only from the history at first, which keeps few dropped references. `explain` lost former parents that a whole build keeps.
 - The seeds have at most four partitions, and their orders came on top of each other. So 60 seeds with many rebuilds finished no partial one. One seed in eight now orders them apart, and 80 of those finished 53.
+- The oracle first queued a partial build's candidates by the order of ids, but kept the ranks of the true order. Seed 1940 failed on that, in an attempt that the owner rightly gave up. It now demands the candidates of the true order.
 
 ## An operator's rebuild still stops reclaiming
 

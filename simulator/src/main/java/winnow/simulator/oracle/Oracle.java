@@ -13,7 +13,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -300,15 +299,21 @@ public final class Oracle {
     verdicts.rebuild(position, base);
     coverage.rebuild(position, base, _ -> true);
     ranks.rebuild(position);
-    replay(
-        base,
-        (tid, writes) -> {
-          graph.candidates(tid, writes).forEach(id -> coverage.queue(id, tid, tid));
-          ranks.commit(tid, writes.stream().map(Write::id).toList());
-        });
+    commits
+        .tailMap(base, false)
+        .forEach(
+            (tid, writes) -> {
+              List<Write> sorted =
+                  writes.stream().sorted(Comparator.comparingLong(Write::id)).toList();
+              graph.candidates(tid, sorted).forEach(id -> coverage.queue(id, tid, tid));
+              ranks.commit(tid, sorted.stream().map(Write::id).toList());
+            });
   }
 
-  /** Every mark, question and window stays as it is. */
+  /**
+   * Every mark, question and window stays as it is. The new copies must queue just what the log
+   * did, so an attempt that cannot tell the order of a commit's writes has to be given up.
+   */
   private void rebuildSome(Notice.Rebuild build) {
     long base = Math.min(Math.max(window.time().floor(), firstCommit), verdicts.judged().through());
     LongPredicate isRebuilt = id -> build.builds(Ids.partition(id, partitions));
@@ -316,21 +321,13 @@ public final class Oracle {
     verdicts.breakChain(position);
     coverage.rebuild(position, base, isRebuilt);
     ranks.forgetJudged(position);
-    replay(
-        base,
-        (tid, writes) ->
-            graph.candidates(tid, writes).stream()
-                .filter(isRebuilt::test)
-                .forEach(id -> coverage.queue(id, tid, tid)));
-  }
-
-  private void replay(long base, BiConsumer<Long, List<Write>> commit) {
     commits
         .tailMap(base, false)
         .forEach(
             (tid, writes) ->
-                commit.accept(
-                    tid, writes.stream().sorted(Comparator.comparingLong(Write::id)).toList()));
+                graph.candidates(tid, writes).stream()
+                    .filter(isRebuilt::test)
+                    .forEach(id -> coverage.queue(id, tid, tid)));
   }
 
   private void judgeSweep(SweepRecord step) {
