@@ -27,6 +27,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [A failed call loses only its own work](failed-calls.md)
 - [One pass judges an epoch](one-pass.md)
 - [Overtaking on every collector](overtaking.md)
+- [From the walk to the verdict, and catching up](walk-to-verdict.md)
 
 ## Reclaiming, and its pace
 
@@ -46,6 +47,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [Being ready when the window ends](ready-when-the-window-ends.md)
 - [Everyday reclaiming among many partitions](everyday-reclaiming.md)
 - [What a dead object costs, and what its index rows and headers add](cost-of-a-dead-object.md)
+- [What happens after the window, and who pays for it](after-the-window.md)
 
 ## The index and the audit
 
@@ -61,6 +63,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [The audit compares sums, and marks where the data is](audit-by-sums.md)
 - [A build has one owner](build-owner.md)
 - [Audits and builds for two billion objects](audits-that-go-on.md)
+- [A lost partition is built alone](partial-builds.md)
 
 ## Stores and disk space
 
@@ -137,6 +140,9 @@ Bugs have [an index of their own](bugs/README.md).
 - [Gateways answer hot reads from memory](gateway-cache.md)
 - [Transactions that no node holds whole](large-transactions.md)
 - [A way out for ZODB](zodb-way-out.md)
+- [Each client has a token of its own, and the ledger says who did what](named-tokens.md)
+- [A trash for Zope](zodb-trash.md)
+- [A short cut-over](short-cut-over.md)
 
 ## Operators' tools
 
@@ -156,6 +162,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [The ledger keeps what each commit orphaned](marks-in-the-ledger.md)
 - [An undo and the work of later commits](undo-and-later-work.md)
 - [Folders and buckets share one format, whose files never change](backups-in-buckets.md)
+- [A standby is an import that stays open](standby.md)
 
 ## The runtime and the code
 
@@ -170,6 +177,8 @@ Bugs have [an index of their own](bugs/README.md).
 - [A short manual](short-manual.md)
 - [Rolling only from the last release](dropping-cluster-version-4.md)
 - [A gateway's call stays on one thread](one-thread.md)
+- [Where a commit's CPU goes](commit-cpu.md)
+- [A whole database in one process](one-process.md)
 
 ## Tests and trials
 

@@ -86,7 +86,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [`restore-subtree` made a call for each object that it shared with the database](subtree-explained-each-shared-object.md)
 - [A backup could not get off a full disk](backup-stayed-on-a-full-disk.md)
 - [A backup's folder needed hard links](backup-needed-hard-links.md)
-- [A backup changes its format before the upgrade is finalized](backup-changed-format-before-finalizing.md)
+- [A backup changed its format before the upgrade was finalized](backup-changed-format-before-finalizing.md)
 
 ## Preview, explain, undo and the status page
 
@@ -159,6 +159,9 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [The outcome of an undo did not say how it differed from its plan](undo-outcome-hid-differences.md)
 - [The late undo of a tiny commit in parts was refused as too large](undo-of-a-self-link-was-too-large.md)
 - [An undo cut off an object whose old parent its own commit had deleted](undo-missed-a-parent-of-its-own-commit.md)
+- [The page advised options that it lacks, and could hide its trash](page-advised-options-that-it-lacks.md)
+- [A slow relink of a reclaimed object did not say why it failed](repeated-relink-lost-its-reason.md)
+- [The preview hid the row that held nearly all the bytes](trash-hid-its-largest-row.md)
 
 ## The sweep limit and the judge
 
@@ -211,6 +214,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [A wide edit was decoded for every row](wide-edit-decoded-for-every-row.md)
 - [Two judges undid each other's work](two-judges-undid-each-other.md)
 - [Every resting overtaker held the rows of its last stretch](overtakers-held-their-rows.md)
+- [A walk on slow machines kept losing its cache](slow-walk-lost-its-cache.md)
 
 ## The window, lags and orders
 
@@ -287,6 +291,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [A scan of the past had no bound](scan-of-the-past-had-no-bound.md)
 - [A sweep overslept the end of a longer window](a-sweep-overslept-a-longer-window.md)
 - [A busy owner lost its build](busy-owner-loses-its-build.md)
+- [A mix of collectors stopped reclaiming, and the status did not say why](mixed-collectors-stopped-unnamed.md)
 
 ## Disk space and erasure
 
