@@ -47,3 +47,49 @@ We stopped eight minutes into its audit, before any load.
 ## The second attempt
 
 The questions are those at the top. Since then audits survive restarts, a new index no longer lists every id, and a busy owner keeps its build. One machine has shown that nodes survive [as many objects for each MiB](audits-that-go-on.md#memory).
+
+This is one run of `984f986c`, with [the same machines and method](where-the-time-goes.md#method) as for 200 million, and `--live 39`. So one object in forty died, in every part of every partition. Each machine held 8.9 GB of objects and 1.3 GB of index, with about 1.4 GB of page cache.
+One machine had shown only that nodes survive this size, and that a burst of 100,000 in this layout is reclaimed. Nothing had shown slow machines at this size, and they decided the run.
+
+**The import and the build passed, with one owner, a clean audit and no node lost. The burst failed.** It was not reclaimed 600 s after its window, when the benchmark gave up. The ten minutes were broken 994 s after the detach, and the status said so.
+Commits went on at their rate throughout. The final check did not run, and no machine was lost for good.
+
+| phase | took, s | with 200M, s | limit, s | half, s | 90%, s | last, s | computing | kernel | disk | host | idle | idle for what; why the last were last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Import, 570 GB with copies | 1,102 | 163 | 456 | 785 | 787 | 788 | 32% | 24% | 2% | 2% | 38% | The one sender |
+| Build: sending | 422 | 96 | 63 with the next | 302 | 308 | 362 | 36% | 27% | 0% | 7% | 25% | The last was the owner, with 1.5 times the work |
+| Build: writing | 309 | 34 | | 145 | 188 | 294 | 51% | 25% | 0% | 4% | 16% | The owner again: never idle, and its host took 12% |
+| Build: audit | 167 | 40 | 22 | 83 | 92 | 143 | 64% | 20% | 0% | 4% | 10% | The same |
+| Build: supports | 339 | 68 | 22 | 282 | 311 | 315 | 44% | 25% | 0% | 8% | 20% | Each of 20 levels waits for all |
+| Everyday reclaiming | | | | | | | 29% | 16% | 1% | 2% | 50% | As with 200M: 28 cores in all |
+| The judge's walk | 113 | 61 | 1.3 with the next | 88 | 100 | 107 | 37% | 21% | 0% | 4% | 33% | The judge's own machine |
+| From there to the verdict | 269 | 96 | | | | | 31% | 20% | 1% | 2% | 43% | Calls that failed on copies which were behind the log |
+| The judge catches up, and the set is condemned | over 818 | 246 | | | | | 37% | 27% | 0% | 5% | 26% | Seven machines had no idle time. Shares are of the last 590 s |
+
+| commits, with their read | typical, ms | slowest 1%, ms |
+| --- | --- | --- |
+| Everyday reclaiming | 66 | 179 |
+| The window, median second | 31 | 83 |
+| The ten minutes after it, median second | 40 | 100 |
+| The worst second | | 1,376 |
+
+The build took 1,237 s, which is 5.2 times that of 200 million. Nothing in it grew faster than the graph.
+
+### Why the burst failed
+
+The cluster as a whole had CPU to spare. A few machines had none, and each step needed every one of them.
+
+1. **Work did not follow the garbage.** With one dead row in forty, a step over the set reads nearly every block of the index, and none stays cached. The check of the border was half or more of the Java samples on the machines that we profiled.
+2. **That reading shares a thread with applying the log.** On slow machines it put the copies behind the log, and those then refused the judge's next calls: 109 failures in 95 s.
+3. **The verdict came after 382 s, and left as long a backlog.** Entering it put all three copies of the hot partition up to 120 s behind. Small sweeps then waited minutes for a witness there, and ordinary orphans nearly stopped.
+4. **The judge stayed on a copy that was behind,** for seven minutes, since only a later copy ever asked whether an earlier one could lead. It judged 75 s of commits in the 818 s after its verdict.
+5. **Failures made load.** Each leading copy that was behind opened and lost up to 12 sweeps a second.
+6. **The set was condemned twice.** The first attempt ended after 37 million, and we do not know why. The second was whole 678 s after the detach, and was never sealed. By our reading it lacked a current witness of the hot partition.
+
+With the load stopped, the judge needed about 0.4 s for each second of its backlog. We then killed every node and emptied the page caches. All were up after 83 s, and stores served after 34 s.
+**After 198 s every collector was still catching up, and nothing had been reclaimed.** We gave the machines back then, and did not profile that.
+
+### Our wrong guesses
+
+- We expected the stores to be the limit, since they must rewrite 570 GB to free 12. The run never got that far.
+- We took the second run with 200 million as proof that the judge catches up. It did so at 1.0 to 2.3 times the commit rate, so it had no margin, and a verdict that was 225 s later used that up.

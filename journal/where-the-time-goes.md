@@ -112,3 +112,5 @@ These were other machines, with a least round trip of 2 ms, and each commit has 
 3. **One core takes 96 s from the walk to the verdict,** and then judges at only 1.0 to 2.3 times the commit rate. Over a quarter of its Java samples were insertions into sets of ids.
 4. **Builds take 37 times their limit,** and their owner is starved by the store beside it.
 5. **Gateways still take 3.4 cores,** though they answer from memory. On these machines the kernel and tunnels take as much again.
+
+[The run with two billion objects](two-billion-objects.md#the-second-attempt) has a table of its own.
