@@ -419,6 +419,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [An abort gave 0 for a transaction that was stored](abort-denied-a-resolved-commit.md)
 - [Four calls that the manual allows failed](allowed-calls-failed.md)
 - [An attachment that had lost its end could be linked](attachment-cut-by-a-recovery-was-linked.md)
+- [Dropping a much repeated id from a wide list stalled its stores](drop-of-a-repeated-id-stalled-stores.md)
 - [The client's cache answered from before a pause](cache-fresh-after-a-pause.md)
 - [The cache showed an object as reclaimed after a recovery had brought it back](cache-kept-a-lost-sweep.md)
 - [The cache counted as fresh behind a slow feed](cache-was-fresh-behind-a-slow-feed.md)

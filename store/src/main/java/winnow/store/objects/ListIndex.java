@@ -21,7 +21,7 @@ final class ListIndex {
   private final IntArrayList nextInChain;
   private final int[] firstInChain;
 
-  /** Ascending. They stay few, since a list is soon written whole and indexed anew. */
+  /** Ascending. They stay few unless the list repeats ids, since it is soon indexed anew. */
   private final IntArrayList gaps = new IntArrayList();
 
   ListIndex(long[] list) {
@@ -90,9 +90,22 @@ final class ListIndex {
     for (long id : removed) {
       unchain(id, slots);
     }
-    // In this order, each insertion moves only the gaps of earlier calls.
     slots.unstableSort(null);
-    slots.forEach((int slot) -> gaps.add(gapsBefore(slot), slot));
+    addGaps(slots);
+  }
+
+  /** Merges them in from the end, so that no gap moves twice. */
+  private void addGaps(IntArrayList ascending) {
+    int unmoved = gaps.size();
+    gaps.addAll(ascending);
+    int[] all = gaps.elements();
+    for (int i = ascending.size() - 1; i >= 0; i--) {
+      int slot = ascending.getInt(i);
+      int at = -Arrays.binarySearch(all, 0, unmoved, slot) - 1;
+      System.arraycopy(all, at, all, at + i + 1, unmoved - at);
+      all[at + i] = slot;
+      unmoved = at;
+    }
   }
 
   private void unchain(long id, IntArrayList slots) {
