@@ -328,6 +328,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [Starved compactions stalled saves](starved-compactions-stalled-saves.md)
 - [The parts of a commit hid the erasure lag](parts-hid-the-erasure-lag.md)
 - [A trickle of writes kept pruned references](a-trickle-kept-pruned-references.md)
+- [A refused rename left freed files in the trash](refused-rename-left-files-in-the-trash.md)
 
 ## Damage, copies and placement
 

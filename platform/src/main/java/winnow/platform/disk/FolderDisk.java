@@ -160,19 +160,23 @@ public final class FolderDisk implements Disk, AutoCloseable {
                 attempt("delete", doomed.getFirst(), () -> deleteIn(folder, doomed)));
   }
 
+  /** A full disk may refuse a rename. The node runs on, so those before it must still go. */
   private List<Path> deleteIn(Path folder, List<Path> doomed) throws IOException {
     List<Path> moved = new ArrayList<>();
-    for (Path each : doomed) {
-      if (Folders.exists(each)) {
-        Path aside = trash.resolve(UUID.randomUUID().toString());
-        moved.add(Files.move(each, aside, StandardCopyOption.ATOMIC_MOVE));
+    try {
+      for (Path each : doomed) {
+        if (Folders.exists(each)) {
+          Path aside = trash.resolve(UUID.randomUUID().toString());
+          moved.add(Files.move(each, aside, StandardCopyOption.ATOMIC_MOVE));
+        }
       }
-    }
-    if (!moved.isEmpty()) {
-      Folders.sync(folder);
-    }
-    for (Path each : moved) {
-      MoreFiles.deleteRecursively(each);
+    } finally {
+      if (!moved.isEmpty()) {
+        Folders.sync(folder);
+      }
+      for (Path each : moved) {
+        MoreFiles.deleteRecursively(each);
+      }
     }
     return moved;
   }

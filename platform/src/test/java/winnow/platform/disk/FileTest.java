@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.util.List;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -101,6 +102,18 @@ class FileTest extends Stored {
 
     assertThat(disk.list("p")).isEmpty();
     assertThat(disk.list("")).containsExactly("q");
+    assertThat(folder.resolve("data/trash")).isEmptyDirectory();
+  }
+
+  /** A full disk can refuse a rename. No folder can move into itself, which stands in for that. */
+  @Test
+  void aDeleteThatFailsHalfwayLeavesNothingInTheTrash() {
+    disk.openFile("q").close();
+
+    assertThatThrownBy(() -> disk.deleteAll(List.of("q", "trash")))
+        .isInstanceOf(UncheckedIOException.class);
+
+    assertThat(disk.list("")).isEmpty();
     assertThat(folder.resolve("data/trash")).isEmptyDirectory();
   }
 
