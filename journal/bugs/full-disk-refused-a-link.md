@@ -65,6 +65,9 @@ The ZODB storage was the one client that never named its links, because a blob i
 - **Bound.** With a longer window, an orphan that a client never names gains twenty minutes, and not a window.
 - **Tests.** `WayBackStoriesTest.norDoesALongWindowMakeThatLastLonger` and `RefusedLinksTest` failed first. `test_blobs.py` has the storage's part.
 
+Another tester found a second way in which the storage uploads. Small blobs go ahead of a transaction that is too large with them, and that refusal named no links either. Now it does, and `test_blobs.py` failed first.
+The runbook also said that the clients name their links. They cannot for a refused attachment, whose transaction they have not seen.
+
 ## A full disk in German
 
 A node looked for "No space left on device" in a failure. With `LANGUAGE=de` it did not find that, so it would have stopped where it should wait. A failed `fallocate` said only "errno 28", and was missed in every language.

@@ -152,8 +152,11 @@ class Commit:
     def _upload_inline_blobs(self) -> None:
         """Each manifest follows its chunk, so the list may be cut anywhere."""
         while batch := self._blob_writes[:_BLOB_WRITES_A_COMMIT]:
-            with self._uploading():
-                self._client.commit(batch)
+            try:
+                with self._uploading():
+                    self._client.commit(batch)
+            except winnow.UnavailableError as refusal:
+                self._client.give_up(list(self.writes.values()), refusal)
             self._keep_uploads([it.id for it in batch])
             del self._blob_writes[:_BLOB_WRITES_A_COMMIT]
 

@@ -83,6 +83,21 @@ def test_a_refused_upload_keeps_what_its_transaction_links(databases: Databases)
     assert "new" not in databases.session().root
 
 
+def test_so_do_small_blobs_that_must_go_ahead_of_it(databases: Databases) -> None:
+    session = databases.session()
+    session.put(old=Blob(b"old"))
+    old = session.root["old"]
+    with (
+        mock.patch.object(winnow.Client, "prepare", side_effect=winnow.TooLargeError("large")),
+        mock.patch.object(winnow.Client, "commit", side_effect=winnow.UnavailableError("full")),
+        mock.patch.object(winnow.Client, "keep") as keep,
+        pytest.raises(Exception, match="full"),
+    ):
+        session.put(new=Blob(b"small"), pasted=old)
+
+    assert [id_of(old) in call.args[0] for call in keep.call_args_list] == [True]
+
+
 def test_a_snapshot_keeps_the_old_content_until_it_is_reclaimed(databases: Databases) -> None:
     writer, client = databases.session(), databases.client
     writer.put(a=Blob(b"old"))
