@@ -151,6 +151,7 @@ public final class Node {
   /** It crashes, and that partition's folder is gone. */
   public void losePartition(int partition) {
     machine.crash();
+    machine.disk().relent(); // A failure that was planned for the node must not strike here.
     machine.disk().delete("partitions/" + partition);
   }
 
