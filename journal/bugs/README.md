@@ -87,6 +87,8 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [A backup could not get off a full disk](backup-stayed-on-a-full-disk.md)
 - [A backup's folder needed hard links](backup-needed-hard-links.md)
 - [A backup changed its format before the upgrade was finalized](backup-changed-format-before-finalizing.md)
+- [`promote` took a follower that was reading for dead](promote-left-a-busy-follower-behind.md)
+- [A standby waited where it should have refused](standby-waited-instead-of-refusing.md)
 
 ## Preview, explain, undo and the status page
 

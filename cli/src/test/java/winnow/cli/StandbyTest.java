@@ -174,7 +174,9 @@ class StandbyTest extends BackedUpCluster {
     }
     assertThat(onStandby("restore", "--from", folder).err()).contains("give --follow");
     assertThat(onStandby("export", scratch.resolve("export")).err()).contains("is a standby");
-    assertThat(onStandby("rebuild").err()).contains("has no index");
+    for (String order : List.of("rebuild", "audit", "preview", "explain 0")) {
+      assertThat(onStandby((Object[]) order.split(" ")).err()).as(order).contains("has no index");
+    }
   }
 
   private CompletableFuture<Output> follow() {

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import winnow.model.Role;
+import winnow.model.Standby;
 import winnow.model.Topology;
 import winnow.model.message.AuditCalls;
 import winnow.model.message.ExplainCalls;
@@ -34,7 +35,7 @@ final class CollectorQuestions {
   }
 
   IndexCalls.Referrers referrers(long id, long from, int limit) {
-    Newest newest = newestPosition.ask();
+    Newest newest = newestUnlessAStandby(Refusal.Code.UNAVAILABLE);
     int partition = cluster.topology().partitionOf(id);
     var request = new IndexCalls.GetReferrers(partition, newest.analysed(), id, from, limit);
     IndexCalls.Referrers page = cluster.askCopy(Role.COLLECTOR, request);
@@ -47,7 +48,7 @@ final class CollectorQuestions {
 
   ExplainCalls.Explanation explain(long id) {
     int partition = cluster.topology().partitionOf(id);
-    Newest newest = newestPosition.ask();
+    Newest newest = newestUnlessAStandby(Refusal.Code.INVALID);
     long need = newest.position();
     copiesUp(cluster, partition);
     ExplainCalls.Explanation found =
@@ -71,7 +72,7 @@ final class CollectorQuestions {
       Refusal.requireVersion(cluster.topology(), 6, "sorting or searching the trash");
     }
     long since = selection.since();
-    Newest before = newestPosition.ask();
+    Newest before = newestUnlessAStandby(Refusal.Code.INVALID);
     int partition = loop.random().nextInt(cluster.topology().partitions());
     var preview =
         new ExplainCalls.Preview(partition, before.position(), before.lastCommit(), selection);
@@ -91,8 +92,17 @@ final class CollectorQuestions {
           Refusal.Code.INVALID, "an approval can be planned only once the upgrade is finalized");
     }
     int partition = loop.random().nextInt(cluster.topology().partitions());
-    long need = newestPosition.ask().position();
+    long need = newestUnlessAStandby(Refusal.Code.INVALID).position();
     return askOneCopy(partition, new ExplainCalls.PlanApproval(partition, need, commit));
+  }
+
+  /** An application may wait for the promotion, but an operator should be told at once. */
+  private Newest newestUnlessAStandby(Refusal.Code otherwise) {
+    NewestPosition.Located located = newestPosition.locate(new long[0]);
+    if (located.lastImport().isStandby()) {
+      throw new Refusal(otherwise, Standby.HAS_NO_INDEX);
+    }
+    return located.newest();
   }
 
   /**

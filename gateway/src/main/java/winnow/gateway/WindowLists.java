@@ -61,7 +61,7 @@ record WindowLists(Cluster cluster, NewestPosition newestPosition) {
       throw Refusal.ofLostHistory(before);
     }
     if (located.lastImport().open()) {
-      throw new Unavailable("an import is under way; if it has failed, run it again");
+      throw new Unavailable(located.lastImport().describeOpen());
     }
     return located;
   }

@@ -14,6 +14,10 @@ import winnow.model.message.Safeguards;
  */
 public record Standby(
     long founded, long objects, Place place, Primary primary, long rounds, String problem) {
+  /** Why whatever needs the index is refused. */
+  public static final String HAS_NO_INDEX =
+      "a standby has no index; it is built after 'winnow promote'";
+
   /**
    * A place in the backup. Its TIDs are the primary's.
    *

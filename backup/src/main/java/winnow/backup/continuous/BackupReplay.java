@@ -33,6 +33,7 @@ final class BackupReplay {
 
   private static final int RECLAIMED_A_STEP = 1 << 20;
   private static final String FOR_GOOD = ". Promote it as it is, or load a new standby";
+  private static final String AWAITS_A_SCAN = "the standby waits for the scan that makes up for it";
 
   private final BackupFiles files;
   private final StandbyWriter writer;
@@ -56,6 +57,10 @@ final class BackupReplay {
 
   /** Where a standby begins that is loaded with this state. {@code swept} is what reading found. */
   static Standby start(BackedUpState state, long swept, long objects) {
+    if (Catalog.isOld(state.files())) {
+      throw new TransferFailure(
+          "a standby cannot follow a backup in the format of 0.4.0. Finalize the primary's upgrade, and let its backup take a commit");
+    }
     // The sweeps that follow an earlier state may be anywhere in its log.
     boolean isNewest = state.sweptThrough() == Long.MAX_VALUE;
     List<Stretch> ahead = isNewest ? List.of(state.sources().getLast()) : state.sources();
@@ -65,7 +70,7 @@ final class BackupReplay {
         .skip(file)
         .anyMatch(Stretch.LogFile::isOld)) {
       throw new TransferFailure(
-          "a standby cannot follow the log that an earlier release wrote. Let this release's backup take a commit, and give no --at");
+          "a standby cannot follow a log in the format of 0.4.0. Let the backup take a commit, and give no --at");
     }
     var place = new Standby.Place(ahead.getFirst().start().key(), file, state.tid(), 0, swept);
     Stretch last = state.sources().getLast();
@@ -167,6 +172,10 @@ final class BackupReplay {
           "The backup has a gap after TID %d. The standby takes all that changed until TID %d from its scan, and cannot be promoted meanwhile."
               .formatted(writer.place().through(), tid));
     }
+    if (writer.standby().problem().endsWith(AWAITS_A_SCAN)) {
+      // A promotion does not wait for a follower that has a problem.
+      writer.report("");
+    }
     ReclaimedSet gone = reclaimedBy.apply(writer.mark());
     IdSet lost = new IdSet();
     BackedUpState.Found found =
@@ -174,6 +183,7 @@ final class BackupReplay {
             .read(
                 items -> {
                   synchronized (lost) {
+                    writer.showLife();
                     items.stream()
                         .filter(it -> !gone.contains(it.id()))
                         .map(it -> StepReplay.replayed(it, lost.contains(it.id())))
@@ -197,6 +207,7 @@ final class BackupReplay {
     reclaimed.forEachBatch(
         RECLAIMED_A_STEP,
         ids -> {
+          writer.showLife();
           fresh.addAll(ids.without(gone.among(ids)));
           if (fresh.size() > RECLAIMED_A_STEP) {
             writer.reclaim(fresh.take(RECLAIMED_A_STEP), midway);
@@ -228,7 +239,7 @@ final class BackupReplay {
   private static String whyNoLeap(List<Stretch> ahead) {
     return ahead.stream().anyMatch(it -> !it.start().base() && !it.isScanned() && it.damaged())
         ? "the scan that would make up for it is damaged" + FOR_GOOD
-        : "the standby waits for the scan that makes up for it";
+        : AWAITS_A_SCAN;
   }
 
   private Gap gap(String why) {

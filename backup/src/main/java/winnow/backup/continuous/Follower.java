@@ -1,5 +1,6 @@
 package winnow.backup.continuous;
 
+import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
@@ -89,8 +90,8 @@ public final class Follower {
 
   /** Returns after a failure of the backup, since what was read of it is then in doubt. */
   private void follow(Followed claimed, BooleanSupplier goesOn) {
-    var writer = new StandbyWriter(cluster::askLedger, claimed, this::note);
-    var replay = new BackupReplay(files, writer, this::reclaimedBy, notes);
+    var writer = new StandbyWriter(cluster::askLedger, claimed, this::note, Ticker.systemTicker());
+    var replay = new BackupReplay(files, writer, marker -> reclaimedBy(marker, writer), notes);
     while (goesOn.getAsBoolean()) {
       try {
         Catalog catalog = Catalog.read(files);
@@ -128,13 +129,14 @@ public final class Follower {
     lastProblem = problem;
   }
 
-  private ReclaimedSet reclaimedBy(long marker) {
+  private ReclaimedSet reclaimedBy(long marker, StandbyWriter writer) {
     ReclaimedSet reclaimed = new ReclaimedSet();
     cluster.readReclaimed(
         marker,
         ids -> {
           synchronized (reclaimed) {
             reclaimed.addAll(ids);
+            writer.showLife();
           }
         });
     return reclaimed;

@@ -3,11 +3,13 @@ package winnow.backup.continuous;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Ticker;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -27,6 +29,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import winnow.backup.folder.BackupFiles;
 import winnow.backup.folder.BackupFolder;
+import winnow.backup.folder.Catalog;
 import winnow.backup.folder.LogTail;
 import winnow.backup.folder.LogWriter;
 import winnow.backup.folder.PartWriter;
@@ -76,6 +79,20 @@ class BackupReplayTest {
   private Standby progress;
   private int killedOneIn = Integer.MAX_VALUE;
   private int stepsNotWhole;
+  private final List<Standby> steps = new ArrayList<>();
+
+  /** So much time passes between any two looks at the clock. */
+  private Duration pace = Duration.ZERO;
+
+  private final Ticker ticker =
+      new Ticker() {
+        private long nanos;
+
+        @Override
+        public long read() {
+          return nanos += pace.toNanos();
+        }
+      };
 
   @BeforeEach
   void takeABase() {
@@ -102,6 +119,7 @@ class BackupReplayTest {
     long early = commits.floorKey(covered.get(random.nextInt(covered.size())).through());
     load(seed % 2 == 0 ? OptionalLong.empty() : OptionalLong.of(early));
     killedOneIn = 12;
+    pace = Duration.ofMillis(seed > 4 ? 100 : 0);
     for (int round = 0; round < 6; round++) {
       work(random.nextInt(12));
       follow();
@@ -142,6 +160,55 @@ class BackupReplayTest {
     scan();
     follow();
     assertThat(progress.place().through()).isEqualTo(commits.lastKey());
+  }
+
+  @Test
+  void aNewFollowerShowsLifeWhileItReadsWhatTheStandbyHasAlready() {
+    for (int step = 0; step < 10; step++) {
+      commit(3, 10);
+      logStep();
+    }
+    load(OptionalLong.empty());
+    long before = commits.lastKey();
+    commit(3, 10);
+    logStep();
+    pace = Duration.ofSeconds(1);
+
+    follow();
+
+    assertThat(steps).filteredOn(it -> it.place().through() == before).hasSizeGreaterThan(10);
+  }
+
+  @Test
+  void itShowsLifeAndNoProblemWhileItReadsAScanThatItHasWaitedFor() {
+    load(OptionalLong.empty());
+    long before = commits.lastKey();
+    commit(3, 10);
+    missTheLog();
+    assertThatThrownBy(this::follow)
+        .satisfies(gap -> progress = progress.stoppedBy(gap.getMessage()));
+    scan();
+    pace = Duration.ofSeconds(1);
+
+    follow();
+
+    assertThat(steps)
+        .filteredOn(it -> it.place().through() == before && it.place().isWhole())
+        .hasSizeGreaterThan(1)
+        .allMatch(it -> it.problem().isEmpty());
+  }
+
+  @Test
+  void aFolderInTheOldFormatIsRefusedBeforeTheLoadEvenIfItHasNoLogYet(@TempDir Path other) {
+    BackupFiles oldFiles = BackupFiles.in(other);
+    try (BackupFolder old = BackupFolder.open(oldFiles, 1, 1, _ -> {})) {
+      old.noteClusterVersion(5);
+      old.beginAnew(head(), 0);
+      Catalog catalog = old.catalog();
+      var state = new BackedUpState(oldFiles, catalog, catalog.stretches(), clock, Long.MAX_VALUE);
+
+      assertThatThrownBy(() -> BackupReplay.start(state, 0, 0)).hasMessageContaining("Finalize");
+    }
   }
 
   @Test
@@ -344,7 +411,8 @@ class BackupReplayTest {
     for (int oneIn = killedOneIn; ; oneIn = (int) Math.min(Integer.MAX_VALUE, oneIn + 2L)) {
       int chance = oneIn;
       var writer =
-          new StandbyWriter(call -> answer(call, chance), new Followed(1, 0, progress), _ -> {});
+          new StandbyWriter(
+              call -> answer(call, chance), new Followed(1, 0, progress), _ -> {}, ticker);
       try {
         new BackupReplay(files, writer, _ -> ReclaimedSet.of(reclaimed), _ -> {})
             .catchUpWith(folder.catalog());
@@ -369,6 +437,7 @@ class BackupReplayTest {
       assertThat(next.standby().place().through())
           .isGreaterThanOrEqualTo(progress.place().through());
       progress = next.standby();
+      steps.add(progress);
       compareIfWhole();
       if (random.nextInt(oneIn) == 0) {
         throw new Killed();

@@ -17,6 +17,7 @@ import winnow.ledger.state.GraceClock;
 import winnow.ledger.state.LedgerState;
 import winnow.model.Access;
 import winnow.model.IdSet;
+import winnow.model.Standby;
 import winnow.model.SweepLimit;
 import winnow.model.Token;
 import winnow.model.Topology;
@@ -357,7 +358,7 @@ final class Orders {
     require(
         !state.lastImport().open(),
         state.lastImport().isStandby()
-            ? "a standby has no index; it is built after 'winnow promote'"
+            ? Standby.HAS_NO_INDEX
             : "an import is under way; the index is built when it ends");
     var wish = LostIndexWatch.wish(state.topology(), "an operator asked for it", only);
     return Change.ofSetting("began a rebuild", () -> sequencer.append(wish));

@@ -5,7 +5,9 @@ import java.nio.charset.StandardCharsets;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import winnow.gateway.Database;
+import winnow.model.Standby;
 import winnow.model.message.AuditCalls;
+import winnow.model.message.Status;
 import winnow.server.api.Lanes;
 import winnow.server.api.Rejection;
 import winnow.v1.AuditReply;
@@ -33,7 +35,12 @@ record Audits(Lanes lanes) {
             ? ThreadLocalRandom.current().nextLong()
             : Hashing.sha256().hashString(name, StandardCharsets.UTF_8).asLong();
     return lanes.run(
-        database -> reply(database, database.audit(id, waitMs == 0 ? Long.MAX_VALUE : waitMs)));
+        database -> {
+          if (!database.status().standby().equals(Status.Standby.NONE)) {
+            throw Rejection.invalid(Standby.HAS_NO_INDEX);
+          }
+          return reply(database, database.audit(id, waitMs == 0 ? Long.MAX_VALUE : waitMs));
+        });
   }
 
   private static AuditReply reply(Database database, AuditCalls.Progress progress) {
