@@ -70,7 +70,7 @@ class LargeCommitsTest {
             .wrappers(
                 name ->
                     name.equals("gateway-2")
-                        ? List.of("env", "_JAVA_OPTIONS=-Xmx200m")
+                        ? List.of("env", "_JAVA_OPTIONS=-Xms64m -Xmx200m")
                         : List.of());
     try (TestCluster cluster = TestCluster.throwaway(folder, options);
         WinnowClient large = only(cluster, 0, Duration.ofMinutes(3));
@@ -94,7 +94,7 @@ class LargeCommitsTest {
   @Test
   void aCommitThatWasTooLargeIsNotStoredOnceTheGatewayHasMoreMemory(@TempDir Path folder)
       throws IOException {
-    Path heap = Files.writeString(folder.resolve("heap"), "-Xmx200m");
+    Path heap = Files.writeString(folder.resolve("heap"), "-Xms64m -Xmx200m");
     var options =
         TestCluster.smallest()
             .memoryMib(1024)
