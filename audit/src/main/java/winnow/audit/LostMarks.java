@@ -46,7 +46,7 @@ final class LostMarks implements FoundGarbage {
     unlisted = garbage.copy();
     batch = new DetachBatch(tuning, partitions);
     Place place = new Place(build.kept().through(), 0);
-    while (!unlisted.isEmpty() && !place.equals(Place.END)) {
+    while (!place.equals(Place.END)) {
       MarkCalls.Page page = cluster.askLedger(new MarkCalls.GetMarks(build.marker(), place, 1));
       page.parts().forEach(this::take);
       place = page.next();
@@ -86,6 +86,10 @@ final class LostMarks implements FoundGarbage {
   }
 
   private void take(Part part) {
+    // Even with no orphan here, since any partition may describe those of the others.
+    if (part.origin() == Origin.MADE_UP) {
+      madeUp.add(part.size().commit());
+    }
     for (Orphans group : part.groups()) {
       IdSet ids = group.ids().and(unlisted);
       if (ids.isEmpty()) {
@@ -96,9 +100,6 @@ final class LostMarks implements FoundGarbage {
       }
       unlisted.removeAll(ids);
       batch.add(part, group.top(), ids);
-      if (part.origin() == Origin.MADE_UP) {
-        madeUp.add(part.size().commit());
-      }
     }
   }
 

@@ -24,6 +24,7 @@ import winnow.model.log.LedgerRecord;
 import winnow.model.log.Notice;
 import winnow.model.log.SweepRecord;
 import winnow.model.message.ExplainCalls.Detachment;
+import winnow.model.message.ExplainCalls.Subtree;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.Order;
 import winnow.simulator.cluster.Layout;
@@ -107,6 +108,32 @@ class PartialBuildStoriesTest {
     assertThat(detachment.get()).isEqualTo(before);
     assertThat(attempts).containsExactly(true);
     story.settle();
+  }
+
+  /** Any partition may answer a preview, and need not have any of those orphans itself. */
+  @Test
+  void garbageOfNoKnownCommitIsBlamedOnNone() {
+    long orphan =
+        LongStream.of(folder).skip(1).filter(id -> partitionOf(id) == 1).min().orElseThrow();
+    story.order(new Order.Pause("to keep the orphan"));
+    collectors.forEach(Node::wipe);
+    story.runUntilFloorPasses(story.unlink(folder[0], orphan));
+    story.restart(story.fleet.nodes(Role.LEDGER));
+    collectors.forEach(Node::start);
+    story.runUntil(LedgerRecord.Rebuilt.class::isInstance);
+    story.child(ROOT);
+    story.world.runFor(2_000);
+
+    for (int partition : new int[] {0, 2, 3}) {
+      rebuild(partition);
+    }
+
+    assertThat(attempts).containsExactly(false, true, true, true);
+    for (int asked = 0; asked < 8; asked++) {
+      assertThat(story.ask(() -> story.client.preview(0, 100)).subtrees())
+          .extracting(Subtree::detachment)
+          .containsExactly(Detachment.unknown(orphan));
+    }
   }
 
   @Test
