@@ -9,7 +9,7 @@ Now every run makes the whole comparison or brings it up to date, and each side 
 | what could change | how it is noticed | cost at the end |
 | --- | --- | --- |
 | An object in a `Data.fs` | The index that `load` uses is compared with a saved copy, in buckets of 65,536 oids | 8 bytes an object, compared as memory |
-| An object in RelStorage | One query of the table of current objects | By the changes |
+| An object in RelStorage | The oids and serials in the table of current objects are compared with a saved copy, since [newer rows alone miss a restore](bugs/short-cut-over-missed-older-states.md) | One scan of that table |
 | A blob's file, as when a copy of the folder was still under way | Its inode, size and time of change | An `open` and a `stat` for each blob |
 | A copy in the cluster, whoever wrote it | The change feed | By the changes |
 

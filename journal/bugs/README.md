@@ -504,12 +504,14 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [`relink` was taken between a migration and the site's first start](relink-taken-after-a-migration.md)
 - [The runbook led to an undo of the migration](runbook-undid-the-migration.md)
 - [A second `--finish` vouched for a blob that the first had left out](second-finish-compared-nothing.md)
+- [The short cut-over missed objects that had gone back to older states](short-cut-over-missed-older-states.md)
 - [An exception from a signal broke a ZODB connection](signal-broke-a-zodb-connection.md)
 - [One later edit ended every undo of a deleted Plone folder](undo-tab-promised-too-much.md)
 - [`winnow undo` turned a migrated object's `_p_serial` back](undo-turned-a-serial-back.md)
 - [A `.zexp` export silently left objects out](zodb-export-left-objects-out.md)
 - [Three things that the ZODB storage missed after a forced recovery](zodb-missed-what-a-recovery-lost.md)
 - [Three transactions that FileStorage takes were refused](zodb-refused-what-filestorage-takes.md)
+- [`winnow-zodb trash` listed an item that had just been added](zodb-trash-listed-a-live-item.md)
 - [What only another ZODB database referred to was reclaimed](another-database-kept-nothing.md)
 - [A benchmark changed a database that was in use](bench-changed-a-live-database.md)
 
@@ -556,6 +558,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [A ledger host with `_` in its name was taken, and no cluster formed](underscore-in-a-host-name.md)
 - [`up` adopted another user's folder and secret](up-adopted-a-foreign-folder.md)
 - [An upgrade in the middle of a fold left dead rows in the index](upgrade-in-a-fold-left-dead-rows.md)
+- [`upgrade --finalize` refused a database that `serve` ran](serve-could-not-be-finalized.md)
 - [An upgrade could not go on after two kinds of failure](upgrade-met-a-failure.md)
 - [Partly open: a rebuild, an audit and a purge wait for the slowest machine](waiting-for-the-slowest-machine.md)
 - [Running out of direct memory did not stop a node](direct-memory-did-not-stop-a-node.md)

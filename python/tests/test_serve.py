@@ -47,6 +47,7 @@ def test_it_outlives_a_kill_reclaims_and_grows_into_a_cluster(tmp_path: Path) ->
             operator = stack.enter_context(winnow.Client(whole["gateways"], whole["token"]))
             assert "already running" in refusal(cluster, "serve")
             assert "one process" in refusal(cluster, "up", "--stores=2")
+            assert "The cluster has version" in cluster.command("upgrade", "--finalize")
             kept, dropped = publish(site, b"kept"), publish(site, b"dropped")
 
         with served(cluster) as process:

@@ -58,6 +58,11 @@ class Reader:
         """The next `advance` invalidates everything, even if there are loads before it."""
         self._view, self._view_is_due, self._all_stale = None, True, True
 
+    def shows(self, tid: int) -> bool:
+        """Whether its loads see the commit at this TID."""
+        view = self._current_view()
+        return view is None or tid <= view.snapshot.tid
+
     def load(self, id: int) -> Record | None:
         view = self._current_view()
         if view is None:

@@ -10,10 +10,11 @@ import subprocess
 import sys
 import urllib.parse
 from collections.abc import Iterator
+from datetime import timedelta
 from pathlib import Path
 
 import pytest
-from cluster import CHECKOUT, run, until
+from cluster import CHECKOUT, GRACE_SECONDS, run, until
 from transaction import TransactionManager
 from ZODB.POSException import UndoError
 
@@ -118,8 +119,28 @@ def test_a_deleted_folder_is_undone_deleted_again_and_leaves_the_disk(
     assert (audit.missed_orphans, audit.dangling_references, audit.index_mismatches) == (0, 0, 0)
 
 
-def admin(home: Path, command: str, *words: object) -> str:
-    given = [str(it) for it in (PROGRAMS / "winnow-zodb", command, "etc/zope.conf", *words)]
+# The site takes two commits while the command walks its folders.
+BUSY = """
+import sys
+from OFS.Folder import Folder
+from winnow_zodb.trash import _command, _tree
+
+walk = _tree.Tree.__init__
+
+def walk_amid_commits(tree, app):
+    walk(tree, app)
+    for name in "new", "newer":
+        with app._p_jar.db().transaction() as other:
+            other.root()["Application"]["site"]["final"]._setObject(name, Folder(name))
+
+_tree.Tree.__init__ = walk_amid_commits
+sys.exit(_command.main())
+"""
+
+
+def admin(home: Path, command: str, *words: object, script: str = "") -> str:
+    program = (sys.executable, "-c", script) if script else (PROGRAMS / "winnow-zodb",)
+    given = [str(it) for it in (*program, command, "etc/zope.conf", *words)]
     ended = subprocess.run(given, cwd=home, capture_output=True, text=True)
     assert "Traceback" not in ended.stderr
     assert (ended.returncode != 0) == ("winnow-zodb: " in ended.stderr)
@@ -130,7 +151,7 @@ def admin(home: Path, command: str, *words: object) -> str:
 def test_the_trash_lists_and_restores_what_no_undo_brings_back(
     databases: Databases, tmp_path: Path
 ) -> None:
-    db = databases.db()
+    client, db = databases.client, databases.db()
     with zope(tmp_path, databases.cluster.folder) as site:
         site.submit("/manage_addProduct/BTreeFolder2/manage_addBTreeFolder", {"id": "site"})
         site.submit("/site/manage_addProduct/OFSP/manage_addOrderedFolder", {"id": "press"})
@@ -146,7 +167,13 @@ def test_the_trash_lists_and_restores_what_no_undo_brings_back(
         with pytest.raises(UndoError), TransactionManager() as transaction:
             db.undo(db.undoLog()[1]["id"], transaction)
 
-        listed = [line.split()[-2:] for line in admin(tmp_path, "trash").splitlines()[1:]]
+        client.operator.add_hold("rescue", timedelta(days=1))
+        databases.callback(client.operator.release_hold, "rescue")
+        databases.callback(client.operator.set_grace, timedelta(seconds=GRACE_SECONDS))
+        client.operator.set_grace(timedelta(seconds=0.1))
+
+        lines = admin(tmp_path, "trash", script=BUSY).splitlines()[1:]
+        listed = [line.split()[-2:] for line in lines]
         assert listed == [["admin", "/site/news"], ["admin", "/site/press/b"]]
 
         assert "restore that first" in admin(tmp_path, "restore", "/site/press/b")
@@ -159,7 +186,11 @@ def test_the_trash_lists_and_restores_what_no_undo_brings_back(
         assert site.call("GET", "/site/later/later") == (200, b"later")
         listing = site.call("GET", "/site/news/manage_main")[1].decode()
         assert re.findall(r'name="ids:list"[^>]*value="(.)"', listing) == ["a", "b", "c"]
-        assert len(admin(tmp_path, "trash").splitlines()) == 1
+
+        site.submit("/site/manage_addFolder", {"id": "no\xa0break"})
+        site.submit("/site/manage_delObjects", {"ids:list": "no\xa0break"})
+        _, only = admin(tmp_path, "trash").splitlines()
+        assert "Restored" in admin(tmp_path, "restore", only.split()[-1])
         site.submit("/manage_delObjects", {"ids:list": "site"})
 
 

@@ -148,6 +148,7 @@ class Checklist:
         """After a walk of everything. These were packed away, and nothing refers to them."""
         unneeded = "step < 4 AND id NOT IN (SELECT id FROM needed)"
         self._run(f"UPDATE objects SET step = ? WHERE {unneeded}", [Step.VERIFIED])
+        self._run("DELETE FROM stamps WHERE id NOT IN (SELECT id FROM needed)")
 
     # The old database, as the last comparison that came to its end found it.
 

@@ -3,10 +3,12 @@
 import abc
 import contextlib
 import fcntl
+import itertools
 import os
 import struct
 import time
 import zlib
+from array import array
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any, BinaryIO, NamedTuple, TypeVar
@@ -28,6 +30,9 @@ _DAY = 24 * 60 << 32
 _BEFORE_ZODB = (1996 - 1900) * 12 * 31 * _DAY
 
 _TRANSACTIONS_A_LIST = 20_000
+_OIDS_A_MARK = 1 << 16
+
+_PACKED = "the old database has been packed or replaced"
 
 # What the index of a FileStorage says at its end.
 _NO_FURTHER_OID = "empty tree", "no key satisfies the conditions"
@@ -114,7 +119,7 @@ class Source(abc.ABC):
 
     def marks(self) -> Marks:
         """The state of the index that `load` uses, or an earlier one, for `changed_since`."""
-        yield b"last", oid_of(self.last)
+        return iter(())
 
     @abc.abstractmethod
     def changed_since(self, marks: Marks) -> Iterator[int]:
@@ -201,20 +206,26 @@ class FileSource(Source):
     def marks(self) -> Marks:
         """The index has a bucket of places in the file for every 65,536 oids."""
         storage = self._site_storage()
-        yield b"file", b"%d" % os.fstat(storage._file.fileno()).st_ino
+        yield b"file", self._identity(storage._pos)
         yield from ((prefix, it.toString()) for prefix, it in storage._index._data.items())
 
     def changed_since(self, marks: Marks) -> Iterator[int]:
         buckets, none = dict(self._site_storage()._index._data), fsBucket()
         for name, value in marks:
             if name == b"file":
-                if (name, value) != next(self.marks()):
-                    raise CannotTellError("the old database has been packed or replaced")
+                if value != self._identity(id_of(value[:8])):
+                    raise CannotTellError(_PACKED)
             elif (new := buckets.pop(name, none)).toString() != value:
                 old = fsBucket().fromString(value)
                 yield from (id_of(name + key) for key, at in new.iteritems() if old.get(key) != at)
                 yield from (id_of(name + key) for key in old if key not in new)
         yield from (id_of(name + key) for name, new in buckets.items() for key in new)
+
+    def _identity(self, end: int) -> bytes:
+        """With the serial of the transaction that ends there, since packs reuse inodes."""
+        file = self._site_storage()._file.fileno()
+        start = end - 8 - id_of(os.pread(file, 8, max(0, end - 8)))
+        return oid_of(end) + oid_of(os.fstat(file).st_ino) + os.pread(file, 8, max(0, start))
 
     def _site_storage(self) -> Any:
         if self._storage is None:
@@ -303,19 +314,45 @@ class RelStorageSource(StorageSource):
         super().__init__(storage, name, downloads_blobs)
         self._kind = kind
 
+    def marks(self) -> Marks:
+        """Every serial is kept, since a restore or a failover changes objects to older ones."""
+        for first in self._ranges():
+            rows = (it for it in self._serials(first).items() if it[1] <= self.last)
+            yield oid_of(first), array("q", itertools.chain.from_iterable(rows)).tobytes()
+
     def changed_since(self, marks: Marks) -> Iterator[int]:
-        adapter, last = self._storage._adapter, id_of(dict(marks)[b"last"])
-        table = "current_object" if adapter.keep_history else "object_state"
-
-        def changed(_: object, cursor: Any) -> list[int]:
-            cursor.execute(f"SELECT zoid FROM {table} WHERE tid > {last}")
-            return [id for (id,) in cursor.fetchall()]
-
-        yield from adapter.connmanager.open_and_call(changed)
+        unmarked = set(self._ranges())
+        for name, value in marks:
+            unmarked.discard(first := id_of(name))
+            numbers, new = array("q", value), self._serials(first)
+            old = dict(zip(numbers[::2], numbers[1::2], strict=True))
+            if not old.keys() <= new.keys():
+                raise CannotTellError(_PACKED)
+            yield from (id for id, serial in new.items() if old.get(id) != serial)
+        yield from (id for first in unmarked for id in self._serials(first))
 
     def is_open_elsewhere(self) -> bool:
         self._storage.close()
         return _lasts(lambda: has_clients(self._kind, self._storage._adapter))
+
+    def _ranges(self) -> Iterator[int]:
+        """Where each range of oids begins that is not empty."""
+        end = 0
+        while (id := self._current("min(zoid)", f"zoid >= {end}")[0][0]) is not None:
+            yield (first := id - id % _OIDS_A_MARK)
+            end = first + _OIDS_A_MARK
+
+    def _serials(self, first: int) -> dict[int, int]:
+        return dict(
+            self._current("zoid, tid", f"zoid >= {first} AND zoid < {first + _OIDS_A_MARK}")
+        )
+
+    def _current(self, columns: str, condition: str) -> list[Any]:
+        """Rows of the table of current objects, in the snapshot that `load` reads."""
+        table = "current_object" if self._storage._adapter.keep_history else "object_state"
+        cursor = self._storage._load_connection.cursor
+        cursor.execute(f"SELECT {columns} FROM {table} WHERE {condition}")
+        return list(cursor.fetchall())
 
     def _transactions(self, first: int, last: int) -> Iterator[Any]:
         """Its iterator lists all its transactions in memory, so each gets a week at most."""

@@ -110,7 +110,7 @@ def _find(app: Any, client: winnow.Client, path: str, tid: int | None) -> Any:
 
     hint = f"'{_NAME} trash' lists the deletions"
     for it in deletions(app, client):
-        if it.path == path and tid in (None, it.tid):
+        if path in (it.path, _plain(it.path)) and tid in (None, it.tid):
             return it
         if path.startswith(it.path + "/"):
             hint = f"if it was in {it.path} when that was deleted, restore that"

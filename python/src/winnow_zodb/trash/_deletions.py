@@ -37,6 +37,8 @@ def deletions(app: Any, client: winnow.Client) -> Iterator[Deletion]:
     connection, tree = app._p_jar, Tree(app)
     for entry in transactions(client):
         tid = int(entry["id"])
+        if not connection._storage._reader.shows(tid):  # It is newer than the tree.
+            continue
         try:
             written = client.changes(winnow.Snapshot(tid - 1), limit=1).commits[0].written
             folders = {tree.counters[id] for id in written if id in tree.counters}

@@ -73,6 +73,8 @@ def _at(app: Any, path: str) -> Any:
 
 
 def _item(folder: Any, name: str, id: int, live: Tree) -> Any:
+    if not 0 <= id < 1 << 63:
+        raise TrashError(f"{id} is not an object's id")
     if id in live.places:
         raise TrashError(f"it is not deleted, but at {live.path(id)}")
     if name in children(folder):
@@ -83,6 +85,8 @@ def _item(folder: Any, name: str, id: int, live: Tree) -> Any:
         raise TrashError("it has been reclaimed, so only a backup has it") from None
     if not hasattr(type(item), "getId") or item.getId() != name:
         raise TrashError(f"object {id} is not named {name}")
+    if any("portal_catalog" in children(it) for it in descendants(item)):
+        raise TrashError("a whole Plone site is not restored here; use Zope's Undo tab or a backup")
     setSite(next(filter(ISite.providedBy, folder.aq_chain), None))
     return item.__of__(folder)
 

@@ -33,8 +33,11 @@ public final class UpgradeCommand extends ClusterCommand {
     if (dir != null) {
       PrintWriter notes = spec.commandLine().getErr();
       Set<String> upToDate = finalizes ? onThisRelease(client.status()) : Set.of();
-      new RollingRestart(LocalCluster.open(dir), notes::println)
-          .restart(name -> !upToDate.contains(name));
+      LocalCluster cluster = LocalCluster.open(dir);
+      // 'serve' is restarted by whoever runs it. Until then, the ledger refuses to finalize.
+      if (!(finalizes && cluster.isServed())) {
+        new RollingRestart(cluster, notes::println).restart(name -> !upToDate.contains(name));
+      }
     } else if (!finalizes) {
       throw new ParameterException(
           spec.commandLine(),

@@ -200,6 +200,11 @@ public final class LocalCluster {
     return Optional.ofNullable(processes.running(layout).get(layout.slot(name).name()));
   }
 
+  /** Whether 'winnow serve' runs it now. */
+  public boolean isServed() {
+    return processes.areServed(Layout.read(dir));
+  }
+
   /** Ends the node with SIGKILL, and returns once it is gone. */
   public void kill(String name) {
     Processes.kill(process(name).stream().toList());

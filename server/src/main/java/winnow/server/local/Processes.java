@@ -63,9 +63,13 @@ final class Processes {
     return NodeJvm.runs(commandLine, dir);
   }
 
+  boolean areServed(Layout layout) {
+    return running(layout).values().stream().anyMatch(this::serves);
+  }
+
   /** Throws if 'winnow serve' runs here, since its nodes cannot start or stop one by one. */
   void requireSeparate(Layout layout) {
-    if (running(layout).values().stream().anyMatch(this::serves)) {
+    if (areServed(layout)) {
       throw new SetupFailure(
           "'winnow serve' runs this database in one process. Stop that first, and see docs/small-site.md.");
     }
