@@ -29,5 +29,6 @@ Relations name an item by its intid, so it gets the old one before the event. Th
 - An add-on's record that its handler deletes, and does not rebuild for new content, is neither restored nor named.
 - Pages outside the folder that had relations into it keep the modification date that Plone gave them at the deletion.
 - Each object of the past costs two calls, which is probably why restoring 100 pages took 52 s on a crowded machine.
+- A whole Plone site is refused. Its catalog went with it, so the Undo tab is the way.
 - Listing costs a call for every commit in the window, and memory for every item of the site.
 - The tests run on plain Zope. The part for Plone is checked only by that script.

@@ -335,6 +335,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 
 ## Damage, copies and placement
 
+- [New stores followed a ledger node that had no log, and commits stopped](new-copy-followed-an-empty-ledger-node.md)
 - [The manual advised emptying the only copies of the database](advice-to-empty-the-last-copies.md)
 - [One damaged byte put a store in a crash loop](check-of-all-bodies-looped-a-store.md)
 - [A node in a crash loop was never replaced](crash-loop-kept-its-copies.md)

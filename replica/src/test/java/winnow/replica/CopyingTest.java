@@ -33,6 +33,17 @@ class CopyingTest {
   }
 
   @Test
+  void aNewCopyDoesNotFollowALedgerNodeThatHasNoLog() {
+    cutLog();
+    scene.ledger.empty("ledger-2");
+    world.machine("store-0").disk().wipe();
+
+    scene.start("store-0");
+
+    scene.assertAllCopiesRight();
+  }
+
+  @Test
   void aNodeBehindTheRetainedLogCopies() {
     world.machine("store-0").crash();
     scene.work(1_000);

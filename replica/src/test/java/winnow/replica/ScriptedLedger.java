@@ -88,6 +88,13 @@ final class ScriptedLedger {
         });
   }
 
+  /** Makes it a node that has none of the log, as one has that waits to be added. */
+  void empty(String name) {
+    Seat seat = seats.get(name);
+    seat.stalled = true;
+    seat.loop.execute(() -> seat.sink.restart(Position.START));
+  }
+
   long append(LogRecord... records) {
     List<Entry> entries = new ArrayList<>();
     for (LogRecord record : records) {

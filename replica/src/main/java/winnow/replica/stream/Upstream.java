@@ -169,7 +169,8 @@ public final class Upstream {
       }
     }
     avoid(source, AVOID_STALLED_MS);
-    return onlyHope && records.through() == records.head();
+    // A ledger node that waits to be added has no log, and would take a new copy for up to date.
+    return onlyHope && records.head() > 0 && records.through() == records.head();
   }
 
   /** The first that is not avoided, or else the one that will be forgiven soonest. */
