@@ -164,6 +164,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [The page advised options that it lacks, and could hide its trash](page-advised-options-that-it-lacks.md)
 - [A slow relink of a reclaimed object did not say why it failed](repeated-relink-lost-its-reason.md)
 - [The preview hid the row that held nearly all the bytes](trash-hid-its-largest-row.md)
+- [A search of the trash missed rows, and said that it was complete](trash-search-claimed-to-be-whole.md)
 
 ## The sweep limit and the judge
 

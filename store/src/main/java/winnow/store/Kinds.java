@@ -69,9 +69,10 @@ public final class Kinds {
 
   public static final char PLAIN_TO_PRUNE_COPIED = '|';
 
-  /** Like {@link #TO_PRUNE_COPIED}: the versions that release 0.4.0 kept past their window. */
+  /** One row: the sum of the old versions' bodies, which release 0.4.0 ignores. */
   public static final char OLD_BODY_BYTES = '$';
 
+  /** Like {@link #TO_PRUNE_COPIED}: the versions that release 0.4.0 kept past their window. */
   public static final char KEPT = 'k';
 
   /** One row each, while that work is due: a {@link SavedDueTime}. */

@@ -99,7 +99,7 @@ public final class PreviewCommand extends ClusterCommand implements Reading {
                 Figures.bytes(reply.getTotalBytes())));
     if (!reply.getComplete()) {
       screen.line(
-          "This list is INCOMPLETE: subtrees of any size may be missing. Commits after %d are not yet counted, so ask again. If the trash is too large to examine, narrow it with --last, or use --sort objects."
+          "This list is INCOMPLETE: subtrees of any size may be missing. Commits after %d are not yet counted, so ask again. If the trash is too large to examine, or reaches back further than the log that --by and --parent search, narrow it with --last, or use --sort objects without those two."
               .formatted(reply.getJudgedTid()));
     }
     List<List<String>> rows = new ArrayList<>();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -140,6 +141,18 @@ class WebPageTest {
     assertThat(first).matches("No status: the figures below are \\d+ s old.");
     SharedCluster.await("the age grows", () -> !page.textOf("summary").equals(first));
     assertThat(page.textOf("summary")).endsWith(" old.");
+  }
+
+  @Test
+  void aPageThatIsOpenedDuringAnOutageIsNotBlank() {
+    signIn();
+
+    page.driver.executeCdpCommand(
+        "Page.addScriptToEvaluateOnNewDocument",
+        Map.of("source", "window.fetch = () => new Promise(() => {});"));
+    page.driver.navigate().refresh();
+
+    page.awaitText("summary", "No status yet.");
   }
 
   @Test

@@ -107,15 +107,12 @@ final class Previewer {
     Cursor next = taken < listed.size() ? ranking.commits().get(taken - 1).place() : Cursor.END;
 
     boolean isFirst = selection.after().equals(Cursor.START);
+    boolean isOnlyPage = isFirst && next.equals(Cursor.END);
     Questions.Sum sum =
         ranking
             .totals()
             .map(totals -> new Questions.Sum(totals, true))
-            .orElseGet(
-                () ->
-                    isFirst && next.equals(Cursor.END) && ranking.isWhole()
-                        ? sumOf(shares)
-                        : sumOfAll());
+            .orElseGet(() -> isOnlyPage && ranking.isWhole() ? sumOf(shares) : sumOfAll());
     List<Subtree> subtrees = describe(shares, allowance);
     Totals totals = sum.totals();
     if (walking.filter(it -> it.objects() > 0 && isSelected(it.commit())).isPresent()) {
@@ -130,8 +127,9 @@ final class Previewer {
             .thenComparingLong(Subtree::mark)
             .thenComparingLong(Subtree::objects)
             .reversed());
+    boolean isRanked = ranking.isWhole() && (ranking.isFinal() || isOnlyPage);
     return new Pending(
-        subtrees, isCurrent && sum.isWhole() && ranking.isWhole(), totals, judged, next);
+        subtrees, isCurrent && sum.isWhole() && isRanked, totals, judged, next, ranking.oldest());
   }
 
   private boolean isSelected(long commit) {

@@ -116,7 +116,13 @@ final class Questions {
   record Weigh(int partition, AsOf asOf, long since, IdSet only, long mostObjects, int most)
       implements Request<Weighed> {}
 
-  record Weighed(List<Load> loads, boolean isWhole) {}
+  /**
+   * The heaviest commits.
+   *
+   * @param isFinal false while the bytes of a large one are being added up
+   * @param oldest as in a {@link winnow.model.message.ExplainCalls.Pending}
+   */
+  record Weighed(List<Load> loads, boolean isWhole, boolean isFinal, IdSet oldest) {}
 
   /** What is left of one commit's orphans. */
   record Load(JudgeRecord.Size size, Totals left) {

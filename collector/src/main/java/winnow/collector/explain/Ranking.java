@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import winnow.collector.explain.Questions.Load;
+import winnow.model.IdSet;
 import winnow.model.log.JudgeRecord.Size;
 import winnow.model.message.ExplainCalls.Cursor;
 import winnow.model.message.ExplainCalls.Selection;
@@ -21,9 +22,12 @@ import winnow.model.message.ExplainCalls.Totals;
  * first few of each. For bytes, or for some commits alone, the partitions weigh what they have.
  *
  * @param isWhole false if commits were left unexamined
+ * @param isFinal false if a commit's place may change as its bytes are added up
  * @param totals of all pages, if the ranking has had to find them
+ * @param oldest as in a {@link winnow.model.message.ExplainCalls.Pending}
  */
-record Ranking(List<Ranked> commits, boolean isWhole, Optional<Totals> totals) {
+record Ranking(
+    List<Ranked> commits, boolean isWhole, boolean isFinal, Optional<Totals> totals, IdSet oldest) {
   /** From all partitions together. */
   private static final int MOST_WEIGHED = 100_000;
 
@@ -48,7 +52,7 @@ record Ranking(List<Ranked> commits, boolean isWhole, Optional<Totals> totals) {
             .flatMap(list -> list.sizes().stream())
             .distinct()
             .map(size -> new Ranked(size, selection.sort().placeOf(size, 0)));
-    return new Ranking(next(ranked, selection), true, Optional.empty());
+    return new Ranking(next(ranked, selection), true, true, Optional.empty(), new IdSet());
   }
 
   private static Ranking weighed(Selection selection, TrashReader trash) {
@@ -67,13 +71,17 @@ record Ranking(List<Ranked> commits, boolean isWhole, Optional<Totals> totals) {
             .map(
                 it ->
                     new Ranked(it.size(), selection.sort().placeOf(it.size(), it.left().bytes())));
+    IdSet oldest = new IdSet();
+    answers.forEach(answer -> oldest.addAll(answer.oldest()));
     return new Ranking(
         next(ranked, selection),
         answers.stream().allMatch(Questions.Weighed::isWhole),
+        selection.sort() != Sort.BYTES || answers.stream().allMatch(Questions.Weighed::isFinal),
         selection.only().isEmpty()
             ? Optional.empty()
             : Optional.of(
-                loads.values().stream().map(Load::left).reduce(Totals.NONE, Totals::plus)));
+                loads.values().stream().map(Load::left).reduce(Totals.NONE, Totals::plus)),
+        oldest);
   }
 
   private static List<Ranked> next(Stream<Ranked> all, Selection selection) {

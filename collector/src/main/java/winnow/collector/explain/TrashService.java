@@ -152,13 +152,16 @@ public final class TrashService {
     List<Load> loads = new ArrayList<>();
     long examined = 0;
     boolean isWhole = true;
+    boolean isFinal = true;
     for (Iterator<Detach> detaches = toWeigh(question); detaches.hasNext() && isWhole; ) {
       Detach detach = detaches.next();
       isWhole = examined < question.mostObjects();
       if (isWhole
           && detach.commit() > question.since()
           && detach.commit() <= question.asOf().judged()) {
-        Totals left = totalsOf(detach);
+        List<Share> shares = shares(detach, true);
+        isFinal &= shares.stream().allMatch(Share::weighed);
+        Totals left = totalsOf(shares);
         examined += trash.isLarge(detach.commit()) ? 0 : Math.max(1, left.objects());
         if (left.objects() > 0) {
           loads.add(new Load(detach.size(), left));
@@ -171,7 +174,21 @@ public final class TrashService {
             .collect(
                 Comparators.greatest(
                     question.most(), Comparator.comparingLong(load -> load.left().bytes()))),
-        isWhole && loads.size() <= question.most());
+        isWhole && loads.size() <= question.most(),
+        isFinal,
+        question.only().isEmpty() ? new IdSet() : oldestAfter(question.since()));
+  }
+
+  /** Where many rows await their purge, the last that it has looked at stands for the oldest. */
+  private IdSet oldestAfter(long since) {
+    List<Long> commits =
+        trash.commitsBetween(Math.min(since, Long.MAX_VALUE - 1), Long.MAX_VALUE, DETACHES_A_TURN);
+    for (int i = 0; i < commits.size(); i++) {
+      if (i == DETACHES_A_TURN - 1 || trash.find(commits.get(i)).filter(this::waits).isPresent()) {
+        return IdSet.of(index.marks().knownCommit(commits.get(i)));
+      }
+    }
+    return new IdSet();
   }
 
   /** It reads as it goes. */
@@ -373,7 +390,11 @@ public final class TrashService {
   }
 
   private Totals totalsOf(Detach detach) {
-    return shares(detach, true).stream()
+    return totalsOf(shares(detach, true));
+  }
+
+  private static Totals totalsOf(List<Share> shares) {
+    return shares.stream()
         .map(share -> new Totals(share.hasTop() ? 1 : 0, share.objects(), share.bytes()))
         .reduce(Totals.NONE, Totals::plus);
   }

@@ -41,16 +41,33 @@ public final class ActivityCalls {
   /** The same, with the start of a commit's metadata, until that has left the window. */
   public record Noted(Activity activity, byte[] metadata) {}
 
+  /** Each kind includes those after it. */
+  public enum Kind {
+    ANY,
+    /** A commit that dropped a reference. Even a move detaches, if it is into an orphan. */
+    DROP,
+    /** One that did not link the object elsewhere. */
+    DETACH;
+
+    boolean includes(Activity it) {
+      return switch (this) {
+        case ANY -> true;
+        case DROP -> it.parents().length > 0;
+        case DETACH -> it.dropped() > 0;
+      };
+    }
+  }
+
   /**
    * Which entries are wanted.
    *
    * @param author empty for anyone
    * @param parents unless there are none, one of these must have lost a reference
    */
-  public record Filter(String author, boolean onlyDetaches, long[] parents) {
+  public record Filter(String author, Kind kind, long[] parents) {
     public boolean matches(Activity it) {
       return (author.isEmpty() || author.equals(it.author()))
-          && (!onlyDetaches || it.dropped() > 0)
+          && kind.includes(it)
           && (parents.length == 0 || Arrays.stream(parents).anyMatch(id -> it.lostAReference(id)));
     }
   }

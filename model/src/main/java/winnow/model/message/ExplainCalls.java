@@ -221,11 +221,18 @@ public final class ExplainCalls {
    * @param complete false unless every orphan is known to be in the totals, and on some page
    * @param totals of all pages
    * @param judged what the commits after this TID detached is not yet counted
+   * @param oldest if only some commits were selected: the oldest that each partition has in the
+   *     period's trash, selected or not. 0 stands for a commit that is not known
    */
   public record Pending(
-      List<Subtree> subtrees, boolean complete, Totals totals, long judged, Cursor next) {
+      List<Subtree> subtrees,
+      boolean complete,
+      Totals totals,
+      long judged,
+      Cursor next,
+      @Since(6) IdSet oldest) {
     public Pending incomplete() {
-      return new Pending(subtrees, false, totals, judged, next);
+      return new Pending(subtrees, false, totals, judged, next, oldest);
     }
   }
 

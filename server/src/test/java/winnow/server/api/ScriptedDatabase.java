@@ -18,6 +18,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
@@ -76,6 +77,8 @@ public final class ScriptedDatabase implements Database, Loop, AutoCloseable {
   public volatile ExplainCalls.Cursor nextPage = ExplainCalls.Cursor.END;
   public volatile List<ExplainCalls.Subtree> subtrees = List.of();
   public volatile Map<Long, ExplainCalls.Explanation> explanations = Map.of();
+  public volatile IdSet oldest = new IdSet();
+  public volatile List<ActivityCalls.Activity> log = List.of();
   public volatile long windowLeftMs;
   volatile Runnable beforeRead = () -> {};
   volatile Status status = status(0, true, "", List.of(), List.of());
@@ -397,11 +400,14 @@ public final class ScriptedDatabase implements Database, Loop, AutoCloseable {
 
   @Override
   public ExplainCalls.Pending preview(ExplainCalls.Selection selection) {
+    IdSet only = selection.only();
+    var listed =
+        subtrees.stream().filter(it -> only.isEmpty() || only.contains(it.mark())).toList();
     var totals =
-        subtrees.stream()
+        listed.stream()
             .map(it -> new ExplainCalls.Totals(1, it.objects(), it.bytes()))
             .reduce(ExplainCalls.Totals.NONE, ExplainCalls.Totals::plus);
-    return new ExplainCalls.Pending(subtrees, true, totals, 7, nextPage);
+    return new ExplainCalls.Pending(listed, true, totals, 7, nextPage, oldest);
   }
 
   @Override
@@ -506,11 +512,15 @@ public final class ScriptedDatabase implements Database, Loop, AutoCloseable {
 
   @Override
   public ActivityCalls.Found activity(ActivityCalls.Search search) {
-    throw new UnsupportedOperationException();
+    return new ActivityCalls.Found(logged(search.filter()::matches), 0, tid);
   }
 
   @Override
   public List<ActivityCalls.Noted> activity(IdSet tids) {
-    return List.of();
+    return logged(it -> tids.contains(it.tid()));
+  }
+
+  private List<ActivityCalls.Noted> logged(Predicate<ActivityCalls.Activity> wanted) {
+    return log.stream().filter(wanted).map(it -> new ActivityCalls.Noted(it, new byte[0])).toList();
   }
 }

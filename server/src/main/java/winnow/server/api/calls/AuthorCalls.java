@@ -12,6 +12,7 @@ import winnow.gateway.Database;
 import winnow.model.Access;
 import winnow.model.Token;
 import winnow.model.message.ActivityCalls;
+import winnow.model.message.ActivityCalls.Kind;
 import winnow.model.message.Api;
 import winnow.model.message.TokenCalls;
 import winnow.server.api.Call;
@@ -88,7 +89,10 @@ public final class AuthorCalls {
     long before = given == 0 ? Long.MAX_VALUE : given;
     var filter =
         filterOf(
-            request.getAuthor(), request.getDetaches(), request.hasParent(), request.getParent());
+            request.getAuthor(),
+            request.getDetaches() ? Kind.DETACH : Kind.ANY,
+            request.hasParent(),
+            request.getParent());
     return lanes.run(
         database -> {
           long after = lastMs == 0 ? since : Math.max(since, database.positionAgo(lastMs));
@@ -97,13 +101,12 @@ public final class AuthorCalls {
         });
   }
 
-  static ActivityCalls.Filter filterOf(
-      String author, boolean onlyDetaches, boolean hasParent, long parent) {
+  static ActivityCalls.Filter filterOf(String author, Kind kind, boolean hasParent, long parent) {
     if (author.length() > Token.MAX_NAME_CHARS) {
       throw Rejection.invalid("a token's name has at most " + Token.MAX_NAME_CHARS + " characters");
     }
     return new ActivityCalls.Filter(
-        author, onlyDetaches, hasParent ? new long[] {inRange(parent, "parent")} : new long[0]);
+        author, kind, hasParent ? new long[] {inRange(parent, "parent")} : new long[0]);
   }
 
   private static LogReply reply(ActivityCalls.Found found, long since) {

@@ -21,7 +21,11 @@ final class BodyBytes {
     long old = ofOneCopy(stores, Upkeep.OLD_VERSION_BYTES, partitions);
     long trash =
         status.getDetachedBytes() + ofOneCopy(collectors, DetachCalls.SMALL_BYTES, partitions);
-    long live = Math.max(0, ofOneCopy(stores, Upkeep.BODY_BYTES, partitions) - old - trash);
+    long live = ofOneCopy(stores, Upkeep.BODY_BYTES, partitions) - old - trash;
+    if (live < 0) {
+      // The stores have freed what the collectors' last reports still count.
+      return Optional.empty();
+    }
     return Optional.of(
         StatusReply.Bodies.newBuilder().setLive(live).setTrash(trash).setOldVersions(old).build());
   }

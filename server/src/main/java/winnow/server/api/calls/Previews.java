@@ -59,8 +59,7 @@ final class Previews {
   }
 
   /** In a fiber. */
-  static PreviewReply preview(Database database, ExplainCalls.Selection selection) {
-    ExplainCalls.Pending pending = database.preview(selection);
+  static PreviewReply reply(Database database, ExplainCalls.Pending pending) {
     Cursor next = pending.next();
     PreviewReply.Builder reply =
         PreviewReply.newBuilder()

@@ -6,8 +6,10 @@ import java.util.OptionalLong;
 import winnow.gateway.Database;
 import winnow.model.IdSet;
 import winnow.model.message.ActivityCalls;
+import winnow.model.message.ActivityCalls.Kind;
 import winnow.model.message.ExplainCalls.Explanation;
 import winnow.model.message.ExplainCalls.Fate;
+import winnow.model.message.ExplainCalls.Pending;
 import winnow.model.message.ExplainCalls.Selection;
 import winnow.v1.PreviewReply;
 import winnow.v1.PreviewRequest;
@@ -24,7 +26,8 @@ record TrashSearch(ActivityCalls.Filter filter, OptionalLong orphan) {
 
   static TrashSearch of(PreviewRequest request) {
     return new TrashSearch(
-        AuthorCalls.filterOf(request.getAuthor(), false, request.hasParent(), request.getParent()),
+        AuthorCalls.filterOf(
+            request.getAuthor(), Kind.ANY, request.hasParent(), request.getParent()),
         request.hasId() ? OptionalLong.of(inRange(request.getId(), "id")) : OptionalLong.empty());
   }
 
@@ -32,7 +35,7 @@ record TrashSearch(ActivityCalls.Filter filter, OptionalLong orphan) {
   PreviewReply preview(Database database, Selection selection) {
     boolean asksLedger = !filter.author().isEmpty() || filter.parents().length > 0;
     if (!asksLedger && orphan.isEmpty()) {
-      return Previews.preview(database, selection);
+      return Previews.reply(database, database.preview(selection));
     }
     IdSet commits = new IdSet();
     boolean isWhole;
@@ -42,19 +45,25 @@ record TrashSearch(ActivityCalls.Filter filter, OptionalLong orphan) {
       isWhole = isOrphan ? found.mark() != 0 : found.fate() != Fate.UNDECIDED;
       if (isOrphan && isWhole && asksLedger) {
         collect(database, filter, found.mark() - 1, found.mark() + 1, commits);
+        isWhole = areLogged(database, IdSet.of(found.detachedBy()));
       } else if (isOrphan && isWhole) {
         commits.add(found.mark());
       }
     } else {
       // Most of a token's commits detach nothing.
-      var detaches =
-          new ActivityCalls.Filter(filter.author(), filter.parents().length == 0, filter.parents());
-      isWhole = collect(database, detaches, selection.since(), Long.MAX_VALUE, commits);
+      var drops = new ActivityCalls.Filter(filter.author(), Kind.DROP, filter.parents());
+      isWhole = collect(database, drops, selection.since(), Long.MAX_VALUE, commits);
     }
     // No commit has this TID, and with none at all the whole trash would be listed.
     commits.add(1);
-    PreviewReply reply = Previews.preview(database, selection.narrowedTo(commits));
-    return isWhole ? reply : reply.toBuilder().setComplete(false).build();
+    Pending pending = database.preview(selection.narrowedTo(commits));
+    isWhole &= orphan.isPresent() || areLogged(database, pending.oldest());
+    return Previews.reply(database, isWhole ? pending : pending.incomplete());
+  }
+
+  /** The log lacks what came before the upgrade was finalized, a standby's promotion or a build. */
+  private static boolean areLogged(Database database, IdSet commits) {
+    return database.activity(commits).size() == commits.size();
   }
 
   /** Adds the newest commits between two TIDs. Returns whether those were all. */

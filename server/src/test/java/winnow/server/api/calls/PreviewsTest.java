@@ -8,6 +8,8 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import winnow.model.IdSet;
+import winnow.model.message.ActivityCalls.Activity;
 import winnow.model.message.ExplainCalls.Cause;
 import winnow.model.message.ExplainCalls.Cursor;
 import winnow.model.message.ExplainCalls.Detachment;
@@ -16,6 +18,7 @@ import winnow.model.message.ExplainCalls.Subtree;
 import winnow.server.api.Rejection;
 import winnow.server.api.ScriptedDatabase;
 import winnow.v1.PreviewReply;
+import winnow.v1.PreviewRequest;
 
 class PreviewsTest {
   @AutoClose private final ScriptedDatabase database = new ScriptedDatabase();
@@ -37,7 +40,7 @@ class PreviewsTest {
             new Subtree(
                 new Detachment(Cause.DROPPED, 71, 61, 501), 10, 1, 501, false, 501, 1, false, 0));
 
-    PreviewReply reply = Previews.preview(database, Selection.firstPage(0, 100));
+    PreviewReply reply = Previews.reply(database, database.preview(Selection.firstPage(0, 100)));
 
     assertThat(reply.getSubtreesList())
         .containsExactly(
@@ -52,13 +55,43 @@ class PreviewsTest {
   }
 
   @Test
+  void aSearchByNameFindsAMoveThatDetached() {
+    var how = new Detachment(Cause.DROPPED, 71, 61, 501);
+    database.subtrees = List.of(new Subtree(how, 10, 1, 501, true, 501, 1, true, 0));
+    database.log = List.of(new Activity(501, "ann", "", 2, 1, 0, new long[] {61}));
+
+    assertThat(search(PreviewRequest.newBuilder().setAuthor("ann")).getTotalObjects())
+        .isEqualTo(10);
+    assertThat(search(PreviewRequest.newBuilder().setAuthor("bob")).getTotalObjects()).isZero();
+  }
+
+  @Test
+  void aSearchIsIncompleteIfTheTrashReachesBackFurtherThanTheLog() {
+    database.log = List.of(new Activity(501, "ann", "", 1, 1, 1, new long[] {61}));
+    for (var request :
+        List.of(
+            PreviewRequest.newBuilder().setAuthor("ann"),
+            PreviewRequest.newBuilder().setParent(7))) {
+      database.oldest = IdSet.of(501);
+      assertThat(search(request).getComplete()).isTrue();
+      database.oldest = IdSet.of(400, 501);
+      assertThat(search(request).getComplete()).isFalse();
+    }
+    assertThat(search(PreviewRequest.newBuilder().setId(7)).getComplete()).isTrue();
+  }
+
+  private PreviewReply search(PreviewRequest.Builder request) {
+    return TrashSearch.of(request.build()).preview(database, Selection.firstPage(0, 100));
+  }
+
+  @Test
   void theNextPageIsReadBackAndNothingElseIs() {
     Selection first = Selection.firstPage(0, 100);
-    assertThat(Previews.preview(database, first).getNextPage()).isEmpty();
+    assertThat(Previews.reply(database, database.preview(first)).getNextPage()).isEmpty();
 
     database.nextPage = new Cursor(12, 1_800_000_000_000_000L);
 
-    assertThat(Previews.cursorOf(Previews.preview(database, first).getNextPage()))
+    assertThat(Previews.cursorOf(Previews.reply(database, database.preview(first)).getNextPage()))
         .isEqualTo(database.nextPage);
     for (String page : List.of("12", "0-5", "5-0", "-1-5", "1-99999999999999999999")) {
       assertThatThrownBy(() -> Previews.cursorOf(page)).isInstanceOf(Rejection.class);

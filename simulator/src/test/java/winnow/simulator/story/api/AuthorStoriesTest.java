@@ -19,6 +19,8 @@ import winnow.model.Token;
 import winnow.model.message.ActivityCalls;
 import winnow.model.message.ActivityCalls.Activity;
 import winnow.model.message.ActivityCalls.Filter;
+import winnow.model.message.ActivityCalls.Kind;
+import winnow.model.message.ExplainCalls.Selection;
 import winnow.model.message.Order;
 import winnow.model.message.TokenCalls;
 import winnow.simulator.story.Story;
@@ -26,7 +28,7 @@ import winnow.simulator.workload.Draft;
 
 /** The named tokens, and the log of who did what. */
 class AuthorStoriesTest {
-  private static final Filter ALL = new Filter("", false, new long[0]);
+  private static final Filter ALL = new Filter("", Kind.ANY, new long[0]);
 
   private Story story = new Story();
 
@@ -91,16 +93,19 @@ class AuthorStoriesTest {
     ask(database -> database.order(Optional.empty(), new Order.Pause("why"), "bob"));
     for (int round = 0; round < 2; round++) {
       for (int limit : new int[] {1, 5, 1_000}) {
-        assertThat(search(new Filter("ann", false, new long[0]), limit))
+        assertThat(search(new Filter("ann", Kind.ANY, new long[0]), limit))
             .map(Activity::tid)
             .isEqualTo(detaches);
-        assertThat(search(new Filter("", true, new long[0]), limit))
+        assertThat(search(new Filter("", Kind.DETACH, new long[0]), limit))
             .map(Activity::tid)
             .isEqualTo(detaches);
-        assertThat(search(new Filter("", false, new long[] {ROOT}), limit))
+        assertThat(search(new Filter("", Kind.ANY, new long[] {ROOT}), limit))
             .map(Activity::tid)
             .containsExactly(move);
-        assertThat(search(new Filter("bob", false, new long[0]), limit))
+        assertThat(search(new Filter("bob", Kind.DROP, new long[0]), limit))
+            .map(Activity::tid)
+            .containsExactly(move);
+        assertThat(search(new Filter("bob", Kind.ANY, new long[0]), limit))
             .map(Activity::effect)
             .containsExactly("paused for 'why'", "");
       }
@@ -144,6 +149,27 @@ class AuthorStoriesTest {
     story.world.runFor(3_000);
     long named = commitBy("ann", draft -> draft.write(ROOT));
     assertThat(look(unnamed, named)).map(it -> it.activity().tid()).containsExactly(named);
+  }
+
+  @Test
+  void aSearchOfTheTrashIsToldOfDetachesThatTheLogLacks() {
+    story = Story.beforeFinalizing();
+    story.order(new Order.SetGrace(3_600_000));
+    long early = story.unlink(ROOT, story.child(ROOT));
+    story.finalizeUpgrade();
+    story.world.runFor(3_000);
+    long late = story.unlink(ROOT, story.child(ROOT));
+    story.world.runFor(5_000);
+
+    assertThat(oldestAfter(0)).contains(early);
+    assertThat(oldestAfter(early)).containsExactly(late);
+    assertThat(oldestAfter(late)).isEmpty();
+    assertThat(look(0, early, late)).map(it -> it.activity().tid()).containsExactly(late);
+  }
+
+  private long[] oldestAfter(long since) {
+    var selection = Selection.firstPage(since, 1_000).narrowedTo(IdSet.of(1));
+    return ask(database -> database.preview(selection)).oldest().toArray();
   }
 
   private long commitBy(String author, Consumer<Draft> edit) {

@@ -50,6 +50,21 @@ class TrashOrderStoriesTest {
     assertThat(partial.subtrees().getFirst().bytes()).isEqualTo(200_000);
   }
 
+  @Test
+  void anOrderByBytesIsIncompleteWhileALargeDetachIsBeingWeighed() {
+    story.order(new Order.SetGrace(3_600_000));
+    story.order(new Order.SetSweepLimit(Long.MAX_VALUE));
+    detach(1, 590_000);
+    detach(60_000, 10);
+
+    var first = new Selection(0, 500_000, 1, Cursor.START, Sort.BYTES, new IdSet());
+    Pending page;
+    do {
+      page = story.ask(() -> story.client.unjudged(database -> database.preview(first)));
+    } while (!page.complete());
+    assertThat(page.subtrees().getFirst().bytes()).isEqualTo(600_000);
+  }
+
   private void detach(int objects, int bodyBytes) {
     long[] ids = story.newIds(objects);
     // They are created without a link, which makes them orphans of this commit.
