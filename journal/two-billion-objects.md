@@ -86,6 +86,8 @@ The cluster as a whole had CPU to spare. A few machines had none, and each step 
 5. **Failures made load.** Each leading copy that was behind opened and lost up to 12 sweeps a second.
 6. **The set was condemned twice.** The first attempt ended after 37 million, and we do not know why. The second was whole 678 s after the detach, and was never sealed. By our reading it lacked a current witness of the hot partition.
 
+[Later changes](bugs/searches-starved-the-log.md) address 2, 4 and 5, and most of the cost in 1. They have not run on many machines.
+
 With the load stopped, the judge needed about 0.4 s for each second of its backlog. We then killed every node and emptied the page caches. All were up after 83 s, and stores served after 34 s.
 **After 198 s every collector was still catching up, and nothing had been reclaimed.** We gave the machines back then, and did not profile that.
 

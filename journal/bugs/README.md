@@ -218,6 +218,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [Two judges undid each other's work](two-judges-undid-each-other.md)
 - [Every resting overtaker held the rows of its last stretch](overtakers-held-their-rows.md)
 - [A walk on slow machines kept losing its cache](slow-walk-lost-its-cache.md)
+- [Searches kept a collector behind the log, and it kept the judge](searches-starved-the-log.md)
 
 ## The window, lags and orders
 

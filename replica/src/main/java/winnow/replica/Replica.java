@@ -99,6 +99,9 @@ public interface Replica {
   /** Whether its table is known to be damaged. It is replaced as soon as a peer is sound. */
   boolean isDamaged();
 
+  /** Whether its lane is over a second behind the log. Other work should then give way. */
+  boolean isBehind();
+
   /** Whether this is the first copy that is up, as far as this node knows. Two may think so. */
   boolean leads();
 

@@ -1,11 +1,17 @@
 package winnow.replica;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongUnaryOperator;
 
-/** {@link Rows#readAhead Reads ahead} of a long pass over ascending ids, one stretch at a time. */
+/**
+ * {@link Rows#readAhead Reads ahead} of a long pass over ids, one stretch at a time. It works best
+ * if they ascend. In any order, a row is in one stretch at most.
+ */
 public final class RowsAhead {
   /** Few enough that they are still in the caches when the pass comes to them. */
   private static final int ROWS_A_STRETCH = 128;
@@ -14,6 +20,8 @@ public final class RowsAhead {
   private final LongUnaryOperator nextId;
   private final LongUnaryOperator lastInRow;
   private final Consumer<long[]> readStretch;
+  private final RangeSet<Long> passed = TreeRangeSet.create();
+  private long highest = -1;
   private long first;
   private long last = -1;
 
@@ -48,18 +56,28 @@ public final class RowsAhead {
     if (covers(id)) {
       return;
     }
+    if (passed.contains(lastInRow.applyAsLong(id))) {
+      // It may have left the caches since.
+      readStretch.accept(new long[] {id});
+      return;
+    }
     long[] wanted = oneOfEachRow(id, ROWS_A_STRETCH);
     first = id;
     last = lastInRow.applyAsLong(wanted[wanted.length - 1]);
+    passed.add(Range.closed(first, last));
+    highest = Math.max(highest, last);
     readStretch.accept(wanted);
   }
 
-  /** An id in each of the next so many rows of the pass, from this id on. */
+  /** An id in each of the next so many rows of the pass, from this id up to an earlier stretch. */
   public long[] oneOfEachRow(long id, int most) {
     LongArrayList found = new LongArrayList();
     for (long next = id; next >= 0 && found.size() < most; ) {
-      found.add(next);
       long end = lastInRow.applyAsLong(next);
+      if (end <= highest && passed.contains(end)) {
+        break;
+      }
+      found.add(next);
       next = end == Long.MAX_VALUE ? -1 : nextId.applyAsLong(end + 1);
     }
     return found.toLongArray();

@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
@@ -283,7 +284,8 @@ public final class JudgeService {
     }
     reading.expecting(supports);
     IdSet fallen = new IdSet();
-    for (JudgeCalls.Resting resting : request.supports()) {
+    var byId = Comparator.comparingLong(JudgeCalls.Resting::support);
+    for (JudgeCalls.Resting resting : request.supports().stream().sorted(byId).toList()) {
       if (resting.support() != Ids.ROOT) {
         Row row = reading.living(resting.support());
         if (row == null || !row.rank().maySupport(resting.rank())) {

@@ -58,6 +58,11 @@ public final class Reading {
         view.background()
             ? () -> replica.pace(replica.time().clockMs() - view.dueMs())
             : replica.loop()::giveWay;
+    if (view.background() && replica.isBehind()) {
+      // Many short requests would each have a slice for nothing, and leave the log no time.
+      work = paging.clockRows();
+      sliceBegan -= SLICE_NANOS;
+    }
   }
 
   /** Has it wait in this way between its slices, whatever the viewpoint says. */

@@ -23,6 +23,9 @@ final class Reclamations {
   private static final Logger LOG = LoggerFactory.getLogger(Reclamations.class);
   private static final long RETRY_MS = 100;
 
+  /** If every copy stays behind, the one that leads must still go on. */
+  private static final long LONGEST_REST_MS = 10_000;
+
   private final Replica replica;
   private final SearchContexts contexts;
   private final WasteBudget waste;
@@ -87,6 +90,14 @@ final class Reclamations {
         replica.counters().get("sweeps_adopted").increment();
         start(set, 0);
       }
+    }
+  }
+
+  /** In a fiber, after a failure. The next attempt would fail too, in time that the log needs. */
+  void restWhileBehind() {
+    long untilMs = replica.loop().millis() + LONGEST_REST_MS;
+    while (replica.isBehind() && replica.leads() && replica.loop().millis() < untilMs) {
+      replica.loop().sleep(RETRY_MS);
     }
   }
 
@@ -159,6 +170,7 @@ final class Reclamations {
         replica.counters().get("sweeps_retried").increment();
         attempted.complete(false);
         replica.loop().sleep(RETRY_MS);
+        restWhileBehind();
       }
     }
     steps.stop();

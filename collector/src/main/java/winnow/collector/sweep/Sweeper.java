@@ -278,6 +278,9 @@ public final class Sweeper {
           .loop()
           .sleep(Math.min(REST_TIMES * (replica.loop().millis() - beganMs), LONGEST_REST_MS));
     }
+    if (leftOver.stream().anyMatch(job -> job.failures() > task.job().failures())) {
+      reclamations.restWhileBehind();
+    }
     lane.running.remove(task);
     searches.remove(task.job());
     count(task.job(), -1);

@@ -3,7 +3,6 @@ package winnow.replica.partition;
 import winnow.model.Role;
 import winnow.model.message.Heartbeat;
 import winnow.model.message.Upkeep;
-import winnow.replica.pacing.SlowMachine;
 import winnow.replica.routing.RoutingCalls;
 
 /**
@@ -88,6 +87,6 @@ final class CopyProgress {
         copy.isDamaged(),
         upkeep.unchecked(),
         upkeep.bytes(),
-        SlowMachine.isSlow(lane.host()));
+        lane.isSlow());
   }
 }

@@ -49,6 +49,8 @@ final class Follower<S> {
   private int eagerPulls;
   private long lingerMs = LINGER_MS;
   private boolean wasCutShort;
+  private long applyingSinceMs = -1;
+  private long lastApplyMs;
   private long recent;
   private long demandedAt;
   private long demandGapNanos = BUSY_GAP_NANOS;
@@ -79,8 +81,13 @@ final class Follower<S> {
     return upstream.written(new StreamCalls.GetWritten(role, asker, after, through));
   }
 
+  /**
+   * A collector's searches share its loop, and can make it slow to apply answers long before one is
+   * cut short.
+   */
   boolean isBehind() {
-    return upstream.isBehind();
+    long tookMs = Math.max(lastApplyMs, applyingSinceMs < 0 ? 0 : loop.millis() - applyingSinceMs);
+    return upstream.isBehind() || (role == Role.COLLECTOR && tookMs > Upstream.BEHIND_MS);
   }
 
   /** Someone asked for a position, and perhaps has to wait for it. */
@@ -153,7 +160,10 @@ final class Follower<S> {
     switch (upstream.pull(role, eager, partitions, positions)) {
       case Records records -> {
         recent = positions.getFirst().tid();
+        applyingSinceMs = loop.millis();
         apply(records, group);
+        lastApplyMs = loop.millis() - applyingSinceMs;
+        applyingSinceMs = -1;
         wasCutShort = records.through() < records.head();
         boolean mayBeLazy = role != Role.STORE || (!roused.isDone() && isShort(records));
         lingerMs = Math.max(LINGER_MS, mayBeLazy ? askedMs + LAZY_PERIOD_MS - loop.millis() : 0);

@@ -21,7 +21,9 @@ import winnow.replica.Cluster;
 import winnow.replica.Membership;
 import winnow.replica.ReplicaKind;
 import winnow.replica.pacing.IndexRoom;
+import winnow.replica.pacing.LastingLag;
 import winnow.replica.pacing.Pacer;
+import winnow.replica.pacing.SlowMachine;
 import winnow.replica.partition.generation.Generation;
 import winnow.replica.routing.Routes;
 import winnow.replica.routing.RoutingCalls;
@@ -56,6 +58,7 @@ public final class Lane<S> {
   private final ReplicaKind<S> kind;
   private final BatchSplitter<S> pieces;
   private final Pacer pacer;
+  private final LastingLag lag = new LastingLag();
   private final Chores chores;
   private final NodeMemory memory;
   private final DiskReads diskReads = new DiskReads();
@@ -237,8 +240,18 @@ public final class Lane<S> {
     return new Follower<>(loop, kind.role(), upstream, afterApply);
   }
 
+  /** Whether its copies should leave the lead to others. */
+  boolean isSlow() {
+    return SlowMachine.isSlow(host) || (role() == Role.COLLECTOR && lag.lasts(loop.millis()));
+  }
+
+  boolean isBehind() {
+    return current.isBehind();
+  }
+
   private void adjustPace(LocalReplica<S> replica) {
     pacer.observe(replica.time(), current.isBehind());
+    lag.note(loop.millis(), current.isBehind());
   }
 
   private void promoteIfCaughtUp(LocalReplica<S> replica) {

@@ -522,6 +522,11 @@ public final class LocalReplica<S> implements Replica, Saver.Source, Applier.Par
   }
 
   @Override
+  public boolean isBehind() {
+    return lane.isBehind();
+  }
+
+  @Override
   public boolean leads() {
     return isServing() && held.siblings().leads(time().clockMs());
   }

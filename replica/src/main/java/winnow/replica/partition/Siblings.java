@@ -3,7 +3,6 @@ package winnow.replica.partition;
 import java.util.ArrayList;
 import java.util.List;
 import winnow.model.Topology;
-import winnow.replica.pacing.SlowMachine;
 import winnow.replica.routing.RoutingCalls;
 import winnow.replica.routing.RoutingCalls.Standing;
 
@@ -75,11 +74,11 @@ public final class Siblings {
   /**
    * Whether no copy before this one can run the partition's sweeps. A node may be up while its copy
    * is being repaired or is far behind, so those before are asked, in the background. Copies on
-   * slow machines come last.
+   * slow machines come last, and so do those that stay behind the log.
    */
   boolean leads(long clockMs) {
     noteTopology();
-    if (before.isEmpty() && !isSlow()) {
+    if (before.isEmpty() && !lane.isSlow()) {
       checksWithoutLeader = CHECKS_TO_LEAD;
       return placedHere;
     }
@@ -105,7 +104,7 @@ public final class Siblings {
   }
 
   private void checkLead(long clockMs) {
-    boolean slow = isSlow();
+    boolean slow = lane.isSlow();
     // Two leaders undo each other's long work, so a busy one's silence is borne as long as its lag.
     boolean led =
         probe(slow ? othersUp() : before, LEADER_MAY_LAG_MS).stream()
@@ -117,10 +116,6 @@ public final class Siblings {
 
   private boolean isBefore(Sibling other) {
     return before.stream().anyMatch(node -> node.member().address().equals(other.address()));
-  }
-
-  private boolean isSlow() {
-    return SlowMachine.isSlow(lane.host());
   }
 
   private List<Sibling> probe(List<Topology.Node> nodes, long timeoutMs) {

@@ -57,7 +57,7 @@ public final class RoutingCalls {
    * @param damaged whether it has met damage that no peer could repair
    * @param unchecked whether it has yet to check and repair its bodies
    * @param bytes about what a new copy would take, or 0 if it cannot tell
-   * @param slow whether its machine is slow, so that any other copy should lead before it
+   * @param slow whether its machine is slow or it stays behind, so that others should lead first
    */
   public record Standing(
       long position,

@@ -31,6 +31,8 @@ import winnow.runtime.Unavailable;
  * answer may only be large.
  */
 public final class Upstream {
+  public static final long BEHIND_MS = 1_000;
+
   private static final long PATIENCE_MS = StreamCalls.HOLD_MS + 200;
   private static final long PATIENCE_WHEN_BEHIND_MS = 2_000;
   private static final long FIRST_TIMEOUT_MS = 3_000;
@@ -40,7 +42,6 @@ public final class Upstream {
   private static final long RETRY_PAUSE_MS = 50;
   private static final long HURRY_AGAIN_MS = 5;
   private static final long WRITTEN_TIMEOUT_MS = 50;
-  private static final long BEHIND_MS = 1_000;
 
   private final Loop loop;
   private final Network network;

@@ -114,6 +114,13 @@ final class WorkerGroup {
     return context.copies().ask(address, request, context.view().inBackground(false));
   }
 
+  /** If this copy is behind the log, waits for a turn as background work does. */
+  void yieldToTheLog() {
+    if (context.replica().isBehind()) {
+      context.replica().pace(context.replica().time().clockMs() - context.view().dueMs());
+    }
+  }
+
   <T> Promise<T> fork(Supplier<T> body) {
     return context.replica().loop().fork(body);
   }

@@ -54,6 +54,7 @@ final class WorkerResults {
       if (changes.orElse(page.changes()) != page.changes()) {
         throw new Unavailable("a worker has been given more to do");
       }
+      workerGroup.yieldToTheLog();
       into.addAll(page.ids());
       due = Math.min(due, page.due());
       shared.addElements(shared.size(), page.shared());

@@ -10,7 +10,9 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import winnow.collector.index.CollectorTuning;
 import winnow.gateway.Refusal;
+import winnow.model.IdSet;
 import winnow.model.Role;
+import winnow.model.log.LedgerRecord;
 import winnow.model.message.Order;
 import winnow.simulator.Dice;
 import winnow.simulator.cluster.Layout;
@@ -19,6 +21,7 @@ import winnow.simulator.oracle.Life;
 import winnow.simulator.story.Story;
 import winnow.simulator.workload.Draft;
 import winnow.world.RequestNames;
+import winnow.world.Wires;
 
 /**
  * Dense random histories against a judge that keeps falling behind. The simulator's editors pause
@@ -74,6 +77,18 @@ class JudgeHistoriesTest {
       overtaking += history.story.counted("objects_overtaking");
     }
     assertThat(overtaking).as("objects that overtook").isGreaterThan(HISTORIES);
+  }
+
+  /** A search trusts the supports that builds leave, and its helpers may die at any call. */
+  @Test
+  void aloneBetweenBuildsAndCrashes() {
+    for (int seed = FIRST; seed < FIRST + HISTORIES / 3; seed++) {
+      try {
+        new History(seed, 3, 3).runBetweenBuilds();
+      } catch (AssertionError | RuntimeException e) {
+        throw new AssertionError("history " + seed + ": " + e.getMessage(), e);
+      }
+    }
   }
 
   private static void runEach(int batchRows) {
@@ -160,6 +175,42 @@ class JudgeHistoriesTest {
         story.world.runFor(dice.spread(600));
       }
       finish();
+    }
+
+    void runBetweenBuilds() {
+      story.world.wires().watch(this::sometimesCrashAChecker);
+      for (int round = 0; round < 8; round++) {
+        commitSome();
+        story.world.runFor(dice.spread(3_000));
+        if (dice.chance(0.3)) {
+          story.world.wires().drop(it -> RequestNames.is("SetHints", it.request()));
+        }
+        boolean[] built = {false};
+        story.oracle.watch(entry -> built[0] |= entry.record() instanceof LedgerRecord.Rebuilt);
+        story.order(
+            dice.chance(0.7)
+                ? new Order.RebuildPartitions(IdSet.of(dice.below(3)))
+                : new Order.Rebuild());
+        commitSome();
+        story.world.runUntil(() -> built[0]);
+        story.world.wires().heal();
+      }
+      commitSome();
+      finish();
+    }
+
+    private void commitSome() {
+      for (int left = dice.below(30); left > 0; left--) {
+        commit();
+        story.world.runFor(dice.spread(200));
+      }
+    }
+
+    private void sometimesCrashAChecker(Wires.Message message) {
+      if (RequestNames.is("FindUnseated", message.request()) && dice.chance(0.05)) {
+        Node node = story.fleet.node(dice.chance(0.5) ? message.to() : message.from());
+        story.client.loop().execute(() -> story.restart(List.of(node)));
+      }
     }
 
     private void awaitVerdicts() {
