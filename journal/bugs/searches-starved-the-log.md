@@ -13,4 +13,5 @@
 
 - **Not shown.** None of this has run on many machines. The simulator charges nothing for computing, so it shows each rule, and not that they suffice. The pacing of a walk's results and the sorting have no test of their own.
 - **Still open.** If all three copies of a partition are behind, no witness there answers in time, and no set with a member there is sealed.
+- **Also fixed.** When the judge's calls failed, overtaking could warn of the same cause a moment before the judge did. It now keeps silent as soon as the judge's failures repeat. `FailingWorkStoriesTest` showed it.
 - **Tests.** `RowsAheadTest` and `BehindTheLogStoriesTest`.

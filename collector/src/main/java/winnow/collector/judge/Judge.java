@@ -99,8 +99,7 @@ public final class Judge {
     replica.network().serve(JudgeCalls.Overtake.class, replica.partition(), overtaker::take);
     if (replica.partition() == partition(replica.partitions())) {
       replica.loop().repeat(Records.gatherMs(replica) / 2, judge.failures.watching(judge::catchUp));
-      var overtaking =
-          new Overtaking(replica, index, () -> judge.failures.lastingCause().isPresent());
+      var overtaking = new Overtaking(replica, index, judge.failures::isFailing);
       replica.loop().repeat(Records.gatherMs(replica), overtaking::turn);
     }
     return judge;

@@ -79,8 +79,13 @@ public final class FailureLog {
 
   /** The latest failure, if they have gone on for some time and have not ended. */
   public Optional<String> lastingCause() {
-    boolean lasts = !hasEnded() && failures >= LASTING_FAILURES && lastMs - firstMs >= LASTING_MS;
+    boolean lasts = isFailing() && lastMs - firstMs >= LASTING_MS;
     return lasts ? Optional.of(cause) : Optional.empty();
+  }
+
+  /** Whether failures are repeating, though perhaps not yet for long. */
+  public boolean isFailing() {
+    return !hasEnded() && failures >= LASTING_FAILURES;
   }
 
   private boolean hasEnded() {
