@@ -17,7 +17,7 @@ public final class LastingLag {
 
   /** After each answer from the log. */
   public void note(long nowMs, boolean behind) {
-    long stepMs = Math.min(nowMs - notedAtMs, LONGEST_STEP_MS);
+    long stepMs = Math.clamp(nowMs - notedAtMs, 0, LONGEST_STEP_MS);
     notedAtMs = nowMs;
     behindMs = Math.clamp(behindMs + (behind ? stepMs : -stepMs), 0, LASTING_MS);
     if (behindMs == LASTING_MS) {

@@ -49,7 +49,8 @@ final class Follower<S> {
   private int eagerPulls;
   private long lingerMs = LINGER_MS;
   private boolean wasCutShort;
-  private long applyingSinceMs = -1;
+  private boolean isApplying;
+  private long applyingSinceMs;
   private long lastApplyMs;
   private long recent;
   private long demandedAt;
@@ -86,7 +87,7 @@ final class Follower<S> {
    * cut short.
    */
   boolean isBehind() {
-    long tookMs = Math.max(lastApplyMs, applyingSinceMs < 0 ? 0 : loop.millis() - applyingSinceMs);
+    long tookMs = Math.max(lastApplyMs, isApplying ? loop.millis() - applyingSinceMs : 0);
     return upstream.isBehind() || (role == Role.COLLECTOR && tookMs > Upstream.BEHIND_MS);
   }
 
@@ -160,10 +161,11 @@ final class Follower<S> {
     switch (upstream.pull(role, eager, partitions, positions)) {
       case Records records -> {
         recent = positions.getFirst().tid();
+        isApplying = true;
         applyingSinceMs = loop.millis();
         apply(records, group);
         lastApplyMs = loop.millis() - applyingSinceMs;
-        applyingSinceMs = -1;
+        isApplying = false;
         wasCutShort = records.through() < records.head();
         boolean mayBeLazy = role != Role.STORE || (!roused.isDone() && isShort(records));
         lingerMs = Math.max(LINGER_MS, mayBeLazy ? askedMs + LAZY_PERIOD_MS - loop.millis() : 0);
