@@ -1,6 +1,6 @@
 # Earlier figures
 
-These runs were on the performance page before 0.3.0. [That page](../docs/performance.md) has the present ones. The run on 1,000 nodes is of an early 0.3.0.
+These runs were on the performance page: [the last section](#the-page-of-030) until after 0.4.0, and the others before 0.3.0. [That page](../docs/performance.md) has the present ones. The run on 1,000 nodes is of an early 0.3.0.
 The other sections before "Measured on 0.1.0" are of 0.2.0.
 
 Every figure comes from `./winnow bench`, as it was then. Latency runs from when a commit was due,
@@ -307,3 +307,164 @@ commit take 60 ms. With 3,600 connections, 16 machines took 18,268 commits/s, bu
 said. Larger fleets were not tried with more connections, so their ceiling is not known.
 
 A store with three partitions of 175 MB and the real mix of bodies was drained in 12 s, at 1,000 commits/s on 16 machines: at least 15 MB/s a partition.
+
+## The page of 0.3.0
+
+"The box" is the machine above. The targets are those of that time.
+A cell such as "4 (9)" is the median and the worst of three runs. **‡** marks a figure from four to eight cores of a busy machine, where counts are sound and times are rough.
+**†** marks one that was taken while 0.3.0 was being built, and not again on its final code. "0.2.0" is `fa252377`.
+
+### Time to space
+
+A burst of 5M objects with a 60 s window, under the editorial load. Its bodies take 1,200 MB in all copies. 0.3.0 is `58121b07`.
+
+```sh
+./winnow up --dir DIR --grace 60s
+./winnow sweep limit 7500000 --dir DIR
+./winnow bench burst --dir DIR --import --size 5000000 --objects 200000 --warm-up 20s --duration 10s --no-audit
+```
+
+![Disk use in three runs of each release. Both free about 1,000 MB as the window ends. 0.2.0 then takes half of that again for 30 s.](disk-use-0.3.0.svg)
+
+`tools/disk_chart.py` draws this from [samples taken every 2 s](disk-use-0.3.0.csv).
+
+| | 0.2.0 | 0.3.0 | target | |
+| --- | --- | --- | --- | --- |
+| Ready to reclaim, after the detach | 36 (37) s | 10.2 (10.7) s | 20 s | met |
+| Space first back | 1.8 (2.7) s | 5.0 (5.4) s | | |
+| **Time to space** | **32 (33) s** | **6.5 (6.6) s** | 3 s | **missed** |
+| All purged | 38 (39) s | 18 (18) s | | |
+| Commit p99 meanwhile, against paused | 1.50× (1.59×) | 1.54× (1.90×) | 1.15× | **missed** |
+| CPU for each dead object | 62 (69) µs | 43 (44) µs | 10 µs | **missed**; the floor is about 1.7 µs |
+| Peak disk use, above that before | 429 (433) MB | 280 (316) MB | | |
+
+The stores have freed their part after 2 s. The rest of the time waits for the index to shrink, since the ledger and the index have grown by the whole margin.
+Commit p99 follows the busy cores. [The journal](purge-by-ranges.md) divides the CPU. Its three runs of the earlier `1f1bc0fe` took 16 to 19 s to space: disk use passes close to the goal, so a small drift moves the figure far.
+
+Another 482 MB still wait at the end. They are dead objects' headers, which that release kept for up to a week, and removing them is not in these figures.
+
+**At 20M objects** the figures are much worse, and the comparison is not a fair one: the host withheld cores in most runs. Here 0.3.0 is `d5280bcd` †, and cells list each run.
+
+| | 0.2.0 | 0.3.0 |
+| --- | --- | --- |
+| Runs that ended | one; two more, each short of 5 cores, were stopped after 800 s | two; there was no time for a third |
+| Cores that the host withheld | 0.2 | 4.8, 3.7 |
+| Reclaimed, after the window | 108 s | 10.9, 0.4 s |
+| **Time to space** | **183 s** | **89, 66 s** |
+| Commit p99, against paused | 83× | 7.7×, 55× |
+| Slowest commit | 3.2 s | 0.5, 2.0 s |
+| CPU for each dead object | 85 µs | 23, 24 µs |
+
+Against the first working version, `95146a0`, 0.3.0 was not measured. [0.1.0 was](baseline.md).
+
+### Targets
+
+#### The collector's work
+
+| case | 0.2.0 | 0.3.0 | target | |
+| --- | --- | --- | --- | --- |
+| Index rows read for an editorial commit | 30 | 8.8 † | 8 | **missed** |
+| The same in a [tangle](#a-tangled-load) | 307 and rising ‡ | 4.9, rising to 7.4 in 40 minutes †‡ | 10, and level | under 10, but level is **missed** |
+| Collectors' cores at 4,000 commits/s | 4.2 (4.3) | 2.9 (2.9) | 1.5 | **missed** |
+| Delay of ordinary orphans that link into a pending detach of 1M | over 454 s ‡ | 1.4 s †‡ | 2 s | met |
+| A detach shows in `preview` and the metrics | after a tenth of the window, or never | not measured | 2 s | |
+
+[The runs](judge-on-processes.md) of the first row are of `a54423e8`. The collectors' cores, and the p99 below, are of the 10 s before each 5M burst. A collector's profile is flat: applying the log is 23% of it, and calls and their encoding about 20%.
+
+#### Scale
+
+The rows for 200M objects and more are under [Fleets](#fleets).
+
+| case | 0.2.0 | 0.3.0 | target | |
+| --- | --- | --- | --- | --- |
+| [Bytes that a node fetches](catching-up-in-place.md) after an hour away | all that it holds | An hour was not measured. After 100 s, a store fetched 1.03 times what had changed †‡ | twice the change, plus 1% | met by stores; **missed** by a collector that is behind the log, whose digests alone are 1.2% |
+| Others' commit p99 beside a [cold read](cold-data.md) of 10,000 ids, against warm | 19× ‡ | 2.2× and 0.8× †‡ | 2× | **missed** in one phase of two |
+| Reclaim lag under [more commits than the cluster can take](overload.md) | grows without end ‡ | at worst 34 s †‡ | 60 s | met under the editorial load |
+| [Idle CPU](traffic-and-idle-cost.md) for each copy of a partition | 0.06 to 0.09% of a core ‡ | 0.022% †‡ | 0.01% | **missed**: each idle copy saves its own position |
+
+#### Commits
+
+| case | 0.2.0 | 0.3.0 | target | |
+| --- | --- | --- | --- | --- |
+| Peak on four cores, [beside the peers](#beside-other-systems) | 3,340/s ‡ | 3,590/s † | 7,700 | **missed** |
+| Peak on the box, with reclaiming keeping up | not measured; 0.1.0 had 18,400/s | not measured | 40,000 | |
+| p99 at 4,000/s | 16.4 (17.0) ms | 15.3 (16.3) ms | 6 ms | **missed**: the median is 7.4 ms |
+| One read at a TID, unloaded | 1.2 ms ‡ | not measured | 0.3 ms | |
+| [Adds to one folder](edits.md) of 100,000 | 38/s ‡ | 11,050/s †‡ | 2,000 | met |
+| [The leader is killed](leader-exit.md) at 80% of the peak: commits resume | 1.1 to 2.4 s | 0.48 (0.52) s † | 0.5 s | met at the median |
+
+CPU limits the peaks. 7,700 transactions a second on four cores leave 520 µs for each, and the nodes take about 1,000, in [many small parts](handoffs.md).
+A leader whose machine loses power closes no connection, so that still costs the election timeouts, about 1.3 s.
+
+#### Beside other systems
+
+Each transaction reads two objects and writes three. Every system keeps three copies with fsync, and shares four cores of the box with the client. Only Winnow also collects an orphan for each transaction.
+These are medians of [three runs](handoffs.md#beside-etcd-and-postgresql) †.
+
+| | Winnow | etcd 3.7.4 | PostgreSQL 18 |
+| --- | --- | --- | --- |
+| Peak transactions a second | 3,590 | 5,130 | 6,880 |
+| The servers' CPU for each | 1,020 µs | 490 µs | 420 µs |
+
+Through ZODB, with 8 clients, these are medians and ranges of [three rounds](zodb-storage.md#commits) †‡. The load programs of both comparisons are not in this repository.
+
+| transactions a second | Winnow, three copies | RelStorage 4.3 | ZEO 6.3 | target | |
+| --- | --- | --- | --- | --- | --- |
+| Small | 273 (190 to 399) | 157 (106 to 230) | 210 (159 to 278) | twice the better peer | **missed**: the servers take 10.8 ms of CPU for each |
+| One contended BTree | 51 (48 to 52) | 76 (74 to 88) | 149 (146 to 224) | level with it | **missed**: a conflict waits for the log three times, and ZEO for one fsync |
+
+A cold Plone front page makes 164 round trips †, against about 2,100 without prefetching, so the target of 200 is met. A cold search page makes 315, and misses it.
+
+#### What earlier releases met
+
+None of these was taken again on the box.
+
+| target | earlier | 0.3.0 |
+| --- | --- | --- |
+| A hub with 3M referrers costs under 10% | p99 0.65 to 1.05× | met on 1,000 nodes, at 0.97×; **missed** on 64 machines, at 1.19× † |
+| A quarter of the commits re-link, and wait under 100 ms at a seal | their p99 was 24 ms | **missed** on 1,000 nodes, by 11 of 100 waits † |
+| 1,000 re-links a second into a dying tree | the rest went in 10 to 24 s | not measured |
+| Analysis lag under 1 s | at worst 0.35 s | met: 0.32 s under the editorial load † |
+| Live lists and queues under 10 rows a commit | 2.1 to 6.1 ‡ | not measured |
+| An index of at most 32 bytes an object | 16 to 17 ‡ | not measured |
+| A store and a collector fit 4 GiB | 2.5 to 3.9 GB | not measured |
+
+### A tangled load
+
+In a tangle, 20,000 live objects are created, moved, linked across and dropped at random, and detached ones are edited and linked to each other.
+The target is 40 minutes at 4,000 commits/s with a 5M burst, at a level cost and a reclaim lag under 5 s. **That was not run at the full rate, and was missed at a lower one.**
+This is one run of `bench tangled-burst --rate 1000 --objects 200000 --warm-up 60s` at `d5280bcd` †‡. It passed its check.
+
+| minutes | 0 to 10 | 10 to 20 | 20 to 30, with the burst | 30 to 40 |
+| --- | --- | --- | --- | --- |
+| Commits a second | 999 | 957 | 644 | 504 |
+| Index rows for a commit | 4.9 | 5.9 | 37.5, the burst's included | 7.4 |
+| Collectors' CPU for a commit | 863 µs | 687 µs | 1,128 µs | 825 µs |
+| Worst reclaim lag | 5.1 s | 1.3 s | 10.0 s | 1.5 s |
+
+The burst was reclaimed 0.5 s after its window. The rate fell because the generator spent its time surveying its own model. It now surveys less often, which no long run has tried.
+
+On the box, one tangle held 3,920 to 3,990 commits/s for 48 s, at 4.4 to 5.1 rows a commit and a lag of at most 1.8 s †.
+Eight busy cores could not follow that rate in two trials: the lag grew by a second each second, to over 40 s. In the trial whose status was kept, the judge was the limit.
+
+### Fleets
+
+Each column is one run of a 50M burst among 200M objects, under the editorial load, with a window of 10 minutes. The hosts were shared, and in the larger run took up to 60% of some machines' time.
+The journal has the command and [where the time goes](where-the-time-goes.md) on 64 machines, and [the larger run](fleet-runs-with-the-judge.md).
+
+| | 64 machines, `418868f5` | 1,000 nodes, about `315edcf3` † | target | |
+| --- | --- | --- | --- | --- |
+| Storage machines | 64 of one core, each with a store and a collector | 62 of four cores, with 489 stores and 489 collectors | | |
+| Kills | none | the leader, a store and a collector every 150 s | | |
+| Index build, without load | 369 s | 451 s cold, 200 s warm | 90 s | **missed** |
+| Commit p50; p99, before the burst | 29; 69 ms | 48; 170 ms | 15; 50 ms | **missed** |
+| Ready, after the detach | 240 s | 476 s | 120 s | **missed** |
+| Reclaimed, after the window | 0.9 s | 4 s | | |
+| **Time to space** | **9.3 s**, and 17.8 s to stay | **56 s** | 5 s; 15 s on 1,000 nodes | **missed** |
+| Editors behind their schedule, at worst | 2.6 s | 124 s | 2 s | **missed** |
+
+- **On 64 machines** the check passed, with no audit. The stores' CPU sets the time to space, and the judge's one core the time until the set is ready.
+- **On 1,000 nodes** the check and both audits passed. The build ended only with help, because of a fault that is now mended. Elections had put the window's end off by 57 s, and times count from its real end.
+  The limits were the judge's calls to 1,024 partitions, walks whose workers all send to each other, and a leader on a starved machine. When a rack of 129 nodes was cut off for 90 s, commits and reclaiming went on.
+  The repairs since have not been run at this size.
+- **Two billion objects,** whose times to space should be within twice these targets: **missed**. On 64 machines they were imported in 903 s, but [the index build failed](two-billion-objects.md), so there was no burst.

@@ -1,0 +1,52 @@
+# Time to space and commits, against 0.4.0
+
+The versions ran alternately, three times each, on 32 AMD EPYC cores that ran nothing else. Cells list every run, and every check passed. The commands are A and B of [the performance page](../docs/performance.md#running-the-benchmarks).
+The burst of 20 million, and the default window, were not run.
+
+## A burst of 5 million
+
+| | 0.4.0 | `97076bbf` |
+| --- | --- | --- |
+| Seed | 791212554, 29464347, 481165749 | 1576453028, 1058858942, 597778188 |
+| **Time to space that stays, s** | **5.6, 7.4, 6.7** | **64.2, 16.7, 45.0** |
+| Space first back, s | 1.4, 3.4, 6.1 | 11.2, 2.9, 2.1 |
+| The same on the stores alone, s | 1.4, 1.6, 2.6 | 0.9, 1.2, 0.6 |
+| Least space back after it first was, % | 86, 87, 88 | 89, 84, 81 |
+| Space back at the end, % | 108, 112, 109 | 121, 122, 121 |
+| Still waiting at the end, MB | 482, 482, 482 | 1.0, 1.2, 0.9 |
+| Peak disk use above that before, MB | 295, 328, 270 | 619, 666, 508 |
+| Largest rise after the window, MB: ledger | 35, 32, 32 | 128, 129, 137 |
+| stores | 74, 92, 54 | 137, 81, 101 |
+| collectors | 56, 48, 50 | 78, 78, 75 |
+| Ready after the detach, s | 10.2, 10.2, 10.2 | 8.0, 8.0, 8.0 |
+| Purged, s | 17.3, 16.3, 17.9 | 19.9, 21.5, 19.3 |
+| No work left, s | 26, 29, 24 | 73, 73, 73 |
+| CPU for a dead object, µs | 42, 40, 30 | 47, 48, 40 |
+| Commit p99 against paused: in the window | 1.5, 1.3, 1.4 | 1.1, 1.5, 3.9 |
+| after it | 1.8, 2.6, 1.7 | 1.4, 1.8, 2.1 |
+| Longest commit, ms | 58, 67, 47 | 62, 44, 137 |
+| Before the detach: servers' cores | 13.0, 12.7, 13.4 | 8.4, 9.3, 9.3 |
+| commit p50, ms | 7.5, 7.6, 7.7 | 5.7, 6.3, 6.0 |
+| commit p99, ms | 21.9, 20.5, 15.7 | 11.8, 15.6, 13.2 |
+| Afterwards: servers' cores | 11.8, 11.6, 12.1 | 7.7, 7.9, 7.9 |
+| Time that the cores waited for the host, s | 79, 5, 11 | 5, 5, 7 |
+
+**The main figure got worse.** The goal is 1,081 MB below the level before the detach. [Disk use](../docs/disk-use.csv) passes it by 14 s, and then lies near 1,230 MB below, where 0.4.0 lies near 1,310.
+The ledger's disk alone swings by 130 MB, four times as much as before, which is nearly that whole margin. We think that this and the stores' late work cause the late crossings, but the logs were not kept, and the samples in the chart miss them.
+
+The newer version also removes the 482 MB that 0.4.0 leaves waiting, so its CPU covers more work, and it is watched for longer. The first run of 0.4.0 to be [measured this way](tested-after-0.4.0.md) took 20.6 s, so the figure is brittle in both.
+
+## Commits on four cores
+
+Winnow warmed up for 110 s, so its compilers may not have finished. Each of its runs was followed by one of a peer.
+
+| | 0.4.0 | `35e1ef5f` | etcd 3.7.4 | PostgreSQL 15 |
+| --- | --- | --- | --- | --- |
+| Peak transactions a second | 3,786, 3,435, 3,933 | 7,380, 6,784, 7,162 | 5,084, 5,884, 4,969 | 5,960, 6,945, 6,496 |
+| Servers' µs for each | 953, 1,043, 919 | 442, 492, 464 | 557, 497, 577 | 501, 432, 469 |
+| p99 at the peak, ms | 183, 185, 164 | 81, 104, 85 | 119, 93, 121 | 27, 24, 24 |
+| At 1,000 a second: µs | 3,018, 2,840, 2,950 | 2,067, 2,108, 2,187 | 2,377, 2,372, 2,364 | 1,026, 996, 1,043 |
+| p50, ms | 9.4, 7.6, 10.0 | 4.2, 4.4, 4.6 | 4.5, 4.0, 4.3 | 2.0, 2.0, 2.1 |
+| p99, ms | 29.5, 30.6, 29.0 | 19.9, 23.5, 17.4 | 22.0, 18.3, 28.7 | 3.4, 3.4, 3.5 |
+
+The peak is 1.9 times that of 0.4.0, and above etcd's. Its range overlaps PostgreSQL's, whose latency is far lower.
