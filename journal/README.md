@@ -216,6 +216,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [The first run on separate machines](first-fleet-run.md)
 - [From 28 machines to 772](fleet-runs.md)
 - [The judge on 64 machines, and 200 million objects on 1,000 nodes](fleet-runs-with-the-judge.md)
+- [64 machines and 1,000 nodes, for 0.5.0](fleets-for-0.5.0.md)
 - [Two billion objects on 64 machines](two-billion-objects.md)
 - [What would gain most after 0.3.0](after-0.3.0.md)
 - [Counters for diagnosis, as of 0.3.0](counters.md)
