@@ -70,3 +70,20 @@ Each is for one node, and is in the status and the metrics.
 | `raft_direct_appends` | on a leader, appends that went as calls between nodes, and not on the gRPC stream |
 | `feed_pulls` | pulls that this ledger member or relay served |
 | `hedged_calls` | calls sent to a second copy while the first was still open |
+
+## Added since, or once in the manual
+
+| counter | counts |
+| --- | --- |
+| `heap_limit_bytes` | How far the process's heap may grow |
+| `network_calls`, `network_bytes_sent` | A node's traffic to other nodes |
+| `background_work_us`, `background_rest_us` | How long background work ran, and how long it was made to wait |
+| `objects_from_memory` | Objects that a gateway read without a store |
+| `rows_read_ahead` | Reads that were moved to other threads because the data was not in memory |
+| `store_objects` | The objects that a store has not freed |
+| `store_maps_made_late` | Regions of 1 MiB that were not ready when a large set's window ended |
+| `store_copies_keeping_versions` | A store's copies that have kept a replaced version for an undo, over a minute past its window |
+| `other_erasure_lag_ms` | On the leader, how late erasure is because of the ledger's log, or of files that a store cannot date |
+| `replica_bytes_copied` | Bytes fetched from peers |
+| `seal_wait_ms` | On the leader, the total time that commits waited for sweeps |
+| `transactions_finished`, `transactions_aborted` | On the leader, how prepared transactions ended |

@@ -5,7 +5,10 @@ import java.io.InputStream;
 import java.util.List;
 import winnow.client.WinnowClient;
 
-/** Publishes a document with an attachment, detaches it, and undoes that. */
+/**
+ * Publishes a document with an attachment, detaches it, and undoes that. Run it in the release's
+ * folder: {@code java -cp 'lib/*' examples/java/Documents.java http://127.0.0.1:7400}
+ */
 public final class Documents {
   private static final long ROOT = 0;
 

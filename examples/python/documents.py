@@ -1,7 +1,10 @@
 """Links a new document under the root, using only the stock gRPC library.
 
-Usage: WINNOW_TOKEN=... python3 documents.py HOST:PORT
-docs/reference/clients.md shows how to generate the package winnow.v1.
+On Debian, with a token in $WINNOW_TOKEN:
+
+    apt-get install protobuf-compiler protobuf-compiler-grpc python3-grpcio python3-protobuf
+    examples/python/generate target/python
+    PYTHONPATH=target/python /usr/bin/python3 examples/python/documents.py HOST:PORT
 """
 
 import json

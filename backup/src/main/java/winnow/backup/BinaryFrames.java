@@ -15,7 +15,34 @@ import winnow.model.codec.Codec;
 import winnow.model.codec.Decoder;
 import winnow.model.codec.Malformed;
 
-/** The compact form: a signature and a version, then frames of (length, CRC-32C, records). */
+/**
+ * The compact form of an export. The file begins with the bytes {@code WINNOW}, 0 and the version,
+ * which is 7. Each frame then has its length and its CRC-32C, as 4 big-endian bytes each, a count
+ * of records, and at most 100,000 records. Numbers are unsigned LEB128.
+ *
+ * <p>A record begins with its kind:
+ *
+ * <pre>
+ * 70  start          TID, next id, window in ms, and the sweep limit as a length and text
+ *  0  older start    TID, next id
+ *  1  object         id, number of references, each as the zigzag-coded difference from the one
+ *                    before (from 0), the body's length, the body, and from version 7 on the
+ *                    original version or 0
+ *  6  lost object    id and references, as in an object
+ *  2  reclaimed      first id, count
+ *  5  later          TID, next id
+ * 79  bodies hold ids
+ *  4  end            number of objects, digest; in version 1 the kind is 3, with no digest
+ * </pre>
+ *
+ * <p>The digest is the same in both forms. Take the SHA-256 of each record but the end: its kind
+ * and its fields, with every number as 8 big-endian bytes. References are hashed as plain ids,
+ * lengths of bodies and texts are left out, and kind 79 has the two fields 0 and 0. For an object
+ * with an original version, hash it without that, and then again: 7, the first 8 bytes of that
+ * hash, and the original version. Multiply the hash's first 8 bytes by 2n + 1, where n counts the
+ * "later" records up to and including this one. The digest is the sum of those products, modulo
+ * 2^64.
+ */
 final class BinaryFrames implements Format {
   private static final byte[] SIGNATURE = "WINNOW\0".getBytes(StandardCharsets.US_ASCII);
 

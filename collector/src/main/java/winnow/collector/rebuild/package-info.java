@@ -9,6 +9,12 @@
  * lack of room. A second collector takes over if the coordinator's reports stop, and {@link
  * BuildOwnership} says who may end a build.
  *
- * <p>A partial build makes only some partitions, beside the rest of the index. It has no flood.
+ * <p>A partial build makes only some partitions, beside the rest of the index. It has no flood. The
+ * other partitions only forget their ranks. All are built after all if a commit has left its window
+ * unjudged, or if the first attempt fails.
+ *
+ * <p>A collector that stops answering, or whose machine is slow, drops out and later copies a peer.
+ * A build begins again when its work is lost: some partition has no new copy left, none of its
+ * stores has kept the snapshot, or the owner is lost between two batches of older orphans' marks.
  */
 package winnow.collector.rebuild;
