@@ -1,5 +1,6 @@
 package winnow.simulator.oracle;
 
+import java.util.stream.Stream;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -112,9 +113,8 @@ final class RescueRefusals {
    */
   private boolean wouldHaveCutOff(Refusal refusal, long tid, long since) {
     List<Set<Long>> outcomes =
-        graph.all().stream()
-            .flatMap(Life::changes)
-            .filter(at -> at > tid)
+        Stream.concat(Stream.of(tid), graph.all().stream().flatMap(Life::changes))
+            .filter(at -> at >= tid)
             .map(at -> Math.max(at, since))
             .distinct()
             .map(at -> later.reachableIfUndone(tid, at))
