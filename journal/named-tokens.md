@@ -22,6 +22,19 @@ An independent tester (a model) needed 86 presses to find one small folder in a 
 - The caller makes the token and sends its hash. A repeated order is then the same order, and no log of a gateway or the ledger can hold the text.
 - A restore brings no tokens, since a backup's list would revive those revoked after it. `token import` carries a list over on purpose.
 
+### When the ledger loses orders
+
+A forced recovery or a restored ledger brought a revoked token back, and the manual only said to check the list.
+
+| option | built | result |
+| --- | --- | --- |
+| Gateways keep revocations on their disks, and tell the ledger | no | They may be lost or restored with it, or return late |
+| Drop all tokens, as a restore does | no | Without a saved list, every client would need a new one |
+| Suspend all that are older than the loss, until `token reinstate` | yes | One number in the ledger. Applications with named tokens wait for the operator, who is at work then anyway |
+
+A loss that nobody declared suspends them once a node that has been further is heard, and only if its TID lies in a gap of the log. Otherwise a [stray member](bugs/once-lone-member-undid-commits.md) could shut every client out.
+`OldLedgerStoriesTest` failed first in all three ways.
+
 ### What it costs
 
 Seven nodes shared three cores of a crowded machine. The cluster had 10,005 named tokens, and took 800 transactions a second, each a read and a commit. Runs of 15 s alternated, after one to warm up.

@@ -11,5 +11,5 @@ The record had three minutes of load from 96 editors, with five stores and fault
 | An undo detaches no work of another commit | 1 of 162 | Perhaps the same |
 | Lists show the metadata of commits and versions | 269 of 2,457 | Undos now carry a note. The two samples that we read were such |
 
-**Seed 5151** has an undo that is refused because it would cut off an object, where the oracle sees no such object. The commit had just left the window. The same seed passed on `69897877`, as did 10,000 in all.
-The refusal loses nothing. [The last change to that check](undo-missed-a-parent-of-its-own-commit.md) is the first suspect.
+**Seed 5151** was the oracle's mistake. A commit had linked an orphan again, and its undo would have detached that. The commit had just left the window, and something had been reclaimed since, so the gateway could not tell that the object had been in the trash, and refused.
+The oracle allows that, but looked for what the undo would cut off only at later commits, and there was none. It now also looks at the call's start.

@@ -23,9 +23,17 @@ The stray entries are then replaced as after a forced recovery, and reclaiming p
 **Tests.** `MemberChangeTest.oneThatHasLedUnheardGivesWayToTheOthers` on Ratis, and `RareHistoriesTest.itAlsoHearsOfThemFromOneThatIsNotProven`.
 On processes, a stray founder led for 8 s, gave no ids to a gateway that knew better, and was proven again 2 s after it heard of the others.
 
-## Still open
+## While it is cut off from the others
 
-While it is cut off from the other members, it still leads. Nodes that know of the change, or were started with the new `--ledgers`, refuse it.
-But nodes that also restart with the old list take it for a restored ledger, and what they commit through it is given up later. `RareHistoriesTest.itWaitsIfItIsCutOffFromThem` is expected to fail.
+It still leads then, and nodes that restart with the old list take it for a restored ledger. Stores that are ahead stop serving, but one store that had been down was enough to commit, and so was none for a small commit that reads nothing.
 
-Stores could be witnesses, by keeping the list's version on their disks. That needs a way out for a ledger that is restored on purpose, and was not built.
+| option | built | result |
+| --- | --- | --- |
+| It asks the stores before it leads | no | A ledger that never had other members would give no status until its stores run, and could not learn their new addresses |
+| Stores keep the list's version on their disks | no | It needs a way out for a ledger that is restored on purpose, and a store's position already says as much |
+| It leads, but takes no commit until half of the stores' copies have served in its term | yes | `StoreWitnesses`. The way out is the usual one, to move a store's folder aside |
+
+The price is that a ledger of one which restarts with two of three stores down takes no commits. The guarantees never promised those.
+`OldLedgerStoriesTest.aLoneMemberCommitsNothingWhileMostStoresAreAheadOfIt` failed first. It replaces a test which asked that the member should not lead, which nothing on its machine can decide.
+
+What is left is in [the guarantees](../../docs/guarantees.md#failures-that-are-not-survived). If half of the copies are as old as its disk, the nodes that it reaches look just like a cluster after a power cut. Orders stay open, since `forget-node` may be needed to go on.

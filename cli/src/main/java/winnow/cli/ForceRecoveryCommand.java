@@ -102,7 +102,9 @@ final class ForceRecoveryCommand implements Callable<Integer>, Reading {
     confirmed.carryOut(Math.max(loop.wallMicros(), newestTid + MARGIN_MICROS));
     System.out.printf(
         "%nRECOVERY WAS FORCED. The ledger starts a new epoch, with reclaiming paused. Copies that"
-            + " are ahead replace their data from those that are not.%nNext: 'winnow status',"
+            + " are ahead replace their data from those that are not.%nNamed tokens are suspended."
+            + " Check 'winnow token list', revoke again what you had revoked, and run 'winnow token"
+            + " reinstate'.%nNext: 'winnow status',"
             + " 'winnow audit', a check of the applications' latest changes and of the holds, 'winnow resume'.%n");
     return 0;
   }

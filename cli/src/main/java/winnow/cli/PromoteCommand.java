@@ -14,7 +14,7 @@ final class PromoteCommand extends TransferCommand {
   @Option(
       names = "--at-least",
       paramLabel = "TID",
-      description = "Promotes only once the standby has this commit of the primary.")
+      description = "Waits for this commit of the primary, instead of for all that the backup has.")
   long least;
 
   @Option(

@@ -51,6 +51,8 @@ class LedgerMembersTest {
       untilDone("wait", "--healthy");
       untilDone("can-stop", "ledger-1");
 
+      run("token", "add", "web", "--role", "reader");
+
       List.of("ledger-1", "ledger-2", "ledger-3").forEach(cluster::kill);
       MoreFiles.deleteDirectoryContents(cluster.folder("ledger-1"));
       MoreFiles.deleteDirectoryContents(cluster.folder("ledger-2"));
@@ -58,6 +60,10 @@ class LedgerMembersTest {
       List.of("ledger-1", "ledger-2", "ledger-3").forEach(cluster::start);
       untilDone("force-recovery", "--lose-commits");
       untilDone("wait", "--healthy");
+
+      assertThat(run("token", "list").out()).contains("0 are valid", "suspended");
+      untilDone("token", "reinstate");
+      assertThat(run("token", "list").out()).contains("1 are valid");
 
       untilDone("ledger", "remove", founder);
       untilDone("forget-node", "ledger-1");

@@ -132,6 +132,9 @@ class StandbyTest extends BackedUpCluster {
       Standby whole = visit.askLedger(new StandbyCalls.Claim(7)).last().getFirst().standby();
       assertThat(first.join().err()).contains("another follower has taken over");
       long tid = whole.place().through();
+      // A follower that waits for a slow file looks just like this one, which takes no step.
+      assertThat(onStandby("promote", "--timeout", "7s").err())
+          .contains("was not promoted", "--at-least " + tid);
       var half =
           new Replayed(List.of(new Replayed.Version(id, new long[0], new byte[0], tid + 1, true)));
       var step =

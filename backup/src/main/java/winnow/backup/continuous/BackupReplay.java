@@ -173,7 +173,6 @@ final class BackupReplay {
               .formatted(writer.place().through(), tid));
     }
     if (writer.standby().problem().endsWith(AWAITS_A_SCAN)) {
-      // A promotion does not wait for a follower that has a problem.
       writer.report("");
     }
     ReclaimedSet gone = reclaimedBy.apply(writer.mark());
@@ -183,7 +182,6 @@ final class BackupReplay {
             .read(
                 items -> {
                   synchronized (lost) {
-                    writer.showLife();
                     items.stream()
                         .filter(it -> !gone.contains(it.id()))
                         .map(it -> StepReplay.replayed(it, lost.contains(it.id())))
@@ -207,7 +205,6 @@ final class BackupReplay {
     reclaimed.forEachBatch(
         RECLAIMED_A_STEP,
         ids -> {
-          writer.showLife();
           fresh.addAll(ids.without(gone.among(ids)));
           if (fresh.size() > RECLAIMED_A_STEP) {
             writer.reclaim(fresh.take(RECLAIMED_A_STEP), midway);

@@ -1,6 +1,5 @@
 package winnow.backup.continuous;
 
-import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
@@ -90,8 +89,8 @@ public final class Follower {
 
   /** Returns after a failure of the backup, since what was read of it is then in doubt. */
   private void follow(Followed claimed, BooleanSupplier goesOn) {
-    var writer = new StandbyWriter(cluster::askLedger, claimed, this::note, Ticker.systemTicker());
-    var replay = new BackupReplay(files, writer, marker -> reclaimedBy(marker, writer), notes);
+    var writer = new StandbyWriter(cluster::askLedger, claimed, this::note);
+    var replay = new BackupReplay(files, writer, this::reclaimedBy, notes);
     while (goesOn.getAsBoolean()) {
       try {
         Catalog catalog = Catalog.read(files);
@@ -129,14 +128,13 @@ public final class Follower {
     lastProblem = problem;
   }
 
-  private ReclaimedSet reclaimedBy(long marker, StandbyWriter writer) {
+  private ReclaimedSet reclaimedBy(long marker) {
     ReclaimedSet reclaimed = new ReclaimedSet();
     cluster.readReclaimed(
         marker,
         ids -> {
           synchronized (reclaimed) {
             reclaimed.addAll(ids);
-            writer.showLife();
           }
         });
     return reclaimed;

@@ -14,16 +14,13 @@ import winnow.model.log.LedgerRecord.Followed;
 import winnow.transfer.TransferFailure;
 
 /**
- * Makes a standby an open database. It needs neither the primary nor the backup, but lets a
- * follower that runs take what the backup has.
+ * Makes a standby an open database, once it has all that the backup has. Nothing tells a dead
+ * follower or a lost backup from a slow one, so only a caller that names a TID can do without them.
  *
- * @param patience for that follower, and for a standby that is in the middle of a step
+ * @param patience for the follower, and for a standby that is in the middle of a step
  */
 public record Promotion(DirectClient cluster, Duration patience, Consumer<String> notes) {
   private static final Duration GLANCE = Duration.ofMillis(100);
-
-  /** A follower takes a step at least twice a second, even if it has nothing to apply. */
-  private static final Duration SILENCE = Duration.ofSeconds(5);
 
   /** Returns the primary's TID that the database has, which is at least {@code least}. */
   public long run(long least) {
@@ -62,29 +59,20 @@ public record Promotion(DirectClient cluster, Duration patience, Consumer<String
 
   /** The follower's present round may have read its catalog before this call, but not the next. */
   private Standby awaitTheBackup(Stopwatch waited) {
-    Followed last = last();
-    long wanted = last.standby().rounds() + 2;
-    Stopwatch silent = Stopwatch.createStarted();
-    while (true) {
-      Standby standby = last.standby();
-      if (standby.rounds() >= wanted) {
-        return standby;
-      }
-      if (silent.elapsed().compareTo(SILENCE) > 0) {
-        String why = standby.problem().isEmpty() ? "no follower takes any step" : standby.problem();
-        notes.accept("The backup may have later commits than the standby: " + why + ".");
-        return standby;
-      }
+    Standby standby = last().standby();
+    for (long wanted = standby.rounds() + 2;
+        standby.rounds() < wanted;
+        standby = last().standby()) {
+      long tid = standby.place().through();
+      String why =
+          standby.problem().isEmpty() ? "its follower is slow, or does not run" : standby.problem();
       pause(
           waited,
-          "it is still catching up, at TID %d. Wait, or stop its follower to promote it as it is"
-              .formatted(standby.place().through()));
-      Followed now = last();
-      if (!now.equals(last) && now.standby().problem().isEmpty()) {
-        silent.reset().start();
-      }
-      last = now;
+          ("the backup may have commits after TID %d, which it lacks: %s. Try again with a follower"
+                  + " running, or give those commits up with --at-least %d")
+              .formatted(tid, why, tid));
     }
+    return standby;
   }
 
   private Followed last() {

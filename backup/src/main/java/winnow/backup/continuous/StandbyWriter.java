@@ -1,8 +1,6 @@
 package winnow.backup.continuous;
 
 import com.google.common.base.Preconditions;
-import com.google.common.base.Stopwatch;
-import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -35,13 +33,9 @@ final class StandbyWriter {
 
   private static final Duration PAUSE = Duration.ofMillis(500);
 
-  /** Well below the time after which a {@link Promotion} takes the follower for dead. */
-  private static final Duration MOST_SILENCE = Duration.ofSeconds(1);
-
   private final Function<Request<StandbyCalls.Answer>, StandbyCalls.Answer> ledger;
   private final Consumer<String> problems;
   private final Map<Long, Replayed.Version> unsent = new LinkedHashMap<>();
-  private final Stopwatch silent;
   private long unsentBytes;
   private Followed last;
 
@@ -49,12 +43,10 @@ final class StandbyWriter {
   StandbyWriter(
       Function<Request<StandbyCalls.Answer>, StandbyCalls.Answer> ledger,
       Followed claimed,
-      Consumer<String> problems,
-      Ticker clock) {
+      Consumer<String> problems) {
     this.ledger = ledger;
     this.problems = problems;
     last = claimed;
-    silent = Stopwatch.createStarted(clock);
   }
 
   Standby standby() {
@@ -106,13 +98,6 @@ final class StandbyWriter {
     step(standby().afterARound(), Replayed.NOTHING, new IdSet());
   }
 
-  /** To be called often during any reading that may give nothing to send. */
-  void showLife() {
-    if (silent.elapsed().compareTo(MOST_SILENCE) >= 0) {
-      step(standby(), Replayed.NOTHING, new IdSet());
-    }
-  }
-
   /** Puts it into the standby's status. */
   void report(String problem) {
     step(standby().stoppedBy(problem), Replayed.NOTHING, new IdSet());
@@ -132,7 +117,6 @@ final class StandbyWriter {
       switch (ledger.apply(new StandbyCalls.Step(next, objects, reclaimed))) {
         case StandbyCalls.Done _ -> {
           last = next;
-          silent.reset().start();
           return;
         }
         case StandbyCalls.Refused(String reason) -> throw new Dismissed(reason);

@@ -44,7 +44,6 @@ final class StepReplay implements Consumer<Piece> {
 
   @Override
   public void accept(Piece piece) {
-    writer.showLife();
     switch (piece) {
       case Piece.Edited page -> hold(page);
       case Piece.Reclaimed(long after, IdSet ids) when after >= writer.place().swept() -> {

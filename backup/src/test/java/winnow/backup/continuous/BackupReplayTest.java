@@ -3,13 +3,11 @@ package winnow.backup.continuous;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.base.Ticker;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -81,19 +79,6 @@ class BackupReplayTest {
   private int stepsNotWhole;
   private final List<Standby> steps = new ArrayList<>();
 
-  /** So much time passes between any two looks at the clock. */
-  private Duration pace = Duration.ZERO;
-
-  private final Ticker ticker =
-      new Ticker() {
-        private long nanos;
-
-        @Override
-        public long read() {
-          return nanos += pace.toNanos();
-        }
-      };
-
   @BeforeEach
   void takeABase() {
     files = BackupFiles.in(path);
@@ -119,7 +104,6 @@ class BackupReplayTest {
     long early = commits.floorKey(covered.get(random.nextInt(covered.size())).through());
     load(seed % 2 == 0 ? OptionalLong.empty() : OptionalLong.of(early));
     killedOneIn = 12;
-    pace = Duration.ofMillis(seed > 4 ? 100 : 0);
     for (int round = 0; round < 6; round++) {
       work(random.nextInt(12));
       follow();
@@ -163,24 +147,7 @@ class BackupReplayTest {
   }
 
   @Test
-  void aNewFollowerShowsLifeWhileItReadsWhatTheStandbyHasAlready() {
-    for (int step = 0; step < 10; step++) {
-      commit(3, 10);
-      logStep();
-    }
-    load(OptionalLong.empty());
-    long before = commits.lastKey();
-    commit(3, 10);
-    logStep();
-    pace = Duration.ofSeconds(1);
-
-    follow();
-
-    assertThat(steps).filteredOn(it -> it.place().through() == before).hasSizeGreaterThan(10);
-  }
-
-  @Test
-  void itShowsLifeAndNoProblemWhileItReadsAScanThatItHasWaitedFor() {
+  void itShowsNoProblemWhileItReadsAScanThatItHasWaitedFor() {
     load(OptionalLong.empty());
     long before = commits.lastKey();
     commit(3, 10);
@@ -188,13 +155,12 @@ class BackupReplayTest {
     assertThatThrownBy(this::follow)
         .satisfies(gap -> progress = progress.stoppedBy(gap.getMessage()));
     scan();
-    pace = Duration.ofSeconds(1);
 
     follow();
 
     assertThat(steps)
         .filteredOn(it -> it.place().through() == before && it.place().isWhole())
-        .hasSizeGreaterThan(1)
+        .isNotEmpty()
         .allMatch(it -> it.problem().isEmpty());
   }
 
@@ -411,8 +377,7 @@ class BackupReplayTest {
     for (int oneIn = killedOneIn; ; oneIn = (int) Math.min(Integer.MAX_VALUE, oneIn + 2L)) {
       int chance = oneIn;
       var writer =
-          new StandbyWriter(
-              call -> answer(call, chance), new Followed(1, 0, progress), _ -> {}, ticker);
+          new StandbyWriter(call -> answer(call, chance), new Followed(1, 0, progress), _ -> {});
       try {
         new BackupReplay(files, writer, _ -> ReclaimedSet.of(reclaimed), _ -> {})
             .catchUpWith(folder.catalog());

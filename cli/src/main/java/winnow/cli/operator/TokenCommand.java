@@ -31,6 +31,7 @@ import winnow.v1.NamedToken;
       TokenCommand.Add.class,
       TokenCommand.Listing.class,
       TokenCommand.Revoke.class,
+      TokenCommand.Reinstate.class,
       TokenCommand.Import.class
     })
 public final class TokenCommand {
@@ -115,6 +116,9 @@ public final class TokenCommand {
       if (token.getRevokedAt() != 0) {
         return "revoked " + Figures.moment(token.getRevokedAt());
       }
+      if (awaitsReinstating(token)) {
+        return "suspended";
+      }
       if (token.getExpiresAtMs() == 0) {
         return "valid";
       }
@@ -137,6 +141,23 @@ public final class TokenCommand {
   }
 
   @Command(
+      name = "reinstate",
+      description =
+          "Makes the tokens valid that were suspended when the ledger lost orders. First revoke"
+              + " again those whose revocation it has lost.")
+  static final class Reinstate extends ClusterCommand {
+    @Override
+    int run(WinnowClient client, Screen screen) {
+      List<NamedToken> tokens = client.operator().listTokens().getTokensList();
+      return addAll(
+          client,
+          screen,
+          tokens.stream().filter(TokenCommand::awaitsReinstating).toList(),
+          "Tokens that are valid again");
+    }
+  }
+
+  @Command(
       name = "import",
       description = "Adds the valid tokens of another cluster's 'token list --json'.")
   static final class Import extends ClusterCommand {
@@ -154,30 +175,39 @@ public final class TokenCommand {
       } catch (IOException | Rejection e) {
         return screen.refuse(file + " cannot be read as a 'token list --json': " + e.getMessage());
       }
-      long tid = 0;
-      int there = 0;
-      int refused = 0;
-      for (NamedToken token :
-          list.getTokensList().stream().filter(TokenCommand::isValid).toList()) {
-        try {
-          tid = client.operator().addToken(token);
-          there++;
-        } catch (WinnowException e) {
-          if (e.error() != Failure.Error.INVALID) {
-            throw e;
-          }
-          screen.note("'" + token.getName() + "' is left out: " + e.failure().getMessage());
-          refused++;
-        }
-      }
-      Uninterruptibles.sleepUninterruptibly(SPREADING);
-      screen.done(
-          tid, "Tokens of that list that are now valid here: " + Figures.count(there) + ".");
-      return refused == 0 ? 0 : 1;
+      return addAll(
+          client,
+          screen,
+          list.getTokensList().stream().filter(TokenCommand::isValid).toList(),
+          "Tokens of that list that are now valid here");
     }
   }
 
+  private static int addAll(
+      WinnowClient client, Screen screen, List<NamedToken> tokens, String caption) {
+    long tid = 0;
+    int added = 0;
+    for (NamedToken token : tokens) {
+      try {
+        tid = client.operator().addToken(token);
+        added++;
+      } catch (WinnowException e) {
+        if (e.error() != Failure.Error.INVALID) {
+          throw e;
+        }
+        screen.note("'" + token.getName() + "' is left out: " + e.failure().getMessage());
+      }
+    }
+    Uninterruptibles.sleepUninterruptibly(SPREADING);
+    screen.done(tid, caption + ": " + Figures.count(added) + ".");
+    return added == tokens.size() ? 0 : 1;
+  }
+
+  private static boolean awaitsReinstating(NamedToken token) {
+    return token.getSuspended() && !token.getExpired();
+  }
+
   private static boolean isValid(NamedToken token) {
-    return token.getRevokedAt() == 0 && !token.getExpired();
+    return token.getRevokedAt() == 0 && !token.getExpired() && !token.getSuspended();
   }
 }

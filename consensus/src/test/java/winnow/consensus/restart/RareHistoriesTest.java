@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.consensus.restart.ModelRaft.Disk;
 
 /** Old lists and old farewells, lined up as random histories seldom do. */
@@ -45,22 +44,6 @@ class RareHistoriesTest {
     assertThat(history.run("m0").proven()).isFalse();
     history.recover();
     assertThat(history.run("m0").list().addresses()).hasSize(3);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/once-lone-member-undid-commits.md",
-      withExceptions = AssertionError.class)
-  void itWaitsIfItIsCutOffFromThem() {
-    boot(1);
-    Disk alone = history.run("m0").disk();
-    toggle("m1");
-    toggle("m2");
-    history.world.wires().partition(List.of("m0"), List.of("m1", "m2"));
-
-    history.restart("m0", alone, List.of("m0"));
-
-    assertThat(history.world.runUntil(history.run("m0")::proven, 10_000)).isFalse();
   }
 
   @Test

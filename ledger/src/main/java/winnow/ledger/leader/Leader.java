@@ -214,7 +214,8 @@ public final class Leader {
     roster = new NodeReports(loop);
     statusTurns = new StatusTurns<>(loop);
     incarnationCheck = new IncarnationCheck(loop, host.network(loop), roster);
-    Backpressure backpressure = new Backpressure(loop, sequencer, state, roster);
+    boolean electedByOthers = !mayBeRestored || state.ledgers(peers.ledgers()).size() > 1;
+    Backpressure backpressure = new Backpressure(loop, sequencer, state, roster, electedByOthers);
     backups = new Backups(sequencer, state);
     holders = new LockHolders(state, new Locks(loop, host.counters()), backpressure);
     sweeps =
@@ -235,7 +236,11 @@ public final class Leader {
           new Notice.Pause(
               "a forced recovery may have lost commits, holds and other orders; check, then resume"));
     }
-    if (mayBeRestored && host.counters().read().contains(RESTORED)) {
+    boolean restored = mayBeRestored && host.counters().read().contains(RESTORED);
+    if (start.forced() || restored) {
+      state.tokens().suspensionThrough(sequencer.newest()).ifPresent(sequencer::append);
+    }
+    if (restored) {
       sweeps.pause(
           new Notice.Pause(
               "the folders were restored, so commits and holds may be lost; check, then resume"));

@@ -66,7 +66,7 @@ final class LostHistoryDetector {
       return;
     }
     if (!topology.gaveUp(position.tid())) {
-      pauseOnce(position.term());
+      pauseOnce(position);
     }
     if (controller.isPlacing()) {
       return;
@@ -103,12 +103,17 @@ final class LostHistoryDetector {
   }
 
   /** A node that is ahead goes on saying so, also after the operator has resumed. */
-  private void pauseOnce(long lostTerm) {
+  private void pauseOnce(Position position) {
+    long lostTerm = position.term();
     if (!state.knowsAsLost(lostTerm) && pausedFor.add(lostTerm)) {
       sweeps.pause(
           new Notice.Pause(
               "the ledger is an older copy, and may have lost commits, holds and other orders; check, then resume"));
       sequencer.append(new LedgerRecord.LostTerm(lostTerm));
+      // Without a gap there, this log ran on, and the other was a stray member's.
+      if (state.topology().skipped(position.tid())) {
+        state.tokens().suspensionThrough(position.tid()).ifPresent(sequencer::append);
+      }
     }
   }
 

@@ -349,6 +349,7 @@ public final class LedgerState {
       case LedgerRecord.Ordered order -> orders.add(position, clockMs(), order);
       case LedgerRecord.AddToken add -> tokens.add(position, add.token());
       case LedgerRecord.RevokeToken revoke -> tokens.revoke(position, revoke.name());
+      case LedgerRecord.SuspendTokens suspend -> tokens.suspend(suspend.below());
       case Hold hold -> stops.apply(hold);
       case LedgerRecord.ReleaseHold release -> stops.apply(release);
       case LedgerRecord.ConfiguredGrace setting ->

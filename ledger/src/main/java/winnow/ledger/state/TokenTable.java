@@ -1,5 +1,6 @@
 package winnow.ledger.state;
 
+import com.google.common.primitives.Longs;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,7 @@ import java.util.regex.Pattern;
 import winnow.model.Access;
 import winnow.model.Token;
 import winnow.model.codec.Codec;
+import winnow.model.log.LedgerRecord;
 import winnow.model.message.TokenCalls;
 import winnow.model.message.TokenCalls.Entry;
 import winnow.runtime.KeyValueReader;
@@ -27,6 +29,7 @@ import winnow.runtime.Keys;
  */
 public final class TokenTable {
   private static final char ROWS = 'T';
+  private static final byte[] SUSPENSION = Keys.of(ROWS, 0);
   private static final Codec<Entry> ENTRY = Codec.of(Entry.class);
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._@:/-]*");
   private static final Pattern SHA256 = Pattern.compile("[0-9a-f]{64}");
@@ -42,21 +45,35 @@ public final class TokenTable {
   private final Set<Long> unsaved = new TreeSet<>();
 
   private long checksum;
+  private long suspendedBelow;
+  private long savedSuspension;
 
   TokenTable(KeyValueReader table) {
-    try (KeyValueReader.Scan scan = table.scan(Keys.of(ROWS), Keys.after(ROWS))) {
+    try (KeyValueReader.Scan scan = table.scan(Keys.of(ROWS, 1), Keys.after(ROWS))) {
       while (scan.next()) {
         put(ENTRY.decodeVersioned(scan.value(), "a token"));
       }
     }
     unsaved.clear();
+    byte[] suspension = table.get(SUSPENSION);
+    savedSuspension = suspension == null ? 0 : Longs.fromByteArray(suspension);
+    suspendedBelow = savedSuspension;
   }
 
-  /** Whether it is there, just so, and not revoked. */
+  /** Whether it is there, just so, and neither revoked nor suspended. */
   public boolean has(Token token) {
-    return named(token.name())
-        .filter(it -> !it.isRevoked() && it.token().equals(token))
-        .isPresent();
+    return unrevoked(token).filter(it -> !it.isSuspendedBy(suspendedBelow)).isPresent();
+  }
+
+  private Optional<Entry> unrevoked(Token token) {
+    return named(token.name()).filter(it -> !it.isRevoked() && it.token().equals(token));
+  }
+
+  /** For a ledger that may have lost orders after this TID. With no tokens, it needs no record. */
+  public Optional<LedgerRecord> suspensionThrough(long tid) {
+    return byName.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new LedgerRecord.SuspendTokens(tid + 1));
   }
 
   public Optional<Entry> named(String name) {
@@ -79,6 +96,9 @@ public final class TokenTable {
     if (token.hasExpiredAt(wallMs)) {
       return Optional.of("the token '" + name + "' would have expired already");
     }
+    if (unrevoked(token).isPresent()) {
+      return Optional.empty();
+    }
     if (named(name).filter(it -> !it.isRevoked() && !it.token().hasExpiredAt(wallMs)).isPresent()) {
       return Optional.of("there is a token '" + name + "'; revoke it first, or take another name");
     }
@@ -95,7 +115,7 @@ public final class TokenTable {
     List<Entry> entries =
         byChange.tailMap(tid, false).values().stream().limit(ENTRIES_AN_ANSWER).toList();
     boolean more = !entries.isEmpty() && entries.getLast().changedAt() < byChange.lastKey();
-    return new TokenCalls.Changes(entries, more, checksum, wallMs);
+    return new TokenCalls.Changes(entries, more, checksum, wallMs, suspendedBelow);
   }
 
   void add(long tid, Token token) {
@@ -115,7 +135,15 @@ public final class TokenTable {
             });
   }
 
+  void suspend(long below) {
+    suspendedBelow = Math.max(suspendedBelow, below);
+  }
+
   void save(Consumer<KeyValues.Change> rows) {
+    if (savedSuspension != suspendedBelow) {
+      rows.accept(new KeyValues.Change(SUSPENSION, Longs.toByteArray(suspendedBelow)));
+      savedSuspension = suspendedBelow;
+    }
     for (long tid : unsaved) {
       Entry entry = byChange.get(tid);
       rows.accept(

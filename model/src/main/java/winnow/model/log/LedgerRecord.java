@@ -196,6 +196,13 @@ public sealed interface LedgerRecord extends LogRecord {
   @Tag(191)
   record RevokeToken(String name) implements LedgerRecord {}
 
+  /**
+   * A revocation may be lost. So no token that was added below this TID holds until added again.
+   */
+  @Since(6)
+  @Tag(192)
+  record SuspendTokens(long below) implements LedgerRecord {}
+
   @Tag(44)
   record ReleaseHold(String name) implements LedgerRecord {}
 

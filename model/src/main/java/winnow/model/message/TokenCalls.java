@@ -20,15 +20,22 @@ public final class TokenCalls {
    * @param checksum the sum over all of the ledger's entries. A whole copy with another sum has
    *     entries that the ledger has forgotten or lost
    * @param wallMs the leader's time of day
+   * @param suspendedBelow see {@link Entry#isSuspendedBy}
    */
-  public record Changes(List<Entry> entries, boolean more, long checksum, long wallMs) {
-    public static final Changes NONE = new Changes(List.of(), false, 0, 0);
+  public record Changes(
+      List<Entry> entries, boolean more, long checksum, long wallMs, long suspendedBelow) {
+    public static final Changes NONE = new Changes(List.of(), false, 0, 0, 0);
   }
 
   /** A token, with the TIDs of its two orders. {@code revokedAt} is 0 until the second. */
   public record Entry(Token token, long addedAt, long revokedAt) {
     public boolean isRevoked() {
       return revokedAt != 0;
+    }
+
+    /** Whether it was added before the ledger lost orders, among which its revocation may be. */
+    public boolean isSuspendedBy(long suspendedBelow) {
+      return !isRevoked() && addedAt < suspendedBelow;
     }
 
     public long changedAt() {

@@ -50,7 +50,12 @@ final class NamedTokens implements AutoCloseable {
         TokenCalls.Changes changes = database.tokenChanges(through);
         changes.entries().forEach(this::put);
         if (!changes.more()) {
-          return new Lease(this, changes.checksum() == checksum, askedNanos, changes.wallMs());
+          return new Lease(
+              this,
+              changes.checksum() == checksum,
+              askedNanos,
+              changes.wallMs(),
+              changes.suspendedBelow());
         }
       }
     }
@@ -60,7 +65,8 @@ final class NamedTokens implements AutoCloseable {
     }
   }
 
-  private record Lease(Copy copy, boolean isWhole, long sinceNanos, long wallMs) {}
+  private record Lease(
+      Copy copy, boolean isWhole, long sinceNanos, long wallMs, long suspendedBelow) {}
 
   private final Lanes lanes;
   private final ScheduledExecutorService timer;
@@ -73,7 +79,7 @@ final class NamedTokens implements AutoCloseable {
     this.lanes = lanes;
     this.timer = timer;
     this.nanos = nanos;
-    lease = new Lease(new Copy(), false, 0, 0);
+    lease = new Lease(new Copy(), false, 0, 0, 0);
     poll();
   }
 
@@ -85,6 +91,10 @@ final class NamedTokens implements AutoCloseable {
 
   @Nullable Entry find(HashCode digest) {
     return lease.copy().byDigest.get(digest);
+  }
+
+  boolean isSuspended(Entry entry) {
+    return entry.isSuspendedBy(lease.suspendedBelow());
   }
 
   /** By the leader's time of day, so that all gateways agree. */

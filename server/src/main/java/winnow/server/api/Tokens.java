@@ -77,6 +77,12 @@ final class Tokens {
     if (entry.isRevoked()) {
       throw refuse(context, "the token '" + entry.token().name() + "' has been revoked");
     }
+    if (named.isSuspended(entry)) {
+      throw refuse(
+          context,
+          "the token '%s' is suspended, because the ledger may have lost its revocation; an operator must run 'winnow token reinstate'"
+              .formatted(entry.token().name()));
+    }
     if (named.hasExpired(entry.token())) {
       throw refuse(context, "the token '" + entry.token().name() + "' has expired");
     }

@@ -104,6 +104,16 @@ class NamedTokensTest {
   }
 
   @Test
+  void aSuspendedTokenIsRefused() throws Exception {
+    add("web", Access.APPLICATION, 0);
+    database.tokensSuspendedBelow = tid + 1;
+    add("ann", Access.OPERATOR, 0);
+
+    assertThat(send("web", "read", READ).failure()).startsWith("401").contains("is suspended");
+    assertThat(send("ann", "read", READ).status()).isEqualTo(200);
+  }
+
+  @Test
   void aGatewayThatIsCutOffVouchesForNoNamedToken() throws Exception {
     add("web", Access.APPLICATION, 0);
     var pipe = stub("web").pipe();

@@ -63,6 +63,7 @@ public final class ScriptedDatabase implements Database, Loop, AutoCloseable {
   final List<String> authors = new CopyOnWriteArrayList<>();
   final AtomicInteger tokenQuestions = new AtomicInteger();
   volatile List<TokenCalls.Entry> tokens = List.of();
+  volatile long tokensSuspendedBelow;
   volatile boolean cutOff;
   volatile long wallMs;
   final Map<Long, Long> auditsBeganMs = new ConcurrentHashMap<>();
@@ -507,7 +508,8 @@ public final class ScriptedDatabase implements Database, Loop, AutoCloseable {
         newer.subList(0, Math.min(2, newer.size())),
         newer.size() > 2,
         all.stream().mapToLong(TokenCalls.Entry::checksum).sum(),
-        wallMs);
+        wallMs,
+        tokensSuspendedBelow);
   }
 
   @Override

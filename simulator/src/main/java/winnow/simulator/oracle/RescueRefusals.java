@@ -1,10 +1,10 @@
 package winnow.simulator.oracle;
 
-import java.util.stream.Stream;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import winnow.gateway.Refusal;
 import winnow.model.message.Api;
 

@@ -43,6 +43,7 @@ public final class Backpressure {
   private final LedgerState state;
   private final NodeReports roster;
   private final RefusedLinkKeeper refusedLinks;
+  private final StoreWitnesses witnesses;
   private final CommitMemory memory = new CommitMemory();
   private final DiskRoom disks = new DiskRoom();
   private final ExpectedLag expectedLag = new ExpectedLag();
@@ -62,7 +63,13 @@ public final class Backpressure {
   private RescueRefused refusedRescue = RescueRefused.NONE;
   private int unservedPartitions;
 
-  public Backpressure(Loop loop, Sequencer sequencer, LedgerState state, NodeReports roster) {
+  public Backpressure(
+      Loop loop,
+      Sequencer sequencer,
+      LedgerState state,
+      NodeReports roster,
+      boolean electedByOthers) {
+    witnesses = new StoreWitnesses(electedByOthers);
     this.loop = loop;
     this.sequencer = sequencer;
     this.state = state;
@@ -91,6 +98,7 @@ public final class Backpressure {
   }
 
   private void observeDisks() {
+    witnesses.observe(roster, state.topology());
     disks.observe(
         awaited.addedTo(roster.up()),
         state.topology(),
@@ -103,7 +111,9 @@ public final class Backpressure {
   /** In a fiber. A new leader's first commits may arrive before the stores' reports do. */
   private void awaitFirstReports(Propose proposal) {
     while (loop.millis() < reportsDueMs
-        && (!disks.hasObserved() || disks.doubtAbout(proposal).isPresent())) {
+        && (!disks.hasObserved()
+            || witnesses.awaited().isPresent()
+            || disks.doubtAbout(proposal).isPresent())) {
       if (loop.millis() >= nextLookMs) {
         observeDisks();
       } else {
@@ -120,7 +130,7 @@ public final class Backpressure {
       return Optional.of("stores that are " + storeLagMs + " ms behind the log");
     }
     return unservedPartitions == 0
-        ? Optional.empty()
+        ? witnesses.awaited()
         : Optional.of(unservedPartitions + " partitions that no store serves");
   }
 
@@ -186,9 +196,9 @@ public final class Backpressure {
     return refusedLinks.unseenSinceMs();
   }
 
-  /** Whether some partition's stores are so far behind that it takes no commit. */
+  /** Whether some partition takes no commit, because its stores are far behind or still awaited. */
   public boolean refusesSome() {
-    return storeLagMs > REFUSE_AT_LAG_MS;
+    return storeLagMs > REFUSE_AT_LAG_MS || witnesses.awaited().isPresent();
   }
 
   /** Whether the disks would take a relink, and also the largest that they have lately refused. */
@@ -207,6 +217,11 @@ public final class Backpressure {
     return awaitTurn(storeLagMs);
   }
 
+  /** Why not even a prepared transaction may commit. */
+  Optional<String> doubtAboutTheLog() {
+    return witnesses.awaited().map(it -> "commits wait for " + it);
+  }
+
   private long lagMsOf(Commit commit) {
     return WrittenPartitions.of(commit, partitionLagsMs.length).stream()
         .mapToLong(partition -> partitionLagsMs[partition])
@@ -215,6 +230,10 @@ public final class Backpressure {
   }
 
   private String awaitTurn(long lagMs) {
+    Optional<String> doubt = doubtAboutTheLog();
+    if (doubt.isPresent()) {
+      return doubt.get();
+    }
     if (lagMs > REFUSE_AT_LAG_MS) {
       return "stores are " + lagMs + " ms behind the log";
     }

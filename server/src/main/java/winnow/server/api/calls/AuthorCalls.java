@@ -73,6 +73,7 @@ public final class AuthorCalls {
           .setExpiresAtMs(token.expiresAtMs())
           .setAddedAt(entry.addedAt())
           .setRevokedAt(entry.revokedAt())
+          .setSuspended(entry.isSuspendedBy(changes.suspendedBelow()))
           .setExpired(token.hasExpiredAt(changes.wallMs()));
     }
     return reply.build();

@@ -1,0 +1,115 @@
+package winnow.simulator.story.failure;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import winnow.collector.index.CollectorTuning;
+import winnow.gateway.Database;
+import winnow.model.Access;
+import winnow.model.Role;
+import winnow.model.Token;
+import winnow.model.message.Api;
+import winnow.model.message.Order;
+import winnow.model.message.StoreCalls;
+import winnow.model.message.TokenCalls;
+import winnow.runtime.Promise;
+import winnow.simulator.cluster.Layout;
+import winnow.simulator.cluster.Node;
+import winnow.simulator.story.Rewind;
+import winnow.simulator.story.Story;
+
+/** What a ledger may do once it is, or may be, an older copy. */
+class OldLedgerStoriesTest {
+  private static final Token WEB = new Token("web", "a".repeat(64), Access.APPLICATION, 0);
+  private static final Token FIRED = new Token("fired", "b".repeat(64), Access.OPERATOR, 0);
+
+  enum WayBack {
+    FORCED,
+    DECLARED,
+    NOTICED
+  }
+
+  private Story story;
+  private Rewind rewind;
+
+  /** No node can tell this from a ledger that has since got other members, and still runs. */
+  @Test
+  void aLoneMemberCommitsNothingWhileMostStoresAreAheadOfIt() {
+    begin(1);
+    rewind.copyLedger("store-3");
+    story.child(Story.ROOT);
+    story.world.runFor(10_000);
+    rewind.loseLedger();
+    story.fleet.nodes().forEach(node -> node.machine().crash());
+    rewind.startEveryNode();
+
+    Promise<Long> commit = rewind.begin(OldLedgerStoriesTest::writeTheRoot);
+    story.world.runFor(30_000);
+    assertThat(commit.isDone()).as("the commit was answered").isFalse();
+
+    story.fleet.node("store-1").wipe();
+    rewind.startEveryNode();
+    assertThat(rewind.finish(commit)).isPositive();
+  }
+
+  @Test
+  void aLoneMemberRestartsWithAStoreDown() {
+    begin(1);
+    story.fleet.node("store-3").machine().crash();
+    story.restart(story.fleet.nodes(Role.LEDGER));
+
+    assertThat(story.present(story.child(Story.ROOT))).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aTokenWhoseRevocationMayBeLostHoldsOnlyOnceItIsAddedAgain(WayBack way) {
+    begin(3);
+    story.order(new Order.AddToken(WEB));
+    story.order(new Order.AddToken(FIRED));
+    rewind.copyLedger("store-3");
+    story.order(new Order.RevokeToken(FIRED.name()));
+    story.world.runFor(10_000);
+    rewind.loseLedger();
+    switch (way) {
+      case FORCED -> rewind.forceRecovery();
+      case DECLARED -> story.fleet.nodes(Role.LEDGER).forEach(Node::startAsRestored);
+      case NOTICED -> rewind.startEveryNode();
+    }
+    story.world.runFor(5_000);
+    assertThat(validTokens()).isEmpty();
+
+    rewind.ask(gateway -> gateway.order(Optional.empty(), new Order.AddToken(WEB)));
+    story.world.runFor(10_000);
+    story.restart(story.fleet.nodes(Role.LEDGER));
+    story.world.runFor(10_000);
+
+    assertThat(validTokens()).containsExactly(WEB);
+  }
+
+  private void begin(int members) {
+    story =
+        new Story(
+            1,
+            new Layout(members, 0, 3, 3, 1, Story.PARTITIONS, 600_000, CollectorTuning.STANDARD));
+    rewind = new Rewind(story);
+  }
+
+  private List<Token> validTokens() {
+    TokenCalls.Changes all = rewind.ask(gateway -> gateway.tokenChanges(0));
+    return all.entries().stream()
+        .filter(it -> !it.isRevoked() && !it.isSuspendedBy(all.suspendedBelow()))
+        .map(TokenCalls.Entry::token)
+        .toList();
+  }
+
+  private static long writeTheRoot(Database gateway) {
+    StoreCalls.Stored root = gateway.read(new long[] {Story.ROOT}, 0).objects().getFirst();
+    var put = new Api.Put(root.id(), root.version(), root.refs(), new byte[1]);
+    return gateway.commit(new Api.Transaction("late", List.of(put), List.of()));
+  }
+}
