@@ -215,7 +215,9 @@ def test_a_folder_that_a_pause_has_kept_past_the_window_is_restored_by_its_oid(
         databases.end_window_until(lambda: not db.undoLog() and tops())
         (oid,) = tops()
 
-        assert "Not restored: its place" in admin(tmp_path, "restore", "/press", f"--oid={oid}")
+        said = admin(tmp_path, "restore", "/press", f"--oid={oid}")
+        assert "with 1 item in it" in said
+        assert "Not restored: its place" in said
         assert site.call("GET", "/press/report.bin") == (200, b"annual")
         assert site.call("GET", "/later.bin") == (200, b"later")
         site.submit("/manage_delObjects", {"ids:list": "press"})

@@ -99,7 +99,9 @@ def _restore(app: Any, client: winnow.Client, options: argparse.Namespace) -> No
                 item, missed = link(app, path, options.oid)
             current.user = f"{_NAME} {getpass.getuser()}"
             current.note(f"Restored {path}")
-            said = f"Restored {path_of(item)}, with {len(list(descendants(item))) - 1} items in it."
+            inside = len(list(descendants(item))) - 1
+            items = "1 item" if inside == 1 else f"{inside} items"
+            said = f"Restored {path_of(item)}, with {items} in it."
     print(_plain(said))
     for thing in missed:
         print(_plain(f"Not restored: {thing}."))
