@@ -46,6 +46,7 @@ The model that made both trials had written the manual, so they show that the st
 - The tutorial, as extracted from its page, and the Python program.
 - A small site: the rescue with a refused undo, `--links-only` and `relink --commit`; an encrypted backup, its check, `restore-subtree`, a restore, an export and an import; a standby with `promote` and `token import`; growth to three of each role; a salvage.
 - A Zope site without Plone: the migration, a deletion, `winnow-zodb restore`, and leaving to a `Data.fs` on which Zope then ran and committed. This found one fault, the message "1 items".
+- Zones on one machine, whose page named a rack that `up` does not make, and `up --restored` with `token reinstate`.
 - A script compared every option in the manual's commands with `--help`, and its names and quoted messages with the sources. All exist.
 
 Not run: systemd, Docker, `mvn install`, a bucket, separate machines, an upgrade and a rotation. Tests cover the last four.
