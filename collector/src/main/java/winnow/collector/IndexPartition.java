@@ -129,6 +129,11 @@ final class IndexPartition implements PartitionState<Share> {
   }
 
   @Override
+  public boolean isOnLongWork() {
+    return judge.isOnALongWalk() || sweeper.isCondemningMuch();
+  }
+
+  @Override
   public Waits waits() {
     if (!replica.leads()) {
       return Waits.NONE;

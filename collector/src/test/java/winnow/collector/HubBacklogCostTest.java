@@ -23,10 +23,11 @@ class HubBacklogCostTest {
   /** What judging took. Allocated bytes stand for all the work that no counter knows of. */
   private record Cost(long allocated, long rows, long references, long rounds) {}
 
+  /** Both backlogs are longer than the longest epoch. */
   @Test
   void theFirstCommitsOfABacklogCostTheSameHoweverLongItIs() {
-    Cost shorter = new Site().judgeTheFirstOf(2 * MEASURED_COMMITS);
-    Cost longer = new Site().judgeTheFirstOf(12 * MEASURED_COMMITS);
+    Cost shorter = new Site().judgeTheFirstOf(4 * MEASURED_COMMITS);
+    Cost longer = new Site().judgeTheFirstOf(24 * MEASURED_COMMITS);
 
     assertThat(longer.allocated()).isLessThan(shorter.allocated() * 3 / 2);
     assertThat(longer.rows()).isBetween(1L, shorter.rows() * 5 / 4);
@@ -42,6 +43,14 @@ class HubBacklogCostTest {
       site.scene.world.runFor(20);
     }
     site.awaitVerdict(site.scene.ledger.position());
+
+    assertThat(site.scene.counter("past_pages_entered")).isZero();
+  }
+
+  @Test
+  void norDoesABacklogOfHubsThatFillsManyEpochs() {
+    Site site = new Site();
+    site.judgeTheFirstOf(MEASURED_COMMITS);
 
     assertThat(site.scene.counter("past_pages_entered")).isZero();
   }

@@ -27,7 +27,7 @@ import winnow.runtime.Promise;
  *
  * <pre>
  * (none) -Condemn-> growing -Close-> closed -Seal-> sealed -Execute-> (none)
- *                                    closed <-Unseal or time- sealed
+ *                                    closed <-Unseal, or time and a commit- sealed
  * any -End or the lease-> (none)
  * </pre>
  *
@@ -57,6 +57,7 @@ public final class SweepGate {
     long dueSinceMs;
     long heardAtMs;
     long sealUntilMs;
+    boolean holdsUpACommit;
     long bodyBytes;
 
     Sweep(OpenSet set, long startedAt, long nowMs) {
@@ -125,11 +126,16 @@ public final class SweepGate {
     asking.remove(question);
   }
 
-  /** Whether a commit that writes, links or unlinks it must wait for {@link #sealChange}. */
+  /**
+   * Whether a commit that writes, links or unlinks it must wait for {@link #sealChange}. A seal
+   * that is past its time stands only until a commit asks, and is then lifted.
+   */
   public boolean isSealed(long id) {
     for (Sweep sweep : sealed) {
       if (sweep.set.hasMember(id)) {
-        return true;
+        sweep.holdsUpACommit = true;
+        liftIfOverdue(sweep);
+        return sealed.contains(sweep);
       }
     }
     return false;
@@ -147,8 +153,8 @@ public final class SweepGate {
       long leaseMs = sweep.set.close().isPresent() ? SweepStep.CLOSED_LEASE_MS : SweepStep.LEASE_MS;
       if (loop.millis() - sweep.heardAtMs >= leaseMs) {
         end(sweep);
-      } else if (loop.millis() >= sweep.sealUntilMs) {
-        unseal(sweep);
+      } else {
+        liftIfOverdue(sweep);
       }
       if (!isDue(sweep)) {
         sweep.dueSinceMs = loop.millis();
@@ -315,6 +321,7 @@ public final class SweepGate {
       spare(sweep, prepared);
     }
     sweep.sealUntilMs = loop.millis() + SweepStep.SEAL_MS;
+    sweep.holdsUpACommit &= sealed.contains(sweep);
     sealed.add(sweep);
     return append(sweep, new SweepRecord.Seal(sweep.set.sweep()));
   }
@@ -359,6 +366,13 @@ public final class SweepGate {
   private void forget(Sweep sweep) {
     unseal(sweep);
     open.remove(sweep.set.sweep());
+  }
+
+  /** A seal that holds up nobody stays, for witnesses that are behind the log. */
+  private void liftIfOverdue(Sweep sweep) {
+    if (sweep.holdsUpACommit && loop.millis() >= sweep.sealUntilMs) {
+      unseal(sweep);
+    }
   }
 
   private void unseal(Sweep sweep) {

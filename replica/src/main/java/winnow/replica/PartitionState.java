@@ -104,6 +104,11 @@ public interface PartitionState<S> {
     return Upkeep.NONE;
   }
 
+  /** Whether it is in the middle of work that another leading copy would have to begin again. */
+  default boolean isOnLongWork() {
+    return false;
+  }
+
   /** How long its ordinary work has waited, if it collects. */
   default Waits waits() {
     return Waits.NONE;

@@ -9,13 +9,18 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class SpareMemory {
   private final AtomicLong free;
 
+  /** What is left of the half that preferred loans may take, whatever the others have taken. */
+  private final AtomicLong preferred;
+
   public SpareMemory(long bytes) {
     free = new AtomicLong(bytes);
+    preferred = new AtomicLong(bytes / 2);
   }
 
   /** What one user has borrowed. For one thread. */
   public final class Loan {
     private long bytes;
+    private long preferredBytes;
 
     long bytes() {
       return bytes;
@@ -23,19 +28,46 @@ public final class SpareMemory {
 
     /** Returns false, and changes nothing, if it would grow by more than the node has left. */
     public boolean tryResize(long wanted) {
-      long more = wanted - bytes;
-      if (free.addAndGet(-more) < 0 && more > 0) {
-        free.addAndGet(more);
+      if (!tryTake(free, wanted - bytes)) {
         return false;
       }
-      bytes = wanted;
+      note(wanted);
+      return true;
+    }
+
+    /**
+     * For memory that saves far more work than a cache does. It fails only if such loans have taken
+     * their half. Other loans keep what they have, and cannot grow until there is room again.
+     */
+    public boolean tryResizePreferred(long wanted) {
+      if (!tryTake(preferred, wanted - preferredBytes)) {
+        return false;
+      }
+      preferredBytes = wanted;
+      resize(wanted);
       return true;
     }
 
     /** For memory that is given back, or is in use already. */
     public void resize(long used) {
       free.addAndGet(bytes - used);
-      bytes = used;
+      note(used);
     }
+
+    private void note(long held) {
+      bytes = held;
+      if (preferredBytes > held) {
+        preferred.addAndGet(preferredBytes - held);
+        preferredBytes = held;
+      }
+    }
+  }
+
+  private static boolean tryTake(AtomicLong left, long more) {
+    if (left.addAndGet(-more) < 0 && more > 0) {
+      left.addAndGet(more);
+      return false;
+    }
+    return true;
   }
 }

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import winnow.collector.index.Hints;
 import winnow.collector.index.Index;
@@ -100,11 +101,14 @@ public final class JudgeService {
       long tid = 0;
       int earlier = 0;
       int passed = 0;
+      Predicate<Dates.Page> fits =
+          request.everyDrop() ? _ -> true : index.past().withinEveryEpoch();
       for (List<Dates.Page> pages = index.dates().first(request.after(), through, most);
           !pages.isEmpty();
           pages = index.dates().next(pages.getLast(), through, most)) {
         for (Dates.Page page : pages) {
-          if (page.tid() != tid && (ids.size() >= most || passed >= mostPages)) {
+          boolean isFull = !fits.test(page) || ids.size() >= most || passed >= mostPages;
+          if (page.tid() != tid && isFull) {
             return reply(page.tid() - 1, 0);
           }
           passed++;

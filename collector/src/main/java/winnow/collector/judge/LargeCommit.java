@@ -193,7 +193,9 @@ final class LargeCommit {
         Group group = search(next.top(), doubtful, unlogged);
         searched.add(group);
         held += group.found().size() + group.doubtful().size() + group.border().size();
-        unlogged.addAll(group.found());
+        if (held < base.limits().quickRows()) {
+          unlogged.addAll(group.found());
+        }
       }
     }
     return searched;
@@ -205,11 +207,13 @@ final class LargeCommit {
     if (!run(search, () -> search.decide(doubtful))) {
       throw new Unavailable("the search of commit " + tid + " met an object with no index row");
     }
-    IdSet found = search.members().without(unlogged);
+    // A copy of 50 million scattered ids would take over 100 MB.
+    IdSet border = search.border();
+    IdSet found = unlogged.isEmpty() ? search.members() : search.members().without(unlogged);
     long named = top == NO_TOP ? found.and(doubtful).next(0) : top;
     searching = null;
     lost.addAll(found);
-    return new Group(named, doubtful.without(found), search.border(), found);
+    return new Group(named, doubtful.without(found), border, found);
   }
 
   /** Unmarks all that the unmarked ones among the new referrers of marked objects reach. */

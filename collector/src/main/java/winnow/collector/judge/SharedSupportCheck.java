@@ -1,9 +1,11 @@
 package winnow.collector.judge;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import winnow.collector.judge.JudgeCalls.Trust;
 import winnow.collector.search.SearchContext;
 import winnow.model.IdSet;
@@ -11,11 +13,14 @@ import winnow.runtime.Promise;
 import winnow.runtime.Unavailable;
 
 /**
- * A {@link SupportCheck} of any number of objects, in portions. Every collector takes one portion
+ * A {@link SupportCheck} of any number of objects, in portions. Other collectors take one portion
  * after another, so the judge's core handles only bitmaps, and a slow helper takes fewer. What a
  * helper fails at goes back to the judge, whose own calls are repeated.
  */
 final class SharedSupportCheck {
+  /** Every portion needs every partition. With more, a busy one would answer them all too late. */
+  private static final int HELPERS_AT_ONCE = 8;
+
   private final SearchContext context;
   private final Trust trust;
   private final int portion;
@@ -37,8 +42,10 @@ final class SharedSupportCheck {
 
   private IdSet run() {
     List<Promise<Boolean>> helping = new ArrayList<>();
-    helpers()
-        .forEach((node, to) -> helping.add(context.replica().loop().fork(() -> handOut(node, to))));
+    var unused = new ArrayDeque<>(helpers().entrySet());
+    for (int i = Math.min(HELPERS_AT_ONCE, unused.size()); i > 0; i--) {
+      helping.add(context.replica().loop().fork(() -> handOutToEach(unused)));
+    }
     try {
       checkHere(rest);
     } finally {
@@ -68,7 +75,15 @@ final class SharedSupportCheck {
     }
   }
 
-  private boolean handOut(String node, int partition) {
+  /** The next helper takes the place of one that has failed. */
+  private boolean handOutToEach(Queue<Map.Entry<String, Integer>> unused) {
+    for (Map.Entry<String, Integer> helper; !rest.isEmpty() && (helper = unused.poll()) != null; ) {
+      handOut(helper.getKey(), helper.getValue());
+    }
+    return true;
+  }
+
+  private void handOut(String node, int partition) {
     while (!rest.isEmpty()) {
       var request =
           new JudgeCalls.FindUnseated(partition, context.view(), rest.take(portion), trust);
@@ -77,9 +92,8 @@ final class SharedSupportCheck {
       } catch (Unavailable e) {
         context.replica().counters().get("calls_repeated").increment();
         failed.addAll(request.ids());
-        return false;
+        return;
       }
     }
-    return true;
   }
 }

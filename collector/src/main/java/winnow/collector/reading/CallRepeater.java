@@ -55,6 +55,16 @@ public final class CallRepeater {
     failures.add(failure);
   }
 
+  /** For a failure that the caller waits out by itself: whether the work is still of use. */
+  boolean goesOnAfter(Unavailable failure) {
+    failures.add(failure);
+    return isWanted();
+  }
+
+  private boolean isWanted() {
+    return replica.leads() && wanted.getAsBoolean();
+  }
+
   private <R> R repeat(Supplier<R> call, Unavailable first, long workedMs) {
     long untilMs = loop.millis() + Math.max(leastMs, TIMES_THE_WORK * workedMs);
     Unavailable last = first;
@@ -62,7 +72,7 @@ public final class CallRepeater {
     do {
       loop.sleep(pauseMs);
       pauseMs = Math.min(2 * pauseMs, LONGEST_PAUSE_MS);
-      if (!replica.leads() || !wanted.getAsBoolean()) {
+      if (!isWanted()) {
         break;
       }
       replica.counters().get("calls_repeated").increment();

@@ -10,6 +10,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +48,7 @@ public final class IndexClient {
   private final long quickTimeoutMs;
   private final Map<String, Long> shunnedUntil;
   private final SlowNodes slow;
+  private final LaggingCopies lagging;
   private final SearchOrder order;
   private final FailureLog failures;
   private final @Nullable CallRepeater repeater;
@@ -62,6 +65,7 @@ public final class IndexClient {
         limits.sweeping().quickTimeoutMs(),
         new HashMap<>(),
         new SlowNodes(replica, limits.sweeping().quickTimeoutMs() / LATE_DIVISOR),
+        new LaggingCopies(replica, limits.sweeping().quickTimeoutMs()),
         new SearchOrder(),
         new FailureLog(replica, "reclaiming"),
         null);
@@ -73,6 +77,7 @@ public final class IndexClient {
       long quickTimeoutMs,
       Map<String, Long> shunnedUntil,
       SlowNodes slow,
+      LaggingCopies lagging,
       SearchOrder order,
       FailureLog failures,
       @Nullable CallRepeater repeater) {
@@ -82,25 +87,35 @@ public final class IndexClient {
     this.quickTimeoutMs = quickTimeoutMs;
     this.shunnedUntil = shunnedUntil;
     this.slow = slow;
+    this.lagging = lagging;
     this.order = order;
     this.failures = failures;
   }
 
   /** A way that has asked no copy yet, and that knows of the same failures. */
   public IndexClient forOneSweep() {
-    return new IndexClient(replica, run, quickTimeoutMs, shunnedUntil, slow, order, failures, null);
+    return new IndexClient(
+        replica, run, quickTimeoutMs, shunnedUntil, slow, lagging, order, failures, null);
   }
 
   /** Like {@link #forOneSweep}, for work that one failed call must not undo. */
   public IndexClient repeatingWith(CallRepeater other) {
     return new IndexClient(
-        replica, run, quickTimeoutMs, shunnedUntil, slow, order, failures, other);
+        replica, run, quickTimeoutMs, shunnedUntil, slow, lagging, order, failures, other);
   }
 
   /** The same way, for work that would rather have a late answer than begin again. */
   public IndexClient waitingTimes(int times) {
     return new IndexClient(
-        replica, run, times * quickTimeoutMs, shunnedUntil, slow, order, failures, repeater);
+        replica,
+        run,
+        times * quickTimeoutMs,
+        shunnedUntil,
+        slow,
+        lagging,
+        order,
+        failures,
+        repeater);
   }
 
   /** In a fiber: makes any other call of the same work, and repeats it as it would its own. */
@@ -159,6 +174,9 @@ public final class IndexClient {
   public List<String> chooseWitnesses(int partition, Set<String> searched) {
     List<String> witnesses = witnessesAmong(partition, up(partition).toList(), searched);
     if (witnesses.isEmpty()) {
+      witnesses = leastBehind(partition, searched);
+    }
+    if (witnesses.isEmpty()) {
       throw new Unavailable("no copy of index partition " + partition + " is left as a witness");
     }
     if (!areIndependent(witnesses, searched)) {
@@ -180,6 +198,20 @@ public final class IndexClient {
         .filter(witnesses -> areIndependent(witnesses, searched));
   }
 
+  /** For a partition whose copies are all far behind. A lone searcher will not do. */
+  private List<String> leastBehind(int partition, Set<String> searched) {
+    List<String> copies =
+        lagging.standings(partition).entrySet().stream()
+            .sorted(Comparator.comparingLong(copy -> -copy.getValue().position()))
+            .map(Map.Entry::getKey)
+            .toList();
+    return copies.stream()
+        .filter(Predicate.not(searched::contains))
+        .findFirst()
+        .map(List::of)
+        .orElse(copies.size() < 2 ? List.of() : copies.subList(0, 2));
+  }
+
   private static boolean areIndependent(List<String> witnesses, Set<String> searched) {
     return witnesses.size() > 1 || !searched.containsAll(witnesses);
   }
@@ -195,11 +227,35 @@ public final class IndexClient {
         .orElseGet(() -> serving(partition, quickFirst).limit(2).toList());
   }
 
-  /** If a copy fails, the next is asked, until each has had its turn. */
+  /**
+   * If a copy fails, the next is asked, until each has had its turn. Long work waits if all are
+   * behind the log.
+   */
   public <R> Promise<R> ask(Request<R> request, Viewpoint view) {
-    return repeater == null
+    return repeater == null && !view.background()
         ? askInTurn(request, view)
-        : replica.loop().fork(() -> repeater.call(() -> askInTurn(request, view).await()));
+        : replica.loop().fork(() -> insistOn(() -> askOrAwait(request, view)));
+  }
+
+  private <R> R askOrAwait(Request<R> request, Viewpoint view) {
+    try {
+      return askInTurn(request, view).await();
+    } catch (Unavailable e) {
+      BooleanSupplier wanted = () -> repeater == null || repeater.goesOnAfter(e);
+      if (!lagging.await(request.partition(), view.position(), _ -> true, wanted)) {
+        throw e;
+      }
+      return askInTurn(request, view).await();
+    }
+  }
+
+  /**
+   * In a fiber, after a call to one copy has failed. Returns true if it was behind the viewpoint,
+   * and has now reached it.
+   */
+  public boolean awaitLagging(
+      int partition, String address, Viewpoint view, BooleanSupplier wanted) {
+    return lagging.await(partition, view.position(), address::equals, wanted);
   }
 
   private <R> Promise<R> askInTurn(Request<R> request, Viewpoint view) {

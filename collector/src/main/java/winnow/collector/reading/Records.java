@@ -37,6 +37,12 @@ public final class Records {
   public static long submitAndApply(
       Replica replica, LogRecord record, ToLongFunction<Supplier<Long>> repeating) {
     long tid = repeating.applyAsLong(() -> replica.cluster().submit(record));
+    return awaitApplied(replica, tid, repeating);
+  }
+
+  /** In a fiber: returns the TID once this copy has applied it. */
+  public static long awaitApplied(
+      Replica replica, long tid, ToLongFunction<Supplier<Long>> repeating) {
     return repeating.applyAsLong(
         () -> {
           replica.awaitPosition(tid);

@@ -229,16 +229,25 @@ public final class EvidenceGatherer {
       throw new Unavailable("another witness has finished first");
     }
 
-    /** Another witness would have to read the whole share again, so a large set asks twice. */
+    /**
+     * Another witness would have to read the whole share again, so a large set asks twice. A
+     * witness that is behind the log is waited for, unless another copy is much better.
+     */
     private EvidenceCalls.Testimony poll(String witness, EvidenceCalls.Report request) {
       try {
         return copies.longPoll(witness, request).await();
       } catch (Unavailable e) {
-        if (!wanted || !view.background() || !copies.isUp(partition, witness)) {
+        boolean hasCaughtUp = copies.awaitLagging(partition, witness, view, () -> waitsOut(e));
+        if (!wanted || !(hasCaughtUp || view.background()) || !copies.isUp(partition, witness)) {
           throw e;
         }
         return copies.longPoll(witness, request).await();
       }
+    }
+
+    private boolean waitsOut(Unavailable failure) {
+      copies.failures().add(failure);
+      return wanted && replica.reclaimed().openSet(close.sweep()).isPresent();
     }
   }
 }

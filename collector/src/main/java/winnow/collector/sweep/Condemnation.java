@@ -4,15 +4,19 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import winnow.collector.search.SearchContext;
 import winnow.model.IdSet;
 import winnow.model.log.SweepRecord;
 import winnow.model.message.Outcome;
 import winnow.model.message.SweepStep;
 import winnow.runtime.Promise;
+import winnow.runtime.Unavailable;
 
 /** Puts a set that a search found dead into the log, and closes it. */
 final class Condemnation {
+  private static final Logger LOG = LoggerFactory.getLogger(Condemnation.class);
   private static final long HELD_PAUSE_MS = 50;
 
   /** How often a quick sweep waits for a younger one, which may be long, before it gives way. */
@@ -22,6 +26,10 @@ final class Condemnation {
 
   private final SearchContext context;
   private final Steps steps;
+  private long condemned;
+
+  /** Of the last refusal or failure. */
+  private String cause = "";
 
   private Condemnation(SearchContext context) {
     this.context = context;
@@ -38,11 +46,26 @@ final class Condemnation {
     try {
       closedAt = condemnation.condemnAndClose(members, handover);
       return closedAt;
+    } catch (Unavailable e) {
+      condemnation.cause = e.getMessage();
+      throw e;
     } finally {
       condemnation.steps.stop();
       if (closedAt.isEmpty()) {
         condemnation.steps.sendAside(new SweepStep.End());
+        condemnation.warnIfLong(members);
       }
+    }
+  }
+
+  private void warnIfLong(IdSet members) {
+    if (condemned > context.limits().quickRows()) {
+      LOG.warn(
+          "sweep {} gave up after it had condemned {} of {} objects, and will begin again: {}",
+          context.sweep(),
+          condemned,
+          members.size(),
+          cause);
     }
   }
 
@@ -100,8 +123,10 @@ final class Condemnation {
       context.checkStillWanted();
       Optional<Outcome.Reason> refusal = context.copies().insistOn(() -> steps.attempt(step));
       if (refusal.isEmpty()) {
+        condemned += chunk.size();
         return true;
       }
+      cause = steps.refused(refusal.get()).getMessage();
       switch (refusal.get()) {
         case YOUNGER_HOLDS -> context.replica().loop().sleep(HELD_PAUSE_MS);
         case OLDER_HOLDS, NO_ROOM, AWAITS_APPROVAL -> {

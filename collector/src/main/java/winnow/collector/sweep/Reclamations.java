@@ -1,6 +1,7 @@
 package winnow.collector.sweep;
 
 import java.util.HashSet;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -12,6 +13,7 @@ import winnow.collector.search.SearchContext;
 import winnow.gate.OpenSet;
 import winnow.model.IdSet;
 import winnow.model.log.SweepRecord;
+import winnow.model.message.SweepStep;
 import winnow.replica.Replica;
 import winnow.runtime.Promise;
 import winnow.runtime.Unavailable;
@@ -31,6 +33,7 @@ final class Reclamations {
   private final WasteBudget waste;
   private final Consumer<Job> onLost;
   private final Set<Long> running = new HashSet<>();
+  private int largeCondemnations;
 
   /**
    * @param onLost takes the job of finding an early set again, after the ledger or a use has ended
@@ -52,13 +55,15 @@ final class Reclamations {
   boolean run(SearchContext context, IdSet members, SweepRecord.Handover handover, long searchMs) {
 
     running.add(context.sweep());
+    int large = members.size() > context.limits().quickRows() ? 1 : 0;
+    largeCondemnations += large;
     try {
       long beganMs = replica.loop().millis();
       OptionalLong closedAt = Condemnation.run(context, members, handover);
       if (closedAt.isEmpty()) {
         return false;
       }
-      if (members.size() > context.limits().quickRows()) {
+      if (large > 0) {
         LOG.info(
             "sweep {} searched for {} ms, and condemned {} objects in {} ms",
             context.sweep(),
@@ -69,6 +74,7 @@ final class Reclamations {
       replica.awaitPosition(closedAt.getAsLong());
     } finally {
       running.remove(context.sweep());
+      largeCondemnations -= large;
     }
     if (context.isEarly()) {
       replica.counters().get("sweeps_early").increment();
@@ -81,6 +87,30 @@ final class Reclamations {
         .filter(_ -> !context.isEarly())
         .ifPresent(Promise::await);
     return true;
+  }
+
+  boolean isCondemningMuch() {
+    return largeCondemnations > 0;
+  }
+
+  /**
+   * In a fiber: waits for as long as another coordinator goes on condemning the orphans of a
+   * commit. Returns whether one did.
+   */
+  boolean awaitRival(long commit) {
+    Optional<OpenSet> rival =
+        replica.reclaimed().openSets().stream()
+            .filter(set -> set.close().isEmpty() && !running.contains(set.sweep()))
+            .filter(set -> !set.condemned().isEmpty())
+            .filter(set -> contexts.markOf(set.condemned().next(0)).commit() == commit)
+            .findFirst();
+    boolean grew = false;
+    for (long seen = 0; rival.isPresent() && rival.get().newestRecord() > seen; ) {
+      grew = seen != 0;
+      seen = rival.get().newestRecord();
+      replica.loop().sleep(SweepStep.SILENCE_MS);
+    }
+    return grew;
   }
 
   /** Takes up the sets that another copy, or an earlier run of this one, has left. */

@@ -108,7 +108,7 @@ final class Sweep {
     }
     search.takeGroup(job.whole(), candidates.next(0));
     boolean searches = !settle(new IdSet()) || !(closed || job.isEarly());
-    if (blocked && job.failures() < TRIES_AS_MARKED) {
+    if (blocked && (job.failures() < TRIES_AS_MARKED || reclamations.awaitRival(job.whole()))) {
       return List.of(job.later(candidates).whole(job.whole()));
     }
     return searches ? List.of(job.later(candidates)) : List.of();

@@ -130,6 +130,11 @@ public final class Sweeper {
     return oldest.dueMs();
   }
 
+  /** Whether it is putting a large set in the log. */
+  public boolean isCondemningMuch() {
+    return reclamations.isCondemningMuch();
+  }
+
   /** Whether due candidates have been waiting for a sweep to take them. */
   public boolean isBehind() {
     return maySweep() && backlog.isBehind(replica.time().clockMs() - 2 * gatherMs - restMs);

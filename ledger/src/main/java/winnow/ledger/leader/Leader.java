@@ -230,7 +230,7 @@ public final class Leader {
             },
             new SealWaits(host.counters()),
             holders,
-            backpressure::heapBytes);
+            backpressure::heapForSets);
     if (start.forced()) {
       sweeps.pause(
           new Notice.Pause(

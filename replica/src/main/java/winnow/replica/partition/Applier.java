@@ -153,6 +153,10 @@ final class Applier<S> implements BatchSplitter.Receiver<S> {
     return state().waits();
   }
 
+  boolean isOnLongWork() {
+    return state().isOnLongWork();
+  }
+
   Upkeep upkeep() {
     return state().upkeep();
   }

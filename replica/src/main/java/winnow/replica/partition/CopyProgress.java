@@ -87,6 +87,6 @@ final class CopyProgress {
         copy.isDamaged(),
         upkeep.unchecked(),
         upkeep.bytes(),
-        lane.isSlow());
+        lane.isSlow(applier.isOnLongWork()));
   }
 }

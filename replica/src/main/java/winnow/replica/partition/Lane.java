@@ -242,7 +242,13 @@ public final class Lane<S> {
 
   /** Whether its copies should leave the lead to others. */
   boolean isSlow() {
-    return SlowMachine.isSlow(host) || (role() == Role.COLLECTOR && lag.lasts(loop.millis()));
+    return isSlow(false);
+  }
+
+  /** Long work makes a copy lag, and would do the same to the next. */
+  boolean isSlow(boolean isOnLongWork) {
+    return SlowMachine.isSlow(host)
+        || (role() == Role.COLLECTOR && !isOnLongWork && lag.lasts(loop.millis()));
   }
 
   boolean isBehind() {

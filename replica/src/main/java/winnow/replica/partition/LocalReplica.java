@@ -528,7 +528,7 @@ public final class LocalReplica<S> implements Replica, Saver.Source, Applier.Par
 
   @Override
   public boolean leads() {
-    return isServing() && held.siblings().leads(time().clockMs());
+    return isServing() && held.siblings().leads(time().clockMs(), applier::isOnLongWork);
   }
 
   @Override

@@ -2,6 +2,7 @@ package winnow.replica.partition;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import winnow.model.Topology;
 import winnow.replica.routing.RoutingCalls;
 import winnow.replica.routing.RoutingCalls.Standing;
@@ -76,7 +77,7 @@ public final class Siblings {
    * is being repaired or is far behind, so those before are asked, in the background. Copies on
    * slow machines come last, and so do those that stay behind the log.
    */
-  boolean leads(long clockMs) {
+  boolean leads(long clockMs, BooleanSupplier isOnLongWork) {
     noteTopology();
     if (before.isEmpty() && !lane.isSlow()) {
       checksWithoutLeader = CHECKS_TO_LEAD;
@@ -84,7 +85,8 @@ public final class Siblings {
     }
     if (lane.loop().millis() >= nextLeadCheckAt) {
       nextLeadCheckAt = Long.MAX_VALUE;
-      lane.loop().spawn(() -> checkLead(clockMs));
+      boolean slow = lane.isSlow(isOnLongWork.getAsBoolean());
+      lane.loop().spawn(() -> checkLead(clockMs, slow));
     }
     return checksWithoutLeader >= CHECKS_TO_LEAD && placedHere;
   }
@@ -103,15 +105,22 @@ public final class Siblings {
     }
   }
 
-  private void checkLead(long clockMs) {
-    boolean slow = lane.isSlow();
+  private void checkLead(long clockMs, boolean slow) {
+    boolean mayLag = lane.isSlow();
     // Two leaders undo each other's long work, so a busy one's silence is borne as long as its lag.
+    List<Sibling> others = probe(mayLag ? othersUp() : before, LEADER_MAY_LAG_MS);
+    long recentMs = (mayLag ? newestClockMs(others, clockMs) : clockMs) - LEADER_MAY_LAG_MS;
     boolean led =
-        probe(slow ? othersUp() : before, LEADER_MAY_LAG_MS).stream()
-            .filter(other -> other.standing().slow() == slow ? isBefore(other) : slow)
-            .anyMatch(other -> other.standing().clockMs() >= clockMs - LEADER_MAY_LAG_MS);
+        clockMs < recentMs
+            || others.stream()
+                .filter(other -> other.standing().slow() == slow ? isBefore(other) : slow)
+                .anyMatch(other -> other.standing().clockMs() >= recentMs);
     checksWithoutLeader = led ? 0 : checksWithoutLeader + 1;
     nextLeadCheckAt = lane.loop().millis() + (led ? LEAD_CHECK_MS : LEAD_RECHECK_MS);
+  }
+
+  private static long newestClockMs(List<Sibling> others, long ownMs) {
+    return others.stream().mapToLong(other -> other.standing().clockMs()).reduce(ownMs, Math::max);
   }
 
   private boolean isBefore(Sibling other) {

@@ -3,12 +3,16 @@ package winnow.collector.index.past;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * The references that the first unjudged commits changed, by object and in memory. It takes whole
- * commits until it is full, so all copies that have the same verdict end it at the same one. A
- * commit that would fill it alone is its last, and most of that is looked up in its pages.
+ * commits until it is full, so all copies that have the same verdict can reach the same one. With
+ * borrowed memory it goes further. A commit that would fill it alone is its last, and most of that
+ * is looked up in its pages.
  */
 final class Epoch {
   private static final int BYTES_AN_OBJECT = 96;
@@ -43,8 +47,37 @@ final class Epoch {
     return BYTES_AN_OBJECT * (long) flips.size() + BYTES_A_FLIP * flipCount;
   }
 
+  /** Whether a few objects have most of its changes. */
+  boolean isOfHubs() {
+    return 2 * BYTES_A_FLIP * flipCount > bytes();
+  }
+
   boolean hasRoom() {
-    return bytes() < mostBytes && !endsWithLargeCommit();
+    return hasRoomWithin(mostBytes);
+  }
+
+  boolean hasRoomWithin(long bytes) {
+    return bytes() < bytes && !endsWithLargeCommit();
+  }
+
+  /**
+   * Is shown the pages from the first on, and says of each whether an epoch that has borrowed no
+   * memory would begin a commit with it.
+   */
+  Predicate<Dates.Page> gauge() {
+    if (hasRoom()) {
+      return _ -> true;
+    }
+    LongSet objects = new LongOpenHashSet();
+    long[] bytes = {0};
+    return page -> {
+      boolean fits = bytes[0] < mostBytes;
+      for (Dates.Change change : page.changes()) {
+        boolean isNew = change.references() > 0 && objects.add(change.id());
+        bytes[0] += (isNew ? BYTES_AN_OBJECT : 0) + BYTES_A_FLIP * (long) change.references();
+      }
+      return fits;
+    };
   }
 
   private boolean endsWithLargeCommit() {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import winnow.collector.index.CollectorTuning;
 import winnow.collector.index.Row;
 import winnow.collector.index.past.Dates.Place;
@@ -75,8 +76,8 @@ public final class Past {
   /** The last TID as of which a reader has wanted rows since the last verdict. */
   private long wanted;
 
-  /** Whether the epoch may fill up though no reader has asked. */
-  private boolean isFree;
+  /** The size to which the epoch may grow though no reader has asked. */
+  private long freeBytes;
 
   /** Release 0.4.0 removes judged pages without retiring them. Entries are then made anew. */
   private boolean isStale;
@@ -122,8 +123,21 @@ public final class Past {
     return 2 * epoch.bytes() >= unaskedBytes;
   }
 
-  void setFree(boolean free) {
-    isFree = free;
+  /** Whether a byte of the epoch saves as many entries as it can. */
+  boolean isOfHubs() {
+    return epoch.isOfHubs();
+  }
+
+  void setFree(long bytes) {
+    freeBytes = bytes;
+  }
+
+  /**
+   * Is shown the unjudged pages in order, and says of a commit's first whether every copy's epoch
+   * can take it.
+   */
+  public Predicate<Dates.Page> withinEveryEpoch() {
+    return epoch.gauge();
   }
 
   /**
@@ -291,8 +305,9 @@ public final class Past {
   /** Whether the epoch takes its next page, which is of this commit. */
   private boolean takes(long tid) {
     boolean isCalledFor =
-        isFree || epoch.bytes() < unaskedBytes || tid <= wanted || loaded.isBefore(run.after());
-    return !isStale && (!loaded.endsCommit() || (epoch.hasRoom() && isCalledFor));
+        epoch.bytes() < unaskedBytes || tid <= wanted || loaded.isBefore(run.after());
+    boolean fits = epoch.hasRoomWithin(freeBytes) || (epoch.hasRoom() && isCalledFor);
+    return !isStale && (!loaded.endsCommit() || fits);
   }
 
   private void loadSome() {

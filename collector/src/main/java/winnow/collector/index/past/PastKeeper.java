@@ -17,6 +17,9 @@ public final class PastKeeper {
   /** Bounds the memory of what they write. Waiting for a save takes a fifth of a second. */
   private static final long BYTES_A_SAVE = 4 << 20;
 
+  /** Ten minutes of the changes to a busy site's shared assets fit so many usual epochs. */
+  private static final int MOST_EPOCHS = 16;
+
   private final Replica replica;
   private final Past past;
   private final long epochBytes;
@@ -60,15 +63,24 @@ public final class PastKeeper {
         throw new Unavailable("the disk has no room for the entries of unjudged commits");
       }
       past.step();
+      borrow();
     }
   }
 
-  /** Entries cost most where commits are densest, so a busy copy gets a whole epoch if it can. */
+  /**
+   * Entries cost most where commits are densest. So a busy copy gets a whole epoch if it can, and
+   * one of hubs goes on growing.
+   */
   private void borrow() {
-    boolean isFree = past.isBusy() && memory.tryResize(Math.max(epochBytes, past.bytes()));
-    past.setFree(isFree);
-    if (!isFree) {
-      memory.resize(past.bytes());
+    long held = past.bytes();
+    long longer = Math.min(held + epochBytes, MOST_EPOCHS * epochBytes);
+    if (past.isBusy() && past.isOfHubs() && memory.tryResizePreferred(Math.max(longer, held))) {
+      past.setFree(longer);
+    } else if (past.isBusy() && memory.tryResize(Math.max(epochBytes, held))) {
+      past.setFree(epochBytes);
+    } else {
+      past.setFree(0);
+      memory.resize(held);
     }
   }
 

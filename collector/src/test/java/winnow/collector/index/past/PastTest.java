@@ -119,9 +119,11 @@ class PastTest {
     private CollectorTuning limits;
     private Past past;
     private int judged;
+    private final boolean mayBorrow;
 
     History(int seed) {
       random = new Random(seed);
+      mayBorrow = seed % 3 == 0;
       limits = someTuning();
       past = new Past(stored, limits, 1, counters, 0);
     }
@@ -139,6 +141,7 @@ class PastTest {
           case 4, 5, 6, 7 -> past.step();
           case 8, 9 -> check();
           case 10 -> past.extendTo(judged + random.nextInt(20));
+          case 11 -> past.setFree(mayBorrow ? random.nextLong(4 * limits.epochBytes()) : 0);
           default -> commit();
         }
       }
@@ -220,7 +223,7 @@ class PastTest {
         checkThatANewCopyEndsTheEpochAlike();
       }
       settle(past);
-      assertThat(past.bytes()).isLessThanOrEqualTo(2 * limits.epochBytes());
+      assertThat(past.bytes()).isLessThanOrEqualTo((mayBorrow ? 5 : 2) * limits.epochBytes());
       assertThat(past.epochEnd()).isGreaterThan(judged);
       int end = (int) Math.min(last(), past.epochEnd());
       used.forEach(
@@ -252,7 +255,22 @@ class PastTest {
         each.extendTo(last());
         settle(each);
       }
-      assertThat(past.epochEnd()).isEqualTo(copy.epochEnd());
+      assertThat(Math.min(past.epochEnd(), endOfEveryEpoch())).isEqualTo(copy.epochEnd());
+      assertThat(mayBorrow || past.epochEnd() == copy.epochEnd()).isTrue();
+    }
+
+    private long endOfEveryEpoch() {
+      var fits = past.withinEveryEpoch();
+      long tid = 0;
+      List<Dates.Page> pages = new ArrayList<>();
+      past.dates().forEachPage(judged, last(), pages::add);
+      for (Dates.Page page : pages) {
+        if (!fits.test(page) && page.tid() != tid) {
+          return page.tid() - 1;
+        }
+        tid = page.tid();
+      }
+      return Long.MAX_VALUE;
     }
 
     private void checkDiffering(Row row, Side side, int tid) {

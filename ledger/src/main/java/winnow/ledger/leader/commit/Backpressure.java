@@ -1,6 +1,7 @@
 package winnow.ledger.leader.commit;
 
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -15,6 +16,7 @@ import winnow.ledger.placement.NodeReports;
 import winnow.ledger.state.LedgerState;
 import winnow.ledger.state.RefusedLinks;
 import winnow.model.Role;
+import winnow.model.Topology;
 import winnow.model.log.Amount;
 import winnow.model.log.Commit;
 import winnow.model.log.LedgerRecord.RescueRefused;
@@ -137,6 +139,24 @@ public final class Backpressure {
   /** No more than this member's own, once that has been heard. */
   public long heapBytes() {
     return heap.bytes();
+  }
+
+  /**
+   * The heap that bounds a set of ids, which every member holds whole, and other nodes only for
+   * their own partitions.
+   */
+  public long heapForSets() {
+    Topology topology = state.topology();
+    int busiest = Math.max(mostCopies(topology, Role.STORE), mostCopies(topology, Role.COLLECTOR));
+    double spread = busiest == 0 ? 1 : (double) topology.partitions() / busiest;
+    return (long) Math.min((double) memberHeap.bytes(), (double) heap.bytes() * spread);
+  }
+
+  /** On any one node. */
+  private static int mostCopies(Topology topology, Role role) {
+    int[] copies = new int[topology.nodes().size()];
+    topology.placement(role).forEach(nodes -> Arrays.stream(nodes).forEach(node -> copies[node]++));
+    return Arrays.stream(copies).max().orElse(0);
   }
 
   /** In a fiber: decides on the commit, unless those being decided or logged take too much. */

@@ -23,7 +23,7 @@ import winnow.runtime.Loop;
  * The ledger's side of its {@link SweepGate}: what stops sweeps, and how commits wait for seals.
  */
 public final class OpenSweeps implements GateLog {
-  /** Every member holds the sets, and the leader holds them twice. */
+  /** Every member holds the sets, and the leader holds them twice. Other nodes hold a share. */
   private static final int HEAP_PER_EARLY_BYTE = 8;
 
   private final Loop loop;
@@ -32,7 +32,7 @@ public final class OpenSweeps implements GateLog {
   private final Consumer<IdSet> onReclaimed;
   private final SealWaits waits;
   private final LockHolders holders;
-  private final LongSupplier heapBytes;
+  private final LongSupplier heapForSets;
   private final SweepGate gate;
   private final Pauses pauses;
 
@@ -46,14 +46,14 @@ public final class OpenSweeps implements GateLog {
       Consumer<IdSet> onReclaimed,
       SealWaits waits,
       LockHolders holders,
-      LongSupplier heapBytes) {
+      LongSupplier heapForSets) {
     this.holders = holders;
     this.loop = loop;
     this.sequencer = sequencer;
     this.state = state;
     this.onReclaimed = onReclaimed;
     this.waits = waits;
-    this.heapBytes = heapBytes;
+    this.heapForSets = heapForSets;
     gate = new SweepGate(loop, this, state.openSets().all());
     pauses = new Pauses(sequencer, state.pauses(), gate::forgetAll);
   }
@@ -224,7 +224,7 @@ public final class OpenSweeps implements GateLog {
 
   @Override
   public long earlyBytes() {
-    return heapBytes.getAsLong() / HEAP_PER_EARLY_BYTE;
+    return heapForSets.getAsLong() / HEAP_PER_EARLY_BYTE;
   }
 
   @Override

@@ -158,7 +158,7 @@ class BehindTheLogStoriesTest {
     return story.world.millis() - beganMs;
   }
 
-  private static void shortenPulls(Story story) {
+  static void shortenPulls(Story story) {
     ReplicaTuning usual = ReplicaTuning.STANDARD;
     var shortPulls = new ReplicaTuning.Following(1 << 20, 1, 2_000);
     story.world.tune(

@@ -117,7 +117,7 @@ class LateWitnessStoriesTest {
     return message.reply() == null && RequestNames.is("EvidenceCalls$Report", message.request());
   }
 
-  private static CollectorTuning smallIsLarge() {
+  static CollectorTuning smallIsLarge() {
     CollectorTuning usual = CollectorTuning.STANDARD;
     return new CollectorTuning(
         64,
