@@ -230,6 +230,7 @@ public final class Marks {
 
   void reclaimed(IdSet ids) {
     trash.withoutLarge(ids).forEach(id -> count(rows.get(id), -1));
+    totals.show();
   }
 
   private void count(@Nullable Row row, int sign) {

@@ -311,7 +311,7 @@ public final class Leader {
     times = new TimeAnswers(sequencer, state);
 
     approvals = new AwaitedApprovals(state, sweeps, leadership);
-    detaches = new DetachWatch(sequencer, state);
+    detaches = new DetachWatch(sequencer, state, roster);
     members = new MemberChanges(consensus, state, peers, controller);
     orders = new Orders(loop, sequencer, state, timekeeper, sweeps, approvals, controller, members);
 
@@ -348,6 +348,7 @@ public final class Leader {
         });
     every(Heartbeat.INTERVAL_MS, controller::place);
     every(Heartbeat.INTERVAL_MS, members::step);
+    every(CUT_EVERY_MS, detaches::measureGoneBytes);
     every(CUT_EVERY_MS, controller::cut);
     every(CUT_EVERY_MS, admission.horizon()::advanceIfStuck);
     every(Throttle.STEP_MS, throttle::step);
@@ -456,6 +457,7 @@ public final class Leader {
             unconfirmed,
             lags,
             relinks.obstacle(),
+            detaches.describe(),
             backups.describe(),
             standby.describe(),
             members.obstacle());

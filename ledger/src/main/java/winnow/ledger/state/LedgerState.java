@@ -400,8 +400,7 @@ public final class LedgerState {
   /** Whether orphans wait for a build, or for the windows that a build started again. */
   public boolean windowsRestarted() {
     return rebuild().wanted()
-        || (!rebuild().noOldGarbage()
-            && Math.max(clock.time().floor(), clock.foundingCommit()) < rebuild().base());
+        || Math.max(clock.time().floor(), clock.foundingCommit()) < rebuild().restartedAt();
   }
 
   /** For each node that is down, the least time that it has been so. */

@@ -13,8 +13,9 @@ import winnow.model.message.BuildCalls.Owner;
  * @param marker 0 until the first attempt for this reason. For it and the next three, see {@link
  *     BuildCalls.Build}
  * @param judgedThrough how far any index had judged before that attempt. A build forgets it
- * @param noOldGarbage the attempt found no orphan at its base, so it started no window again
+ * @param noOldGarbage the attempt is partial, or found no orphan at its base, so it started no window again
  * @param only the partitions that are wanted or being built, unless that is all
+ * @param keptRestart the {@link #restartedAt} of the index of which a partial build keeps the rest
  */
 public record Rebuild(
     String reason,
@@ -25,8 +26,9 @@ public record Rebuild(
     @Since(4) long judgedThrough,
     @Since(5) Owner owner,
     @Since(6) boolean noOldGarbage,
-    @Since(6) IdSet only) {
-  static final Rebuild NONE = new Rebuild("", 0, 0, 0, false, 0, Owner.NONE, false, new IdSet());
+    @Since(6) IdSet only,
+    @Since(6) long keptRestart) {
+  static final Rebuild NONE = new Rebuild("", 0, 0, 0, false, 0, Owner.NONE, false, new IdSet(), 0);
 
   public boolean wanted() {
     return !reason.isEmpty();
@@ -41,6 +43,11 @@ public record Rebuild(
     return !only.isEmpty();
   }
 
+  /** The TID from which the windows of the last build's old garbage run, or 0 if it had none. */
+  long restartedAt() {
+    return noOldGarbage ? keptRestart : base;
+  }
+
   /** The judge stands still during a build, so {@code judged} is as it was at the marker. */
   public BuildCalls.Build build(Judged judged) {
     return new BuildCalls.Build(
@@ -49,8 +56,9 @@ public record Rebuild(
 
   /** A wish that comes on top of another is for the whole index. */
   Rebuild wantedBecause(String why, IdSet partitions) {
+    IdSet some = wanted() ? new IdSet() : partitions;
     return new Rebuild(
-        why, 0, 0, 0, false, judgedThrough, Owner.NONE, false, wanted() ? new IdSet() : partitions);
+        why, 0, 0, 0, false, judgedThrough, Owner.NONE, false, some, some.isEmpty() ? 0 : restartedAt());
   }
 
   /**
@@ -67,8 +75,9 @@ public record Rebuild(
         through < newBase.oldestSnapshot(),
         through,
         Owner.NONE,
-        false,
-        partitions);
+        !partitions.isEmpty(),
+        partitions,
+        partitions.isEmpty() ? 0 : keptRestart);
   }
 
   Rebuild claimed(LedgerRecord.ClaimBuild claim) {
@@ -79,12 +88,12 @@ public record Rebuild(
     long writtenBy = owner.writtenBy() == 0 && claim.written() ? claim.owner() : owner.writtenBy();
     Owner next = new Owner(claim.owner(), claim.takeovers(), writtenBy);
     return new Rebuild(
-        reason, marker, base, lastCommit, unjudged, judgedThrough, next, noOldGarbage, only);
+        reason, marker, base, lastCommit, unjudged, judgedThrough, next, noOldGarbage, only, keptRestart);
   }
 
   Rebuild withNoOldGarbage() {
     return new Rebuild(
-        reason, marker, base, lastCommit, unjudged, judgedThrough, owner, true, only);
+        reason, marker, base, lastCommit, unjudged, judgedThrough, owner, true, only, keptRestart);
   }
 
   Rebuild ended() {
@@ -97,6 +106,7 @@ public record Rebuild(
         judgedThrough,
         Owner.NONE,
         noOldGarbage,
-        new IdSet());
+        new IdSet(),
+        keptRestart);
   }
 }

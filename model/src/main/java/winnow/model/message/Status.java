@@ -116,9 +116,11 @@ public record Status(
    *
    * @param leftMs for each of the summary's largest commits, how much is left of its window
    * @param judged every commit through this TID is judged
+   * @param goneBytes the collectors' figures may still count so many bytes that are reclaimed
    */
-  public record Detached(DetachCalls.Summary summary, long[] leftMs, long judged) {
-    public static final Detached NONE = new Detached(DetachCalls.Summary.NOTHING, new long[0], 0);
+  public record Detached(DetachCalls.Summary summary, long[] leftMs, long judged, @Since(6) long goneBytes) {
+    public static final long UNKNOWN_BYTES = Long.MAX_VALUE;
+    public static final Detached NONE = new Detached(DetachCalls.Summary.NOTHING, new long[0], 0, 0);
   }
 
   /** Asks the ledger's leader. */

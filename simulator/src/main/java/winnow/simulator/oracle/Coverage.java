@@ -80,7 +80,7 @@ final class Coverage {
   }
 
   /** A new index starts with no candidates and no dead rows. The rule is off until it is seeded. */
-  void rebuild(long marker, long base, LongPredicate isRebuilt) {
+  void rebuild(long marker, long base, LongPredicate isRebuilt, boolean keepsWindows) {
     rebuilding = marker;
     queue.removeIf(candidate -> isRebuilt.test(candidate.id()));
     // The partitions that are kept must still release the dead referrers of their own objects.
@@ -89,7 +89,7 @@ final class Coverage {
         .forEach(dead -> dead.unreleased.removeIf(isRebuilt::test));
     for (Life life : graph.present()) {
       if (isRebuilt.test(life.id())) {
-        life.rebuiltAt = base;
+        life.rebuiltAt = keepsWindows ? Math.max(life.rebuiltAt, base) : base;
       }
     }
   }

@@ -297,7 +297,7 @@ public final class Oracle {
     openSweeps.clear();
     detaches.rebuild(base);
     verdicts.rebuild(position, base);
-    coverage.rebuild(position, base, _ -> true);
+    coverage.rebuild(position, base, _ -> true, /* keepsWindows= */ false);
     ranks.rebuild(position);
     commits
         .tailMap(base, false)
@@ -319,7 +319,7 @@ public final class Oracle {
     LongPredicate isRebuilt = id -> build.builds(Ids.partition(id, partitions));
     openSweeps.clear();
     verdicts.breakChain(position);
-    coverage.rebuild(position, base, isRebuilt);
+    coverage.rebuild(position, base, isRebuilt, /* keepsWindows= */ true);
     ranks.forgetJudged(position);
     commits
         .tailMap(base, false)

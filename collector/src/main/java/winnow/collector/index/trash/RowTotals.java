@@ -82,7 +82,7 @@ public final class RowTotals {
     smallBytes.show(0);
   }
 
-  private void show() {
+  public void show() {
     smallBytes.show(all.bytes() - ofLargeCommits.bytes());
   }
 }

@@ -1,5 +1,8 @@
 package winnow.ledger.leader.reclaim;
 
+import winnow.model.message.Heartbeat;
+import winnow.model.Role;
+import winnow.ledger.placement.NodeReports;
 import java.util.List;
 import java.util.stream.Stream;
 import winnow.ledger.leader.Sequencer;
@@ -12,7 +15,22 @@ import winnow.model.message.Request;
 import winnow.model.message.Status;
 
 /** Keeps the collectors' summary of what is detached in the log, so that no election hides it. */
-public record DetachWatch(Sequencer sequencer, LedgerState state) {
+public final class DetachWatch {
+  private final Sequencer sequencer;
+  private final LedgerState state;
+  private final NodeReports roster;
+  private final RecentReclaims reclaims = new RecentReclaims();
+  private long heardMs;
+
+  /** When the report before the last was heard. The last was gathered after that. */
+  private long gatheredAfterMs;
+
+  public DetachWatch(Sequencer sequencer, LedgerState state, NodeReports roster) {
+    this.sequencer = sequencer;
+    this.state = state;
+    this.roster = roster;
+  }
+
   /** In a fiber. */
   public Request.Done hear(DetachCalls.Report report) {
     Summary heard = report.summary();
@@ -21,16 +39,32 @@ public record DetachWatch(Sequencer sequencer, LedgerState state) {
     if (!summary.equals(state.detached())) {
       sequencer.append(new LedgerRecord.Detached(summary)).await();
     }
+    gatheredAfterMs = heardMs;
+    heardMs = state.clockMs();
     return new Request.Done();
   }
 
-  public static Status.Detached describe(LedgerState state) {
+  /** Call it often. See {@link Status.Detached#goneBytes}. */
+  public long measureGoneBytes() {
+    long sinceMs =
+        roster.up().stream()
+            .filter(node -> node.member().role() == Role.COLLECTOR)
+            .filter(node -> node.replicas().stream().allMatch(Heartbeat.Progress::serving))
+            .flatMap(node -> node.replicas().stream())
+            .mapToLong(Heartbeat.Progress::clockMs)
+            .reduce(gatheredAfterMs, Math::min);
+    long total = state.totals().bytesReclaimed();
+    reclaims.note(state.clockMs(), total);
+    return reclaims.since(sinceMs, total);
+  }
+
+  public Status.Detached describe() {
     Summary summary = state.detached();
     long[] leftMs =
         state
             .clock()
             .leftMs(summary.largest().stream().mapToLong(DetachCalls.Large::commit).toArray());
-    return new Status.Detached(summary, leftMs, state.judged().through());
+    return new Status.Detached(summary, leftMs, state.judged().through(), state.topology().clusterVersion() >= 6 ? measureGoneBytes() : 0);
   }
 
   /** A set that is named stays so, also while its newest use waits for the judge. */

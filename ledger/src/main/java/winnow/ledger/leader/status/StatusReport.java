@@ -14,7 +14,6 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import winnow.ledger.leader.ConfiguredSettings;
-import winnow.ledger.leader.reclaim.DetachWatch;
 import winnow.ledger.leader.reclaim.WrongIndexWatch;
 import winnow.ledger.leader.window.PruningFloor;
 import winnow.ledger.overload.Throttle;
@@ -95,6 +94,7 @@ public final class StatusReport {
       List<String> unconfirmed,
       Lags lags,
       Optional<String> windowStopped,
+      Status.Detached detached,
       Status.Backup backup,
       Status.Standby standby,
       Optional<String> memberChange) {
@@ -183,7 +183,7 @@ public final class StatusReport {
         state.lastAudit().findings(),
         WrongIndexWatch.describe(state),
         state.bodiesHoldIdsAt() != 0,
-        DetachWatch.describe(state),
+        detached,
         backup,
         prepared,
         slowed,

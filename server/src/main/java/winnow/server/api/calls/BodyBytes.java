@@ -1,5 +1,6 @@
 package winnow.server.api.calls;
 
+import winnow.model.message.Status;
 import java.util.List;
 import java.util.Optional;
 import winnow.model.message.DetachCalls;
@@ -11,7 +12,8 @@ import winnow.v1.StatusReplyOrBuilder;
 final class BodyBytes {
   private BodyBytes() {}
 
-  static Optional<StatusReply.Bodies> of(StatusReplyOrBuilder status) {
+  /** The stores may have freed {@code goneBytes} that the collectors' figures still count. */
+  static Optional<StatusReply.Bodies> of(StatusReplyOrBuilder status, long goneBytes) {
     List<StatusReply.Node> stores = caughtUp(status, "store");
     List<StatusReply.Node> collectors = caughtUp(status, "collector");
     if (status.getClusterVersion() < 6 || stores.isEmpty() || collectors.isEmpty()) {
@@ -21,9 +23,8 @@ final class BodyBytes {
     long old = ofOneCopy(stores, Upkeep.OLD_VERSION_BYTES, partitions);
     long trash =
         status.getDetachedBytes() + ofOneCopy(collectors, DetachCalls.SMALL_BYTES, partitions);
-    long live = ofOneCopy(stores, Upkeep.BODY_BYTES, partitions) - old - trash;
-    if (live < 0) {
-      // The stores have freed what the collectors' last reports still count.
+    long live = ofOneCopy(stores, Upkeep.BODY_BYTES, partitions) - old - Math.max(0, trash - goneBytes);
+    if (live < 0 || (trash > 0 && goneBytes == Status.Detached.UNKNOWN_BYTES)) {
       return Optional.empty();
     }
     return Optional.of(

@@ -65,7 +65,7 @@ public final class StatusReplies {
             .mapToLong(node -> node.getCountersOrDefault(Upkeep.WAITING_BYTES, 0))
             .sum());
     addDetached(status, reply);
-    BodyBytes.of(reply).ifPresent(reply::setBodies);
+    BodyBytes.of(reply, status.detached().goneBytes()).ifPresent(reply::setBodies);
     addResilience(status.resilience(), reply);
     for (Status.Hold hold : status.holds()) {
       reply

@@ -1,5 +1,6 @@
 package winnow.server.api.calls;
 
+import winnow.model.message.Status;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Optional;
@@ -16,13 +17,24 @@ class BodyBytesTest {
     assertThat(live(10, 20)).isEmpty();
   }
 
+  @Test
+  void trashThatMayBeFreedAlreadyIsNotTakenFromTheLiveBytes() {
+    assertThat(live(100, 20, 20)).contains(100L);
+    assertThat(live(100, 20, 500)).contains(100L);
+    assertThat(live(100, 20, Status.Detached.UNKNOWN_BYTES)).isEmpty();
+  }
+
   private static Optional<Long> live(long stored, long trash) {
+    return live(stored, trash, 0);
+  }
+
+  private static Optional<Long> live(long stored, long trash, long gone) {
     return BodyBytes.of(
             StatusReply.newBuilder()
                 .setClusterVersion(6)
                 .setPartitions(1)
                 .addNodes(node("store").putCounters(Upkeep.BODY_BYTES, stored))
-                .addNodes(node("collector").putCounters(DetachCalls.SMALL_BYTES, trash)))
+                .addNodes(node("collector").putCounters(DetachCalls.SMALL_BYTES, trash)), gone)
         .map(StatusReply.Bodies::getLive);
   }
 

@@ -1,5 +1,6 @@
 package winnow.simulator.story.index;
 
+import winnow.model.IdSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static winnow.simulator.story.Story.ROOT;
 
@@ -394,6 +395,26 @@ class WindowReplayStoriesTest {
     assertThat(story.present(folder)).isEmpty();
     assertThat(story.status().windowsRestarted()).isFalse();
     assertThat(story.status().blockers()).isEmpty();
+  }
+
+  @Test
+  void aPartialBuildLeavesTheNoteThatWindowsHaveStartedAgain() {
+    story.unlink(ROOT, folder[0]);
+    story.world.runFor(GRACE_MS - 20_000);
+    collectors.forEach(node -> node.machine().disk().fill(1L << 30));
+    rebuild();
+    collectors.forEach(node -> node.machine().disk().relent());
+
+    story.order(new Order.RebuildPartitions(IdSet.of(1)));
+    story.runUntil(record -> record instanceof Notice.Rebuild build && build.isPartial());
+    story.runUntil(LedgerRecord.Rebuilt.class::isInstance);
+    story.world.runFor(GRACE_MS / 2);
+
+    assertThat(story.present(folder)).hasSize(folder.length);
+    assertThat(story.status().windowsRestarted()).isTrue();
+    story.world.runFor(GRACE_MS / 2 + 10_000);
+    assertThat(story.present(folder)).isEmpty();
+    assertThat(story.status().windowsRestarted()).isFalse();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package winnow.simulator.story.operator;
 
+import winnow.model.log.Notice;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -87,6 +88,23 @@ class TransferStoriesTest {
     story.restart(story.fleet.nodes(Role.LEDGER));
 
     assertThat(story.status().windowsRestarted()).isEqualTo(hasOrphan);
+    story.order(new Order.RebuildPartitions(IdSet.of(1)));
+    story.runUntil(record -> record instanceof Notice.Rebuild build && build.isPartial());
+    story.runUntil(record -> record instanceof LedgerRecord.Rebuilt);
+    assertThat(story.status().windowsRestarted()).as("after a partial build").isEqualTo(hasOrphan);
+  }
+
+  @Test
+  void anImportLeavesNothingThatWaitsToBeErased() {
+    Loading loading = begin();
+    send(loading, items);
+    story.world.runFor(30_000);
+    run(() -> loading.finish(transferClient, items.size(), NEXT_ID, new IdSet(), "restored"));
+
+    for (int second = 0; second < 30; second++) {
+      story.world.runFor(1_000);
+      assertThat(story.status().erasureLagMs()).isLessThan(10_000);
+    }
   }
 
   @ParameterizedTest
