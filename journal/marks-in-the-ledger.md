@@ -59,9 +59,19 @@ The last verdict cannot name all those commits, so the history stays as it is th
 
 `OverflowStoriesTest` lowers `verdictGroups` to three. The seeds leave it alone, so they have no overflow. With room for one detach, set by hand, 380 seeds with rebuilds were clean and logged 298 batches. The stories of questions and protections passed that way too. Nothing was timed, and no run had more than about 2,000 tops.
 
+### Before finalizing
+
+A build then still counts the overflow as one made-up commit, which needs no approval, as 0.4.0 does. `explain` says that it does not know the commit, and `undo` still works: see `OverflowStoriesTest.beforeFinalizingTheOldestIsBlamedOnNobodyAndCanStillBeUndone`.
+We found no fix that is safe. None of these was built.
+
+| option | why not |
+| --- | --- |
+| Log the chain of verdicts anyway | A collector of 0.4.0 that takes over the build would end it with no marks, and a ledger of 0.4.0 would accept that |
+| One verdict with no bound | It marks millions of rows in one step, so a small collector would run out of heap at each replay |
+| The build waits for finalizing | The cluster has no index meanwhile, and is never healthy, which the next step of a rolling upgrade waits for |
+
 ## What is left
 
 - An owner that is lost between two of those verdicts costs the whole build. Names that are derived from each batch's content would let its successor go on.
-- A build before an upgrade from 0.4.0 is finalized still counts the overflow as one made-up commit, which needs no approval. After finalizing, `relink --commit` takes its TID.
 - If commits left the window unjudged, any of them may have linked an older orphan and detached it again. Only standing questions then keep their orphans.
 - Copied marks do not say whether their commit lay inside a move.

@@ -34,6 +34,7 @@ The store dates what it keeps, and the erasure lag counts from there until the b
 
 The tick's `Keeping` has kept its form, so pauses and questions survive in both directions. A question that is already behind the floor, from 0.4.0 or from a lower limit, is named by `lastAsked`, and stores then prune nothing that may be wanted.
 Until version 6 no share is marked, so every version follows the floor. A store of 0.4.0 is told to keep all that the outline allows, which the leader answers without reading anything.
+So plain versions are not erased then while the collectors are down or behind. We know no fix: the mark is in the log's shares and in rows that 0.4.0 must read, asking the leader is what stalled it, and letting the floor go would take the bodies from an unjudged detach's undo.
 On real processes, two questions and a pause went from 0.4.0 to this program, back, forward again and through finalizing. Their three detaches were then undone whole.
 
 ## What failed

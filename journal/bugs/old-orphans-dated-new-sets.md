@@ -67,13 +67,13 @@ Rows are read at different moments, though, so a path may be cut just before the
 - **Left.** The lag is too high until the walk ends, and each partition with a candidate in one set walks that set. `preview` and `explain` must answer quickly, so in a very large set they may miss the use.
 - **Tests.** Four cases in `ReclaimLagStoriesTest`, and `ExplainTest.aSaveOfALeafWithAParentPointerPutsOffTheDueTimeOfItsTree`, failed first.
 
-### Still open: the lag during the walk
+### The lag during the walk
 
-`ReclaimLagStoriesTest.soDoesOneThatTakesLongToWalk` is expected to fail. Under a pause it shows 12.6 s for a true lag of none, until the walk ends. A set that awaits approval [no longer counts at all](shared-subtree-of-two-questions.md).
+Under a pause the status shows 12.6 s for a true lag of none, until the walk ends. A set that awaits approval [no longer counts at all](shared-subtree-of-two-questions.md).
 
-No fix was built. Whether a written leaf keeps the top depends on every reference between them, so no node can know it before it has read those. Until then the lag must be a bound, and it is the upper one.
+No fix was built. Whether a written leaf keeps the top depends on every reference between them, so no node can know it before it has read those. Until then the lag must be a bound, and it is the upper one. [The guarantees](../../docs/guarantees.md#failures-that-are-not-survived) say so, and `ReclaimLagStoriesTest.soDoesOneThatTakesLongToWalkOnceItIsWalked` checks both sides.
 
 | option | verdict |
 | --- | --- |
 | Assume that the use keeps the set until the walk says otherwise | The lag is then too low for a plain tree, and steady uses could hide it for good |
-| Walk in advance, and keep the bitmap of all that is above the oldest candidate | A use could then be looked up. But partitions would have to report each use of an orphan, and any dropped reference would void the bitmap |
+| Walk in advance, and keep the bitmap of all that is above the oldest candidate | A use could then be looked up. But partitions would have to report each use of an orphan, and any dropped reference would void the bitmap. A use before the first walk has ended would still have to wait |

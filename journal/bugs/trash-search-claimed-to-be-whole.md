@@ -11,6 +11,6 @@
 A search by name still leaves out objects that were created without a link, since their commit dropped nothing.
 
 The status also gave 0 live bytes for 1.6 s while 10 MB were live. The stores had freed a detach that the collectors' last report still counted, and the negative rest was shown as 0. The figures are now left out then.
-A rest that is too low but positive cannot be told from a true one.
+A rest that was too low but positive was [corrected later](three-figures-of-the-status.md).
 
 **Tests.** `PreviewsTest`, `AuthorStoriesTest`, `TrashOrderStoriesTest` and `BodyBytesTest`.

@@ -13,7 +13,8 @@ import winnow.model.message.BuildCalls.Owner;
  * @param marker 0 until the first attempt for this reason. For it and the next three, see {@link
  *     BuildCalls.Build}
  * @param judgedThrough how far any index had judged before that attempt. A build forgets it
- * @param noOldGarbage the attempt is partial, or found no orphan at its base, so it started no window again
+ * @param noOldGarbage the attempt is partial, or found no orphan at its base, so it started no
+ *     window again
  * @param only the partitions that are wanted or being built, unless that is all
  * @param keptRestart the {@link #restartedAt} of the index of which a partial build keeps the rest
  */
@@ -58,7 +59,16 @@ public record Rebuild(
   Rebuild wantedBecause(String why, IdSet partitions) {
     IdSet some = wanted() ? new IdSet() : partitions;
     return new Rebuild(
-        why, 0, 0, 0, false, judgedThrough, Owner.NONE, false, some, some.isEmpty() ? 0 : restartedAt());
+        why,
+        0,
+        0,
+        0,
+        false,
+        judgedThrough,
+        Owner.NONE,
+        false,
+        some,
+        some.isEmpty() ? 0 : restartedAt());
   }
 
   /**
@@ -88,7 +98,16 @@ public record Rebuild(
     long writtenBy = owner.writtenBy() == 0 && claim.written() ? claim.owner() : owner.writtenBy();
     Owner next = new Owner(claim.owner(), claim.takeovers(), writtenBy);
     return new Rebuild(
-        reason, marker, base, lastCommit, unjudged, judgedThrough, next, noOldGarbage, only, keptRestart);
+        reason,
+        marker,
+        base,
+        lastCommit,
+        unjudged,
+        judgedThrough,
+        next,
+        noOldGarbage,
+        only,
+        keptRestart);
   }
 
   Rebuild withNoOldGarbage() {

@@ -118,9 +118,11 @@ public record Status(
    * @param judged every commit through this TID is judged
    * @param goneBytes the collectors' figures may still count so many bytes that are reclaimed
    */
-  public record Detached(DetachCalls.Summary summary, long[] leftMs, long judged, @Since(6) long goneBytes) {
+  public record Detached(
+      DetachCalls.Summary summary, long[] leftMs, long judged, @Since(6) long goneBytes) {
     public static final long UNKNOWN_BYTES = Long.MAX_VALUE;
-    public static final Detached NONE = new Detached(DetachCalls.Summary.NOTHING, new long[0], 0, 0);
+    public static final Detached NONE =
+        new Detached(DetachCalls.Summary.NOTHING, new long[0], 0, 0);
   }
 
   /** Asks the ledger's leader. */

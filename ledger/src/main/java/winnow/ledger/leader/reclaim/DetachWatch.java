@@ -1,16 +1,16 @@
 package winnow.ledger.leader.reclaim;
 
-import winnow.model.message.Heartbeat;
-import winnow.model.Role;
-import winnow.ledger.placement.NodeReports;
 import java.util.List;
 import java.util.stream.Stream;
 import winnow.ledger.leader.Sequencer;
+import winnow.ledger.placement.NodeReports;
 import winnow.ledger.state.LedgerState;
+import winnow.model.Role;
 import winnow.model.log.LedgerRecord;
 import winnow.model.message.DetachCalls;
 import winnow.model.message.DetachCalls.InUse;
 import winnow.model.message.DetachCalls.Summary;
+import winnow.model.message.Heartbeat;
 import winnow.model.message.Request;
 import winnow.model.message.Status;
 
@@ -64,7 +64,11 @@ public final class DetachWatch {
         state
             .clock()
             .leftMs(summary.largest().stream().mapToLong(DetachCalls.Large::commit).toArray());
-    return new Status.Detached(summary, leftMs, state.judged().through(), state.topology().clusterVersion() >= 6 ? measureGoneBytes() : 0);
+    return new Status.Detached(
+        summary,
+        leftMs,
+        state.judged().through(),
+        state.topology().clusterVersion() >= 6 ? measureGoneBytes() : 0);
   }
 
   /** A set that is named stays so, also while its newest use waits for the judge. */

@@ -129,7 +129,9 @@ public final class PruningFloor {
     if (time.pruningFloor() >= time.oldestSnapshot()) {
       return Optional.empty();
     } else if (state.keepsAllOrphans()) {
-      until = "reclaiming goes on";
+      boolean onlyTheWindow =
+          state.pauses().isEmpty() && !state.held() && !state.rebuild().wanted();
+      until = onlyTheWindow ? "the longer window has passed" : "reclaiming goes on";
     } else if (asked <= time.oldestSnapshot()) {
       until = "sweep " + asked + " is approved or undone";
     } else if (state.clock().sinceMs(state.analysed().settledMs()) <= NOTEWORTHY_WAIT_MS) {

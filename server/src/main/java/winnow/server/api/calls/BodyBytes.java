@@ -1,9 +1,9 @@
 package winnow.server.api.calls;
 
-import winnow.model.message.Status;
 import java.util.List;
 import java.util.Optional;
 import winnow.model.message.DetachCalls;
+import winnow.model.message.Status;
 import winnow.model.message.Upkeep;
 import winnow.v1.StatusReply;
 import winnow.v1.StatusReplyOrBuilder;
@@ -23,7 +23,8 @@ final class BodyBytes {
     long old = ofOneCopy(stores, Upkeep.OLD_VERSION_BYTES, partitions);
     long trash =
         status.getDetachedBytes() + ofOneCopy(collectors, DetachCalls.SMALL_BYTES, partitions);
-    long live = ofOneCopy(stores, Upkeep.BODY_BYTES, partitions) - old - Math.max(0, trash - goneBytes);
+    long live =
+        ofOneCopy(stores, Upkeep.BODY_BYTES, partitions) - old - Math.max(0, trash - goneBytes);
     if (live < 0 || (trash > 0 && goneBytes == Status.Detached.UNKNOWN_BYTES)) {
       return Optional.empty();
     }

@@ -1,11 +1,11 @@
 package winnow.server.api.calls;
 
-import winnow.model.message.Status;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import winnow.model.message.DetachCalls;
+import winnow.model.message.Status;
 import winnow.model.message.Upkeep;
 import winnow.v1.StatusReply;
 
@@ -34,7 +34,8 @@ class BodyBytesTest {
                 .setClusterVersion(6)
                 .setPartitions(1)
                 .addNodes(node("store").putCounters(Upkeep.BODY_BYTES, stored))
-                .addNodes(node("collector").putCounters(DetachCalls.SMALL_BYTES, trash)), gone)
+                .addNodes(node("collector").putCounters(DetachCalls.SMALL_BYTES, trash)),
+            gone)
         .map(StatusReply.Bodies::getLive);
   }
 

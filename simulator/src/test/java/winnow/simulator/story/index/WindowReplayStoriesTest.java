@@ -1,6 +1,5 @@
 package winnow.simulator.story.index;
 
-import winnow.model.IdSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static winnow.simulator.story.Story.ROOT;
 
@@ -13,6 +12,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.collector.index.CollectorTuning;
+import winnow.model.IdSet;
 import winnow.model.Member;
 import winnow.model.Role;
 import winnow.model.log.JudgeRecord;

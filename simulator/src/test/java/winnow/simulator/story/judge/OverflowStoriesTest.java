@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static winnow.simulator.story.Story.ROOT;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -156,6 +157,21 @@ class OverflowStoriesTest extends SweepLimitStories {
 
     assertThat(attempts).as("builds").hasSize(2);
     assertBlamed();
+  }
+
+  @Test
+  void beforeFinalizingTheOldestIsBlamedOnNobodyAndCanStillBeUndone() {
+    detachSmall(COMMITS_A_VERDICT + 1);
+    Detachment oldest =
+        detaches.values().stream().min(Comparator.comparingLong(Detachment::commit)).orElseThrow();
+
+    rebuild();
+
+    assertThat(explained(oldest.top())).isEqualTo(Detachment.unknown(oldest.top()));
+    story.ask(story.client.undo(story.ask(story.client::newTicket), oldest.commit(), true));
+    story.order(new Order.Resume());
+    story.settle();
+    assertThat(story.present(oldest.top())).hasSize(1);
   }
 
   @Test

@@ -1,7 +1,5 @@
 package winnow.simulator.story.operator;
 
-import winnow.replica.stream.StreamCalls;
-import winnow.world.Wires;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.params.ParameterizedTest;
@@ -10,7 +8,9 @@ import winnow.model.Role;
 import winnow.model.message.DetachCalls;
 import winnow.model.message.Status;
 import winnow.model.message.Upkeep;
+import winnow.replica.stream.StreamCalls;
 import winnow.simulator.story.Story;
+import winnow.world.Wires;
 
 /** The figures from which a gateway works out the live bytes. */
 class LiveBytesStoriesTest {
@@ -25,7 +25,11 @@ class LiveBytesStoriesTest {
     story.unlink(Story.ROOT, doomed[0]);
     story.world.runFor(1_500);
     // Reports of what is detached come late, and collectors follow the log late.
-    story.world.wires().delay(it -> it.request() instanceof DetachCalls.Report || isPullOfACollector(it) ? 900 : 0);
+    story
+        .world
+        .wires()
+        .delay(
+            it -> it.request() instanceof DetachCalls.Report || isPullOfACollector(it) ? 900 : 0);
 
     long least = Long.MAX_VALUE;
     for (int look = 0; look < 200; look++) {
@@ -42,7 +46,8 @@ class LiveBytesStoriesTest {
   }
 
   private static boolean isPullOfACollector(Wires.Message message) {
-    return message.request() instanceof StreamCalls.Pull _ && message.from().startsWith("collector");
+    return message.request() instanceof StreamCalls.Pull _
+        && message.from().startsWith("collector");
   }
 
   private long liveBytes() {

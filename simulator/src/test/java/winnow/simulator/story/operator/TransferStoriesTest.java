@@ -1,6 +1,5 @@
 package winnow.simulator.story.operator;
 
-import winnow.model.log.Notice;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,6 +19,7 @@ import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.Role;
 import winnow.model.log.LedgerRecord;
+import winnow.model.log.Notice;
 import winnow.model.log.Write;
 import winnow.model.message.Api;
 import winnow.model.message.LedgerCalls;
