@@ -200,6 +200,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [A pointer that jumped about a ring ran every collector out of heap](ring-pointer-stopped-the-collectors.md)
 - [One save kept a large detach out of the status](save-hid-a-large-detach.md)
 - [One save inside a detach let it pass the sweep limit](save-passed-the-limit.md)
+- [A top that came back let the rest of its detach pass the sweep limit](rescued-top-let-the-rest-pass.md)
 - [A second rebuild gave a question's orphans to a made-up commit](second-rebuild-moved-a-question.md)
 - [A detached set that moves kept in use was never named, and an election forgot its age](set-in-use-was-never-named.md)
 - [The leader's list of sets in use slowed commits](sets-in-use-slowed-commits.md)
@@ -264,6 +265,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 
 - [A live referent ended sifting](a-live-referent-ended-sifting.md)
 - [An audit read its marks while another thread added to them](audit-read-marks-while-they-grew.md)
+- [Two audits blamed a sound index](audits-blamed-a-sound-index.md)
 - [Open: orphans that fall due wait for the whole build](build-holds-back-due-orphans.md)
 - [A build's coordinator needed memory for the square of the partitions](build-needed-the-square-of-the-partitions.md)
 - [A build that lacked room started again and again, and the status named no disk](build-without-room-named-no-disk.md)
@@ -297,6 +299,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [A scan of the past had no bound](scan-of-the-past-had-no-bound.md)
 - [A sweep overslept the end of a longer window](a-sweep-overslept-a-longer-window.md)
 - [A busy owner lost its build](busy-owner-loses-its-build.md)
+- [A build that ended before it wrote kept the next one waiting](abandoned-build-kept-its-table.md)
 - [A mix of collectors stopped reclaiming, and the status did not say why](mixed-collectors-stopped-unnamed.md)
 
 ## Disk space and erasure

@@ -62,7 +62,7 @@ final class Audit {
       IdSet unsupported = new IdSet();
       // Marks mean nothing on a graph that is wrong.
       if (comparison.isClean() && mark.missing().isEmpty()) {
-        RankCheck.Unsupported ranks = comparison.unsupported();
+        RankCheck.Unsupported ranks = comparison.unsupported(mark);
         unsupported = ranks.detached().without(comparison.covered()).without(missed);
         IdSet unmarked = unreachable.without(verdicts.detached());
         unreachable.addAll(unjudged);

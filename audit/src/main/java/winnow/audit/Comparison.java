@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import winnow.model.IdSet;
 import winnow.model.Role;
@@ -116,8 +117,8 @@ final class Comparison {
   }
 
   /** In a fiber. */
-  RankCheck.Unsupported unsupported() {
-    return ranks.finish();
+  RankCheck.Unsupported unsupported(Mark mark) {
+    return ranks.finish(mark);
   }
 
   boolean isClean() {
@@ -253,7 +254,18 @@ final class Comparison {
     return sound.getValue();
   }
 
+  /**
+   * A copy that lost its checkpoint between two questions can have made another at the same marker,
+   * with other releases still parked. So a difference counts only if it shows again.
+   */
   private boolean compareIndex(Witness copy, IndexTotals totals) {
+    return difference(copy, totals)
+        .flatMap(_ -> difference(copy, sumIndex(copy)))
+        .map(indexMismatches::add)
+        .isPresent();
+  }
+
+  private Optional<String> difference(Witness copy, IndexTotals totals) {
     int partition = copy.partition();
     long edges = totals.edges();
     IdSet willVisit = copy.ask(new Calls.GetQueued(partition, auditCopies.marker())).ids().copy();
@@ -277,11 +289,11 @@ final class Comparison {
     }
     auditCopies.tuning().collect(willVisit, covered);
     if (totals.rows() != expected.get(partition).rows()) {
-      return indexMismatches.add(
-          "the objects or referents of index " + copy + " differ from the stores");
+      return Optional.of("the objects or referents of index " + copy + " differ from the stores");
     }
-    return edges != expectedEdges[partition]
-        && indexMismatches.add("the referrers of index " + copy + " differ from the stores");
+    return edges == expectedEdges[partition]
+        ? Optional.empty()
+        : Optional.of("the referrers of index " + copy + " differ from the stores");
   }
 
   private static void add(long[] total, long[] more) {

@@ -32,6 +32,9 @@ final class RankCheck {
   private final Unsupported unsupported = new Unsupported(new IdSet(), new IdSet());
   private List<Calls.Sampled> waiting = new ArrayList<>();
 
+  /** For unmarked objects, the referrers that would support them if they had no mark. */
+  private final Map<Long, IdSet> markedSupports = new HashMap<>();
+
   /** By the first {@link #add}, the verdicts must have the large detaches. */
   RankCheck(CheckpointHolders auditCopies, Verdicts verdicts) {
     this.auditCopies = auditCopies;
@@ -46,10 +49,19 @@ final class RankCheck {
     }
   }
 
-  /** In a fiber, after the last {@link #add}. */
-  Unsupported finish() {
+  /**
+   * In a fiber, after the last {@link #add}. The judge logs a commit's new supports before the
+   * verdict that takes their marks away, and the marker may lie between.
+   */
+  Unsupported finish(Mark mark) {
     checkWaiting();
     unsupported.living().removeAll(verdicts.unjudged());
+    markedSupports.keySet().removeIf(id -> !unsupported.living().contains(id));
+    if (!markedSupports.isEmpty()) {
+      IdSet revived = verdicts.mayBeRevived(mark);
+      markedSupports.values().removeIf(supports -> !supports.intersects(revived));
+      markedSupports.keySet().forEach(unsupported.living()::remove);
+    }
     return unsupported;
   }
 
@@ -74,9 +86,18 @@ final class RankCheck {
         if (!object.rank().equals(Rank.OLD) && lower.findAny().isEmpty()) {
           unsupported.detached().add(object.id());
         }
-      } else if (lower.noneMatch(
-          id -> !gone.contains(id) && (object.support() < 0 || id == object.support()))) {
-        unsupported.living().add(object.id());
+      } else {
+        checkLiving(object, lower, gone);
+      }
+    }
+  }
+
+  private void checkLiving(Calls.Sampled object, LongStream lower, IdSet gone) {
+    long[] supports = lower.filter(id -> object.support() < 0 || id == object.support()).toArray();
+    if (Arrays.stream(supports).allMatch(gone::contains)) {
+      unsupported.living().add(object.id());
+      if (supports.length > 0) {
+        markedSupports.put(object.id(), IdSet.of(supports));
       }
     }
   }

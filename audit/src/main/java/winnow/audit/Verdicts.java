@@ -27,12 +27,20 @@ record Verdicts(IdSet detached, IdSet unjudged) {
    * have linked them again. One that did has used the first marked object on the way down.
    */
   IdSet wronglyDetached(IdSet unreachable, Mark mark) {
-    IdSet wrong = detached.without(unreachable);
-    for (IdSet linked = wrong.and(unjudged);
+    return withoutTheLinked(detached.without(unreachable), mark);
+  }
+
+  /** In a fiber: the objects whose marks the verdict on a later commit may take away. */
+  IdSet mayBeRevived(Mark mark) {
+    return detached.without(withoutTheLinked(detached.copy(), mark));
+  }
+
+  private IdSet withoutTheLinked(IdSet marked, Mark mark) {
+    for (IdSet linked = marked.and(unjudged);
         !linked.isEmpty();
-        linked = wrong.isEmpty() ? wrong : wrong.and(mark.referentsOf(linked))) {
-      wrong.removeAll(linked);
+        linked = marked.isEmpty() ? marked : marked.and(mark.referentsOf(linked))) {
+      marked.removeAll(linked);
     }
-    return wrong;
+    return marked;
   }
 }

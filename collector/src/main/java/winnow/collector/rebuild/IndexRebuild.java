@@ -161,6 +161,8 @@ public final class IndexRebuild {
       LOG.warn("building the index {}: {}", moved ? "has moved" : "starts again", e.getMessage());
       boolean cramped = table.ranOutOfRoom() || (ownership.isOwned() && room.after(marker));
       ownership.end(failedItsAudit ? State.WRONG : cramped ? State.CRAMPED : State.LOST);
+    } finally {
+      table.close();
     }
   }
 

@@ -125,8 +125,11 @@ final class WindowTable {
     }
   }
 
-  /** Deletes the table in the background. */
+  /** Deletes the table in the background. The next build on this collector waits for that. */
   void close() {
+    if (closed) {
+      return;
+    }
     closed = true;
     loop.spawn(
         () -> {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import winnow.collector.index.trash.Mark;
 import winnow.collector.search.Search;
 import winnow.collector.search.SearchContext;
 import winnow.model.IdSet;
@@ -103,7 +104,12 @@ final class Sweep {
 
   /** The judge has walked the set already. If the witnesses find it open, a search follows. */
   private List<Job> wholly() {
-    if (context.view().allowance().waits(contexts.markOf(candidates.next(0)).size())) {
+    Mark top = contexts.markOf(candidates.next(0));
+    if (top.commit() != job.whole()) {
+      // It has been reachable again, so its mark no longer says how large that commit was.
+      return List.of(job.later(candidates));
+    }
+    if (context.view().allowance().waits(top.size())) {
       return List.of(job.awaiting(job.whole(), candidates).whole(job.whole()));
     }
     search.takeGroup(job.whole(), candidates.next(0));

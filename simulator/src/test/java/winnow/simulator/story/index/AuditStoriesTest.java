@@ -164,13 +164,7 @@ class AuditStoriesTest {
     long[] cutOff = story.treeWithParentPointers(20, 2);
     story.order(new Order.Pause("to keep the orphans"));
     story.runUntilFloorPasses(story.unlink(ROOT, linkedAgain[0]));
-    story
-        .world
-        .wires()
-        .drop(
-            message ->
-                message.from().startsWith("collector")
-                    && message.request() instanceof LedgerCalls.Submit(JudgeRecord _, _));
+    stopTheJudge();
     story.commit(draft -> draft.link(parent, linkedAgain[0]).unlink(ROOT, cutOff[0]));
     story.child(cutOff[19]);
     assertThat(audit().examples()).isEmpty();
@@ -178,6 +172,42 @@ class AuditStoriesTest {
     forgeVerdict(List.of(new Orphans(1, child, IdSet.of(child))), new IdSet());
 
     assertIndexIsWrong("takes for orphans", child);
+  }
+
+  /** The judge logs a commit's new supports before the verdict that takes their marks away. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSupportWithAMarkIsExcusedOnlyIfAnUnjudgedCommitMayHaveLinkedItAgain(boolean linked) {
+    long top = story.child(ROOT);
+    long support = story.child(top);
+    story.link(support, child);
+    story.order(new Order.Pause("to keep the orphans"));
+    story.runUntilFloorPasses(story.unlink(ROOT, top));
+    stopTheJudge();
+    if (linked) {
+      story.link(ROOT, top);
+    }
+
+    forgeVerdict(
+        List.of(),
+        new IdSet(),
+        new Lowered(top, new Rank(-1, 0), ROOT),
+        new Lowered(support, new Rank(-1, 1), top),
+        new Lowered(child, new Rank(-1, 2), support));
+
+    assertThat(audit().examples())
+        .filteredOn(example -> example.contains("support of lower rank"))
+        .hasSize(linked ? 0 : 1);
+  }
+
+  private void stopTheJudge() {
+    story
+        .world
+        .wires()
+        .drop(
+            message ->
+                message.from().startsWith("collector")
+                    && message.request() instanceof LedgerCalls.Submit(JudgeRecord _, _));
   }
 
   /** It judges no further commit. */

@@ -199,6 +199,36 @@ class PartialBuildStoriesTest {
   }
 
   @Test
+  void allIsBuiltIfASecondOrderComesJustAheadOfTheMarker() {
+    collectors.subList(1, 3).forEach(node -> node.machine().kill());
+    story.unlink(ROOT, folder[0]);
+    story.world.runFor(5_000);
+    boolean[] sent = {false};
+    story
+        .world
+        .wires()
+        .delay(
+            message -> {
+              boolean begins = message.request() instanceof LedgerCalls.Submit(Notice.Rebuild _, _);
+              sent[0] |= begins;
+              return begins ? 100 : 0;
+            });
+    story.order(new Order.RebuildPartitions(IdSet.of(0)));
+    story.world.runUntil(() -> sent[0]);
+    story.oracle.watch(
+        entry -> {
+          if (entry.record() instanceof LedgerRecord.WantRebuild) {
+            story.fleet.quorum().stallLeader(200);
+          }
+        });
+    rebuild(1);
+
+    assertThat(attempts).containsExactly(true, false);
+    collectors.subList(1, 3).forEach(Node::start);
+    story.settle();
+  }
+
+  @Test
   void allIsBuiltIfTheOrderOfAnUnjudgedCommitsWritesMattered() {
     story
         .world

@@ -13,6 +13,7 @@ import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.model.message.Order;
 import winnow.model.message.Status;
+import winnow.model.message.SweepStep;
 import winnow.simulator.cluster.Layout;
 import winnow.simulator.cluster.Node;
 import winnow.simulator.story.Story;
@@ -225,6 +226,27 @@ class EarlySweepStoriesTest {
 
     assertThat(counted("sweeps_early")).isEqualTo(2);
     assertThat(rowsReadUntilGone(detach)).isZero();
+  }
+
+  @Test
+  void aSweepThatIsTriedAgainAfterItsTopCameBackKeepsToTheLimit() {
+    story.order(new Order.SetSweepLimit(LARGE));
+    story.unlink(ROOT, folder[0]);
+    story.world.runFor(GRACE_MS + 10_000);
+    story.commit(
+        draft -> {
+          draft.link(ROOT, folder[0]);
+          Arrays.stream(folder).skip(1).forEach(id -> draft.unlink(folder[0], id));
+        });
+    story.world.wires().refuse(message -> message.request() instanceof SweepStep);
+    story.order(new Order.SetSweepLimit(10 * LARGE));
+    story.world.runFor(2 * GRACE_MS);
+    story.order(new Order.SetSweepLimit(LARGE));
+    story.world.wires().heal();
+    story.world.runFor(2 * GRACE_MS);
+
+    assertThat(story.present(folder)).hasSize(folder.length);
+    assertThat(story.status().sweeps()).singleElement().matches(Status.Sweep::awaitsApproval);
   }
 
   @Test

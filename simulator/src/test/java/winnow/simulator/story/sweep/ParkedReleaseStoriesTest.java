@@ -85,6 +85,38 @@ class ParkedReleaseStoriesTest {
     assertNothingIsLeft();
   }
 
+  /** A copy that replays the log has applied other parked releases at the same marker. */
+  @Test
+  void anAuditDoesNotBlameACopyWhoseDiskGoesBackBetweenItsQuestions() {
+    Node node = collectors.get(1);
+    Runnable restore = node.backUp();
+    collectors.getFirst().machine().kill(); // The ledger keeps the log for it.
+    linkToTheLiving(DOOMED);
+    story.unlink(ROOT, doomed[0]);
+    story.world.runUntil(() -> node.counter("index_parked_releases") == DOOMED);
+    story.world.runUntil(() -> node.counter("index_parked_releases") < DOOMED / 2);
+    boolean[] wentBack = {false};
+    story
+        .world
+        .wires()
+        .drop(
+            message -> {
+              boolean isLost =
+                  message.to().equals(node.name())
+                      && RequestNames.is("Calls$GetQueued", message.request())
+                      && !wentBack[0];
+              if (isLost) {
+                wentBack[0] = true;
+                restore.run();
+                node.start();
+              }
+              return isLost;
+            });
+
+    assertThat(story.ask(story.client::unjudgedAudit).examples()).isEmpty();
+    assertThat(wentBack).containsExactly(true);
+  }
+
   @Test
   void theyOutlastARestart() {
     detachUntilAllAreParked();
