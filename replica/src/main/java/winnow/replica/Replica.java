@@ -9,6 +9,7 @@ import java.util.function.Supplier;
 import winnow.model.IdSet;
 import winnow.model.Position;
 import winnow.model.log.Notice;
+import winnow.replica.pacing.Stagger;
 import winnow.runtime.Counters;
 import winnow.runtime.Disk;
 import winnow.runtime.KeyValueReader;
@@ -24,6 +25,10 @@ public interface Replica {
   int partition();
 
   int partitions();
+
+  default Stagger stagger() {
+    return new Stagger(partition(), partitions());
+  }
 
   /** The action runs on the copy's loop, after its last task. */
   void whenStopped(Runnable action);

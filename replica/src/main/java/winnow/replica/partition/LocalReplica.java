@@ -21,6 +21,7 @@ import winnow.replica.ReplicaTuning;
 import winnow.replica.Rows;
 import winnow.replica.pacing.IndexRoom;
 import winnow.replica.pacing.RowRoom;
+import winnow.replica.pacing.Stagger;
 import winnow.replica.partition.copying.CopySource;
 import winnow.replica.partition.generation.BackfillingGeneration;
 import winnow.replica.partition.generation.Generation;
@@ -413,6 +414,11 @@ public final class LocalReplica<S> implements Replica, Saver.Source, Applier.Par
   @Override
   public int partitions() {
     return lane.topology().partitions();
+  }
+
+  @Override
+  public Stagger stagger() {
+    return Replica.super.stagger();
   }
 
   @Override

@@ -9,6 +9,7 @@ import org.slf4j.LoggerFactory;
 import winnow.model.log.Notice;
 import winnow.model.message.Heartbeat;
 import winnow.replica.pacing.IndexRoom;
+import winnow.replica.pacing.Stagger;
 import winnow.replica.partition.generation.AppliedPosition;
 import winnow.replica.partition.rows.Overlay;
 import winnow.runtime.Counters;
@@ -43,6 +44,8 @@ public final class Saver {
     Runnable flush();
 
     long position();
+
+    Stagger stagger();
 
     Notice.Tick time();
 
@@ -98,8 +101,7 @@ public final class Saver {
     this.durable = saved.position();
     this.durableMs = saved.time().clockMs();
     this.saves = counters.get("replica_saves");
-    // Copies that open together should not save together.
-    this.lastBegunAt = loop.millis() - loop.random().nextLong(PROMPT_INTERVAL_MS);
+    this.lastBegunAt = loop.millis();
   }
 
   long durable() {
@@ -120,10 +122,16 @@ public final class Saver {
     long fresh = overlay.freshBytes();
     if (fresh > source.unsavedLimit() / 3
         || ((awaited != null || isFarAhead()) && waited >= AWAITED_INTERVAL_MS)
-        || (fresh > 0 && waited >= busyIntervalMs)
-        || (source.position() > durable && waited >= INTERVAL_MS)) {
+        || (fresh > 0 && hasHadTurn(busyIntervalMs))
+        || (source.position() > durable && hasHadTurn(INTERVAL_MS))) {
       begin();
     }
+  }
+
+  /** The log is cut behind the oldest save, so it shrinks evenly only if saves are spread. */
+  private boolean hasHadTurn(long intervalMs) {
+    long turnMs = source.stagger().nextTurnMs(lastBegunAt, intervalMs);
+    return loop.millis() >= Math.max(turnMs, lastBegunAt + intervalMs / 2);
   }
 
   /** Whether more than the position waits for a save. */

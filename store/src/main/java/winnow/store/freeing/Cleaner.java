@@ -144,7 +144,7 @@ public final class Cleaner {
 
   /** Each visit costs two saves and some fsyncs, so a cleaner that keeps up makes few of them. */
   private boolean freeDeaths() {
-    if (keepsUp && replica.loop().millis() - deathsVisitedMs < pauseMs()) {
+    if (keepsUp && replica.loop().millis() < nextVisitMs()) {
       return false;
     }
     List<DeadRanges.Dead> due = deaths.due(tuning.regionsAVisit());
@@ -162,6 +162,12 @@ public final class Cleaner {
     deaths.done(due.subList(0, visited));
     deathsVisitedMs = replica.loop().millis();
     return true;
+  }
+
+  /** Turns are a little more than a pause apart, so that what one finds is ripe at the next. */
+  private long nextVisitMs() {
+    long pauseMs = pauseMs();
+    return replica.stagger().nextTurnMs(deathsVisitedMs + pauseMs / 2, pauseMs + pauseMs / 8);
   }
 
   /** Among many partitions each has few deaths, and the visits' fixed cost would be nearly all. */
@@ -210,14 +216,7 @@ public final class Cleaner {
   }
 
   private RegionRewrite visit(long dueMs) {
-    return new RegionRewrite(replica, contents, dueMs, this::urgencyOfOthers);
-  }
-
-  private double urgencyOfOthers() {
-    return planner.plans().stream()
-        .mapToDouble(it -> it.urgencyOfOthers(clockMs()))
-        .max()
-        .orElse(0);
+    return new RegionRewrite(replica, contents, dueMs, () -> planner.urgencyOfOthers(clockMs()));
   }
 
   private RegionRewrite visit(Plan plan, long dueMs) {

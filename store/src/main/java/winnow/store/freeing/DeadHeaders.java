@@ -34,7 +34,7 @@ final class DeadHeaders {
   private static final long LATE_MS = 240_000;
 
   /** The index is purged meanwhile, and what that gives back covers the table's growth. */
-  private static final long LONGEST_WAIT_MS = 60_000;
+  private static final long LONGEST_WAIT_MS = 120_000;
 
   private static final int IDS_A_MS_OF_WAIT = 5;
 
@@ -104,8 +104,7 @@ final class DeadHeaders {
 
   private void turn() {
     long ageMs = replica.time().clockMs() - backlog.settledMs(replica.time().clockMs());
-    boolean isYoung = ageMs < Math.min(LONGEST_WAIT_MS, count / IDS_A_MS_OF_WAIT);
-    if ((isYoung || purgeIsBusy.getAsBoolean()) && !isLate()) {
+    if ((ageMs < waitMs() || purgeIsBusy.getAsBoolean()) && !isLate()) {
       replica.loop().sleep(POLL_MS);
       return;
     }
@@ -118,6 +117,12 @@ final class DeadHeaders {
     callForCompaction();
     passing = false;
     show();
+  }
+
+  /** Passes begin one after another, so that what the first return covers the others' growth. */
+  private long waitMs() {
+    long halfMs = Math.min(LONGEST_WAIT_MS, count / IDS_A_MS_OF_WAIT) / 2;
+    return halfMs + replica.stagger().offsetMs(halfMs);
   }
 
   private boolean isLate() {

@@ -27,6 +27,14 @@ public final class FreeingPlanner {
   private static final long QUARTER_SHARE_MS = 360_000;
   private static final String PLAN_BYTES = "store_plan_bytes";
 
+  /**
+   * For about so long after a set is freed, the removal of its rows slows commits. If everyday
+   * deaths gave way for that, they would pile up and take back a part of the set's space.
+   */
+  private static final long PURGING_MS = 120_000;
+
+  private static final double URGENCY_WHILE_PURGING = 0.25;
+
   private final Replica replica;
   private final Contents contents;
   private final StoreTuning tuning;
@@ -105,6 +113,14 @@ public final class FreeingPlanner {
   /** Whether the space of what was reclaimed at this time is likely to be back. */
   boolean hasFreed(long clockMs) {
     return lastFreedDueMs != 0 && lastFreedDueMs <= clockMs;
+  }
+
+  /** What the cleaner's visits take on if they are not for a plan. */
+  double urgencyOfOthers(long clockMs) {
+    boolean isPurging = lastFreedDueMs != 0 && clockMs - lastFreedDueMs < PURGING_MS;
+    return plans.stream()
+        .mapToDouble(it -> it.urgencyOfOthers(clockMs))
+        .reduce(isPurging ? URGENCY_WHILE_PURGING : 0, Math::max);
   }
 
   /** What any plan has found in a region. */

@@ -35,6 +35,12 @@ final class Plan {
   /** And so much earlier for each region, since the lane has other partitions' to make too. */
   private static final long MAPS_AHEAD_MS_A_REGION = 100;
 
+  /** What a visit moves is on the disk twice, so it gets no further ahead of the timetable. */
+  private static final long PREPARING_AHEAD_MS = 2_000;
+
+  /** Each visit costs two saves. */
+  private static final int LEAST_REGIONS_A_VISIT = 8;
+
   private final OpenSet set;
   private final int readyPercent;
   private final RangesByRegion condemned = new RangesByRegion();
@@ -214,9 +220,16 @@ final class Plan {
     return isExecuted() || Math.abs(dueMs - clockMs) < CLEARING_MS ? URGENCY_WHEN_EXECUTED : 0;
   }
 
+  /** The regions that the timetable has up to a moment from now. */
   List<Long> toPrepare(int most, long clockMs) {
     preparingSinceMs = regionsPrepared == 0 ? clockMs : preparingSinceMs;
-    return condemned.regions().tailSet(nextRegion).stream().limit(most).toList();
+    long due =
+        condemned.regions().size()
+            * (lateMs(clockMs) + PREPARING_AHEAD_MS)
+            / Math.max(1, readyMs() - preparingSinceMs);
+    return condemned.regions().tailSet(nextRegion).stream()
+        .limit(Math.min(most, Math.max(LEAST_REGIONS_A_VISIT, due)))
+        .toList();
   }
 
   void prepared(List<Long> regions) {
