@@ -8,7 +8,6 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.collector.index.Index;
-import winnow.collector.reading.CallRepeater;
 import winnow.collector.reading.FailureLog;
 import winnow.collector.reading.IndexClient;
 import winnow.collector.reading.Lens;
@@ -145,11 +144,7 @@ public final class Judge {
       return;
     }
     LedgerCalls.Newest newest = replica.cluster().askLedger(new LedgerCalls.GetNewest());
-    // Its next turn would need a later commit, which a copy that stays behind never has either.
-    Records.awaitApplied(
-        replica,
-        newest.lastCommit(),
-        new CallRepeater(replica, failures, () -> true, LONGEST_PATIENCE_MS)::call);
+    Records.awaitApplied(replica, newest.lastCommit(), failures);
     Verdicts verdicts = new Verdicts(replica, index.marks(), failures);
     long beganMs = replica.loop().millis();
     if (verdicts.last().through() >= awaited || newest.rebuilding()) {

@@ -179,7 +179,7 @@ public final class Purger {
         dead.forEach(id -> collect(reading, id));
         names.add(batch.name());
       }
-      replica.awaitPosition(release(names.toLongArray()));
+      Records.awaitApplied(replica, release(names.toLongArray()), failures);
       return names.size();
     }
 

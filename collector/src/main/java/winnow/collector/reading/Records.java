@@ -12,6 +12,8 @@ public final class Records {
 
   private static final long MOST_SWEEP_PAUSE_MS = 5_000;
 
+  private static final long PATIENCE_MS = 30_000;
+
   private Records() {}
 
   /**
@@ -40,8 +42,15 @@ public final class Records {
     return awaitApplied(replica, tid, repeating);
   }
 
-  /** In a fiber: returns the TID once this copy has applied it. */
-  public static long awaitApplied(
+  /**
+   * In a fiber: waits until this leading copy has applied a TID, even if it is behind the log. Work
+   * that began again would repeat its records, and then need a later TID.
+   */
+  public static void awaitApplied(Replica replica, long tid, FailureLog failures) {
+    awaitApplied(replica, tid, new CallRepeater(replica, failures, () -> true, PATIENCE_MS)::call);
+  }
+
+  private static long awaitApplied(
       Replica replica, long tid, ToLongFunction<Supplier<Long>> repeating) {
     return repeating.applyAsLong(
         () -> {

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import winnow.collector.reading.Records;
 import winnow.collector.search.SearchContext;
 import winnow.gate.OpenSet;
 import winnow.model.IdSet;
@@ -71,7 +72,7 @@ final class Reclamations {
             members.size(),
             replica.loop().millis() - beganMs);
       }
-      replica.awaitPosition(closedAt.getAsLong());
+      Records.awaitApplied(replica, closedAt.getAsLong(), contexts.copies().failures());
     } finally {
       running.remove(context.sweep());
       largeCondemnations -= large;
@@ -194,7 +195,7 @@ final class Reclamations {
           givenUp = true;
           waste.charge(searchMs);
         }
-        replica.awaitPosition(steps.newest());
+        Records.awaitApplied(replica, steps.newest(), contexts.copies().failures());
       } catch (Unavailable e) {
         contexts.copies().failures().add(e);
         replica.counters().get("sweeps_retried").increment();

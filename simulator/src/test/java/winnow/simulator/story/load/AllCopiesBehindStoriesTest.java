@@ -72,10 +72,28 @@ class AllCopiesBehindStoriesTest {
   }
 
   @Test
+  void itsOwnOrphansAreCondemnedAndReleasedOnce() {
+    shortenPulls();
+    long orphan = newHotChild();
+    story.link(orphan, story.child(ROOT));
+    long dropped = story.unlink(ROOT, orphan);
+    story.world.runFor(5_000);
+    keepBehind(8_000);
+    story.runUntilFloorPasses(dropped);
+
+    story.world.runFor(60_000);
+
+    assertThat(story.present(orphan)).isEmpty();
+    assertThat(story.counted("survivors_released")).isEqualTo(1);
+    assertThat(story.counted("sweeps_blocked")).isZero();
+    story.world.wires().heal();
+    story.settle();
+  }
+
+  @Test
   void theJudgeGoesOn() {
     shortenPulls();
-    long hub =
-        LongStream.generate(() -> story.child(ROOT)).filter(this::isHot).findAny().orElseThrow();
+    long hub = newHotChild();
     keepBehind(20_000);
     story.world.runFor(40_000);
     long first = story.link(story.child(ROOT), hub);
@@ -88,6 +106,10 @@ class AllCopiesBehindStoriesTest {
     assertThat(story.oracle.verdicts().judged().through()).isGreaterThan(first);
     story.world.wires().heal();
     story.settle();
+  }
+
+  private long newHotChild() {
+    return LongStream.generate(() -> story.child(ROOT)).filter(this::isHot).findAny().orElseThrow();
   }
 
   private boolean isHot(long id) {

@@ -159,8 +159,12 @@ class BehindTheLogStoriesTest {
   }
 
   static void shortenPulls(Story story) {
+    shortenPulls(story, 1);
+  }
+
+  static void shortenPulls(Story story, int batches) {
     ReplicaTuning usual = ReplicaTuning.STANDARD;
-    var shortPulls = new ReplicaTuning.Following(1 << 20, 1, 2_000);
+    var shortPulls = new ReplicaTuning.Following(1 << 20, batches, 2_000);
     story.world.tune(
         new ReplicaTuning(usual.scans(), usual.hedging(), shortPulls, usual.folding()));
     story.restart(story.fleet.nodes(Role.LEDGER));

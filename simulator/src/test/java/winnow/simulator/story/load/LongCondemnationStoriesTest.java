@@ -21,6 +21,9 @@ class LongCondemnationStoriesTest {
   private static final long GRACE_MS = 120_000;
   private static final int LARGE = 1_200;
 
+  /** Enough that the other collectors keep up. */
+  private static final int BATCHES_A_PULL = 12;
+
   private final Story story = new Story(1, new Layout(3, 0, 8, 8, 2, 8, GRACE_MS, smallPieces()));
   private final List<String> coordinators = new ArrayList<>();
   private long condemned;
@@ -45,9 +48,9 @@ class LongCondemnationStoriesTest {
 
   @Test
   void althoughThatKeepsItsCoordinatorALittleBehindTheLog() {
-    BehindTheLogStoriesTest.shortenPulls(story);
+    BehindTheLogStoriesTest.shortenPulls(story, BATCHES_A_PULL);
     detach(story.treeWithParentPointers(LARGE, 16));
-    story.world.wires().delay(it -> condemns(it) || keepsTheCoordinatorBehind(it) ? 400 : 0);
+    story.world.wires().delay(it -> condemns(it) ? 400 : keepsTheCoordinatorBehind(it) ? 1_500 : 0);
 
     story.world.runFor(GRACE_MS * 3 / 4);
 
