@@ -154,6 +154,7 @@ public final class Simulation {
     if (fleet.dice().chance(0.5)) {
       rest.checkNothingIsLate();
     }
+    boolean mayCommitLate = !workload.isIdle();
     rest.check();
     rest.await("the previews", () -> previews.stream().allMatch(Promise::isDone));
     Promise.awaitAll(previews);
@@ -161,7 +162,7 @@ public final class Simulation {
       nemesis.replaceStoresInTurn(() -> rest.await("health", () -> client.status().healthy()));
       rest.check();
     }
-    if (losing) {
+    if (losing || mayCommitLate) {
       rest.await("the last requests and audits", () -> workload.isIdle() && !nemesis.isAuditing());
       rest.check();
     }

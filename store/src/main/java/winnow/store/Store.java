@@ -126,6 +126,7 @@ final class Store implements PartitionState<StoreKind.Writes> {
     network.serve(BulkCalls.GetReclaimed.class, replica.partition(), outlet::reclaimed);
 
     files.start();
+    long openedAt = replica.position();
     Optional<ReplicaBackfill> backfill =
         replica
             .filling()
@@ -144,7 +145,7 @@ final class Store implements PartitionState<StoreKind.Writes> {
               if (catchesUp) {
                 startFreeing();
               }
-              new Scrub(replica, contents, bodies).start();
+              new Scrub(replica, contents, bodies).start(openedAt);
               new Evacuation(replica, contents).start();
             });
   }

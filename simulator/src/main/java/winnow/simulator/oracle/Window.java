@@ -25,7 +25,13 @@ public final class Window {
   private final NavigableMap<Long, Long> committedNanos = new TreeMap<>();
 
   /** The {@link #elapsedMs} when the floor first stood at each TID. */
-  private final NavigableMap<Long, Long> floorClocks = new TreeMap<>();
+  private final NavigableMap<Long, Expiry> floorClocks = new TreeMap<>();
+
+  /** By the time that has counted toward windows, the {@link #elapsedMs} when it was reached. */
+  private final NavigableMap<Long, Long> counted = new TreeMap<>();
+
+  /** When a floor was reached, and by how much longer windows have put that off since. */
+  private record Expiry(long elapsedMs, long countedMs, long addedMs) {}
 
   /** The floor from each position on. */
   private final Map<String, LedgerRecord.Hold> holds = new TreeMap<>();
@@ -78,7 +84,16 @@ public final class Window {
 
   /** The {@link #elapsedMs} when a TID left the window, if it has. */
   Optional<Long> expiredAtMs(long tid) {
-    return Optional.ofNullable(floorClocks.ceilingEntry(tid)).map(Map.Entry::getValue);
+    return Optional.ofNullable(floorClocks.ceilingEntry(tid)).flatMap(it -> endOf(it.getValue()));
+  }
+
+  /** Like the rest of a window, what was added passes only while the window's clock runs. */
+  private Optional<Long> endOf(Expiry expiry) {
+    if (expiry.addedMs() <= 0) {
+      return Optional.of(expiry.elapsedMs() + expiry.addedMs());
+    }
+    return Optional.ofNullable(counted.ceilingEntry(expiry.countedMs() + expiry.addedMs()))
+        .map(reached -> Math.max(reached.getValue(), expiry.elapsedMs() + expiry.addedMs()));
   }
 
   void commit(long tid) {
@@ -92,7 +107,8 @@ public final class Window {
   void setGrace(long graceMs) {
     long leftMs = Math.max(0, putOffUntilMs - elapsedMs);
     long addedMs = Math.max(graceMs - this.graceMs, -leftMs);
-    floorClocks.replaceAll((_, clockMs) -> clockMs + addedMs);
+    floorClocks.replaceAll(
+        (_, it) -> new Expiry(it.elapsedMs(), it.countedMs(), it.addedMs() + addedMs));
     putOffUntilMs = elapsedMs + leftMs + addedMs;
     this.graceMs = graceMs;
   }
@@ -132,9 +148,11 @@ public final class Window {
     long trueStepMs = Math.min(world.millis() - tickedAtMs, next.wallMs() - time.wallMs());
     elapsedMs += Math.max(next.clockMs() - time.clockMs(), trueStepMs);
     tickedAtMs = world.millis();
+    long countedMs = next.clockMs() - next.stoppedMs();
+    counted.putIfAbsent(countedMs, elapsedMs);
     if (next.floor() > time.floor()) {
       checkStep(next);
-      floorClocks.put(next.floor(), elapsedMs);
+      floorClocks.put(next.floor(), new Expiry(elapsedMs, countedMs, 0));
       putOffUntilMs = 0;
     }
     if (isHeld() || time.held()) {

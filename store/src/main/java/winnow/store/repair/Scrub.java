@@ -29,6 +29,7 @@ import winnow.store.segments.Region;
  */
 public final class Scrub {
   private static final long PASS_MS = TimeUnit.DAYS.toMillis(7);
+  private static final long POLL_MS = 100;
   private static final int LEAST_OBJECTS_A_TURN = 64;
 
   /** Bodies to check now, and the key at which to go on if there are more of their kind. */
@@ -48,7 +49,14 @@ public final class Scrub {
     tuning = contents.tuning().checking();
   }
 
-  public void start() {
+  /**
+   * In a fiber. It waits for the log, since a copy that cannot follow that may have gone back to
+   * rows which name bodies that it has erased.
+   */
+  public void start(long openedAt) {
+    while (replica.position() == openedAt) {
+      replica.loop().sleep(POLL_MS);
+    }
     replica.loop().repeat(tuning.pauseMs(), () -> sparingDamagedRows(this::spotCheck));
     replica.loop().repeat(1, () -> sparingDamagedRows(this::checkSomeOfAll));
     replica.loop().repeat(tuning.pauseMs() / 5, () -> sparingDamagedRows(this::retryRepairs));

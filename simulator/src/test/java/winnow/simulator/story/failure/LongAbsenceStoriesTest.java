@@ -17,6 +17,7 @@ import winnow.model.Ids;
 import winnow.model.Role;
 import winnow.model.message.Order;
 import winnow.replica.ErasurePatience;
+import winnow.replica.stream.StreamCalls;
 import winnow.runtime.DataFile;
 import winnow.simulator.cluster.Layout;
 import winnow.simulator.cluster.Node;
@@ -138,6 +139,23 @@ class LongAbsenceStoriesTest {
 
     finish();
     assertThat(story.status().lostBodies()).isZero();
+  }
+
+  @Test
+  void itThenTakesNothingThatItErasedForDamaged() {
+    missDeaths();
+    returnForAWhile();
+    store.machine().crash();
+    story.world.runFor(AWAY_MS);
+    story
+        .world
+        .wires()
+        .delay(it -> it.reply() != null && it.request() instanceof StreamCalls.Pull ? 300 : 0);
+
+    store.start();
+    story.world.runFor(SOON_MS);
+
+    assertThat(store.counter("store_damaged_reads")).isZero();
   }
 
   /** The fetched bodies make each file long again, and going back undoes the rows that knew. */
