@@ -37,8 +37,8 @@ Every run passed its check against the model, and its audit.
 
 ## Timed against it
 
-Five sets of alternating runs were made, each of three pairs, on a burst with parent pointers. The third, of `cbfb801` on a shared machine, had the bytes back 2.3 times sooner. The last, of `15ea7dc`, is in
-[the last section](#the-last-comparison-for-010), with the command. `editorial` was not compared alternately.
+[The last section](#the-comparison-for-050) has the comparison for 0.5.0. Before 0.1.0, five sets of alternating runs were made, each of three pairs, on a burst with parent pointers. The third, of `cbfb801` on a shared machine, had the bytes back 2.3 times sooner. The last, of `15ea7dc`, is in
+[its own section](#the-last-comparison-for-010), with the command. `editorial` was not compared alternately.
 
 | | baseline | `e721fb9`, 3M (median, worst) | baseline | `6883484`, 5M (each run) |
 | --- | --- | --- | --- | --- |
@@ -103,3 +103,42 @@ generator was given today's JVM flags in `WINNOW_JAVA_OPTS`. Cells list the runs
 
 Purging is slower because it gives way to commits. The baseline's figure is also that of its fastest copies, and ours that of the slowest. The latency gains are larger than the code alone earns, since the
 baseline nearly filled the machine. In [a faster hour](#on-a-faster-machine) they were 3.5×, 1.4× and 7.6×.
+
+## The comparison for 0.5.0
+
+`95146a0` and `ade5d477` ran alternately, three times each, on 32 AMD EPYC cores that ran nothing else. Each run had a new cluster, and passed its check.
+
+```sh
+./winnow up --dir DIR --grace 60s
+./winnow sweep limit 7500000 --dir DIR
+./winnow bench burst --dir DIR --size 5000000 --parents --objects 200000 --warm-up 20s --duration 10s --patience 100s --no-audit OPTIONS
+```
+
+OPTIONS are `--gap 10` for the baseline, whose generator again had today's JVM flags, and `--layout young --live 0.33 --no-import` for ours.
+
+**This is an easier burst than [the main job's](../docs/performance.md).** The baseline has no import and no aged layout. So both load through commits, and a branch lies in a few neighbouring blocks of ids, with one live object for three dead. The main job scatters each dead object among three live ones.
+The baseline could have had three live ones too, with `--gap 90`. We guessed that it would load them too slowly for the time that we had, but it loaded 6.7M objects in 12 s.
+
+The two benchmarks also measure space differently. The baseline's follows the dead bodies' pages, and ours counts all disk use, so growth elsewhere counts against it. So one outside loop ran `du` over the cluster's folder in both, with 0.5 s between samples, until about 105 s after the window. Its goal is 1,081 MB, which is 90% of the dead bodies' three copies.
+Times count from the window's end, and cells list the runs in order.
+
+| 5M burst, young layout | baseline | `ade5d477` | gain at the median |
+| --- | --- | --- | --- |
+| **`du` stays 1,081 MB below its level at the detach, s** | 66.2, 52.5, 54.3 | 1.0, 1.0, 3.8 | 54× |
+| It first gets there, s | 66.2, 52.5, 54.3 | 1.0, 1.0, 1.2 | 54× |
+| It is that far below its level at the window's end, s | 45.0, 35.6, 36.9 | 1.0, 1.0, 0.7 | 37× |
+| Each benchmark's own time to space, s | 44.9, 38.4, 39.6 | 0.9, 0.9, 3.8 | not the same measure |
+| All reclaimed, s | 20.1, 13.2, 13.8 | 0.38, 0.34, 0.43 | 37× |
+| Purged, s | 30.7, 27.7, 28.1 | 16.4, 16.0, 16.3 | 1.7× |
+| Commit p99 with reclaiming paused, ms | 85, 61, 28 | 11.6, 11.0, 10.9 | 5.6× |
+| `du` at the detach, MB | 3,248, 3,256, 3,261 | 4,337, 4,290, 4,237 | **0.76×** |
+| Its peak, MB | 4,383, 4,280, 4,285 | 4,914, 4,978, 4,921 | **0.87×** |
+| Its last sample, MB | 1,055, 1,030, 1,049 | 1,975, 1,698, 1,790 | **0.59×** |
+| The whole run: time, s | 264, 228, 230 | 285, 283, 286 | |
+| CPU, s | 4,117, 3,690, 3,737 | 3,858, 3,601, 3,648 | |
+| Time that the cores waited for the host, s | 827, 3, 4 | 247, 8, 9 | |
+| Seed | not kept | 61931012, 1326319753, 1871590007 | |
+
+**Ours uses more disk throughout,** and we did not find out where. A higher level at the detach makes the goal easier: the baseline grew by about 800 MB during the window, and had to give that back too, while ours stayed level. The third row leaves that growth out.
+Ours does most of its work inside the window, which these times do not show. The outside loop's times are good to about half a second, so the gains that divide by 1.0 s are rough.
+On the main job's own graph, the space that stays [took 45 s](measured-after-0.4.0.md).
