@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.winnow</groupId>
   <artifactId>winnow</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <description>An incremental garbage collector and the object database that it runs beside.</description>
 

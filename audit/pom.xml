@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.winnow</groupId>
     <artifactId>winnow</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>winnow-audit</artifactId>
   <description>The full collector that checks the incremental one.</description>

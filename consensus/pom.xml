@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.winnow</groupId>
     <artifactId>winnow</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>winnow-consensus</artifactId>
   <description>The replicated log on Apache Ratis, with the restart rule.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.winnow</groupId>
     <artifactId>winnow</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>winnow-gate</artifactId>
   <description>The open sets of sweeps, and the rules by which a log admits their steps.</description>

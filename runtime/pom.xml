@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.winnow</groupId>
     <artifactId>winnow</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>winnow-runtime</artifactId>
   <description>Loops, fibers, and the ports for time, network and disk.</description>
