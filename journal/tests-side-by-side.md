@@ -60,3 +60,23 @@ So `FreePorts` listens on a guard port for each block, which the kernel gives to
 Two cores get one fork of each kind. Twelve of the heaviest classes took 48 minutes there with the build, and 69 of CPU, while other work shared the two cores.
 No test missed a deadline. The whole suite has not been timed on two cores, where it is bound by CPU and gains little: expect over an hour.
 `ReleaseTest`, `ContinuousBackupTest` and `MutantTest` cost the most.
+
+## The forks on real time were the limit
+
+At 4,663 tests, `.ci/run` took 24 minutes on 32 idle cores. The recorded durations show why:
+
+| tests | their durations, summed | forks | least time |
+| --- | --- | --- | --- |
+| on real time | 9,681 s, of which the Python tests have 2,815 | 8 | 20 minutes |
+| on simulated time | 6,434 s | 15 | 7 minutes |
+
+Neither the order nor the longest class was the limit: long classes were already divided, and went first. For the last half of the run, only eight forks were left, and most of their tests wait for a cluster of four or five nodes.
+
+| option | verdict |
+| --- | --- |
+| Three cores for each fork again | No. That crowds the heavy tests at all times, also while the simulated ones run |
+| A weight for each class | No. It would be kept by hand, since nodes leave their fork's process tree and their CPU is not counted there |
+| Class-data sharing for short-lived nodes | Not tried. It needs jars, and the Java tests' nodes run from folders of classes |
+| **Up to 15 forks, while the cores are idle** | Chosen. A fork beyond the eighth starts only after 5 s in which all cores together were under 60% busy. So no such fork starts on a machine as busy as the first eight already bear |
+
+The linters, the build of `tools/peers` and the installation of the Python tools now run beside the Java build. Before, the first eight forks all waited for that installation.

@@ -5,7 +5,7 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -19,10 +19,12 @@ import java.util.stream.Stream;
 final class Suite {
   private static final Path ROOT = Path.of("").toAbsolutePath();
   private static final Path CENSUS = Path.of("suite/census.txt");
+  private static final OperatingSystemMXBean MACHINE =
+      ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
 
   private Suite() {}
 
-  static void main(String[] arguments) throws IOException {
+  static void main(String[] arguments) throws IOException, InterruptedException {
     boolean recording = List.of(arguments).equals(List.of("--record"));
     boolean partial = arguments.length == 2 && arguments[0].equals("--only");
     if (arguments.length > 0 && !recording && !partial) {
@@ -54,44 +56,58 @@ final class Suite {
     System.exit(tally.passed() ? 0 : 1);
   }
 
-  private static Tally run(Predicate<String> wanted, Census census) throws IOException {
+  private static Tally run(Predicate<String> wanted, Census census)
+      throws IOException, InterruptedException {
     Predicate<String> isSimulated = module -> Workload.of(module) == Workload.SIMULATED;
-    int clusterForks = forks(4, 10);
-    int simulatedForks = forks(2, 8);
-    List<Job> jobs = new ArrayList<>();
-    jobs.addAll(Job.plan(find(isSimulated.negate(), wanted), census, clusterForks));
-    jobs.addAll(Job.plan(find(isSimulated, wanted), census, simulatedForks));
+    int usualForks = forks(4, 10);
+    int mostForks = forks(2, 8);
+    List<Job> onRealTime =
+        Job.plan(find(isSimulated.negate(), wanted), census, (usualForks + mostForks) / 2);
+    List<Job> onSimulatedTime = Job.plan(find(isSimulated, wanted), census, mostForks);
     System.out.printf(
-        "Testing in %d forks on real time and %d on simulated time%n",
-        clusterForks, simulatedForks);
-    Tally tally = new Tally(jobs, System.out);
+        "Testing in %d to %d forks on real time and %d on simulated time%n",
+        usualForks, mostForks, mostForks);
+    Tally tally =
+        new Tally(Stream.concat(onRealTime.stream(), onSimulatedTime.stream()).toList(), System.out);
     Forks forks = new Forks(ROOT, ROOT.resolve("target/suite"));
-    try (ExecutorService real = Executors.newFixedThreadPool(clusterForks);
-        ExecutorService simulated = Executors.newFixedThreadPool(simulatedForks)) {
-      for (int i = 0; i < jobs.size(); i++) {
-        Job job = jobs.get(i);
-        String name = job.module() + "-" + i;
-        (isSimulated.test(job.module()) ? simulated : real)
-            .execute(
-                () -> {
-                  try {
-                    tally.add(job, forks.run(name, job), forks.log(name).toString());
-                  } catch (IOException | InterruptedException | RuntimeException e) {
-                    tally.fail(job.classes() + ": " + e + ". See " + forks.log(name));
-                  }
-                });
+    Places places = new Places(usualForks, mostForks, Duration.ofSeconds(5), MACHINE::getCpuLoad);
+    try (ExecutorService real = Executors.newCachedThreadPool();
+        ExecutorService simulated = Executors.newFixedThreadPool(mostForks)) {
+      int number = 0;
+      for (Job job : onSimulatedTime) {
+        String name = job.module() + "-" + number++;
+        simulated.execute(() -> run(name, job, forks, tally));
+      }
+      for (Job job : onRealTime) {
+        String name = job.module() + "-" + number++;
+        Runnable giveBack = places.take();
+        real.execute(
+            () -> {
+              try {
+                run(name, job, forks, tally);
+              } finally {
+                giveBack.run();
+              }
+            });
       }
     }
     return tally;
   }
 
+  private static void run(String name, Job job, Forks forks, Tally tally) {
+    try {
+      tally.add(job, forks.run(name, job), forks.log(name).toString());
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      tally.fail(job.classes() + ": " + e + ". See " + forks.log(name));
+    }
+  }
+
   /** How many forks this machine runs at once, if it needs so many cores and GiB for each. */
   private static int forks(int cores, int gib) {
-    var machine = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     return Math.clamp(
-        (machine.getTotalMemorySize() >> 30) / gib,
+        (MACHINE.getTotalMemorySize() >> 30) / gib,
         1,
-        Math.max(1, machine.getAvailableProcessors() / cores));
+        Math.max(1, MACHINE.getAvailableProcessors() / cores));
   }
 
   /** The names of the test classes, by module. */
