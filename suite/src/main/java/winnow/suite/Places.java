@@ -32,7 +32,8 @@ final class Places {
 
   /** Waits for a place, and returns what gives it back. Only one thread may call it. */
   Runnable take() throws InterruptedException {
-    load.getAsDouble();
+    // This figure is from before the last fork started.
+    var _ = load.getAsDouble();
     while (!usual.tryAcquire(watch.toMillis(), TimeUnit.MILLISECONDS)) {
       double busy = load.getAsDouble();
       if (busy >= 0 && busy < MOST_LOAD && spare.tryAcquire()) {

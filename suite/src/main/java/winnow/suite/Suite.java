@@ -68,7 +68,8 @@ final class Suite {
         "Testing in %d to %d forks on real time and %d on simulated time%n",
         usualForks, mostForks, mostForks);
     Tally tally =
-        new Tally(Stream.concat(onRealTime.stream(), onSimulatedTime.stream()).toList(), System.out);
+        new Tally(
+            Stream.concat(onRealTime.stream(), onSimulatedTime.stream()).toList(), System.out);
     Forks forks = new Forks(ROOT, ROOT.resolve("target/suite"));
     Places places = new Places(usualForks, mostForks, Duration.ofSeconds(5), MACHINE::getCpuLoad);
     try (ExecutorService real = Executors.newCachedThreadPool();
