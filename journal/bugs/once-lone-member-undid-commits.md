@@ -31,9 +31,10 @@ It still leads then, and nodes that restart with the old list take it for a rest
 | --- | --- | --- |
 | It asks the stores before it leads | no | A ledger that never had other members would give no status until its stores run, and could not learn their new addresses |
 | Stores keep the list's version on their disks | no | It needs a way out for a ledger that is restored on purpose, and a store's position already says as much |
-| It leads, but takes no commit until half of the stores' copies have served in its term | yes | `StoreWitnesses`. The way out is the usual one, to move a store's folder aside |
+| It leads, but takes no read or commit until half of the stores' copies have served in its term | yes | `StoreWitnesses`. The way out is the usual one, to move a store's folder aside |
 
-The price is that a ledger of one which restarts with two of three stores down takes no commits. The guarantees never promised those.
+The price is that a ledger of one which restarts with two of three stores down takes no reads or commits. The guarantees never promised those.
+At first only commits waited. An independent tester (a model) then got old bodies from the one old store, and an `abort` that denied a commit. So the check now guards all of the gateways' calls, and leases stand still.
 `OldLedgerStoriesTest.aLoneMemberCommitsNothingWhileMostStoresAreAheadOfIt` failed first. It replaces a test which asked that the member should not lead, which nothing on its machine can decide.
 
 What is left is in [the guarantees](../../docs/guarantees.md#failures-that-are-not-survived). If half of the copies are as old as its disk, the nodes that it reaches look just like a cluster after a power cut. Orders stay open, since `forget-node` may be needed to go on.

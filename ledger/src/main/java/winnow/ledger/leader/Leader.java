@@ -20,6 +20,7 @@ import winnow.ledger.leader.commit.PartValidation;
 import winnow.ledger.leader.commit.PreparedOutcomes;
 import winnow.ledger.leader.commit.RecentChanges;
 import winnow.ledger.leader.commit.Staging;
+import winnow.ledger.leader.commit.StoreWitnesses;
 import winnow.ledger.leader.reclaim.AwaitedApprovals;
 import winnow.ledger.leader.reclaim.DetachWatch;
 import winnow.ledger.leader.reclaim.LostIndexWatch;
@@ -80,6 +81,7 @@ public final class Leader {
   private final NodeReports roster;
   private final IncarnationCheck incarnationCheck;
   private final OpenSweeps sweeps;
+  private final StoreWitnesses witnesses;
   private final Admission admission;
   private final LockHolders holders;
   private final PreparedOutcomes prepared;
@@ -107,28 +109,36 @@ public final class Leader {
   /** Passes each request to whichever leader the member has at the time. */
   public static void serve(Network network, Addressing addressing, Supplier<Leader> current) {
     Router router = new Router(network, addressing, current);
-    router.serve(CommitCalls.Propose.class, (it, proposal) -> it.admission.propose(proposal));
-    router.serve(
+    router.serveIfVouched(
+        CommitCalls.Propose.class, (it, proposal) -> it.admission.propose(proposal));
+    router.serveIfVouched(
         CommitCalls.Recall.class,
         (it, recall) -> it.admission.recall(recall.request(), recall.after()));
-    router.serve(CommitCalls.Refuse.class, (it, request) -> it.admission.refuse(request));
-    router.serve(CommitCalls.Watch.class, (it, request) -> it.admission.watch(request));
-    router.serve(CommitCalls.KeepLinked.class, (it, call) -> it.admission.keepLinked(call));
-    router.serve(CommitCalls.Allocate.class, (it, request) -> it.admission.allocate(request));
-    router.serve(PrepareCalls.Prepare.class, (it, request) -> it.admission.prepare(request));
-    router.serve(PrepareCalls.Renew.class, (it, request) -> it.prepared.renew(request));
-    router.serve(PrepareCalls.Finish.class, (it, call) -> it.prepared.finish(call));
-    router.serve(
+    router.serveIfVouched(CommitCalls.Refuse.class, (it, request) -> it.admission.refuse(request));
+    router.serveIfVouched(CommitCalls.Watch.class, (it, request) -> it.admission.watch(request));
+    router.serveIfVouched(
+        CommitCalls.KeepLinked.class, (it, call) -> it.admission.keepLinked(call));
+    router.serveIfVouched(
+        CommitCalls.Allocate.class, (it, request) -> it.admission.allocate(request));
+    router.serveIfVouched(
+        PrepareCalls.Prepare.class, (it, request) -> it.admission.prepare(request));
+    router.serveIfVouched(PrepareCalls.Renew.class, (it, request) -> it.prepared.renew(request));
+    router.serveIfVouched(PrepareCalls.Finish.class, (it, call) -> it.prepared.finish(call));
+    router.serveIfVouched(
         PrepareCalls.Abort.class, (it, call) -> it.prepared.abort(call.request(), call.after()));
-    router.serve(PrepareCalls.Unlock.class, (it, call) -> it.prepared.unlock(call.request()));
-    router.serve(PartCalls.Stage.class, (it, call) -> it.staging.stage(call));
-    router.serve(PartCalls.Lock.class, (it, call) -> it.parts.lock(call));
-    router.serve(PartCalls.GetProgress.class, (it, call) -> it.parts.progress(call));
-    router.serve(PartCalls.Validate.class, (it, call) -> it.parts.validated(call));
-    router.serve(PartCalls.Gather.class, (it, call) -> it.staging.gather(call));
-    router.serve(CommitCalls.GetChanges.class, (it, request) -> it.reads.changes(request.ids()));
-    router.serve(CommitCalls.GetUnproven.class, (it, request) -> it.reads.unproven(request));
-    router.serve(CommitCalls.GetReclaimed.class, (it, request) -> it.reads.reclaimed(request));
+    router.serveIfVouched(
+        PrepareCalls.Unlock.class, (it, call) -> it.prepared.unlock(call.request()));
+    router.serveIfVouched(PartCalls.Stage.class, (it, call) -> it.staging.stage(call));
+    router.serveIfVouched(PartCalls.Lock.class, (it, call) -> it.parts.lock(call));
+    router.serveIfVouched(PartCalls.GetProgress.class, (it, call) -> it.parts.progress(call));
+    router.serveIfVouched(PartCalls.Validate.class, (it, call) -> it.parts.validated(call));
+    router.serveIfVouched(PartCalls.Gather.class, (it, call) -> it.staging.gather(call));
+    router.serveIfVouched(
+        CommitCalls.GetChanges.class, (it, request) -> it.reads.changes(request.ids()));
+    router.serveIfVouched(
+        CommitCalls.GetUnproven.class, (it, request) -> it.reads.unproven(request));
+    router.serveIfVouched(
+        CommitCalls.GetReclaimed.class, (it, request) -> it.reads.reclaimed(request));
     router.serve(LedgerCalls.CountKeepers.class, (it, call) -> it.holders.keepersOf(call.sweep()));
     router.serve(LedgerCalls.GetNewest.class, (it, _) -> it.reads.newest());
     router.serve(LedgerCalls.GetWindows.class, (it, request) -> it.times.windows(request));
@@ -162,7 +172,7 @@ public final class Leader {
     router.serve(StandbyCalls.Get.class, (it, _) -> it.standby.get());
     router.serve(StandbyCalls.Begin.class, (it, request) -> it.standby.begin(request));
     router.serve(StandbyCalls.Claim.class, (it, request) -> it.standby.claim(request));
-    router.serve(StandbyCalls.Step.class, (it, step) -> it.standby.step(step));
+    router.serveIfVouched(StandbyCalls.Step.class, (it, step) -> it.standby.step(step));
     router.serve(StandbyCalls.Mark.class, (it, _) -> it.standby.mark());
     router.serve(StandbyCalls.Promote.class, (it, _) -> it.standby.promote());
     router.serve(BackupCalls.GetNews.class, (it, request) -> it.backups.news(request));
@@ -175,6 +185,16 @@ public final class Leader {
     <Q extends Request<R>, R> void serve(Class<Q> type, BiFunction<Leader, Q, R> handler) {
       addressing.guard(type, (caller, _) -> current.get().requireInformed(caller));
       serveAnyone(type, handler);
+    }
+
+    /** For the calls whose answers would be wrong if the log were an old copy. */
+    <Q extends Request<R>, R> void serveIfVouched(Class<Q> type, BiFunction<Leader, Q, R> handler) {
+      serve(
+          type,
+          (leader, request) -> {
+            leader.witnesses.require();
+            return handler.apply(leader, request);
+          });
     }
 
     <Q extends Request<R>, R> void serveAnyone(Class<Q> type, BiFunction<Leader, Q, R> handler) {
@@ -215,7 +235,8 @@ public final class Leader {
     statusTurns = new StatusTurns<>(loop);
     incarnationCheck = new IncarnationCheck(loop, host.network(loop), roster);
     boolean electedByOthers = !mayBeRestored || state.ledgers(peers.ledgers()).size() > 1;
-    Backpressure backpressure = new Backpressure(loop, sequencer, state, roster, electedByOthers);
+    witnesses = new StoreWitnesses(state, roster, electedByOthers);
+    Backpressure backpressure = new Backpressure(loop, sequencer, state, roster);
     backups = new Backups(sequencer, state);
     holders = new LockHolders(state, new Locks(loop, host.counters()), backpressure);
     sweeps =
@@ -256,7 +277,7 @@ public final class Leader {
     OldQuestions.pauseFor(state).ifPresent(sweeps::pause);
     WrongIndexWatch wrongIndex = new WrongIndexWatch(sequencer, state, sweeps);
 
-    relinks = new RelinkWatch(state, roster, backpressure);
+    relinks = new RelinkWatch(state, roster, backpressure, witnesses);
     leadership =
         new LeadershipCheck(
             loop, host.network(loop), sequencer, peers, () -> state.ledgers(peers.ledgers()));
@@ -326,7 +347,7 @@ public final class Leader {
         Timekeeper.TICK_MS,
         () -> {
           sweeps.gate().expire();
-          if (!leases.extendIfUnreachable()) {
+          if (!leases.extendIfUnreachable(witnesses.doubt().isEmpty())) {
             prepared.expire();
             staging.expire(state.clockMs());
           }
@@ -369,6 +390,7 @@ public final class Leader {
 
   /** In a fiber. The supplier reads the history of dropped references. */
   public CommitCalls.Verdict relink(CommitCalls.Relink request, Supplier<IdSet> droppedInTheLog) {
+    witnesses.require();
     return admission.relink(request, droppedInTheLog);
   }
 
@@ -457,6 +479,7 @@ public final class Leader {
             unconfirmed,
             lags,
             relinks.obstacle(),
+            witnesses.doubt(),
             detaches.describe(),
             backups.describe(),
             standby.describe(),

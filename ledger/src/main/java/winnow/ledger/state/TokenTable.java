@@ -65,6 +65,12 @@ public final class TokenTable {
     return unrevoked(token).filter(it -> !it.isSuspendedBy(suspendedBelow)).isPresent();
   }
 
+  /** Whether a token that has not expired is suspended. */
+  public boolean hasSuspended(long wallMs) {
+    return byChange.headMap(suspendedBelow).values().stream()
+        .anyMatch(it -> !it.isRevoked() && !it.token().hasExpiredAt(wallMs));
+  }
+
   private Optional<Entry> unrevoked(Token token) {
     return named(token.name()).filter(it -> !it.isRevoked() && it.token().equals(token));
   }

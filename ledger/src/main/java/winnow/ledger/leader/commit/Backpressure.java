@@ -45,7 +45,6 @@ public final class Backpressure {
   private final LedgerState state;
   private final NodeReports roster;
   private final RefusedLinkKeeper refusedLinks;
-  private final StoreWitnesses witnesses;
   private final CommitMemory memory = new CommitMemory();
   private final DiskRoom disks = new DiskRoom();
   private final ExpectedLag expectedLag = new ExpectedLag();
@@ -65,13 +64,7 @@ public final class Backpressure {
   private RescueRefused refusedRescue = RescueRefused.NONE;
   private int unservedPartitions;
 
-  public Backpressure(
-      Loop loop,
-      Sequencer sequencer,
-      LedgerState state,
-      NodeReports roster,
-      boolean electedByOthers) {
-    witnesses = new StoreWitnesses(electedByOthers);
+  public Backpressure(Loop loop, Sequencer sequencer, LedgerState state, NodeReports roster) {
     this.loop = loop;
     this.sequencer = sequencer;
     this.state = state;
@@ -100,7 +93,6 @@ public final class Backpressure {
   }
 
   private void observeDisks() {
-    witnesses.observe(roster, state.topology());
     disks.observe(
         awaited.addedTo(roster.up()),
         state.topology(),
@@ -113,9 +105,7 @@ public final class Backpressure {
   /** In a fiber. A new leader's first commits may arrive before the stores' reports do. */
   private void awaitFirstReports(Propose proposal) {
     while (loop.millis() < reportsDueMs
-        && (!disks.hasObserved()
-            || witnesses.awaited().isPresent()
-            || disks.doubtAbout(proposal).isPresent())) {
+        && (!disks.hasObserved() || disks.doubtAbout(proposal).isPresent())) {
       if (loop.millis() >= nextLookMs) {
         observeDisks();
       } else {
@@ -132,7 +122,7 @@ public final class Backpressure {
       return Optional.of("stores that are " + storeLagMs + " ms behind the log");
     }
     return unservedPartitions == 0
-        ? witnesses.awaited()
+        ? Optional.empty()
         : Optional.of(unservedPartitions + " partitions that no store serves");
   }
 
@@ -216,9 +206,9 @@ public final class Backpressure {
     return refusedLinks.unseenSinceMs();
   }
 
-  /** Whether some partition takes no commit, because its stores are far behind or still awaited. */
+  /** Whether some partition's stores are so far behind that it takes no commit. */
   public boolean refusesSome() {
-    return storeLagMs > REFUSE_AT_LAG_MS || witnesses.awaited().isPresent();
+    return storeLagMs > REFUSE_AT_LAG_MS;
   }
 
   /** Whether the disks would take a relink, and also the largest that they have lately refused. */
@@ -237,11 +227,6 @@ public final class Backpressure {
     return awaitTurn(storeLagMs);
   }
 
-  /** Why not even a prepared transaction may commit. */
-  Optional<String> doubtAboutTheLog() {
-    return witnesses.awaited().map(it -> "commits wait for " + it);
-  }
-
   private long lagMsOf(Commit commit) {
     return WrittenPartitions.of(commit, partitionLagsMs.length).stream()
         .mapToLong(partition -> partitionLagsMs[partition])
@@ -250,10 +235,6 @@ public final class Backpressure {
   }
 
   private String awaitTurn(long lagMs) {
-    Optional<String> doubt = doubtAboutTheLog();
-    if (doubt.isPresent()) {
-      return doubt.get();
-    }
     if (lagMs > REFUSE_AT_LAG_MS) {
       return "stores are " + lagMs + " ms behind the log";
     }

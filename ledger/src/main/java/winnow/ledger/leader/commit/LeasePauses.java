@@ -37,14 +37,14 @@ public final class LeasePauses {
   }
 
   /** Returns whether leases stand still. Call it about ten times a second. */
-  public boolean extendIfUnreachable() {
+  public boolean extendIfUnreachable(boolean takesRenewals) {
     long nowMs = state.clockMs();
     long silentMs =
         state.topology().nodes(Role.GATEWAY).stream()
             .mapToLong(gateway -> roster.silentMs(gateway.member().name()))
             .min()
             .orElse(Long.MAX_VALUE);
-    if (silentMs < SILENT_MS) {
+    if (takesRenewals && silentMs < SILENT_MS) {
       settledMs = Math.max(settledMs, nowMs - silentMs);
       return false;
     }

@@ -42,10 +42,6 @@ public record PreparedOutcomes(
         && state.prepared().find(request).filter(open -> open.tid() < recovery).isPresent()) {
       return new CommitCalls.Unconfirmed(recovery);
     }
-    Optional<String> doubt = backpressure.doubtAboutTheLog();
-    if (doubt.isPresent()) {
-      return new CommitCalls.Overloaded(doubt.get());
-    }
     counters.get("transactions_finished").increment();
     return admission.admit(prepared.get().commit());
   }

@@ -2,38 +2,53 @@ package winnow.ledger.leader.commit;
 
 import java.util.Optional;
 import winnow.ledger.placement.NodeReports;
+import winnow.ledger.state.LedgerState;
 import winnow.model.Role;
 import winnow.model.Topology;
+import winnow.runtime.Unavailable;
 
 /**
- * Keeps a ledger of one member from committing on an old disk. That disk may be from before the
+ * Keeps a ledger of one member from answering from an old disk. That disk may be from before the
  * ledger got other members, who may still be running, and no election would show it. But stores
  * that have gone further do not serve its log. So half of their copies must have served in the
  * term.
  */
-final class StoreWitnesses {
+public final class StoreWitnesses {
+  private final LedgerState state;
+  private final NodeReports roster;
   private boolean vouched;
 
   /** A leader that other members have elected needs none. */
-  StoreWitnesses(boolean electedByOthers) {
+  public StoreWitnesses(LedgerState state, NodeReports roster, boolean electedByOthers) {
+    this.state = state;
+    this.roster = roster;
     vouched = electedByOthers;
   }
 
-  void observe(NodeReports roster, Topology topology) {
-    int copies = 0;
-    int serving = 0;
-    for (int partition = 0; !vouched && partition < topology.partitions(); partition++) {
-      copies += topology.placement(Role.STORE).get(partition).length;
-      serving += roster.servingClocksMs(topology, Role.STORE, partition).size();
+  public void require() {
+    Optional<String> doubt = doubt();
+    if (doubt.isPresent()) {
+      throw new Unavailable(doubt.get());
     }
-    vouched |= serving > 0 && 2 * serving >= copies;
   }
 
-  /** What commits wait for. */
-  Optional<String> awaited() {
-    return vouched
-        ? Optional.empty()
-        : Optional.of(
-            "half of the stores' copies to serve, which shows that the disk of the ledger's only member is no old copy");
+  /** There is none before any store has been given a partition. */
+  public Optional<String> doubt() {
+    if (vouched) {
+      return Optional.empty();
+    }
+    Topology topology = state.topology();
+    int copies = 0;
+    int serving = 0;
+    for (int partition = 0; partition < topology.partitions(); partition++) {
+      copies += topology.placement(Role.STORE).get(partition).length;
+      serving += roster.serving(topology, Role.STORE, partition).size();
+    }
+    if (2 * serving < copies) {
+      return Optional.of(
+          "reads and commits wait until half of the stores' copies serve, which shows that the disk of the ledger's only member is no old copy");
+    }
+    vouched = copies > 0;
+    return Optional.empty();
   }
 }

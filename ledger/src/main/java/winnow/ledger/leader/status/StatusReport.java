@@ -94,6 +94,7 @@ public final class StatusReport {
       List<String> unconfirmed,
       Lags lags,
       Optional<String> windowStopped,
+      Optional<String> doubtAboutTheLog,
       Status.Detached detached,
       Status.Backup backup,
       Status.Standby standby,
@@ -147,6 +148,11 @@ public final class StatusReport {
 
     long now = state.clockMs();
     long tid = state.newest().lastCommit();
+    doubtAboutTheLog.ifPresent(blockers::add);
+    if (state.tokens().hasSuspended(state.clock().time().wallMs())) {
+      blockers.add(
+          "named tokens are suspended, since a revocation may be lost; check 'winnow token list', and run 'winnow token reinstate'");
+    }
     LedgerState.Totals totals = state.totals();
     List<Status.Hold> holds =
         state.holds().stream()

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import winnow.ledger.leader.commit.Backpressure;
+import winnow.ledger.leader.commit.StoreWitnesses;
 import winnow.ledger.placement.NodeReports;
 import winnow.ledger.state.LedgerState;
 import winnow.model.Role;
@@ -36,6 +37,7 @@ public final class RelinkWatch {
   private final LedgerState state;
   private final NodeReports roster;
   private final Backpressure backpressure;
+  private final StoreWitnesses witnesses;
 
   /** The newest reading of the log's clock after which a gateway has reached every partition. */
   private long confirmedMs;
@@ -48,7 +50,9 @@ public final class RelinkWatch {
   /** The log's clock when that last changed. */
   private long advancedAtMs;
 
-  public RelinkWatch(LedgerState state, NodeReports roster, Backpressure backpressure) {
+  public RelinkWatch(
+      LedgerState state, NodeReports roster, Backpressure backpressure, StoreWitnesses witnesses) {
+    this.witnesses = witnesses;
     this.state = state;
     this.roster = roster;
     this.backpressure = backpressure;
@@ -137,7 +141,7 @@ public final class RelinkWatch {
     }
     return backpressure.refusesSome()
         ? Optional.of("the stores are too far behind to take commits")
-        : Optional.empty();
+        : witnesses.doubt().map(_ -> "too few stores serve");
   }
 
   /** Whether a gateway reaches a store of a partition whose stores this leader counts as down. */

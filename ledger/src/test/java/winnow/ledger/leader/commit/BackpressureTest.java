@@ -38,7 +38,7 @@ class BackpressureTest {
     var proposal =
         new Propose(new Commit(new RequestKey(1, 1, 1), writes), 1, 1, none, none, none, true);
 
-    assertThat(new Backpressure(null, null, emptyState(), null, true).excess(proposal)).isEmpty();
+    assertThat(new Backpressure(null, null, emptyState(), null).excess(proposal)).isEmpty();
     assertThat(looks).isZero();
   }
 

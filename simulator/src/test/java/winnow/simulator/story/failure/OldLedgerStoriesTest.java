@@ -57,6 +57,27 @@ class OldLedgerStoriesTest {
   }
 
   @Test
+  void norDoesItAnswerAReadOrEndATransactionThatHasSinceCommitted() {
+    begin(1);
+    Api.Transaction save = story.transaction(1, draft -> draft.write(Story.ROOT));
+    story.ask(() -> story.client.prepare(save, new Api.Lease(10_000, false)));
+    rewind.copyLedger("store-3");
+    story.ask(() -> story.client.finish(save.requestId()));
+    story.world.runFor(10_000);
+    rewind.loseLedger();
+    story.fleet.nodes().forEach(node -> node.machine().crash());
+    rewind.startEveryNode();
+
+    Promise<?> read = rewind.begin(gateway -> gateway.read(new long[] {Story.ROOT}, 0));
+    Promise<?> abort = rewind.begin(gateway -> gateway.abort(save.requestId()));
+    story.world.runFor(30_000);
+
+    assertThat(List.of(read.isDone(), abort.isDone())).as("answered").containsOnly(false);
+    assertThat(story.counted("leases_expired")).isZero();
+    assertThat(rewind.ask(Database::status).blockers()).anyMatch(it -> it.contains("old copy"));
+  }
+
+  @Test
   void aLoneMemberRestartsWithAStoreDown() {
     begin(1);
     story.fleet.node("store-3").machine().crash();
@@ -82,6 +103,8 @@ class OldLedgerStoriesTest {
     }
     story.world.runFor(5_000);
     assertThat(validTokens()).isEmpty();
+    assertThat(rewind.ask(Database::status).blockers())
+        .anyMatch(it -> it.contains("token reinstate"));
 
     rewind.ask(gateway -> gateway.order(Optional.empty(), new Order.AddToken(WEB)));
     story.world.runFor(10_000);
