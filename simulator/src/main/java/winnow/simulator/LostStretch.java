@@ -58,6 +58,7 @@ final class LostStretch {
       return false;
     }
     begun = true;
+    rest.await("the clients' last locks to end", () -> client.status().prepared().count() == 0);
     Api.Transaction prepared =
         creating(
             "after/" + fleet.oracle().lastCommit() + "/before-the-loss",
