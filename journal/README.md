@@ -23,6 +23,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [Counting one commit's orphans together](sweep-limit.md)
 - [The sweep limit's question is a fact in the log](sweep-questions.md)
 - [Reading the past at any backlog](epochs-and-entries.md)
+- [A longer epoch for a partition of hubs](long-epochs.md)
 - [Where the time goes on 64 machines](where-the-time-goes.md)
 - [A failed call loses only its own work](failed-calls.md)
 - [One pass judges an epoch](one-pass.md)

@@ -6,4 +6,4 @@
   The walk that spares part of a large set repeats a failed call alone.
 - **Tests.** `LateWitnessStoriesTest` delays reports by 1.5 s. A small set went 3.3 s after its window and a large one 4.6 s; both now take under 1 s.
 
-**What it does not mend.** If all copies of a partition are behind the log, no witness can answer, and the set must wait. A set with little of its window left has no standby.
+**What it does not mend.** If all copies of a partition are behind the log, the set [waits for them](all-copies-behind.md). A set with little of its window left has no standby.

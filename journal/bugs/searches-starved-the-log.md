@@ -12,6 +12,6 @@
 | The next copy led only if the first was 10 s behind. The judge does not begin on a copy that is 1 s behind | A collector that stays behind for 10 s counts as slow for a minute, so that the others lead first | A copy that stayed 4 s behind gave no verdict while commits went on |
 
 - **Not shown.** None of this has run on many machines. The simulator charges nothing for computing, so it shows each rule, and not that they suffice. The pacing of a walk's results and the sorting have no test of their own.
-- **Still open.** If all three copies of a partition are behind, no witness there answers in time, and no set with a member there is sealed.
+- **Fixed later.** [Work goes on while all three copies of a partition are behind](all-copies-behind.md).
 - **Also fixed.** When the judge's calls failed, overtaking could warn of the same cause a moment before the judge did. It now keeps silent as soon as the judge's failures repeat. `FailingWorkStoriesTest` showed it.
 - **Tests.** `RowsAheadTest` and `BehindTheLogStoriesTest`.

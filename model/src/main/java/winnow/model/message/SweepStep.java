@@ -20,7 +20,7 @@ public record SweepStep(long sweep, Step step) implements Request<Outcome> {
   /** A closed set waits longer, since another coordinator can finish it. */
   public static final long CLOSED_LEASE_MS = 60_000;
 
-  /** A seal lapses this long after it was set. */
+  /** From this long after it was set, a seal lapses as soon as a commit touches a member. */
   public static final long SEAL_MS = 2_000;
 
   /** What the sweep asks for. */
