@@ -221,6 +221,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [A walk on slow machines kept losing its cache](slow-walk-lost-its-cache.md)
 - [Searches kept a collector behind the log, and it kept the judge](searches-starved-the-log.md)
 - [Nothing went on while all copies of a partition were behind the log](all-copies-behind.md)
+- [A worker that could not send cost its receivers their shares](mute-worker-cost-its-receivers.md)
 - [A large set was refused inside its window, for the size of a store's heap](early-set-had-no-room.md)
 
 ## The window, lags and orders
