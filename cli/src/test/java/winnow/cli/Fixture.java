@@ -58,28 +58,35 @@ final class Fixture {
    */
   static final String STAGED = "a staged edit";
 
-  /** After 0.4.0: a transaction that is prepared in parts, and would give a document a child. */
+  /** From 0.5.0: a transaction that is prepared in parts, and would give a document a child. */
   static final String PREPARED_IN_PARTS = "a prepared edit in parts";
 
-  /** After 0.4.0: the names of two tokens, and the time before a repair. */
+  /** From 0.5.0: the names of three tokens, and the time before a repair. */
   static final String TOKEN = "a-reader";
 
   static final String REVOKED_TOKEN = "a-former-reader";
+  static final String SUSPENDED_TOKEN = "a-suspended-reader";
   static final Duration REPAIR_AFTER = Duration.ofMinutes(17);
 
   /** From 0.3.0: a backup's folder, whose log has every commit since the import. */
   static final String BACKUP = "backup";
+
+  /** From 0.5.0: the folder of a second cluster, which has followed all of that backup. */
+  static final String STANDBY = "standby";
 
   static final String HOLD = "for the fixture";
   static final String PAUSE = "a fixture is written";
 
   private Fixture() {}
 
-  static void pack(Path cluster, Path zip) throws IOException {
+  static void pack(Path cluster, Path standby, Path zip) throws IOException {
     try (FileSystem packed = FileSystems.newFileSystem(zip, Map.of("create", true))) {
       for (String name :
           Stream.concat(NODES.stream(), Stream.of(BINARY, JSON_LINES, BACKUP)).toList()) {
         copy(cluster.resolve(name), packed.getPath(name));
+      }
+      for (String node : NODES) {
+        copy(standby.resolve(node), packed.getPath(STANDBY, node));
       }
     }
   }
@@ -89,6 +96,13 @@ final class Fixture {
     try (FileSystem packed = FileSystems.newFileSystem(zip)) {
       copy(packed.getPath("/"), cluster);
     }
+    giveASecret(cluster);
+    if (Files.exists(cluster.resolve(STANDBY))) {
+      giveASecret(cluster.resolve(STANDBY));
+    }
+  }
+
+  private static void giveASecret(Path cluster) {
     Object id = JsonFiles.read(cluster.resolve("store-1/node.json"), Map.class).get("clusterId");
     writeOldSecret(cluster, id.toString());
   }

@@ -14,12 +14,17 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import winnow.backup.DirectClient;
 import winnow.backup.Export;
 import winnow.backup.Import;
 import winnow.backup.continuous.Backup;
+import winnow.backup.continuous.Follower;
+import winnow.backup.continuous.Restore;
+import winnow.backup.continuous.Share;
+import winnow.backup.folder.BackupFiles;
 import winnow.client.Operator;
 import winnow.client.WinnowClient;
 import winnow.client.WinnowException;
@@ -29,6 +34,7 @@ import winnow.model.message.Api;
 import winnow.server.local.LocalCluster;
 import winnow.store.BulkCalls;
 import winnow.testkit.TestCluster;
+import winnow.testkit.Time;
 import winnow.v1.CommitRequest;
 import winnow.v1.Edit;
 import winnow.v1.KeepRequest;
@@ -39,7 +45,13 @@ import winnow.v1.StatusReply;
 import winnow.v1.StoredObject;
 import winnow.v1.Write;
 
-/** Makes a {@link Fixture} with this version, leaving as many kinds of row and record as it can. */
+/**
+ * Makes a {@link Fixture} with this version, leaving as many kinds of row and record as it can.
+ *
+ * <p>It leaves none of those that last only while a node is at work: the index's dates and entries
+ * of commits that are not yet judged, and a store's note that it is inside a commit. Nor has its
+ * one store any rows that came from a peer.
+ */
 final class FixtureWriter {
   private static final int DOCUMENTS = 3_000;
 
@@ -61,13 +73,23 @@ final class FixtureWriter {
   }
 
   static void write(Path scratch, Path zip) throws IOException {
-    try (TestCluster cluster =
-        TestCluster.throwaway(scratch, TestCluster.smallest().grace(Duration.ofSeconds(1)))) {
-      LocalCluster local = cluster.local();
-      new FixtureWriter(cluster).fill(local.dir());
-      local.down();
-      Fixture.pack(local.dir(), zip);
+    try (TestCluster cluster = TestCluster.throwaway(scratch, options())) {
+      Path dir = cluster.local().dir();
+      FixtureWriter writer = new FixtureWriter(cluster);
+      writer.fill(dir);
+      long early = writer.client.read(0).getVersion();
+      long last = writer.client.read(writer.client.read(0).getRefsList().getLast()).getVersion();
+      cluster.local().down();
+      try (TestCluster standby = TestCluster.throwaway(scratch, options())) {
+        new FixtureWriter(standby).follow(BackupFiles.in(dir.resolve(Fixture.BACKUP)), early, last);
+        standby.local().down();
+        Fixture.pack(dir, standby.local().dir(), zip);
+      }
     }
+  }
+
+  private static LocalCluster.Options options() {
+    return TestCluster.smallest().grace(Duration.ofSeconds(1));
   }
 
   /** A body of this length that tells whose it is, and packs well. */
@@ -79,10 +101,12 @@ final class FixtureWriter {
     try (DirectClient visit = cluster.visit()) {
       load(Import.begin(visit, 1, 0));
       client.operator().resume();
+      suspendAToken(dir);
       try (Backup backup =
           new Backup(visit, dir.resolve(Fixture.BACKUP), Backup.Retention.STANDARD, _ -> {})) {
         assertThat(backup.catchUpWithin(Duration.ofMinutes(2))).isTrue();
         long folder = leaveHoles();
+        buildOnePartitionAgain();
         leaveAQuestion();
         stopTheCollectorWithParkedReleases(client.read(folder).getRefsList());
         giveOrders();
@@ -100,6 +124,16 @@ final class FixtureWriter {
     }
   }
 
+  /** Loads the state at one TID, and replays the log from there through another. */
+  private void follow(BackupFiles backup, long from, long through) {
+    try (DirectClient visit = cluster.visit()) {
+      new Restore(backup, OptionalLong.of(from), Share.ALL, (_, _, _) -> {})
+          .loadStandby(visit, OptionalLong.empty());
+      new Follower(visit, backup, _ -> {}).run(() -> client.status().getStandbyTid() < through);
+    }
+    awaitSavedRows();
+  }
+
   private static void load(Import load) {
     Import.Writer writer = load.writer();
     writer.add(0, new long[] {HUB, RECLAIMED, ORPHAN, EDITED, FAR}, new byte[0]);
@@ -112,6 +146,20 @@ final class FixtureWriter {
     writer.add(FAR, new long[0], body(FAR, 10).toByteArray());
     writer.flush();
     load.finish(7, FAR + 1, IdSet.of(20, 21));
+  }
+
+  private void suspendAToken(Path dir) {
+    addToken(Fixture.SUSPENDED_TOKEN);
+    cluster.local().down();
+    LocalCluster.up(dir, options().restored(true));
+    await("the restore pauses reclaiming", () -> client.status().getPausesCount() == 1);
+    client.operator().resume();
+  }
+
+  /** The other partition begins a new era of ranks, and keeps what it knows of the reclaimed. */
+  private void buildOnePartitionAgain() {
+    client.operator().rebuild(1 - Ids.partition(RECLAIMED, 2));
+    await("the partition is built", () -> client.status().getHealthy());
   }
 
   /** Two thirds of a wide folder die, in runs, so that the store moves and frees bytes. */
@@ -142,7 +190,11 @@ final class FixtureWriter {
     await(
         "the orphans are reclaimed",
         () -> client.status().getObjectsReclaimed() == 3 + DOCUMENTS - kept.size());
-    await("their bytes are back", () -> counted("store-1", "store_returned_bytes") > 500_000);
+    // A store may leave gaps this small for two minutes.
+    Time.await(
+        Duration.ofMinutes(5),
+        () -> "the orphans' bytes are not back",
+        () -> counted("store-1", "store_returned_bytes") > 500_000);
     return folder;
   }
 
@@ -192,15 +244,18 @@ final class FixtureWriter {
   }
 
   private void giveOrders() {
-    for (String name : List.of(Fixture.TOKEN, Fixture.REVOKED_TOKEN)) {
-      String sha256 = Operator.sha256Of(Operator.newToken());
-      client
-          .operator()
-          .addToken(
-              NamedToken.newBuilder().setName(name).setRole("reader").setSha256(sha256).build());
-    }
+    addToken(Fixture.TOKEN);
+    addToken(Fixture.REVOKED_TOKEN);
     client.operator().revokeToken(Fixture.REVOKED_TOKEN);
     client.operator().setRepairAfter(Fixture.REPAIR_AFTER);
+  }
+
+  private void addToken(String name) {
+    String sha256 = Operator.sha256Of(Operator.newToken());
+    client
+        .operator()
+        .addToken(
+            NamedToken.newBuilder().setName(name).setRole("reader").setSha256(sha256).build());
   }
 
   /** One part creates an object, and the next links it. Returns the request id. */
@@ -225,17 +280,6 @@ final class FixtureWriter {
   }
 
   private void leaveWorkPending() {
-    for (String name : List.of("valid", "revoked")) {
-      client
-          .operator()
-          .addToken(
-              NamedToken.newBuilder()
-                  .setName(name)
-                  .setRole("reader")
-                  .setSha256(Operator.sha256Of(name))
-                  .build());
-    }
-    client.operator().revokeToken("revoked");
     client.operator().addHold(Fixture.HOLD, Duration.ofDays(365));
     client.operator().pause(Fixture.PAUSE);
     client.commit(lastEdit(client.read(EDITED).getVersion()));

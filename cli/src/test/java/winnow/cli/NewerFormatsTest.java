@@ -2,8 +2,10 @@ package winnow.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 import static winnow.cli.Fixture.FAR;
 import static winnow.cli.Fixture.ORPHAN;
+import static winnow.cli.SharedCluster.command;
 
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
@@ -26,8 +28,12 @@ import winnow.v1.CommitRequest;
 import winnow.v1.ExplainReply;
 import winnow.v1.ListCommitsReply.Commit;
 import winnow.v1.ListCommitsRequest;
+import winnow.v1.LogReply;
+import winnow.v1.LogRequest;
+import winnow.v1.NamedToken;
 import winnow.v1.PrepareRequest;
 import winnow.v1.ReadRequest;
+import winnow.v1.StoredObject;
 
 /** What only the fixtures from 0.3.0 on hold. {@link FormatsTest} checks the rest. */
 class NewerFormatsTest {
@@ -38,6 +44,61 @@ class NewerFormatsTest {
         .filter(file -> MoreFiles.getFileExtension(file).equals("forms"))
         .map(MoreFiles::getNameWithoutExtension)
         .toList();
+  }
+
+  static List<String> releasesFrom050() throws IOException {
+    return releases().stream().filter(name -> !List.of("0.3.0", "0.4.0").contains(name)).toList();
+  }
+
+  @ParameterizedTest
+  @MethodSource("releasesFrom050")
+  void tokensTheLogOfOrdersAndATransactionInPartsAreStillThere(String release) throws IOException {
+    Fixture.unpack(Fixture.FOLDER.resolve(release + ".zip"), dir);
+    LocalCluster local = LocalCluster.up(dir, TestCluster.smallest());
+    try (TestCluster cluster = TestCluster.in(dir)) {
+      WinnowClient client = cluster.client();
+
+      assertThat(client.operator().listTokens().getTokensList())
+          .extracting(NamedToken::getName, it -> it.getRevokedAt() != 0, NamedToken::getSuspended)
+          .containsExactlyInAnyOrder(
+              tuple(Fixture.TOKEN, false, false),
+              tuple(Fixture.REVOKED_TOKEN, true, false),
+              tuple(Fixture.SUSPENDED_TOKEN, false, true));
+      assertThat(client.status().getRepairAfterMs()).isEqualTo(Fixture.REPAIR_AFTER.toMillis());
+      assertThat(client.operator().log(LogRequest.getDefaultInstance()).getEntriesList())
+          .filteredOn(entry -> entry.getAction().contains(Fixture.REVOKED_TOKEN))
+          .extracting(LogReply.Entry::getAuthor)
+          .containsExactly("operator", "operator");
+
+      long tid = client.finish(Fixture.PREPARED_IN_PARTS);
+      // The folder's first entry has been moved to its end since the transaction was prepared.
+      StoredObject document =
+          client.read(client.read(client.read(0).getRefsList().getLast()).getRefs(0));
+      assertThat(document.getVersion()).isEqualTo(tid);
+      assertThat(client.read(document.getRefsList().getLast()).getVersion()).isEqualTo(tid);
+    } finally {
+      local.down();
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("releasesFrom050")
+  void theStandbyCanBePromoted(String release) throws IOException {
+    Fixture.unpack(Fixture.FOLDER.resolve(release + ".zip"), dir);
+    Path standby = dir.resolve(Fixture.STANDBY);
+    LocalCluster local = LocalCluster.up(standby, TestCluster.smallest());
+    try (TestCluster cluster = TestCluster.in(standby)) {
+      long tid = cluster.client().status().getStandbyTid();
+      assertThat(tid).isPositive();
+
+      assertThat(command("promote", "--at-least", tid, "--timeout=2m", "--dir", standby).err())
+          .isEmpty();
+
+      FormatsTest.assertHolds(cluster.client(), FormatsTest.objectsOf(dir));
+      assertThat(cluster.client().status().getSweepLimit()).isOne();
+    } finally {
+      local.down();
+    }
   }
 
   @ParameterizedTest
