@@ -2,9 +2,11 @@
 
 On Debian, with a token in $WINNOW_TOKEN:
 
-    apt-get install protobuf-compiler protobuf-compiler-grpc python3-grpcio python3-protobuf
+    apt-get install protobuf-compiler protobuf-compiler-grpc
+    apt-get install python3-grpcio python3-protobuf
     examples/python/generate target/python
-    PYTHONPATH=target/python /usr/bin/python3 examples/python/documents.py HOST:PORT
+    export PYTHONPATH=target/python
+    /usr/bin/python3 examples/python/documents.py HOST:PORT
 """
 
 import json
