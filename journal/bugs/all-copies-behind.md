@@ -27,4 +27,17 @@ Re-links that keep coming still break every seal that a lagging witness needs. T
 - The judge held four copies of a set that it had found, and now holds two.
 - A coordinator that finds another still condemning its set waits, where it used to search the set again after six tries.
 
+## On real processes
+
+Three collectors shared one core with six busy loops for 150 s, from a detach of 300,000 objects on. There were 1,500 commits a second and a window of 60 s. It was one run each, on a crowded machine.
+The first commit has only [the earlier fixes](searches-starved-the-log.md). Other changes lie between the two, and the copies were never more than about a second behind when we looked.
+
+| | `ade5d477` | `e9de1456` |
+| --- | --- | --- |
+| The verdict; the set went after its window, s | 36; 0.9 | 41; 5.4 |
+| Reclaim lag at every 30 s, s | 9, 34, 70, 93, 98 | 10, 20, 30, 19, 6 |
+| Healthy after every node was killed and started with cold files, s | 31 | 24 |
+
+So the slow return of the collectors after a restart with two billion objects did not show here, and its cause is not known.
+
 **Tests.** `AllCopiesBehindStoriesTest` and `LongCondemnationStoriesTest`. Each story failed before its fix.
