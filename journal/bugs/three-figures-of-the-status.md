@@ -11,3 +11,9 @@ Live bytes now err upward for a few seconds after a reclaim. While there is tras
 The oracle also took a partial build for one that gives windows back their true ends.
 
 **Tests.** `WindowReplayStoriesTest.aPartialBuildLeavesTheNoteThatWindowsHaveStartedAgain`, two in `TransferStoriesTest`, and `LiveBytesStoriesTest`. Each failed first.
+
+## Kept versions shared one date
+
+An independent tester (a model) then saw an erasure lag of 335 s for a true one of about 180 s. A store saved only the date of its oldest kept version, so after a restart or a copy every later one had that date too.
+It now saves its whole history of the floor every 10 s while it keeps versions, and a new copy takes each version's date from its peer. Dating a version by its TID would be too low after the time of day jumps back.
+`HiddenErasureStoriesTest.keptVersionsKeepTheirOwnDatesThroughRestartsAndCopies` showed 448 s for 148 s before.

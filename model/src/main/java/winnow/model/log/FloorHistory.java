@@ -30,9 +30,25 @@ public final class FloorHistory {
   }
 
   public void tick(Notice.Tick tick) {
-    clockByFloor.put(tick.floor(), tick.clockMs());
+    add(tick.floor(), tick.clockMs(), tick.clockMs());
+  }
+
+  /** Takes another's word that the TID's window did not end before {@code dueMs}. */
+  public void learn(long tid, long dueMs, long nowMs) {
+    for (Map.Entry<Long, Long> earlier :
+        clockByFloor.headMap(tid, false).descendingMap().entrySet()) {
+      if (earlier.getValue() <= dueMs) {
+        break;
+      }
+      earlier.setValue(dueMs);
+    }
+    add(tid - 1, dueMs, nowMs);
+  }
+
+  private void add(long floor, long clockMs, long nowMs) {
+    clockByFloor.put(floor, clockMs);
     if (++ticks % TICKS_BETWEEN_THINNINGS == 0) {
-      thin(tick.clockMs());
+      thin(nowMs);
     }
   }
 

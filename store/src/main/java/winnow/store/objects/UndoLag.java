@@ -2,11 +2,13 @@ package winnow.store.objects;
 
 import java.util.ArrayDeque;
 import java.util.List;
+import winnow.model.codec.Codec;
 import winnow.model.log.FloorHistory;
 import winnow.model.log.Notice;
 import winnow.model.message.Upkeep;
 import winnow.replica.Replica;
 import winnow.runtime.Gauge;
+import winnow.runtime.Keys;
 import winnow.store.Kinds;
 import winnow.store.SavedDueTime;
 import winnow.store.freeing.DeadRanges;
@@ -21,6 +23,12 @@ final class UndoLag {
 
   private static final int MOST_UNERASED = 64;
 
+  /** While versions are kept for longer than this, their dates are saved this often. */
+  private static final long SAVE_FLOORS_MS = 10_000;
+
+  private static final byte[] FLOORS = Keys.of(Kinds.KEPT_SINCE, 0);
+  private static final Codec<FloorHistory.Saved> CODEC = Codec.of(FloorHistory.Saved.class);
+
   /** Versions were pruned by {@code atMs}, whose windows ended at {@code endedMs} or later. */
   private record Pruned(long endedMs, long atMs) {}
 
@@ -31,6 +39,8 @@ final class UndoLag {
   private final Gauge keeping;
   private final ArrayDeque<Pruned> unerased = new ArrayDeque<>();
   private FloorHistory floors;
+  private boolean hasSavedFloors;
+  private long floorsSavedMs;
 
   /** The last TID that was looked up there, and the answer, which it would blur within a day. */
   private long datedTid;
@@ -50,6 +60,13 @@ final class UndoLag {
     long unseenMs =
         replica.isCatchingUp() ? replica.filling().orElseThrow().sinceMs() : undatedMs();
     floors = since(saved.settledMs(unseenMs));
+    byte[] row = replica.rows().get(FLOORS);
+    hasSavedFloors = row != null;
+    if (row != null) {
+      CODEC.decode(row).marks().stream()
+          .filter(mark -> mark.floor() > 0)
+          .forEach(mark -> floors.learn(mark.floor() + 1, mark.clockMs(), time.clockMs()));
+    }
   }
 
   /** Before a version that the log has just replaced joins the queue. */
@@ -63,8 +80,9 @@ final class UndoLag {
   void addingCopied(long replacedAt, long peersDateMs) {
     adding();
     long endedMs = peersDateMs > 0 ? peersDateMs : earliestEndMs(replacedAt);
-    if (replacedAt <= replica.time().floor() && endedMs < floors.dueMs(replacedAt)) {
-      countFrom(oldestEndedMs(endedMs));
+    if (replacedAt <= replica.time().floor() && endedMs != floors.dueMs(replacedAt)) {
+      floors.learn(replacedAt, endedMs, replica.time().clockMs());
+      datedTid = 0;
     }
   }
 
@@ -104,6 +122,18 @@ final class UndoLag {
 
   void flush() {
     saved.set(endedMs(SavedDueTime.NOT_DUE));
+    long nowMs = replica.time().clockMs();
+    if (nowMs - saved.settledMs(nowMs) < SAVE_FLOORS_MS) {
+      if (hasSavedFloors) {
+        replica.rows().delete(FLOORS);
+        hasSavedFloors = false;
+      }
+    } else if (nowMs - floorsSavedMs >= SAVE_FLOORS_MS
+        && replica.cluster().topology().clusterVersion() >= 6) {
+      replica.rows().put(FLOORS, CODEC.encode(floors.save()));
+      hasSavedFloors = true;
+      floorsSavedMs = nowMs;
+    }
   }
 
   void close() {

@@ -120,6 +120,42 @@ class HiddenErasureStoriesTest {
     assertThat(otherErasureLagMs(story)).isBetween(100_000L, 125_000L);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keptVersionsKeepTheirOwnDatesThroughRestartsAndCopies(boolean copied) {
+    story.order(new Order.SetSweepLimit(10));
+    long first = story.folder(20, 200)[0];
+    long second = story.folder(20, 200)[0];
+    long older =
+        story.commit(
+            draft -> {
+              draft.write(ROOT);
+              draft.write(first).clear();
+            });
+    story.world.runFor(300_000);
+    // Both commits write the root, so one copy keeps a version of each.
+    story.commit(
+        draft -> {
+          draft.write(ROOT);
+          draft.write(second).clear();
+        });
+    long beganMs = story.world.millis() + Story.GRACE_MS;
+    story.world.runFor(60_000);
+    for (Node store : story.fleet.nodes(Role.STORE)) {
+      if (copied) {
+        store.wipe();
+      }
+      story.restart(List.of(store));
+      story.world.runFor(20_000);
+    }
+
+    story.order(new Order.Approve(older));
+    story.world.runFor(30_000);
+
+    long trueMs = story.world.millis() - beganMs;
+    assertThat(story.status().erasureLagMs()).isBetween(trueMs - 2_000, trueMs * 5 / 4);
+  }
+
   static long otherErasureLagMs(Story story) {
     return story.status().nodes().stream()
         .flatMap(node -> node.counters().stream())
