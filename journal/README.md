@@ -196,6 +196,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [Leads that nobody has followed](open-leads.md)
 - [Limits, libraries and fuzzing before 0.3.0](limits-and-fuzzing.md)
 - [The promises of 0.3.0, checked against a record of calls](promise-check-of-0.3.0.md)
+- [The promises of 0.5.0, checked against a record of calls](promise-check-of-0.5.0.md)
 - [A reading of checks that were changed after they failed](loosened-checks.md)
 - [Independent trials of 0.3.0, and of the first fixes to it](tested-after-0.3.0.md)
 - [Rotation, edits, backups and full disks, tried together](tested-where-mechanisms-meet.md)

@@ -587,4 +587,4 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [Tests could skip in silence in CI](tests-skipped-in-silence.md)
 - [Two tests raced with what they tested](two-tests-raced.md)
 - [Java's collector changed the course of a seed](javas-collector-changed-a-seed.md)
-- [A checked record and a seed that are not explained yet](checks-that-failed-late.md)
+- [A checked record and a seed failed through their checkers](checks-that-failed-late.md)
