@@ -242,7 +242,7 @@ final class ToldMutants {
               "PAST_THE_LIMIT"),
           new Told(
               new Mutant(
-                  "audit_excuses", swap("audit/Verdicts", "wrong.and(unjudged)", "wrong.copy()")),
+                  "audit_excuses", swap("audit/Verdicts", "marked.and(unjudged)", "marked.copy()")),
               "index.AuditStoriesTest",
               "soIsAMarkOnAReachableObject",
               "findings"),

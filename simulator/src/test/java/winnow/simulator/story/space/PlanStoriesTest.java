@@ -113,7 +113,7 @@ class PlanStoriesTest {
     store.start();
     story.world.runFor(GRACE_MS);
 
-    assertThat(segmentBytes()).as("bytes on disk").isLessThan(before * 102 / 100);
+    assertThat(segmentBytes()).as("bytes on disk").isLessThanOrEqualTo(before);
     story.settle();
   }
 
