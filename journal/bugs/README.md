@@ -292,6 +292,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [A dead ring waited for a live list's new ranks](ring-waited-for-a-lowering.md)
 - [A collector on a slow link had a sound index rebuilt](slow-link-false-alarm.md)
 - [Shapes that took a round trip a link](slow-shapes.md)
+- [Sweeps went in circles on what the judge was unmarking](sweeps-circled-on-what-the-judge-was-unmarking.md)
 - [A small orphan waited for the walk of a long live list](small-orphan-waits-for-chain.md)
 - [A sweep that had to lower a long list failed for ever](way-down-never-ends.md)
 - [A quick sweep over many wide objects timed out for ever](wide-rows-time-out.md)

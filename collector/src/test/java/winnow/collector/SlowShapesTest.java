@@ -6,6 +6,7 @@ import static winnow.model.Ids.ROOT;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -18,6 +19,8 @@ import winnow.collector.index.CollectorTuning;
 import winnow.collector.search.SearchCalls;
 import winnow.collector.search.SearchCalls.Along;
 import winnow.model.IdSet;
+import winnow.model.log.JudgeRecord;
+import winnow.model.log.Notice;
 import winnow.model.message.LedgerCalls;
 
 /**
@@ -207,6 +210,36 @@ class SlowShapesTest {
 
     assertGoneInRoundTrips(links.length / 4, document);
     assertThat(scene.ledger.lagMs()).as("the lag").isZero();
+  }
+
+  /** Its pieces are due candidates for as long as the judge takes to give them their ranks. */
+  @Test
+  void sweepsDoNotCircleOnAListThatTheJudgeIsUnmarking() {
+    long[] links = LongStream.generate(scene::farId).limit(10_000).toArray();
+    scene.ledger.append(new Notice.Pause("an upload"));
+    Scene.Edit upload = scene.edit();
+    LongStream.of(links).forEach(upload::link);
+    upload.commit();
+    linkToTheNext(scene.edit(), links, i -> i % 40 != 0).commit();
+    scene.world.runFor(2 * SmallLedger.GRACE_MS);
+
+    linkToTheNext(scene.edit().link(holder, links[0]), links, i -> i % 40 == 0).commit();
+    scene.world.runUntil(() -> scene.ledger.log.getLast().record() instanceof JudgeRecord.Piece);
+    long slowUntilMs = scene.world.millis() + 20_000;
+    scene
+        .world
+        .wires()
+        .delay(
+            message ->
+                message.request().toString().contains("Verdict[")
+                    ? Math.max(0, slowUntilMs - scene.world.millis())
+                    : 0);
+    scene.ledger.append(new Notice.Resume());
+    scene.settle();
+
+    assertThat(scene.counter("candidates_kept")).isLessThan(4L * links.length);
+    assertThat(scene.graph.reclaimed().size()).isZero();
+    scene.assertEachObjectIsSupported();
   }
 
   @Test
@@ -444,6 +477,13 @@ class SlowShapesTest {
     }
     edit.commit();
     return links;
+  }
+
+  private static Scene.Edit linkToTheNext(Scene.Edit edit, long[] links, IntPredicate which) {
+    IntStream.range(0, links.length - 1)
+        .filter(which)
+        .forEach(i -> edit.link(links[i], links[i + 1]));
+    return edit;
   }
 
   private Version change(Scene.Edit edit, Version parent) {

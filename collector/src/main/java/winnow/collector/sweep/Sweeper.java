@@ -297,12 +297,16 @@ public final class Sweeper {
     }
   }
 
-  /** A candidate waits for the work on it that is under way, unless that is not yet due. */
+  /**
+   * A candidate waits for the work on it that is under way, unless that is not yet due. That
+   * includes the judge's: until its verdict, each path that is lowered would be queued again whole.
+   */
   private List<Job> sweepDue(Backlog.Task task) {
     Job job = task.job();
     long floor = replica.time().floor();
     IdSet free = unreclaimed(job);
     IdSet busy = reclamations.held(free, floor);
+    busy.addAll(marks.drafts().revivedAmong(free));
     early.running.stream()
         .map(Backlog.Task::job)
         .filter(begun -> begun.earlyDue() <= floor)

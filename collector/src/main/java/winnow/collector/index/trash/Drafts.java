@@ -73,6 +73,12 @@ public final class Drafts {
     return byAttempt.values().stream().anyMatch(draft -> draft.revived.contains(id));
   }
 
+  public IdSet revivedAmong(IdSet ids) {
+    IdSet found = new IdSet();
+    byAttempt.values().forEach(draft -> found.addAll(ids.and(draft.revived)));
+    return found;
+  }
+
   public void add(long tid, JudgeRecord.Piece piece) {
     byte[] key = Keys.of(KIND, tid);
     stored.put(key, CODEC.encode(piece));
