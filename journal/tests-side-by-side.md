@@ -80,3 +80,5 @@ Neither the order nor the longest class was the limit: long classes were already
 | **Up to 15 forks, while the cores are idle** | Chosen. A fork beyond the eighth starts only after 5 s in which all cores together were under 60% busy. So no such fork starts on a machine as busy as the first eight already bear |
 
 The linters, the build of `tools/peers` and the installation of the Python tools now run beside the Java build. Before, the first eight forks all waited for that installation.
+
+**The gain has not been measured.** The sums suggest about 16 minutes with the build. One run of 4,721 tests took 29 minutes after its build, on cores that other work kept full. There it had eight forks on real time whenever we looked, as it should.
