@@ -39,4 +39,15 @@ With the change, 3M objects and 100 commits a second, one run each and clean aud
 
 In both, over half of the judge's 15 to 16 s lay outside the main spread walk. That part was not profiled, and much of it runs on one collector.
 
-**Left.** The judge, a sweep's coordinator and a partition's purge move only from [a machine that stands still again and again](bugs/waiting-for-the-slowest-machine.md). A node that is less than twice as slow as the median keeps its work.
+**How soon a worker counts as slow.** It had to be a second behind the median, as well as twice as slow. `aSlowWorkersPartitionsMoveToOtherCopies` then took 5,038 ms, where it allows 5,000.
+Of those, 2.1 s went to the bounded searches, which wait for the slow copy, 1.4 s to noticing the slow worker, and 1.5 s to the rest of the walk.
+
+| least delay | ms until the verdict, over ten seeds | verdict |
+| --- | --- | --- |
+| 1,000 ms | 4,292 to 5,038 | Before |
+| **500 ms** | 3,577 to 4,289 | Chosen. It matters only while the median worker has been busy for under a second, so a wrong guess loses few marks. The node is also avoided for two minutes |
+| 250 ms | 2,951 to 4,085 | Not chosen. It gains little more, and shorter pauses would move a share |
+
+We first changed the test to count from the workers' start. That left the bounded searches without a limit, so it was undone.
+
+**Left.** The bounded searches before a spread walk wait for a slow copy that has not been noticed yet. The judge, a sweep's coordinator and a partition's purge move only from [a machine that stands still again and again](bugs/waiting-for-the-slowest-machine.md). A node that is less than twice as slow as the median keeps its work.

@@ -201,7 +201,7 @@ public record CollectorTuning(
       int buildCalls,
       int judgedEvents,
       int condemnPieces) {
-    /** Work leaves a slow collector only to save more time than this. */
+    /** How long work waits for a slow collector. Work that is cheap to redo waits half of it. */
     public long patienceMs() {
       return quickTimeoutMs / 2;
     }

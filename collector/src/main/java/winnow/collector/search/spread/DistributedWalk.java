@@ -270,7 +270,9 @@ public final class DistributedWalk {
    */
   private IdSet tooSlow(Map<String, Effort> efforts, boolean narrow) {
     SlowNodes slow = context.copies().slow();
-    List<String> readSlowly = Effort.slowAmong(efforts, context.limits().sweeping().patienceMs());
+    // Only a young flood is bound by this, and a share of one is cheap to walk again.
+    long patienceMs = context.limits().sweeping().patienceMs() / 2;
+    List<String> readSlowly = Effort.slowAmong(efforts, patienceMs);
     readSlowly.forEach(slow::add);
     IdSet leaving = new IdSet();
     for (Plan.Contact worker : plan.workers()) {

@@ -6,7 +6,6 @@ import static winnow.simulator.story.sweep.SpreadSearchStories.isRequest;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -39,9 +38,6 @@ class SlowCollectorStoriesTest {
   /** The slow collector would need about twice as long for its share of a walk. */
   private static final long SOON_MS = 5_000;
 
-  /** The bounded searches before the workers start take the other two seconds, or a little more. */
-  private static final long SOON_AFTER_SPREADING_MS = SOON_MS - 2_000;
-
   private final Story story =
       new Story(1, new Layout(3, 0, 3, 4, 2, PARTITIONS, Story.GRACE_MS, pacedAtEveryRow()));
   private final long[] tree = story.treeWithParentPointers(OBJECTS, 16);
@@ -66,22 +62,8 @@ class SlowCollectorStoriesTest {
   @Test
   void aSlowWorkersPartitionsMoveToOtherCopies() {
     odd.machine().setTimersLate(LATE_MS);
-    List<Long> enlistedMs = new ArrayList<>();
-    story
-        .world
-        .wires()
-        .watch(
-            it -> {
-              if (isRequest(it, "Enlist")) {
-                enlistedMs.add(story.world.millis());
-              }
-            });
 
-    detachAndJudge();
-
-    assertThat(story.world.millis() - enlistedMs.getFirst())
-        .as("ms until the verdict, from the workers' start")
-        .isLessThan(SOON_AFTER_SPREADING_MS);
+    assertThat(detachAndJudge()).as("ms until the verdict").isLessThan(SOON_MS);
     assertThat(story.counted("search_shares_replaced")).isPositive();
     assertReclaimedSoon();
 
