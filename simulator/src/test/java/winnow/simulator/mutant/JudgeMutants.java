@@ -103,11 +103,15 @@ final class JudgeMutants {
           new Mutant(
               "large_born_in_trash",
               drop(SERVICE, "Arrays.stream(change.referents().added()).forEach(doubtful::add);")),
-          new Mutant("large_seats_the_revived", drop(LARGE, "settle(revived);")),
-          new Mutant("border_rests_on_a_piece", never(SERVICE, "draft.detaches(id, false)")));
+          new Mutant("large_seats_the_revived", drop(LARGE, "settle(revived);")));
 
   private static final List<Told> SCRIPTED =
       List.of(
+          new Told(
+              new Mutant("border_rests_on_a_piece", never(SERVICE, "draft.detaches(id, false)")),
+              "judge.BorderStoriesTest",
+              "everyCollectorChecksAPart",
+              "WRONG_VERDICT"),
           new Told(
               new Mutant("stale_support", drop(COMMIT_APPLIER, "hints = hints.withoutSupport();")),
               STORIES,
