@@ -215,6 +215,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [What each failure cost](cost-of-failures.md)
 - [Time to space on one machine, against 0.2.0](time-to-space-on-one-machine.md)
 - [Time to space and commits, against 0.4.0](measured-after-0.4.0.md)
+- [Partitions take turns, so that space stays back](taking-turns.md)
 - [The first run on separate machines](first-fleet-run.md)
 - [From 28 machines to 772](fleet-runs.md)
 - [The judge on 64 machines, and 200 million objects on 1,000 nodes](fleet-runs-with-the-judge.md)

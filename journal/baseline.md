@@ -141,4 +141,4 @@ Times count from the window's end, and cells list the runs in order.
 
 **Ours uses more disk throughout,** and we did not find out where. A higher level at the detach makes the goal easier: the baseline grew by about 800 MB during the window, and had to give that back too, while ours stayed level. The third row leaves that growth out.
 Ours does most of its work inside the window, which these times do not show. The outside loop's times are good to about half a second, so the gains that divide by 1.0 s are rough.
-On the main job's own graph, the space that stays [took 45 s](measured-after-0.4.0.md).
+On the main job's own graph, the space that stays [took 6.9 s](measured-after-0.4.0.md).

@@ -1,9 +1,44 @@
 # Time to space and commits, against 0.4.0
 
 The versions ran alternately, three times each, on 32 AMD EPYC cores that ran nothing else. Cells list every run, and every check passed. The commands are A and B of [the performance page](../docs/performance.md#running-the-benchmarks).
-The burst of 20 million, and the default window, were not run.
+The default window was not run.
 
 ## A burst of 5 million
+
+| | 0.4.0 | `bf014452` |
+| --- | --- | --- |
+| Seed | 1482482366, 2133383106, 261418037 | 1246943490, 1539403020, 1178935123 |
+| **Time to space that stays, s** | **10.6, 2.8, 7.1** | **7.5, 6.9, 6.8** |
+| Space first back, s | 4.7, 2.8, 7.1 | 6.6, 6.9, 6.8 |
+| The same on the stores alone, s | 2.4, 1.9, 2.4 | 2.3, 1.1, 1.3 |
+| Least space back after it first was, % | 89, 90, 90 | 90, 90, 91 |
+| Space back at the end, % | 111, 109, 107 | 125, 123, 122 |
+| Still waiting at the end, MB | 482, 482, 482 | 1.5, 1.5, 1.5 |
+| Peak disk use above that before, MB | 304, 365, 338 | 325, 318, 339 |
+| Largest rise after the window, MB: ledger | 35, 39, 40 | 97, 58, 68 |
+| stores | 85, 38, 51 | 38, 38, 34 |
+| collectors | 55, 57, 46 | 54, 44, 41 |
+| Ready after the detach, s | 10.8, 9.6, 11.8 | 8.0, 8.0, 8.6 |
+| Purged, s | 17.6, 16.9, 18.8 | 17.2, 17.1, 17.6 |
+| No work left, s | 19, 24, 23 | 64, 65, 65 |
+| CPU for a dead object, µs | 35, 41, 53 | 56, 43, 58 |
+| Commit p99 with reclaiming paused, ms | 17.0, 14.2, 18.1 | 12.2, 13.1, 13.9 |
+| Commit p99 against that: in the window | 1.4, 1.3, 1.3 | 1.3, 1.2, 1.4 |
+| until the set is purged | 1.8, 1.4, 1.6 | 2.1, 1.9, 2.1 |
+| later | 0.9, 1.4, 1.1 | 1.3, 1.8, 1.4 |
+| Longest commit, ms | 82, 63, 86 | 72, 57, 59 |
+| Before the detach: servers' cores | 14.4, 12.9, 14.4 | 9.0, 8.7, 11.2 |
+| commit p50, ms | 11.3, 7.3, 8.4 | 6.0, 5.6, 7.1 |
+| commit p99, ms | 24.5, 14.4, 15.9 | 17.4, 11.3, 16.0 |
+| Afterwards: servers' cores | 12.2, 11.5, 13.1 | 7.8, 10.8, 9.6 |
+| Time that the cores waited for the host, s | 150, 6, 29 | 8, 50, 5 |
+
+**Time to space is no better than in 0.4.0, and misses the target of 2 s.** The stores free their part in 1 to 2 s. But [disk use](../docs/disk-use.csv) has risen by about 120 MB during the window, which is the whole margin, so the goal is met only when the index starts to shrink.
+The newer version also removes the 482 MB that 0.4.0 leaves waiting, so its CPU covers more work, and it is watched for longer.
+
+## The same burst before partitions took turns
+
+These runs showed a regression, which [turns](taking-turns.md) ended.
 
 | | 0.4.0 | `97076bbf` |
 | --- | --- | --- |
@@ -31,10 +66,8 @@ The burst of 20 million, and the default window, were not run.
 | Afterwards: servers' cores | 11.8, 11.6, 12.1 | 7.7, 7.9, 7.9 |
 | Time that the cores waited for the host, s | 79, 5, 11 | 5, 5, 7 |
 
-**The main figure got worse.** The goal is 1,081 MB below the level before the detach. [Disk use](../docs/disk-use.csv) passes it by 14 s, and then lies near 1,230 MB below, where 0.4.0 lies near 1,310.
-The ledger's disk alone swings by 130 MB, four times as much as before, which is nearly that whole margin. We think that this and the stores' late work cause the late crossings, but the logs were not kept, and the samples in the chart miss them.
-
-The newer version also removes the 482 MB that 0.4.0 leaves waiting, so its CPU covers more work, and it is watched for longer. The first run of 0.4.0 to be [measured this way](tested-after-0.4.0.md) took 20.6 s, so the figure is brittle in both.
+The goal is 1,081 MB below the level before the detach. Disk use passed it by 14 s, and then lay near 1,230 MB below, where 0.4.0 lay near 1,310.
+The first run of 0.4.0 to be [measured this way](tested-after-0.4.0.md) took 20.6 s, so the figure is brittle there too.
 
 ## Commits on four cores
 
