@@ -26,6 +26,8 @@ All but the last had six cores of a crowded machine, where restarted JVMs took m
 | 2 | `28c2b17b` | 365 | 364,545 | 1,000 | 553,103 | 28 kills and SIGTERMs, 14 freezes and cuts, 6 old or empty disks, 11 changes | 89, and two missed | the checker's (b) and (c) |
 | 3 | `bf014452`, with one to three ledger members | 306 | 116,333 | 380 | 252,194 | 39 kills and SIGTERMs, 28 freezes and cuts, 6 old or empty disks, 10 changes | 89 | the checker's (d) and (e) |
 | 4 | `e9de1456` | 426 | 255,891 | 600 | 504,942 | 52 kills and SIGTERMs, 75 freezes and cuts, 6 old or empty disks, 2 drains, 18 changes | 90 | nothing. Its log showed finding 3 |
+| 5 | `2184ed55`, with one to three ledger members | 340 | 146,534 | 431 | 276,674 | 59 kills and SIGTERMs, 26 freezes and cuts, 6 old or empty disks, 12 changes | 90 | the checker's (b) and (f) to (h) |
+| 6 | `175ed705` | 186 | 69,383 | 374 | 142,723 | 28 kills and SIGTERMs, 14 freezes and cuts, 3 old or empty disks, 6 changes | 88 | the checker's (i) |
 
 One more run, at `1de8b7d5`, is void. It had 560 editors while the test suite took most of the CPU, and made 66 commits a second. The client that follows the feed fell over a minute behind and lost its place.
 So the model lacked 12 commits, and many rules broke. The seven of those that reads showed were all relinks whose calls had got no answer, which only the feed reveals.
@@ -37,10 +39,14 @@ The four rules that broke before these runs have [a page of their own](bugs/chec
 | | what it took for a fault | the rule now |
 | --- | --- | --- |
 | a | `log` counted a drop, though the same commit linked the object to itself | That is no move |
-| b | For an edit, `log` counted a repeated reference once | Either count will do for an edit, and the `.proto` says so |
+| b | For an edit or a transaction in parts, `log` counted a repeated reference once | Either count will do for those |
 | c | `plan-approval` counted more than the commit had cut off | Its orphans may keep older ones. It may count all that they reach and the root does not |
 | d | A question ended by itself, and its orphans went | Their tops had gone under a higher limit, and the rest was within the new one. While a top is left, the rule is as before |
 | e | `ledger add` was a `CONFLICT` | An earlier attempt with its ticket had been refused, while the only member was cut off |
+| f | A token was called expired 2.8 s early, just after all members had been killed | A gateway dates the leader's time from its question, so a late answer errs toward refusing. Near a fault, 5 s more are allowed |
+| g | An undo past its window was refused with no need | That is a [known issue](bugs/any-later-drop-refused-an-undo.md). It is counted, and fails no run. Inside the window the rule is as before |
+| h | A frozen collector exited, and the status was healthy during its freeze | Unchanged. It had got SIGHUP as the shell that started the run ended, and was started again |
+| i | A `relink` committed, though the parent had the reference | An editor had linked it during the call, so the relink's edit changed nothing. The list must still have it once |
 
 Of the missed lies, two were planted or looked up wrongly. The third showed a real gap: only the 150 largest detaches were compared with the limit, so a needless question could pass. The 30 smallest that are asked about now are too.
 
