@@ -293,6 +293,8 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [A collector on a slow link had a sound index rebuilt](slow-link-false-alarm.md)
 - [Shapes that took a round trip a link](slow-shapes.md)
 - [Sweeps went in circles on what the judge was unmarking](sweeps-circled-on-what-the-judge-was-unmarking.md)
+- [A backlog of very wide commits costs more than in 0.4.0](wide-commits-cost-the-judge-more.md)
+- [Trials of edits starved the log](trials-of-edits-starved-the-log.md)
 - [A small orphan waited for the walk of a long live list](small-orphan-waits-for-chain.md)
 - [A sweep that had to lower a long list failed for ever](way-down-never-ends.md)
 - [A quick sweep over many wide objects timed out for ever](wide-rows-time-out.md)

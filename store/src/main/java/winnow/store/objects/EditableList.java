@@ -41,16 +41,17 @@ final class EditableList {
   /** What the edit would do. The answer has no body. */
   StoreCalls.Effect effectOf(Api.Edit edit, long version) {
     LongSet added = new LongLinkedOpenHashSet(edit.add());
-    Arrays.stream(placesOf(edit.add())).forEach(place -> added.remove(refs.get(place)));
+    added.removeIf((long id) -> refs.count(id) > 0);
     Arrays.stream(edit.drop()).forEach(added::remove);
-    int[] dropped = placesOf(edit.drop());
+    long[] dropped =
+        Arrays.stream(SortedIds.of(edit.drop())).filter(id -> refs.count(id) > 0).toArray();
     return new StoreCalls.Effect(
         StoreCalls.State.PRESENT,
         version,
         added.toLongArray(),
-        SortedIds.of(Arrays.stream(dropped).mapToLong(refs::get).toArray()),
+        dropped,
         width(),
-        width() + added.size() - dropped.length,
+        width() + added.size() - Arrays.stream(dropped).mapToInt(refs::count).sum(),
         new byte[0]);
   }
 

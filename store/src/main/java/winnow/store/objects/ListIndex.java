@@ -75,6 +75,15 @@ final class ListIndex {
     }
   }
 
+  /** How many places hold the id. */
+  int count(long id) {
+    int count = 0;
+    for (int slot = firstInChain[chainOf(id)]; slot != END; slot = nextInChain.getInt(slot)) {
+      count += ids.getLong(slot) == id ? 1 : 0;
+    }
+    return count;
+  }
+
   void append(long[] added) {
     for (long id : added) {
       int chain = chainOf(id);

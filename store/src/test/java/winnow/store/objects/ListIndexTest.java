@@ -78,6 +78,7 @@ class ListIndexTest {
         OldList old = list.apply(change);
 
         assertThat(list.toArray()).isEqualTo(after.toLongArray());
+        assertThat(effect.widthAfter()).isEqualTo(after.size());
         assertThat(old.alone(list.toArray()).own()).isEqualTo(before);
         assertThat(old.droppedIds())
             .isEqualTo(LongStream.of(before).filter(id -> !after.contains(id)).toArray());
