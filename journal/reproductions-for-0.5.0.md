@@ -5,14 +5,14 @@ Scripts that need no speed ran with only Java's quick compiler. None showed a lo
 
 | outcome | scripts |
 | --- | --- |
-| Passed unchanged | 176 |
+| Passed unchanged | 177 |
 | Passed once adapted to a documented change | 13 |
 | Showed a bug, and passed after its fix | 2 |
 | Showed an open bug | 1 |
 | Failed for a known reason | 2 |
-| No verdict | 2 |
+| No verdict | 1 |
 
-Eight other variants of those scripts passed too. Three scripts that only measure, the checked record, and most controls and other variants were not run.
+Eight other variants of those scripts passed too. Two scripts that only measure, the checked record, and most controls and other variants were not run.
 
 ## Those that did not pass
 
@@ -23,8 +23,8 @@ Eight other variants of those scripts passed too. Three scripts that only measur
 | `collector_wide_rows_time_out` | The orphans went after 129 s, where 90 are allowed. 0.4.0 took 30 s | A regression, [open](bugs/wide-commits-cost-the-judge-more.md) |
 | `build_holds_back_due_orphans` | An orphan waited 46 s for a rebuild | A [known issue](bugs/build-holds-back-due-orphans.md) |
 | `ops_upgrade_in_a_pause_merges_detaches` | After an upgrade from 0.2.0, 30 small detaches became one question | It fails on 0.4.0 too, and the changelog says so |
-| `stress_build_kills_stores` | It was stopped after 18 minutes, before its rebuild had begun. No node had run out of heap | No verdict. It loads 64 million references, so the open regression may be why |
-| `stress_replace_kills_ledger` | Its one attempt at the commit timed out, after the leader had decided nothing for 4.6 s. No node died | No verdict |
+| `stress_build_kills_stores` | It was stopped after 18 minutes, before its rebuild had begun. No node had run out of heap. In a second run, on quieter cores, the judge was still behind after 7 minutes, and a call of its had timed out at 30 s | No verdict. It loads 64 million references, so the open regression may be why. It was not run on 0.4.0 |
+| `stress_replace_kills_ledger` | Its one attempt at the commit timed out, after the leader had decided nothing for 4.6 s. No node died | Crowded cores. It passed beside only one other script, on a later commit |
 
 `user_zone_outage_fills_the_other_zones`, `public_java_upload_restarts`, `public_leader_behind_small_mtu` and `public_slow_follower_runs_out_of_heap` failed at first, three of them before their clusters were up.
 The kernel shares cores out by session, and these scripts start all their nodes in one. With a session for each node they passed, unchanged.
@@ -51,4 +51,4 @@ The variant `pause` of `guards_small_orphan_waits_for_chain` needed a ticket to 
 - `zodb_migration_loses_what_a_mounted_database_uses` stops before `--release`.
 - In `user_zone_outage_fills_the_other_zones`, repair stopped at 85 to 87% of disks of 300 MiB, where the limit is 85%.
 
-We read the output of about a third of the passing scripts to see that they reached their triggers, and only the last line of the others.
+We read the output of about a fifth of the passing scripts to see that they reached their triggers, and only the last line of the others.
