@@ -301,6 +301,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [A late witness held up a set that was ready](a-late-witness-held-up-a-set.md)
 - [The audit of a new index gathered every id on one collector](new-index-listed-every-id.md)
 - [A store called bodies damaged that it had erased itself](erased-bodies-were-called-damaged.md)
+- [A slow read showed a reachable object as reclaimed](slow-read-showed-a-later-reclaim.md)
 - [Three figures of the status were wrong](three-figures-of-the-status.md)
 - [After a partial build, old garbage was blamed on a commit](partial-build-blamed-a-commit.md)
 - [A scan of the past had no bound](scan-of-the-past-had-no-bound.md)

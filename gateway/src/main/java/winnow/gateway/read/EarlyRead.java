@@ -56,7 +56,8 @@ final class EarlyRead {
 
   /**
    * In a fiber: fills the gaps in {@code known} with those answers that are of the newest snapshot,
-   * as far as they fit in {@code maxBytes}.
+   * as far as they fit in {@code maxBytes}. "Reclaimed" has no version, and may be from after that
+   * snapshot has left the window, so it is asked again.
    */
   void addConfirmed(NewestPosition.Located located, @Nullable Stored[] known, long maxBytes) {
     Newest newest = located.newest();
@@ -73,6 +74,7 @@ final class EarlyRead {
       Seen seen = all.next().orElse(null);
       if (seen != null
           && known[i] == null
+          && seen.object().state() != StoreCalls.State.RECLAIMED
           && seen.position() >= located.settled().applyAsLong(i)
           && seen.object().version() <= newest.lastCommit()) {
         maxBytes -= Write.bytes(seen.object().refs(), seen.object().body().length);

@@ -76,6 +76,23 @@ class OneTripStoriesTest {
   }
 
   @Test
+  void anEarlyAnswerDoesNotShowAsReclaimedWhatTheSnapshotReaches() {
+    story.order(new Order.SetGrace(100));
+    long id = story.child(ROOT);
+    long written = story.commit(ROOT_BYTES, draft -> draft.write(id));
+    wires.delay(
+        it -> it.request() instanceof StoreCalls.ReadNewest && it.reply() == null ? 1_500 : 0);
+    var read = direct.begin(gateway -> gateway.read(new long[] {id}, 0));
+    story.world.runFor(20);
+    story.unlink(ROOT, id);
+
+    Api.Snapshot snapshot = direct.finish(read);
+
+    assertThat(snapshot.objects().getFirst().state()).isEqualTo(StoreCalls.State.RECLAIMED);
+    assertThat(snapshot.tid()).isGreaterThan(written);
+  }
+
+  @Test
   void anEarlyAnswerFromAheadOfTheSnapshotIsNotKept() {
     long before = story.commit(ROOT_BYTES, draft -> draft.write(ROOT));
     wires.delay(
