@@ -202,6 +202,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [Rotation, edits, backups and full disks, tried together](tested-where-mechanisms-meet.md)
 - [Tests that were replaced after 0.4.0](replaced-tests.md)
 - [Trials of the first fixes after 0.4.0](tested-after-0.4.0.md)
+- [The upgrade to 0.5.0, and a soak of two hours](tested-for-0.5.0.md)
 - [The reproduction scripts of earlier bugs, run before 0.5.0](reproductions-for-0.5.0.md)
 
 ## Measurements
