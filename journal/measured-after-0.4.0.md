@@ -38,7 +38,7 @@ The newer version also removes the 482 MB that 0.4.0 leaves waiting, so its CPU 
 
 ## The same burst before partitions took turns
 
-These runs showed a regression, which [turns](taking-turns.md) ended.
+These runs showed a regression at 5 million, which [turns](taking-turns.md) ended.
 
 | | 0.4.0 | `97076bbf` |
 | --- | --- | --- |
@@ -68,6 +68,40 @@ These runs showed a regression, which [turns](taking-turns.md) ended.
 
 The goal is 1,081 MB below the level before the detach. Disk use passed it by 14 s, and then lay near 1,230 MB below, where 0.4.0 lay near 1,310.
 The first run of 0.4.0 to be [measured this way](tested-after-0.4.0.md) took 20.6 s, so the figure is brittle there too.
+
+## A burst of 20 million
+
+The window was 90 s.
+
+| | 0.4.0 | `bf014452` |
+| --- | --- | --- |
+| Seed | 705641017, 201849568, 121053670 | 1288704351, 1999326254, 171641241 |
+| **Time to space that stays, s** | **33.1, 52.0, 65.4** | **17.2, 10.6, 4.6** |
+| Space first back, s | 32.5, 52.0, 65.4 | 3.0, 8.9, 4.6 |
+| The same on the stores alone, s | 32.5, 52.0, 65.4 | 2.7, 3.7, 3.0 |
+| Least space back after it first was, % | 92, 109, 107 | 87, 89, 90 |
+| Space back at the end, % | 113, 113, 112 | 131, 132, 133 |
+| Still waiting at the end, MB | 1,922, 1,922, 1,922 | 1.5, 1.5, 1.5 |
+| Peak disk use above that before, MB | 584, 545, 467 | 1,103, 1,039, 862 |
+| Largest rise after the window, MB: ledger | 37, 43, 58 | 112, 85, 94 |
+| stores | 229, 281, 201 | 126, 92, 94 |
+| collectors | 233, 295, 299 | 246, 434, 269 |
+| Ready after the detach, s | 40, 42, 54 | 24, 29, 31 |
+| Purged, s | 50, 67, 81 | 43, 38, 37 |
+| No work left, s | 51, 68, 82 | 127, 128, 128 |
+| CPU for a dead object, µs | 39, 35, 25 | 42, 46, 30 |
+| Commit p99 with reclaiming paused, ms | 15.3, 12.9, 15.6 | 11.5, 13.1, 11.6 |
+| Commit p99 against that: **in the window** | **1.4, 2.0, 2.3** | **10.0, 9.7, 9.3** |
+| until the set is purged | 6.6, 22.8, 18.8 | 7.2, 21.2, 13.3 |
+| over both | 4.6, 10.0, 10.4 | 9.6, 14.7, 10.0 |
+| later | 1.1, 1.4, 1.2 | 1.4, 1.5, 1.4 |
+| Longest commit, ms | 184, 645, 678 | 271, 481, 283 |
+| Time that the cores waited for the host, s | 36, 13, 388 | 6, 19, 148 |
+
+**The space stays back five times sooner, but commits pay for that during the window.** Their p99 is about 115 ms there, and the peak is twice as high.
+We think that the plans fall behind their timetables and [buy their time from the commits](ready-when-the-window-ends.md), since the stores must move 19 GB in about a minute. That was not traced. The default window leaves them ten times as long.
+
+The target of 4 s is missed. The stores meet it, but the collectors grow by up to 430 MB as their purge begins, against a margin of 480.
 
 ## Commits on four cores
 

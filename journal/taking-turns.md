@@ -52,7 +52,8 @@ Before the detach the servers took 8.7 to 11.2 cores, against 8.4 to 9.3. Commit
 
 ## What stands in the way
 
-- **The target of 2 s needs about 60 MB more at once.** At 3 s the stores are 1,150 MB down, the ledger is 65 up, and the collectors are 30 up. The index first shrinks at 7 s, after the set is folded and its references are released.
+- **The target of 2 s needs 30 to 80 MB more at once.** At 3 s the stores are 1,150 MB down, the ledger is 65 up, and the collectors are 30 up. The index first shrinks at 7 s, after the set is folded and its references are released.
   Reading those references during the window would start it sooner. That was not tried.
+- [At 20M](measured-after-0.4.0.md#a-burst-of-20-million) the collectors' rise decides, and commit p99 is ten times that of a pause during the window. We do not know whether the smaller visits add to that.
 - The CPU for a dead object was not worked on, and is five times the target.
 - The slow commits 15 s after the window [on 64 machines](where-the-time-goes.md#the-second-run) were not looked into again.
