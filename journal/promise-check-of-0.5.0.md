@@ -18,7 +18,7 @@ The recorder and checker are the Go program of [the earlier checks](promise-chec
 ## The runs
 
 Each had five stores, with the clients on the same cores, and a window of 5 to 15 s. Faults hit one node, the leader, a whole role or all nodes, up to three at a time.
-All but the last had six cores of a crowded machine, where restarted JVMs took most of the CPU. So from the second on, those nodes ran without Java's optimizing compiler. Rates include the outages.
+These had six cores of a crowded machine, where restarted JVMs took most of the CPU. So from the second on, those nodes ran without Java's optimizing compiler. Rates include the outages.
 
 | run | at | seconds | commits | a second | reclaimed | faults | lies caught | broken |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -28,9 +28,27 @@ All but the last had six cores of a crowded machine, where restarted JVMs took m
 | 4 | `e9de1456` | 426 | 255,891 | 600 | 504,942 | 52 kills and SIGTERMs, 75 freezes and cuts, 6 old or empty disks, 2 drains, 18 changes | 90 | nothing. Its log showed finding 3 |
 | 5 | `2184ed55`, with one to three ledger members | 340 | 146,534 | 431 | 276,674 | 59 kills and SIGTERMs, 26 freezes and cuts, 6 old or empty disks, 12 changes | 90 | the checker's (b) and (f) to (h) |
 | 6 | `175ed705` | 186 | 69,383 | 374 | 142,723 | 28 kills and SIGTERMs, 14 freezes and cuts, 3 old or empty disks, 6 changes | 88 | the checker's (i) |
+| 7 | `2c5d12a2` | 322 | 73,589 | 228 | 235,795 | 9 kills and SIGTERMs, 16 freezes and cuts, 1 old disk, 9 changes | 89, and one missed | nothing |
 
 One more run, at `1de8b7d5`, is void. It had 560 editors while the test suite took most of the CPU, and made 66 commits a second. The client that follows the feed fell over a minute behind and lost its place.
 So the model lacked 12 commits, and many rules broke. The seven of those that reads showed were all relinks whose calls had got no answer, which only the feed reveals.
+
+### The last run, after the last fixes
+
+It ran on `6553f952` with all 32 cores, the default JVM options, 1024 MiB a node, three gateways and eight partitions, and was asked for 4,000 commits a second. Other work had the cores in about its first half minute.
+
+**It passed: none of the 160 rules that it judged was broken.**
+
+| | |
+| --- | --- |
+| Commits | 680,243 in 175 s, or 3,894 a second with the outages and the wait for the last calls. The most in one second were 9,367 |
+| Faults | 12 kills, 4 SIGTERMs, 11 freezes, 17 cuts, one lossy link, one old and one empty disk. Also three changes of members and a rebuild |
+| The longest stop of commits | 6.0 s |
+| Reclaimed | 784,422 of 1,171,984 objects, none before its window's end |
+| Lies | 89 were caught, and none was missed. Six had no place |
+
+Pauses, holds and the rebuild suspended reclaiming for much of the run. The reclaim lag rose to 122 s, and was 0 about 20 s after the load had ended.
+The rebuild came after 72 s, so most rules of the sweep limit judged only the time before it. Whether a complete preview has every detach was judged only in earlier runs.
 
 ### Where the checker was wrong
 
@@ -48,7 +66,8 @@ The four rules that broke before these runs have [a page of their own](bugs/chec
 | h | A frozen collector exited, and the status was healthy during its freeze | Unchanged. It had got SIGHUP as the shell that started the run ended, and was started again |
 | i | A `relink` committed, though the parent had the reference | An editor had linked it during the call, so the relink's edit changed nothing. The list must still have it once |
 
-Of the missed lies, two were planted or looked up wrongly. The third showed a real gap: only the 150 largest detaches were compared with the limit, so a needless question could pass. The 30 smallest that are asked about now are too.
+Two of the missed lies were planted or looked up wrongly. That of run 7 probably was too: it changed bodies, and could land in replies of `versions`, which have none. Its record was deleted too soon to tell.
+One of run 2 showed a real gap: only the 150 largest detaches were compared with the limit, so a needless question could pass. The 30 smallest that are asked about now are too.
 
 ## Findings
 
@@ -56,6 +75,7 @@ Of the missed lies, two were planted or looked up wrongly. The third showed a re
 2. **It also served old bodies,** if one store of three was as old. Fixed with the first.
 3. **The erasure lag was too high,** 335 s for about 180 s, after stores had restarted while versions were kept for an undo. [Fixed](bugs/three-figures-of-the-status.md#kept-versions-shared-one-date).
 4. In (d), the status asks for an approval for a second or two, with the detach's first size. That keeps objects longer, and was left.
+5. Twice, ten seconds after the limit had been raised, the status still said that work keeps failing with `AWAITS_APPROVAL`. The backlog was gone within 20 s more. It was not followed up.
 
 These tries on real processes found nothing:
 
