@@ -184,6 +184,7 @@ Bugs have [an index of their own](bugs/README.md).
 ## Tests and trials
 
 - [The simulator](simulator.md)
+- [A hundred thousand seeds](hundred-thousand-seeds.md)
 - [Can the simulator fail?](mutants.md)
 - [An independent check of the promises](promise-check.md)
 - [Checking that nodes do not leak](leak-check.md)

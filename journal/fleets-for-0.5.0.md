@@ -9,7 +9,7 @@ One machine holds about 30 nodes, equally fast and with a free network, so it ca
 3. **Two billion objects.** Do the changes since [the burst that failed](two-billion-objects.md#why-the-burst-failed) keep the ten minutes?
 
 The [method, the columns and the limits](where-the-time-goes.md#method) are those of the earlier runs. Each question has one run, on other machines than before, so the runs do not show what each change gained.
-The third has [its own entry](two-billion-objects.md).
+The third has [its own entry](two-billion-objects.md#the-third-attempt).
 
 ## 64 machines
 

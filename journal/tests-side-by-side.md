@@ -81,4 +81,4 @@ Neither the order nor the longest class was the limit: long classes were already
 
 The linters, the build of `tools/peers` and the installation of the Python tools now run beside the Java build. Before, the first eight forks all waited for that installation.
 
-**The gain has not been measured.** The sums suggest about 16 minutes with the build. One run of 4,721 tests took 29 minutes after its build, on cores that other work kept full. There it had eight forks on real time whenever we looked, as it should.
+**The gain on an idle machine has not been measured.** The sums suggest about 16 minutes with the build, but beside a little other work a run had done 85% of its classes after 21. So the target of 15 is probably missed. One run of 4,721 tests took 29 minutes after its build, on cores that other work kept full. There it had eight forks on real time whenever we looked, as it should.

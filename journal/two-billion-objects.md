@@ -95,3 +95,57 @@ With the load stopped, the judge needed about 0.4 s for each second of its backl
 
 - We expected the stores to be the limit, since they must rewrite 570 GB to free 12. The run never got that far.
 - We took the second run with 200 million as proof that the judge catches up. It did so at 1.0 to 2.3 times the commit rate, so it had no margin, and a verdict that was 225 s later used that up.
+
+## The third attempt
+
+The question: do [the changes since then](bugs/all-copies-behind.md) keep the ten minutes? This is one run of `2dc74058`, with the same layout on other machines, and `--live 39 --patience 10m --outages 2`.
+
+**The set was reclaimed 1.6 s after it was due, but only 54% of its space was back after ten minutes, so time to space has no figure.** No node died. The status never called the promise broken when we looked, which was about once a minute from the detach until the outages. Its highest reclaim lag then was 210 s.
+**We gave the machines back before the benchmark's check,** which would have taken about 50 minutes. So no client has read the objects back at this size.
+
+| phase | took, s | second attempt, s | limit, s | half, s | 90%, s | last, s | computing | kernel | disk | host | idle | idle for what; why the last were last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Import | 1,078 | 1,102 | 456 | 839 | 839 | 848 | 23% | 19% | 2% | 8% | 46% | The one sender |
+| Build: sending | 423 | 422 | 63 with the next | 375 | 388 | 392 | 39% | 26% | 0% | 11% | 20% | No tail |
+| Build: writing | 222 | 309 | | 123 | 186 | 209 | 52% | 21% | 0% | 6% | 18% | A slower machine, which was never idle |
+| Build: audit and supports | 472 | 506 | 44 | 393 | 426 | 442 | 46% | 20% | 0% | 8% | 23% | Each of 20 levels waits for all. The last lost 23% to its host |
+| The judge's walk | 124 | 113 | 1.3 with the next | 101 | 107 | 118 | 32% | 21% | 1% | 10% | 33% | The judge's own machine |
+| From there to the verdict | 84 | 269 | | 72 | 74 | 79 | 42% | 25% | 1% | 8% | 21% | No tail |
+| Condemning, and the stores' preparation | 333 | not ended | | 283 | 288 | 293 | 43% | 27% | 3% | 8% | 15% | No tail |
+| Stores free it | 4 | | 0.2 | 2 | 3 | 12 | 60% | 25% | 1% | 7% | 3% | The last was never idle |
+| Collectors purge it | 512 | | | 357 | 433 | 472 | 41% | 24% | 1% | 8% | 23% | The last had 1.4 times the work, and no idle time |
+
+| commits, with their read | typical, ms | slowest 1%, ms |
+| --- | --- | --- |
+| Everyday reclaiming | 21 | 89 |
+| During the window. The slowest took 6.8 s | 48 | 6,316 |
+| While the set is purged | 35 | 229 |
+| One machine is away | 26 | 90 |
+
+The slow commits came while the leader's host took 59% of its time. It handed the lead over by itself.
+Ordinary orphans went 6 s after their window in the median, and 40 s at worst. The judge was up to 357 s behind, and had caught up 13 minutes after its verdict. Up to 34 collectors were behind the log while the stores beside them prepared.
+
+### Why the space did not come back
+
+The dead bodies took 12.0 GB, so the goal is 10.8 GB below the level before the detach.
+
+| GB against that level | as the window ends | 8 s later | 10 minutes later |
+| --- | --- | --- | --- |
+| Stores | +2.6 | −8.4 | −9.0 |
+| Collectors | +0.6 | +0.8 | +2.4 |
+| Ledger | +0.2 | +0.2 | +0.2 |
+
+The stores gave back 11.0 GB within 5 s. But **a sparse burst leaves overhead that follows the graph, and not the garbage.** It is under 1% of the 689 GB, and nearly half of the dead bodies.
+We read the stores' part as partly filled pages and the maps of every region, since they rewrote nearly all of their files. We read the collectors' as blocks that the purge wrote again, and whose old versions no compaction has reached. Neither was confirmed.
+A dead object cost 440 µs of CPU, five times as much as among 200 million.
+
+### A reboot, and a lost machine
+
+One machine's nodes were killed, its page cache was emptied, and they were started 25 s later. Both were up 63 s after the kill, and the cluster was healthy 30 s after that. The slowest commit took 0.44 s.
+
+Another machine was then replaced by an empty one. Commits kept their rate, with a p99 of 116 ms while it was away. Its store fetched 2.8 GB in the first 213 s, which is 13 MB/s, and had all 9.2 GB when we looked after 11 minutes.
+After 16 minutes its collector served all 12 copies, and its store 8: it was still checking bodies. AUDIT
+
+### Our wrong guess
+
+We expected the judge to decide the run again. It had little margin, but was in time. We had not thought about the space at all.
