@@ -93,7 +93,7 @@ Ordinary orphans went 15 s after their window in the median, and 71 s at worst, 
 
 - The race's window is 30 s and the burst's 600 s. Lengthening it kept the race's old versions for the difference, and the status counted that as a lag, with "at risk". We saw it reach 400 s. Its cause is now named as the longer window.
 - On a crowded machine, a starting node can print harmless traces from Netty to its standard error: a connection is dialled on a transport that has just been closed.
-- Reading every object back took 300 s on 64 machines, and 400 s here. So the benchmark's check of two billion would take about 50 minutes.
+- Reading every object back took 300 s on 64 machines, and 400 s here.
 
 ### Our wrong guesses
 
