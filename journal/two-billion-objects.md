@@ -145,6 +145,7 @@ One machine's nodes were killed, its page cache was emptied, and they were start
 
 Another machine was then replaced by an empty one. Commits kept their rate, with a p99 of 116 ms while it was away. Its store fetched 2.8 GB in the first 213 s, which is 13 MB/s, and had all 9.2 GB when we looked after 11 minutes.
 It then checked its bodies, and the cluster was healthy 16 minutes after the loss. The slowest commit meanwhile, with the audit's start, took 1.3 s.
+**The ten minutes were probably not kept then.** A store's erasure lag counts for as long as it is copying. We saw 252 s, and did not look again for eight minutes. At that rate of copying it reached about 690 s.
 
 ### Our wrong guess
 
