@@ -14,7 +14,7 @@ import winnow.model.codec.Codec;
 public final class ClusterVersion {
   /** Why this program does not work beside a cluster below {@link Codec#PREVIOUS_SCHEMA}. */
   public static final String CLUSTER_TOO_OLD =
-      "the cluster is older than a finalized 0.4.0, and cannot work with this program. Run 'winnow upgrade --finalize' with 0.4.0 first, or stop every node and then start all of them on this program";
+      "the cluster is older than a finalized 0.5.0, and cannot work with this program. Run 'winnow upgrade --finalize' with 0.5.0 first, or stop every node and then start all of them on this program";
 
   /** The cluster has been finalized at a version that this program does not know. */
   public static final class ProgramTooOld extends RuntimeException {

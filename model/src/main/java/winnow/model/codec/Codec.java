@@ -16,7 +16,7 @@ public interface Codec<T> {
    * The newest schema version that this release knows. It reads every earlier one. The one that a
    * cluster writes is its cluster version.
    */
-  int SCHEMA = 6;
+  int SCHEMA = 7;
 
   /**
    * The first cluster version. A process writes it until it learns the cluster's, and bytes that do
@@ -25,7 +25,7 @@ public interface Codec<T> {
   int BASE_SCHEMA = 4;
 
   /** The last release's. A cluster runs at no lower version, and older data is only read. */
-  int PREVIOUS_SCHEMA = 5;
+  int PREVIOUS_SCHEMA = 6;
 
   @SuppressWarnings("unchecked") // The codec was derived from this very class.
   static <T> Codec<T> of(Class<T> type) {
