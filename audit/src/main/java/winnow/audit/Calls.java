@@ -4,6 +4,7 @@ import java.util.List;
 import winnow.model.IdSet;
 import winnow.model.Rank;
 import winnow.model.codec.Since;
+import winnow.model.message.Cost;
 import winnow.model.message.Request;
 import winnow.model.message.RequestId;
 import winnow.replica.chain.Shortcuts;
@@ -20,7 +21,7 @@ final class Calls {
   /**
    * @param onlyContents whether the other sums of the reply may be left at 0
    */
-  @RequestId(0xa57441698cd76ac0L)
+  @RequestId(value = 0xa57441698cd76ac0L, cost = Cost.PACED)
   record SumStore(int partition, long marker, long from, @Since(6) boolean onlyContents)
       implements Request<StoreSums> {}
 
@@ -36,7 +37,7 @@ final class Calls {
   /**
    * @param sampled false for a new index. Its rows are all unjudged, and are not listed as that
    */
-  @RequestId(0x325f7880c22a38b0L)
+  @RequestId(value = 0x325f7880c22a38b0L, cost = Cost.PACED)
   record SumIndex(int partition, long marker, long from, boolean sampled)
       implements Request<IndexSums> {}
 
@@ -62,13 +63,13 @@ final class Calls {
   /** An object whose rank and support are to be checked, with all its referrers. */
   record Sampled(long id, Rank rank, boolean marked, long support, long[] referrers) {}
 
-  @RequestId(0xb3e4917a05c8d26fL)
+  @RequestId(value = 0xb3e4917a05c8d26fL, cost = Cost.PACED)
   record GetVerdicts(int partition, long marker) implements Request<Verdicts> {}
 
   /** What the judge has left in the partition, apart from the marks in its rows. */
   record Verdicts(IdSet pinned, IdSet largeDetaches) {}
 
-  @RequestId(0xb0110bae6c9ef6eaL)
+  @RequestId(value = 0xb0110bae6c9ef6eaL, cost = Cost.PACED)
   record GetRanks(int partition, long marker, long[] ids) implements Request<Ranks> {}
 
   /**
@@ -77,20 +78,20 @@ final class Calls {
   record Ranks(List<Rank> ranks, IdSet gone) {}
 
   /** Asks for the releases that a copy has taken from the log, and has yet to write. */
-  @RequestId(0x6d1f83b7a42ce905L)
+  @RequestId(value = 0x6d1f83b7a42ce905L, cost = Cost.PACED)
   record GetParked(int partition, long marker) implements Request<Unreleased> {}
 
   /** Reclaimed objects that may still refer to some of a partition's ids. */
   record Unreleased(int partition, IdSet referrers, IdSet targets) {}
 
-  @RequestId(0xeaaad3d59e5f757cL)
+  @RequestId(value = 0xeaaad3d59e5f757cL, cost = Cost.PACED)
   record FindUnreleased(int partition, long marker, IdSet referrers, IdSet targets)
       implements Request<FoundUnreleased> {}
 
   /** The living targets that do list such a referrer, and the sum over those edges. */
   record FoundUnreleased(IdSet targets, long edges) {}
 
-  @RequestId(0x7c910643da523620L)
+  @RequestId(value = 0x7c910643da523620L, cost = Cost.PACED)
   record GetQueued(int partition, long marker) implements Request<Queued> {}
 
   record Queued(IdSet ids) {}
@@ -114,7 +115,7 @@ final class Calls {
    * @param recipients get the large shares that the last reply named
    * @param forgetful these partitions have begun again, and need all references into them again
    */
-  @RequestId(0x68247db6db70eb49L)
+  @RequestId(value = 0x68247db6db70eb49L, cost = Cost.PACED)
   record Mark(
       int partition,
       Run run,
@@ -154,27 +155,27 @@ final class Calls {
   }
 
   /** From one store to another: its next step is to mark these too. */
-  @RequestId(0x80b8c7ffb6d4edb4L)
+  @RequestId(value = 0x80b8c7ffb6d4edb4L, cost = Cost.PACED)
   record Offer(int partition, Run run, IdSet referenced) implements Request<Request.Done> {}
 
   record Frontier(int partition, IdSet ids) {}
 
-  @RequestId(0x4977763f0fc2cf40L)
+  @RequestId(value = 0x4977763f0fc2cf40L, cost = Cost.PACED)
   record GetUnmarked(int partition, Run run, long from) implements Request<Unmarked> {}
 
   record Unmarked(long next, IdSet ids) {}
 
-  @RequestId(0x2f9d60c4e81ab573L)
+  @RequestId(value = 0x2f9d60c4e81ab573L, cost = Cost.PACED)
   record GetReferents(int partition, Run run, IdSet ids) implements Request<Referents> {}
 
   record Referents(IdSet ids) {}
 
   /** Lists one in {@code every} of the unmarked objects that have references. */
-  @RequestId(0x916f38c668b75218L)
+  @RequestId(value = 0x916f38c668b75218L, cost = Cost.PACED)
   record GetSamples(int partition, Run run, long from, int every)
       implements Request<Shortcuts.Samples> {}
 
   /** Leaves out the objects that are marked. */
-  @RequestId(0xf7532267b7a8e4d5L)
+  @RequestId(value = 0xf7532267b7a8e4d5L, cost = Cost.PACED)
   record GetRefs(int partition, Run run, IdSet ids) implements Request<Shortcuts.Links> {}
 }

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import winnow.model.codec.Codec;
 import winnow.model.codec.Since;
 import winnow.model.log.Batch;
+import winnow.model.message.Cost;
 import winnow.model.message.Dispensable;
 import winnow.model.message.Request;
 import winnow.model.message.RequestCodecs;
@@ -94,7 +95,7 @@ class ReleasedFormsTest {
   }
 
   private interface Released {
-    @RequestId(1)
+    @RequestId(value = 1, cost = Cost.PROMPT)
     record Ask(long id, long at) implements Request<Answer> {}
 
     enum Answer {
@@ -104,11 +105,11 @@ class ReleasedFormsTest {
   }
 
   private interface Grown {
-    @RequestId(1)
+    @RequestId(value = 1, cost = Cost.PROMPT)
     record Ask(long id, @Since(2) String note, long at) implements Request<Answer> {}
 
     @Since(2)
-    @RequestId(2)
+    @RequestId(value = 2, cost = Cost.PROMPT)
     record AskMore() implements Request<Answer> {}
 
     enum Answer {
@@ -120,10 +121,10 @@ class ReleasedFormsTest {
   }
 
   private interface Unmarked {
-    @RequestId(1)
+    @RequestId(value = 1, cost = Cost.PROMPT)
     record Ask(long id, long at, String note) implements Request<Answer> {}
 
-    @RequestId(2)
+    @RequestId(value = 2, cost = Cost.PROMPT)
     record AskMore() implements Request<Answer> {}
 
     enum Answer {
@@ -134,7 +135,7 @@ class ReleasedFormsTest {
   }
 
   private interface Shuffled {
-    @RequestId(1)
+    @RequestId(value = 1, cost = Cost.PROMPT)
     record Ask(long at, long id) implements Request<Answer> {}
 
     enum Answer {

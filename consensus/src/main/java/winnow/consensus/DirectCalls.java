@@ -8,6 +8,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
 import winnow.model.codec.Since;
+import winnow.model.message.Cost;
 import winnow.model.message.Request;
 import winnow.model.message.RequestId;
 import winnow.runtime.Host;
@@ -26,7 +27,7 @@ record DirectCalls(Loop loop, Network network, LongAdder sent) {
 
   /** An {@link AppendEntriesRequestProto}. With no bytes, it only tries the way. */
   @Since(6)
-  @RequestId(0x7be41c09d2a3586fL)
+  @RequestId(value = 0x7be41c09d2a3586fL, cost = Cost.PROMPT)
   record Append(byte[] proto) implements Request<Appended> {}
 
   /** An {@link AppendEntriesReplyProto}. */

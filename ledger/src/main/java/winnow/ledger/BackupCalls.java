@@ -5,6 +5,7 @@ import winnow.model.IdSet;
 import winnow.model.Topology;
 import winnow.model.codec.Since;
 import winnow.model.log.LedgerRecord;
+import winnow.model.message.Cost;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.Request;
 import winnow.model.message.RequestId;
@@ -23,7 +24,7 @@ public final class BackupCalls {
   }
 
   /** Asks what was reclaimed after a place and, if {@code dated}, at which TIDs. */
-  @RequestId(0xa7275172f7e98a52L)
+  @RequestId(value = 0xa7275172f7e98a52L, cost = Cost.PROMPT)
   public record GetNews(Place since, @Since(5) boolean dated) implements Request<News> {}
 
   /** The ids that one sweep reclaimed, and the TID at which they went. */
@@ -57,6 +58,6 @@ public final class BackupCalls {
       @Since(5) List<Swept> sweeps) {}
 
   /** For the status. */
-  @RequestId(0x89b9f49e0c6f7557L)
+  @RequestId(value = 0x89b9f49e0c6f7557L, cost = Cost.PROMPT)
   public record Report(LedgerRecord.BackedUp progress) implements Request<Request.Done> {}
 }

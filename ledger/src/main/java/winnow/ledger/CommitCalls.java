@@ -9,6 +9,7 @@ import winnow.model.codec.Since;
 import winnow.model.codec.Tag;
 import winnow.model.log.Commit;
 import winnow.model.log.RequestKey;
+import winnow.model.message.Cost;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.Request;
 import winnow.model.message.RequestId;
@@ -32,7 +33,7 @@ public final class CommitCalls {
    * @param edits one for each edit. Those are the commit's last writes
    * @param after no attempt at the request was sent before this TID; 0 if the client names none
    */
-  @RequestId(0xff470730eb8e7b4cL)
+  @RequestId(value = 0xff470730eb8e7b4cL, cost = Cost.PROMPT)
   public record Propose(
       Commit commit,
       long validatedAt,
@@ -119,7 +120,7 @@ public final class CommitCalls {
    * @param parents if there are any, then for each id, ascending, the only referrer that counts
    * @param repeatedIds if some id has several parents, the id for each parent
    */
-  @RequestId(0x0c081159e31104b2L)
+  @RequestId(value = 0x0c081159e31104b2L, cost = Cost.PROMPT)
   public record Relink(
       Propose proposal,
       long since,
@@ -144,7 +145,7 @@ public final class CommitCalls {
    *
    * @param expected as in {@link Propose}
    */
-  @RequestId(0xeffd743102bced0aL)
+  @RequestId(value = 0xeffd743102bced0aL, cost = Cost.PROMPT)
   public record Watch(RequestKey request, long[] expected) implements Request<Request.Done> {}
 
   /**
@@ -152,7 +153,7 @@ public final class CommitCalls {
    *
    * @param after as in {@link Propose}
    */
-  @RequestId(0x034b372b5b927ab2L)
+  @RequestId(value = 0x034b372b5b927ab2L, cost = Cost.PROMPT)
   public record Recall(RequestKey request, @Since(5) long after) implements Request<Verdict> {
     public Recall(RequestKey request) {
       this(request, 0);
@@ -166,7 +167,7 @@ public final class CommitCalls {
    * @param atFault the objects that the refusal names
    * @param undated whether the request may have no date, so that the refusal must last
    */
-  @RequestId(0x5112ab6290373234L)
+  @RequestId(value = 0x5112ab6290373234L, cost = Cost.PROMPT)
   public record Refuse(
       RequestKey request,
       Ground ground,
@@ -265,12 +266,12 @@ public final class CommitCalls {
    * @param unseen as in {@link winnow.model.log.LedgerRecord.LinksRefused}
    */
   @Since(6)
-  @RequestId(0x5835edfa0d989b3dL)
+  @RequestId(value = 0x5835edfa0d989b3dL, cost = Cost.PROMPT)
   public record KeepLinked(IdSet orphans, IdSet unsure, boolean unseen)
       implements Request<Request.Done> {}
 
   /** Asks where the log ends, as {@link LedgerCalls.GetNewest} does, and about these objects. */
-  @RequestId(0x9bf9175567dcf6d0L)
+  @RequestId(value = 0x9bf9175567dcf6d0L, cost = Cost.PROMPT)
   public record GetChanges(long[] ids) implements Request<Changes> {}
 
   /**
@@ -280,7 +281,7 @@ public final class CommitCalls {
    * @param listener a random number. News that were sent to it before are left out, since they are
    *     usually on their way. A caller that has missed some takes a new number
    */
-  @RequestId(0x0a314dad37f32d49L)
+  @RequestId(value = 0x0a314dad37f32d49L, cost = Cost.PROMPT)
   public record GetUnproven(long[] ids, @Since(6) Position heard, @Since(6) long listener)
       implements Request<Unproven> {}
 
@@ -303,7 +304,7 @@ public final class CommitCalls {
   /**
    * Asks which of these objects were reclaimed after {@code since}. Older ones may be named too.
    */
-  @RequestId(0x9345e2234106acd4L)
+  @RequestId(value = 0x9345e2234106acd4L, cost = Cost.PROMPT)
   public record GetReclaimed(long since, long[] ids) implements Request<Reclaimed> {}
 
   /**
@@ -314,7 +315,7 @@ public final class CommitCalls {
    */
   public record Reclaimed(boolean known, int[] which, long oldestSnapshot) {}
 
-  @RequestId(0xe1d5698c1f43ce39L)
+  @RequestId(value = 0xe1d5698c1f43ce39L, cost = Cost.PROMPT)
   public record Allocate(long count) implements Request<Allocated> {}
 
   public record Allocated(long first) {}

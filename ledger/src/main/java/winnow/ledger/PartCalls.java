@@ -9,6 +9,7 @@ import winnow.model.log.Amount;
 import winnow.model.log.Commit;
 import winnow.model.log.RequestKey;
 import winnow.model.message.Api;
+import winnow.model.message.Cost;
 import winnow.model.message.Request;
 import winnow.model.message.RequestId;
 
@@ -17,7 +18,7 @@ public final class PartCalls {
   private PartCalls() {}
 
   /** Keeps a part, which the content of {@code request} names, and renews the lease of all. */
-  @RequestId(0x96f5eb37e6251117L)
+  @RequestId(value = 0x96f5eb37e6251117L, cost = Cost.PROMPT)
   public record Stage(
       RequestKey request, Amount amount, byte[] content, long leaseMs, @Since(5) long after)
       implements Request<Verdict> {}
@@ -26,7 +27,7 @@ public final class PartCalls {
    * The first step of preparing: asks whether these parts are there and, with the request's {@code
    * own} content, fit every node. It renews their lease.
    */
-  @RequestId(0x0d5c67712723dec6L)
+  @RequestId(value = 0x0d5c67712723dec6L, cost = Cost.PROMPT)
   public record Gather(RequestKey request, long[] parts, Amount own, long leaseMs)
       implements Request<Gathered> {}
 
@@ -42,13 +43,13 @@ public final class PartCalls {
   @Tag(1)
   public record Decided(Verdict verdict) implements Gathered {}
 
-  @RequestId(0x0ffe8f09af00cf3cL)
+  @RequestId(value = 0x0ffe8f09af00cf3cL, cost = Cost.READ)
   public record GetPart(RequestKey request, long part) implements Request<Content> {}
 
   public record Content(byte[] bytes) {}
 
   @Since(6)
-  @RequestId(0x3c1f6a92d74be805L)
+  @RequestId(value = 0x3c1f6a92d74be805L, cost = Cost.READ)
   public record GetIds(RequestKey request, long part) implements Request<Ids> {}
 
   @Since(6)
@@ -56,7 +57,7 @@ public final class PartCalls {
 
   /** Takes all the locks of a transaction in parts, and keeps them for the lease. */
   @Since(6)
-  @RequestId(0xa7e40d15c9836f2bL)
+  @RequestId(value = 0xa7e40d15c9836f2bL, cost = Cost.PROMPT)
   public record Lock(String requestId, Api.Lease lease, RequestKey request, LockSets ids)
       implements Request<Verdict> {}
 
@@ -66,7 +67,7 @@ public final class PartCalls {
 
   /** Asks which of these parts are valid, and renews the locks. */
   @Since(6)
-  @RequestId(0x58b2f7c03e6d91a4L)
+  @RequestId(value = 0x58b2f7c03e6d91a4L, cost = Cost.PROMPT)
   public record GetProgress(RequestKey request, long[] parts, Replaced own, long leaseMs)
       implements Request<Progress> {}
 
@@ -84,7 +85,7 @@ public final class PartCalls {
    * @param left what the proposal leaves out of the part
    */
   @Since(6)
-  @RequestId(0xe16c48ab205f73d9L)
+  @RequestId(value = 0xe16c48ab205f73d9L, cost = Cost.PROMPT)
   public record Validate(
       CommitCalls.Propose proposal, long part, Replaced left, Growth growth, long leaseMs)
       implements Request<Verdict> {}

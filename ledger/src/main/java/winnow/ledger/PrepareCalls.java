@@ -7,6 +7,7 @@ import winnow.model.codec.Since;
 import winnow.model.log.Commit;
 import winnow.model.log.RequestKey;
 import winnow.model.message.Api;
+import winnow.model.message.Cost;
 import winnow.model.message.Request;
 import winnow.model.message.RequestId;
 
@@ -21,7 +22,7 @@ public final class PrepareCalls {
    * @param kept as in the log's record
    * @param unsentBytes the content that the gateway holds meanwhile, and the proposal lacks
    */
-  @RequestId(0x7f7b80d008600f8aL)
+  @RequestId(value = 0x7f7b80d008600f8aL, cost = Cost.PROMPT)
   public record Prepare(
       String requestId,
       Api.Lease lease,
@@ -52,7 +53,7 @@ public final class PrepareCalls {
    *
    * @param after as in {@link Propose}, here and below
    */
-  @RequestId(0x04efc33744073e9eL)
+  @RequestId(value = 0x04efc33744073e9eL, cost = Cost.PROMPT)
   public record Renew(RequestKey request, long leaseMs, @Since(5) long after)
       implements Request<Verdict> {
     /**
@@ -75,16 +76,16 @@ public final class PrepareCalls {
    *
    * @param recovery the forced recovery that the client knows of, or 0
    */
-  @RequestId(0xc384fdb3514bdd4dL)
+  @RequestId(value = 0xc384fdb3514bdd4dL, cost = Cost.PROMPT)
   public record Finish(RequestKey request, @Since(5) long after, @Since(5) long recovery)
       implements Request<Verdict> {}
 
   /** Gives up the locks that the request's id has kept after a conflict. */
   @Since(5)
-  @RequestId(0x6b1f0c9a47d3e825L)
+  @RequestId(value = 0x6b1f0c9a47d3e825L, cost = Cost.PROMPT)
   public record Unlock(RequestKey request) implements Request<Request.Done> {}
 
   /** Bars the request's id, unless something has committed under it. */
-  @RequestId(0x5287af8d22b09020L)
+  @RequestId(value = 0x5287af8d22b09020L, cost = Cost.PROMPT)
   public record Abort(RequestKey request, @Since(5) long after) implements Request<Verdict> {}
 }

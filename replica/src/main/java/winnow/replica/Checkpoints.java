@@ -8,6 +8,7 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import winnow.model.Role;
 import winnow.model.Topology;
+import winnow.model.message.Cost;
 import winnow.model.message.Request;
 import winnow.model.message.RequestId;
 import winnow.runtime.Loop;
@@ -22,10 +23,10 @@ public final class Checkpoints implements AutoCloseable {
   private static final long LEASE_MS = 6 * KEEP_EVERY_MS;
 
   /** Waits for the checkpoint and renews its lease. */
-  @RequestId(0xd36ba062033ef30bL)
+  @RequestId(value = 0xd36ba062033ef30bL, cost = Cost.PROMPT)
   public record Keep(int partition, long marker) implements Request<Request.Done> {}
 
-  @RequestId(0x8774689c1e517356L)
+  @RequestId(value = 0x8774689c1e517356L, cost = Cost.PROMPT)
   record Release(int partition, long marker) implements Request<Request.Done> {}
 
   private final Loop loop;

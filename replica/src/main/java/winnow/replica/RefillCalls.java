@@ -2,6 +2,7 @@ package winnow.replica;
 
 import winnow.model.codec.Since;
 import winnow.model.log.JudgeRecord.Judged;
+import winnow.model.message.Cost;
 import winnow.model.message.Request;
 import winnow.model.message.RequestId;
 
@@ -16,7 +17,7 @@ public final class RefillCalls {
   private RefillCalls() {}
 
   /** Asks whether the copy's last attempt ran out of disk room, and another would too. */
-  @RequestId(0x5477589dcaf91399L)
+  @RequestId(value = 0x5477589dcaf91399L, cost = Cost.PROMPT)
   public record AskRoom(int partition) implements Request<Room> {}
 
   public record Room(boolean lacking) {}
@@ -26,13 +27,13 @@ public final class RefillCalls {
    *
    * @param kept in a partial build, how far the other partitions have judged
    */
-  @RequestId(0x1714788702d60ca5L)
+  @RequestId(value = 0x1714788702d60ca5L, cost = Cost.PACED)
   public record Begin(int partition, long marker, long base, @Since(6) Judged kept)
       implements Request<Session> {}
 
   public record Session(long id) {}
 
-  @RequestId(0x5a3dd45aa1f37265L)
+  @RequestId(value = 0x5a3dd45aa1f37265L, cost = Cost.PROMPT)
   public record Keep(int partition, long session) implements Request<Request.Done> {}
 
   /**
@@ -42,7 +43,7 @@ public final class RefillCalls {
    *
    * @param through the last id of the slice
    */
-  @RequestId(0xf0a157028e6d6db7L)
+  @RequestId(value = 0xf0a157028e6d6db7L, cost = Cost.PACED)
   public record Add(int partition, long session, int source, long through, byte[] part)
       implements Request<Progress> {}
 
@@ -50,7 +51,7 @@ public final class RefillCalls {
    * Done once the copy is durable. It then follows the log from the marker. A copy whose {@link
    * ReplicaKind.Builder#sum} is another is thrown away instead.
    */
-  @RequestId(0x4cb22894dc836ac2L)
+  @RequestId(value = 0x4cb22894dc836ac2L, cost = Cost.PACED)
   public record Finish(int partition, long marker, long session, long sum)
       implements Request<Progress> {}
 

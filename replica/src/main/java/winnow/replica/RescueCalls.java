@@ -1,6 +1,7 @@
 package winnow.replica;
 
 import java.util.List;
+import winnow.model.message.Cost;
 import winnow.model.message.Request;
 import winnow.model.message.RequestId;
 
@@ -15,7 +16,7 @@ public final class RescueCalls {
    * Asks which bodies a copy has damaged or lost, ascending from one. It answers once all that it
    * has applied is durable.
    */
-  @RequestId(0xc47d3a2b7e5e9ea7L)
+  @RequestId(value = 0xc47d3a2b7e5e9ea7L, cost = Cost.PACED)
   public record ListDamaged(int partition, Wanted from) implements Request<DamagedBodies> {}
 
   /** A few MiB of bodies, or one larger. None at the end. */
@@ -24,7 +25,7 @@ public final class RescueCalls {
   public record Found(Wanted which, byte[] body) {}
 
   /** It is answered once the copy has written the bodies, and has read them back. */
-  @RequestId(0x801c6e3db8eb77c0L)
+  @RequestId(value = 0x801c6e3db8eb77c0L, cost = Cost.PACED)
   public record Offer(int partition, String source, List<Found> bodies)
       implements Request<Request.Done> {}
 }

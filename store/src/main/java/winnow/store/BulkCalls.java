@@ -7,6 +7,7 @@ import winnow.model.Ids;
 import winnow.model.Position;
 import winnow.model.codec.Since;
 import winnow.model.log.Write;
+import winnow.model.message.Cost;
 import winnow.model.message.Request;
 import winnow.model.message.RequestId;
 import winnow.store.objects.OldList;
@@ -51,7 +52,7 @@ public final class BulkCalls {
    *
    * @param lost those of the items whose body is lost, and is given as empty
    */
-  @RequestId(0x6949af443eff8c5bL)
+  @RequestId(value = 0x6949af443eff8c5bL, cost = Cost.PACED)
   public record Load(int partition, long tid, PackedItems items, IdSet lost)
       implements Request<Loaded> {}
 
@@ -59,7 +60,7 @@ public final class BulkCalls {
    * Asks for some of an import's objects, ascending from an id. Only a copy with this count of
    * {@code objects} and this {@code digest} answers.
    */
-  @RequestId(0x0449b35fe77acbe0L)
+  @RequestId(value = 0x0449b35fe77acbe0L, cost = Cost.PACED)
   public record GetLinks(int partition, long tid, long objects, long from, @Since(5) long digest)
       implements Request<Links> {}
 
@@ -98,7 +99,7 @@ public final class BulkCalls {
    * @param onlySmall whether the answer ends before an object that is larger than a usual answer,
    *     even if it is then empty. Otherwise such an object comes alone
    */
-  @RequestId(0xe6fb6863ad603640L)
+  @RequestId(value = 0xe6fb6863ad603640L, cost = Cost.READ)
   public record GetObjects(
       int partition,
       long after,
@@ -152,7 +153,7 @@ public final class BulkCalls {
    * Asks a copy that has reached {@code need} which objects have been written after a TID,
    * ascending from an id.
    */
-  @RequestId(0xf98e32dfdf8cb533L)
+  @RequestId(value = 0xf98e32dfdf8cb533L, cost = Cost.PACED)
   public record GetChanged(int partition, long need, long after, long from)
       implements Request<Changed> {}
 
@@ -163,7 +164,7 @@ public final class BulkCalls {
    * Asks for the version that each commit gave an object. Each object's TIDs ascend. If they stand
    * together, edits of a wide list cost little.
    */
-  @RequestId(0xe303bc3ee30bb995L)
+  @RequestId(value = 0xe303bc3ee30bb995L, cost = Cost.READ)
   public record GetWritten(int partition, long[] ids, long[] tids) implements Request<Written> {}
 
   /**
@@ -191,7 +192,7 @@ public final class BulkCalls {
    *     that were written by it. Those bodies are given as empty
    * @param onlySmall as in {@link GetObjects}
    */
-  @RequestId(0x51541ad910514467L)
+  @RequestId(value = 0x51541ad910514467L, cost = Cost.READ)
   public record GetOldVersions(
       int partition, long need, long since, long at, Stripe stripe, byte[] from, boolean onlySmall)
       implements Request<OldVersions> {}
@@ -216,7 +217,7 @@ public final class BulkCalls {
   public record OldVersions(List<OldVersion> versions, byte[] next, Position position) {}
 
   /** The lowest of the ids that were reclaimed by a marker, from a block's start on. */
-  @RequestId(0x9b03ed7cb6501358L)
+  @RequestId(value = 0x9b03ed7cb6501358L, cost = Cost.PACED)
   public record GetReclaimed(int partition, long marker, long from) implements Request<Gone> {}
 
   /** Whole blocks; none at the end. */

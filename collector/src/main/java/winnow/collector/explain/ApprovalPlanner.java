@@ -12,6 +12,7 @@ import winnow.collector.reading.TrashWalk;
 import winnow.collector.reading.Viewpoint;
 import winnow.model.IdSet;
 import winnow.model.codec.Since;
+import winnow.model.message.Cost;
 import winnow.model.message.ExplainCalls.ApprovalEffect;
 import winnow.model.message.ExplainCalls.PlanApproval;
 import winnow.model.message.LimitCalls;
@@ -45,7 +46,7 @@ final class ApprovalPlanner {
 
   /** Asks what these commits dropped their tops from, for the tops in one partition. */
   @Since(6)
-  @RequestId(0xc83a5e1f90b4762dL)
+  @RequestId(value = 0xc83a5e1f90b4762dL, cost = Cost.PACED)
   record GetParents(int partition, long need, IdSet commits) implements Request<Parents> {}
 
   record Parents(List<OfCommit> each) {}

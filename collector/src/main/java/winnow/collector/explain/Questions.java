@@ -7,6 +7,7 @@ import winnow.collector.judge.Judge;
 import winnow.model.IdSet;
 import winnow.model.codec.Since;
 import winnow.model.log.JudgeRecord;
+import winnow.model.message.Cost;
 import winnow.model.message.DetachCalls;
 import winnow.model.message.ExplainCalls.Cause;
 import winnow.model.message.ExplainCalls.Cursor;
@@ -26,7 +27,7 @@ final class Questions {
    *
    * @param ahead how many more to give for each, along its chain of leads within the partition
    */
-  @RequestId(0x1e287d1ec77b7faaL)
+  @RequestId(value = 0x1e287d1ec77b7faaL, cost = Cost.PACED)
   record Describe(int partition, long need, IdSet ids, @Since(5) int ahead)
       implements Request<Described> {}
 
@@ -77,7 +78,7 @@ final class Questions {
   }
 
   /** A later page of an object's referrers. */
-  @RequestId(0xf269c59724158e1dL)
+  @RequestId(value = 0xf269c59724158e1dL, cost = Cost.PACED)
   record More(int partition, long need, long id, long from) implements Request<Ids> {}
 
   record Ids(long[] ids) {}
@@ -93,12 +94,12 @@ final class Questions {
   record AsOf(long position, long judged, long walked) {}
 
   /** Asks for the next commits that still have orphans in the partition, in a preview's order. */
-  @RequestId(0x3c5be07a91d2f846L)
+  @RequestId(value = 0x3c5be07a91d2f846L, cost = Cost.PACED)
   record ListDetaches(int partition, AsOf asOf, long since, Cursor after, int most)
       implements Request<Listed> {}
 
   /** The same, newest first. */
-  @RequestId(0x92d47c0be8a1f365L)
+  @RequestId(value = 0x92d47c0be8a1f365L, cost = Cost.PACED)
   record ListNewest(int partition, AsOf asOf, long since, long before, int most)
       implements Request<Listed> {}
 
@@ -112,7 +113,7 @@ final class Questions {
    *     bodies, and then the most objects
    * @param most it gives only so many, with the most bytes
    */
-  @RequestId(0x4fa81e65d03c7b92L)
+  @RequestId(value = 0x4fa81e65d03c7b92L, cost = Cost.PACED)
   record Weigh(int partition, AsOf asOf, long since, IdSet only, long mostObjects, int most)
       implements Request<Weighed> {}
 
@@ -132,7 +133,7 @@ final class Questions {
   }
 
   /** Asks what is left of these commits' orphans. Bytes are added up only if {@code weigh}. */
-  @RequestId(0xa7e24d6815c3b09fL)
+  @RequestId(value = 0xa7e24d6815c3b09fL, cost = Cost.PACED)
   record GetShares(int partition, AsOf asOf, long[] commits, boolean weigh)
       implements Request<Shares> {}
 
@@ -164,20 +165,20 @@ final class Questions {
   }
 
   /** Asks for the totals of the commits after one. Unless that is 0, it reads their rows. */
-  @RequestId(0x58f9a3c1e6047bd2L)
+  @RequestId(value = 0x58f9a3c1e6047bd2L, cost = Cost.PACED)
   record GetSum(int partition, AsOf asOf, long since, long mostObjects) implements Request<Sum> {}
 
   record Sum(Totals totals, boolean isWhole) {}
 
   /** Asks for the partition's part in the status. */
-  @RequestId(0xd04b7e92a8f1653cL)
+  @RequestId(value = 0xd04b7e92a8f1653cL, cost = Cost.PACED)
   record GetNews(int partition, AsOf asOf) implements Request<News> {}
 
   record News(
       List<JudgeRecord.Size> largest, Totals ofLargeCommits, List<DetachCalls.InUse> uses) {}
 
   /** Asks the judge's copy which commit it is searching. */
-  @RequestId(0x81c6f25d3b9e04a7L)
+  @RequestId(value = 0x81c6f25d3b9e04a7L, cost = Cost.PROMPT)
   record GetProgress(int partition) implements Request<Walking> {}
 
   /** One at most. */

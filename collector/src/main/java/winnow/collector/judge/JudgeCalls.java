@@ -8,6 +8,7 @@ import winnow.collector.reading.Viewpoint;
 import winnow.model.IdSet;
 import winnow.model.Rank;
 import winnow.model.codec.Tag;
+import winnow.model.message.Cost;
 import winnow.model.message.Request;
 import winnow.model.message.RequestId;
 
@@ -21,7 +22,7 @@ final class JudgeCalls {
   sealed interface Answer {}
 
   /** For the copies on one node, which has this address. */
-  @RequestId(0xe36b08d5a1c4792fL)
+  @RequestId(value = 0xe36b08d5a1c4792fL, cost = Cost.PACED)
   record Questions(int partition, String node, List<Question> questions)
       implements Request<Answers> {}
 
@@ -38,7 +39,7 @@ final class JudgeCalls {
    * @param everyDrop to list all that lost a reference or was created without one, whatever the
    *     marks. Only then does it go beyond the epoch, and it sends no rows
    */
-  @RequestId(0x71d4e9a03c86b25fL)
+  @RequestId(value = 0x71d4e9a03c86b25fL, cost = Cost.PACED)
   @Tag(1)
   record GetEvents(int partition, Viewpoint view, long after, int enough, boolean everyDrop)
       implements Question, Request<Events> {}
@@ -71,7 +72,7 @@ final class JudgeCalls {
    * @param chains those of the ids below which it may send more of its rows
    * @param extended those that get up to {@code mostChanges} of their changes. Others get a few
    */
-  @RequestId(0xb2c85f1790ea436dL)
+  @RequestId(value = 0xb2c85f1790ea436dL, cost = Cost.PACED)
   @Tag(2)
   record GetRows(
       int partition,
@@ -118,7 +119,7 @@ final class JudgeCalls {
     }
   }
 
-  @RequestId(0x0c6f93b8e27d51a4L)
+  @RequestId(value = 0x0c6f93b8e27d51a4L, cost = Cost.PACED)
   @Tag(3)
   record GetLinks(int partition, Viewpoint view, long id, boolean ofReferrers, long from, int limit)
       implements Question, Request<Linked> {}
@@ -132,7 +133,7 @@ final class JudgeCalls {
    *
    * @param ahead it may add so many of their referrers, which saves round trips on a chain
    */
-  @RequestId(0xc4172a9e65d8f03bL)
+  @RequestId(value = 0xc4172a9e65d8f03bL, cost = Cost.PACED)
   @Tag(4)
   record GetSpans(int partition, Viewpoint view, long first, IdSet ids, int ahead)
       implements Question, Request<Spans> {}
@@ -175,7 +176,7 @@ final class JudgeCalls {
    *
    * @param position of the log, at which they are due
    */
-  @RequestId(0x9a47c2e15b0d63f8L)
+  @RequestId(value = 0x9a47c2e15b0d63f8L, cost = Cost.PACED)
   record Overtake(int partition, long position, long after, long through)
       implements Request<Overtaken> {}
 
@@ -183,7 +184,7 @@ final class JudgeCalls {
   record Overtaken(long through, int commits) {}
 
   /** Asks what one large commit did. */
-  @RequestId(0x5f3edd61a542fe21L)
+  @RequestId(value = 0x5f3edd61a542fe21L, cost = Cost.PACED)
   record GetTouched(int partition, Viewpoint view) implements Request<Touched> {}
 
   /**
@@ -196,7 +197,7 @@ final class JudgeCalls {
   record Touched(long created, IdSet doubtful, IdSet linkers) {}
 
   /** Asks about the supports of those of the objects that the lens shows. */
-  @RequestId(0x6255e4c182f7169aL)
+  @RequestId(value = 0x6255e4c182f7169aL, cost = Cost.PACED)
   record GetSupports(int partition, Viewpoint view, IdSet ids, IdSet fallen)
       implements Request<Supports> {}
 
@@ -212,7 +213,7 @@ final class JudgeCalls {
   record Resting(long support, Rank rank) {}
 
   /** Asks which of the supports the lens does not show, or do not rank below what rests on them. */
-  @RequestId(0xb797cf5b465b01a3L)
+  @RequestId(value = 0xb797cf5b465b01a3L, cost = Cost.PACED)
   record FindFallen(int partition, Viewpoint view, List<Resting> supports, Trust trust)
       implements Request<Fallen> {}
 
@@ -224,7 +225,7 @@ final class JudgeCalls {
   }
 
   /** Has a copy make a {@link SupportCheck} for the judge, of objects in any partitions. */
-  @RequestId(0x2f1c7be09a4d53e7L)
+  @RequestId(value = 0x2f1c7be09a4d53e7L, cost = Cost.PACED)
   record FindUnseated(int partition, Viewpoint view, IdSet ids, Trust trust)
       implements Request<Unseated> {}
 

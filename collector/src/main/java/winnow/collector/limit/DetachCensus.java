@@ -9,6 +9,7 @@ import winnow.collector.reading.Viewpoint;
 import winnow.model.IdSet;
 import winnow.model.codec.Since;
 import winnow.model.log.LedgerRecord;
+import winnow.model.message.Cost;
 import winnow.model.message.Request;
 import winnow.model.message.RequestId;
 import winnow.replica.Replica;
@@ -24,7 +25,7 @@ final class DetachCensus {
   private static final int PAGES_A_TURN = 16;
 
   @Since(5)
-  @RequestId(0x6e2fa90c51d7b834L)
+  @RequestId(value = 0x6e2fa90c51d7b834L, cost = Cost.PACED)
   record ListDetaches(int partition, long position, long after) implements Request<Listed> {}
 
   /** The partition has orphans of no other commit through {@code through}. */

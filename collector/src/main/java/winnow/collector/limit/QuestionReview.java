@@ -15,6 +15,7 @@ import winnow.model.IdSet;
 import winnow.model.SweepLimit;
 import winnow.model.log.JudgeRecord;
 import winnow.model.log.LedgerRecord;
+import winnow.model.message.Cost;
 import winnow.model.message.LedgerCalls;
 import winnow.model.message.LimitCalls;
 import winnow.model.message.Request;
@@ -40,7 +41,7 @@ public final class QuestionReview {
   private static final int TOPS_A_REQUEST = 65_536;
   private static final int QUESTIONS_A_REQUEST = 256;
 
-  @RequestId(0x57b3e8e0695ab8e6L)
+  @RequestId(value = 0x57b3e8e0695ab8e6L, cost = Cost.PACED)
   record GetRemains(int partition, long position, long[] commits) implements Request<AllRemains> {}
 
   /** For each commit, in the order asked. */
@@ -50,7 +51,7 @@ public final class QuestionReview {
   record Remains(long objects, IdSet tops) {}
 
   /** Asks which commits after one, and through {@code position}, are past a limit. */
-  @RequestId(0x0a50372c9bdb9632L)
+  @RequestId(value = 0x0a50372c9bdb9632L, cost = Cost.PACED)
   record FindPast(
       int partition, long position, SweepLimit limit, ForgottenSizes forgotten, long after)
       implements Request<Past> {}

@@ -11,6 +11,7 @@ import winnow.collector.reading.Viewpoint;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.log.CollectorRecord;
+import winnow.model.message.Cost;
 import winnow.model.message.Request;
 import winnow.model.message.RequestId;
 import winnow.replica.Replica;
@@ -24,7 +25,7 @@ public final class LostReleases {
   private static final long SLICE_MS = 1_000;
 
   /** It may be repeated, and each slice may be asked of another copy. */
-  @RequestId(0x7be05c19d4a3628fL)
+  @RequestId(value = 0x7be05c19d4a3628fL, cost = Cost.PACED)
   public record Release(int partition, long marker, IdSet rebuilt, long from)
       implements Request<Released> {}
 

@@ -5,13 +5,14 @@ import winnow.collector.index.Index;
 import winnow.collector.reading.IndexClient;
 import winnow.collector.reading.Viewpoint;
 import winnow.model.IdSet;
+import winnow.model.message.Cost;
 import winnow.model.message.Request;
 import winnow.model.message.RequestId;
 import winnow.replica.Replica;
 
 /** Finds out which referents of dead objects, in any partition, are not reclaimed themselves. */
 public final class SurvivorLookup {
-  @RequestId(0xc3e8d3dd1d0f1fd1L)
+  @RequestId(value = 0xc3e8d3dd1d0f1fd1L, cost = Cost.PACED)
   record FindSurvivors(int partition, long position, IdSet ids, long due)
       implements Request<Survivors> {}
 

@@ -13,6 +13,7 @@ import winnow.collector.reading.IndexClient;
 import winnow.collector.reading.Records;
 import winnow.collector.reading.Viewpoint;
 import winnow.model.IdSet;
+import winnow.model.message.Cost;
 import winnow.model.message.Request;
 import winnow.model.message.RequestId;
 import winnow.replica.Replica;
@@ -28,7 +29,7 @@ import winnow.runtime.Promise;
  */
 final class SurvivorRelay {
   /** The ids lie in the partition's group. */
-  @RequestId(0x883cf4c0cfef3242L)
+  @RequestId(value = 0x883cf4c0cfef3242L, cost = Cost.PACED)
   record AskGroup(int partition, long position, IdSet ids, long due)
       implements Request<Survivors> {}
 

@@ -4,6 +4,7 @@ import winnow.collector.index.Index;
 import winnow.collector.index.Row;
 import winnow.model.IdSet;
 import winnow.model.codec.Since;
+import winnow.model.message.Cost;
 import winnow.model.message.Request;
 import winnow.model.message.RequestId;
 import winnow.replica.Replica;
@@ -21,7 +22,7 @@ public final class TrashWalkService {
    *
    * @param endsAtWaiting whether it goes no further from an orphan that awaits approval
    */
-  @RequestId(0x9cce503ed03662a1L)
+  @RequestId(value = 0x9cce503ed03662a1L, cost = Cost.PACED)
   record Visit(
       int partition, Viewpoint view, boolean upward, IdSet ids, @Since(6) boolean endsAtWaiting)
       implements Request<Visited> {}

@@ -18,6 +18,7 @@ import java.util.function.LongFunction;
 import winnow.collector.index.BuildPart;
 import winnow.collector.index.CollectorTuning;
 import winnow.model.Ids;
+import winnow.model.message.Cost;
 import winnow.model.message.Request;
 import winnow.model.message.RequestId;
 import winnow.model.view.StoreView;
@@ -71,17 +72,17 @@ public final class GraphSender {
    * @param listName the {@link #nameOf name} of the list of receivers
    * @param receivers that list, or nothing if it is left to a {@link Brief}
    */
-  @RequestId(0x5d0120f565dc68fbL)
+  @RequestId(value = 0x5d0120f565dc68fbL, cost = Cost.PACED)
   record Send(
       int partition, long marker, long base, long from, long listName, List<Receiver> receivers)
       implements Request<Sent> {}
 
-  @RequestId(0x41d7e0a6b9c3528eL)
+  @RequestId(value = 0x41d7e0a6b9c3528eL, cost = Cost.PACED)
   record GetEdits(int partition, long marker, long base, StoreView.Place from)
       implements Request<StoreView.Edits> {}
 
   /** The copy keeps the list for as long as slices are asked of it. */
-  @RequestId(0x98e2358c4b404c84L)
+  @RequestId(value = 0x98e2358c4b404c84L, cost = Cost.PACED)
   record Brief(int partition, List<Receiver> receivers) implements Request<Request.Done> {}
 
   /**

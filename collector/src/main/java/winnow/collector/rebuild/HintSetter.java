@@ -18,6 +18,7 @@ import winnow.collector.reading.Reading;
 import winnow.collector.reading.Viewpoint;
 import winnow.model.IdSet;
 import winnow.model.Ids;
+import winnow.model.message.Cost;
 import winnow.model.message.Request;
 import winnow.model.message.RequestId;
 import winnow.replica.RefillCalls;
@@ -44,7 +45,7 @@ public final class HintSetter {
   private static final Stepped NO_LEVEL = new Stepped(0, new long[0], false);
 
   /** Each id was reached from the parent beside it, and belongs to this level. */
-  @RequestId(0x10080d321978eba0L)
+  @RequestId(value = 0x10080d321978eba0L, cost = Cost.PACED)
   record Reach(int partition, long marker, int level, long[] ids, long[] parents)
       implements Request<Request.Done> {}
 
@@ -53,7 +54,7 @@ public final class HintSetter {
    *
    * @param walkers for each partition, the copy that walks it
    */
-  @RequestId(0xe39b6e3758e9e349L)
+  @RequestId(value = 0xe39b6e3758e9e349L, cost = Cost.PACED)
   record Enlist(int partition, List<String> walkers) implements Request<Enlisted> {}
 
   record Enlisted(long memory) {}
@@ -73,7 +74,7 @@ public final class HintSetter {
    * @param nextLevel the level of their referents
    * @param siblings this partition's other copies
    */
-  @RequestId(0x3ed8cdf5b9ec9e83L)
+  @RequestId(value = 0x3ed8cdf5b9ec9e83L, cost = Cost.PACED)
   record Step(
       int partition,
       long marker,
@@ -90,7 +91,7 @@ public final class HintSetter {
   record Stepped(long ids, long[] reachedPartitions, boolean putOff) {}
 
   /** The hints that the walking copy has changed, ascending by id. */
-  @RequestId(0x7469387f550f081fL)
+  @RequestId(value = 0x7469387f550f081fL, cost = Cost.PACED)
   record SetHints(int partition, long marker, long number, long[] ids, long[] parents)
       implements Request<RefillCalls.Progress> {}
 

@@ -17,6 +17,7 @@ import winnow.model.codec.Since;
 import winnow.model.log.Notice;
 import winnow.model.message.BuildCalls.Attempt;
 import winnow.model.message.BuildCalls.Owner;
+import winnow.model.message.Cost;
 import winnow.model.message.Request;
 import winnow.model.message.RequestId;
 import winnow.replica.Cluster;
@@ -46,13 +47,13 @@ final class RebuildScheduler {
   private static final int WRONG_UNTIL_WITHOUT_WINDOW = 2;
 
   /** Keeps the deputy up to date. */
-  @RequestId(0xa2bdaa0721612e80L)
+  @RequestId(value = 0xa2bdaa0721612e80L, cost = Cost.PROMPT)
   record Report(Progress progress) implements Request<Heard> {}
 
   /** The sender must stop if the deputy has taken over. */
   record Heard(boolean takenOver) {}
 
-  @RequestId(0x5bde1a949021edcbL)
+  @RequestId(value = 0x5bde1a949021edcbL, cost = Cost.PROMPT)
   record AskRole(long marker) implements Request<Part> {}
 
   /** {@code version} is that of the report with which it stands by. */

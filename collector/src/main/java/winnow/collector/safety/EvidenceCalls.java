@@ -3,6 +3,7 @@ package winnow.collector.safety;
 import winnow.collector.reading.Viewpoint;
 import winnow.model.IdSet;
 import winnow.model.codec.Tag;
+import winnow.model.message.Cost;
 import winnow.model.message.Request;
 import winnow.model.message.RequestId;
 
@@ -14,7 +15,7 @@ final class EvidenceCalls {
    * Asks for the evidence on a partition's share of a closed set, at or past the viewpoint's
    * position. The first such request makes the copy a witness.
    */
-  @RequestId(0x367a9c68e61769deL)
+  @RequestId(value = 0x367a9c68e61769deL, cost = Cost.PROMPT)
   record Report(int partition, Viewpoint view, long sweep) implements Request<Testimony> {}
 
   /** The answer to a {@link Report}. */
@@ -30,16 +31,16 @@ final class EvidenceCalls {
   record Reported(Evidence evidence, WitnessProgress progress) implements Testimony {}
 
   /** Tells a witness that another has finished first. It stops reading, and forgets the set. */
-  @RequestId(0x7be4c0915ad3f268L)
+  @RequestId(value = 0x7be4c0915ad3f268L, cost = Cost.PROMPT)
   record Excuse(int partition, long sweep) implements Request<Request.Done> {}
 
   /** Asks which of these ids the sweep never condemned, and no other has reclaimed. */
-  @RequestId(0x42266245bddf1bc5L)
+  @RequestId(value = 0x42266245bddf1bc5L, cost = Cost.PROMPT)
   record FindOutsiders(int partition, long position, long sweep, IdSet ids)
       implements Request<Found> {}
 
   /** Asks which of these ids are members of the sweep's set. */
-  @RequestId(0xd4e256e44f275fa2L)
+  @RequestId(value = 0xd4e256e44f275fa2L, cost = Cost.PROMPT)
   record FindMembers(int partition, long position, long sweep, IdSet ids)
       implements Request<Found> {}
 

@@ -5,6 +5,7 @@ import winnow.collector.index.CollectorTuning;
 import winnow.collector.reading.Viewpoint;
 import winnow.model.IdSet;
 import winnow.model.Rank;
+import winnow.model.message.Cost;
 import winnow.model.message.Request;
 import winnow.model.message.RequestId;
 
@@ -13,7 +14,7 @@ public final class SearchCalls {
   private SearchCalls() {}
 
   /** Reads single rows, for {@link Confirm}. */
-  @RequestId(0x80e1dac4938db7e5L)
+  @RequestId(value = 0x80e1dac4938db7e5L, cost = Cost.PACED)
   record Read(int partition, Viewpoint view, Walker walker, IdSet ids)
       implements Request<Sketches> {}
 
@@ -101,7 +102,7 @@ public final class SearchCalls {
    * @param trail from this partition's last reply to the flood, or 0
    * @param fence this partition's share of it, in the first request only
    */
-  @RequestId(0x505b971597f0993eL)
+  @RequestId(value = 0x505b971597f0993eL, cost = Cost.PACED)
   public record Follow(
       int partition,
       Viewpoint view,
@@ -201,7 +202,7 @@ public final class SearchCalls {
   }
 
   /** Asks for some of the orphans that hang from one top of a commit, from an id on. */
-  @RequestId(0x6a4eb5f24d43a7ebL)
+  @RequestId(value = 0x6a4eb5f24d43a7ebL, cost = Cost.PACED)
   record GetGroup(int partition, Viewpoint view, long commit, long top, long from)
       implements Request<Group> {}
 
@@ -214,6 +215,6 @@ public final class SearchCalls {
   record Group(IdSet ids, long next, List<String> searched) {}
 
   /** Drops the trails, and with them the claims, of a sweep that is over. */
-  @RequestId(0xbfdf6ded894c976aL)
+  @RequestId(value = 0xbfdf6ded894c976aL, cost = Cost.PROMPT)
   record Forget(int partition, long sweep) implements Request<Request.Done> {}
 }

@@ -11,6 +11,7 @@ import winnow.collector.reading.Viewpoint;
 import winnow.collector.search.SearchCalls.Walker;
 import winnow.collector.search.chain.ChainService;
 import winnow.model.IdSet;
+import winnow.model.message.Cost;
 import winnow.model.message.Request;
 import winnow.model.message.RequestId;
 import winnow.replica.Replica;
@@ -30,11 +31,11 @@ final class ShortcutService {
 
   private static final long WAIT_MS = 250;
 
-  @RequestId(0x98ad77cad3e26659L)
+  @RequestId(value = 0x98ad77cad3e26659L, cost = Cost.PACED)
   record GetSamples(int partition, Viewpoint view, Walker walker, long from, int every)
       implements Request<Shortcuts.Samples> {}
 
-  @RequestId(0x6c3ad7aa85c2bc39L)
+  @RequestId(value = 0x6c3ad7aa85c2bc39L, cost = Cost.PACED)
   record GetReferrers(int partition, Viewpoint view, Walker walker, IdSet ids)
       implements Request<Shortcuts.Links> {}
 

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.consensus.pace.Rehearsal.Estimate;
+import winnow.model.message.Cost;
 import winnow.model.message.Dispensable;
 import winnow.model.message.Request;
 import winnow.model.message.RequestId;
@@ -75,7 +76,7 @@ public final class LeaderPace {
    * @param leader its position among the members
    */
   @Dispensable
-  @RequestId(0xa45c07e9d3b1f862L)
+  @RequestId(value = 0xa45c07e9d3b1f862L, cost = Cost.PROMPT)
   record Complaint(int leader, long waitMs, long bytes) implements Request<Estimate> {}
 
   /** What this member knows of a term that it leads. */

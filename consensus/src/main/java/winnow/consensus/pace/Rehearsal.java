@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
+import winnow.model.message.Cost;
 import winnow.model.message.Dispensable;
 import winnow.model.message.Request;
 import winnow.model.message.RequestId;
@@ -30,7 +31,7 @@ final class Rehearsal {
   private static final int MOST_BYTES = 256 << 10;
 
   @Dispensable
-  @RequestId(0x3f9b6d21c8e4a705L)
+  @RequestId(value = 0x3f9b6d21c8e4a705L, cost = Cost.PROMPT)
   record Carry(byte[] filler) implements Request<Estimate> {}
 
   record Estimate(long millis) {}

@@ -8,6 +8,7 @@ import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import winnow.model.LedgerMembers;
 import winnow.model.codec.Since;
+import winnow.model.message.Cost;
 import winnow.model.message.Dispensable;
 import winnow.model.message.Request;
 import winnow.model.message.RequestId;
@@ -28,17 +29,17 @@ final class Farewells {
 
   /** A note counts only once it is sealed, so that one which arrives late does no harm. */
   @Since(6)
-  @RequestId(0x71c3e0a95b2d48f6L)
+  @RequestId(value = 0x71c3e0a95b2d48f6L, cost = Cost.PROMPT)
   record Leave(String member, long id, long listVersion, RejoinTerms terms)
       implements Request<Request.Done> {}
 
   @Since(6)
-  @RequestId(0xc92f5a0d13e87b44L)
+  @RequestId(value = 0xc92f5a0d13e87b44L, cost = Cost.PROMPT)
   record Seal(String member, long id, List<String> keepers) implements Request<Request.Done> {}
 
   /** Only the first life that asks is answered. */
   @Dispensable
-  @RequestId(0x2be86d47f09a31c5L)
+  @RequestId(value = 0x2be86d47f09a31c5L, cost = Cost.PROMPT)
   record Claim(String member, long life) implements Request<Farewell> {}
 
   record Farewell(long id, List<String> keepers, RejoinTerms terms) {}

@@ -3,6 +3,7 @@ package winnow.ledger.leader;
 import java.util.List;
 import java.util.function.Supplier;
 import winnow.ledger.CoalescedCall;
+import winnow.model.message.Cost;
 import winnow.model.message.Request;
 import winnow.model.message.RequestId;
 import winnow.replica.Peers;
@@ -24,7 +25,7 @@ public final class LeadershipCheck {
   private static final long PATIENCE_MS = 100;
 
   /** Asks for {@link Consensus#term}. It names the member, so that none is counted twice. */
-  @RequestId(0x1092a49f562b49c7L)
+  @RequestId(value = 0x1092a49f562b49c7L, cost = Cost.PROMPT)
   public record GetTerm(String member) implements Request<Term> {}
 
   public record Term(long term) {}

@@ -9,6 +9,7 @@ import java.util.function.Supplier;
 import winnow.ledger.state.LedgerTable.Head;
 import winnow.model.log.Batch;
 import winnow.model.log.LedgerRecord;
+import winnow.model.message.Cost;
 import winnow.model.message.Request;
 import winnow.model.message.RequestId;
 import winnow.runtime.ClusterVersion;
@@ -31,10 +32,10 @@ final class StateCopy {
   private static final long LEASE_MS = 15_000;
 
   /** The first request of a copy freezes the rows. */
-  @RequestId(0x53bda6547d270304L)
+  @RequestId(value = 0x53bda6547d270304L, cost = Cost.PACED)
   record GetRows(long copy, byte[] from) implements Request<RowPage> {}
 
-  @RequestId(0xd4b26132765906e2L)
+  @RequestId(value = 0xd4b26132765906e2L, cost = Cost.PACED)
   record GetLog(long copy, long after) implements Request<RetainedLog.Page> {}
 
   private record Frozen(LedgerTable source, KeyValues.Snapshot rows, long untilMs) {}

@@ -74,7 +74,7 @@ public final class ActivityCalls {
 
   /** Asks for the newest entries between two TIDs, neither included. */
   @Since(6)
-  @RequestId(0xe5930a7fb1c4682dL)
+  @RequestId(value = 0xe5930a7fb1c4682dL, cost = Cost.QUERY)
   public record Search(long after, long before, Filter filter, int limit, boolean withNotes)
       implements Request<Found> {}
 
@@ -88,6 +88,6 @@ public final class ActivityCalls {
 
   /** Asks about these commits. Those that are not known are left out. */
   @Since(6)
-  @RequestId(0x1b6fd8427ae0c935L)
+  @RequestId(value = 0x1b6fd8427ae0c935L, cost = Cost.QUERY)
   public record Look(IdSet tids) implements Request<Found> {}
 }

@@ -8,11 +8,11 @@ public final class AuditCalls {
   private AuditCalls() {}
 
   /** Starts the audit named by a random number, or asks how it is doing. */
-  @RequestId(0xc7c77701e09ef02bL)
+  @RequestId(value = 0xc7c77701e09ef02bL, cost = Cost.PROMPT)
   public record Poll(long audit) implements Request<Progress> {}
 
   /** Asks whether this collector runs that audit or has its result. It starts nothing. */
-  @RequestId(0x5d1e83b7a94c26f1L)
+  @RequestId(value = 0x5d1e83b7a94c26f1L, cost = Cost.PROMPT)
   public record Find(long audit) implements Request<Found> {}
 
   /** The answer to a {@link Find}. */

@@ -10,11 +10,11 @@ public final class BuildCalls {
   private BuildCalls() {}
 
   /** Unavailable unless the attempt at this marker is under way. */
-  @RequestId(0x6c1f83d94b27e5a1L)
+  @RequestId(value = 0x6c1f83d94b27e5a1L, cost = Cost.PROMPT)
   public record GetBuild(long marker) implements Request<Build> {}
 
   @Since(5)
-  @RequestId(0x2e95b7c04fd1836aL)
+  @RequestId(value = 0x2e95b7c04fd1836aL, cost = Cost.PROMPT)
   public record GetAttempt() implements Request<Attempt> {}
 
   /** The marker is 0 if no attempt is under way. */

@@ -17,7 +17,7 @@ public final class DetachCalls {
 
   private DetachCalls() {}
 
-  @RequestId(0x6d1f0c93b47ae528L)
+  @RequestId(value = 0x6d1f0c93b47ae528L, cost = Cost.PROMPT)
   public record Report(Summary summary) implements Request<Request.Done> {}
 
   /**

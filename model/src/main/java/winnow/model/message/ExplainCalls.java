@@ -13,7 +13,7 @@ public final class ExplainCalls {
   private ExplainCalls() {}
 
   /** Asks about one object, from index copies that have applied the log through {@code need}. */
-  @RequestId(0x9a459ef8c3dc8df9L)
+  @RequestId(value = 0x9a459ef8c3dc8df9L, cost = Cost.READ)
   public record Explain(int partition, long need, long lastCommit, long id)
       implements Request<Explanation> {
     /** For when the log ends with this commit. */
@@ -116,7 +116,7 @@ public final class ExplainCalls {
 
   /** Asks what the approval of a commit would let go. */
   @Since(6)
-  @RequestId(0x4be1d7306a92c5f8L)
+  @RequestId(value = 0x4be1d7306a92c5f8L, cost = Cost.READ)
   public record PlanApproval(int partition, long need, long commit)
       implements Request<ApprovalEffect> {}
 
@@ -132,7 +132,7 @@ public final class ExplainCalls {
   public record ApprovalEffect(long leastObjects, long mostObjects, IdSet keptBy, IdSet stranded) {}
 
   /** Asks for one page of what waits to be reclaimed. */
-  @RequestId(0xe989cb7b33a09ebaL)
+  @RequestId(value = 0xe989cb7b33a09ebaL, cost = Cost.READ)
   public record Preview(int partition, long need, long lastCommit, Selection selection)
       implements Request<Pending> {}
 

@@ -220,7 +220,7 @@ public record Heartbeat(
   public record Counter(String name, long value) {}
 
   /** Asks a node which of its starts this is. */
-  @RequestId(0x5a39aa76eae27ddaL)
+  @RequestId(value = 0x5a39aa76eae27ddaL, cost = Cost.PROMPT)
   public record GetIncarnation() implements Request<Incarnation> {}
 
   public record Incarnation(long value) {}

@@ -11,7 +11,7 @@ public final class LaterWorkCalls {
 
   /** Asks a store which of these objects hold the same body and list as just after a commit. */
   @Since(6)
-  @RequestId(0xfaa3c171759be332L)
+  @RequestId(value = 0xfaa3c171759be332L, cost = Cost.READ)
   public record Compare(int partition, long need, long tid, long[] ids, boolean bodiesHoldIds)
       implements Request<Compared> {
     @Override
@@ -37,7 +37,7 @@ public final class LaterWorkCalls {
    * @param alike for each id, a version that is known to hold what the commit left
    */
   @Since(6)
-  @RequestId(0x1dd3207765b63d6eL)
+  @RequestId(value = 0x1dd3207765b63d6eL, cost = Cost.READ)
   public record GetReplacedBehind(UndoCalls.GetReplaced request, long[] alike)
       implements Request<UndoCalls.Replaced> {
     @Override
@@ -53,7 +53,7 @@ public final class LaterWorkCalls {
 
   /** Asks a copy of the index which of these objects are detached, by the commit {@code judged}. */
   @Since(6)
-  @RequestId(0x96ecbe5c1bd12b82L)
+  @RequestId(value = 0x96ecbe5c1bd12b82L, cost = Cost.QUERY)
   public record GetMarked(int partition, long need, long judged, IdSet ids)
       implements Request<Marked> {}
 
@@ -63,7 +63,7 @@ public final class LaterWorkCalls {
 
   /** Asks the leader which references to these objects the commits after a TID have dropped. */
   @Since(6)
-  @RequestId(0xee8f700d99f2fed8L)
+  @RequestId(value = 0xee8f700d99f2fed8L, cost = Cost.QUERY)
   public record GetLost(long need, long after, IdSet ids) implements Request<Lost> {}
 
   /**

@@ -17,7 +17,7 @@ public final class LedgerCalls {
    *
    * @param from where the copy stood that worked the record out, if one did
    */
-  @RequestId(0x72056c9220b4348bL)
+  @RequestId(value = 0x72056c9220b4348bL, cost = Cost.PROMPT)
   public record Submit(LogRecord record, Position from) implements Request<Outcome> {
     public Submit(LogRecord record) {
       this(record, Position.START);
@@ -25,11 +25,11 @@ public final class LedgerCalls {
   }
 
   /** Appends a Marker, and refuses if the index was not whole there. */
-  @RequestId(0xeff298ab5c06f84cL)
+  @RequestId(value = 0xeff298ab5c06f84cL, cost = Cost.PROMPT)
   public record MarkWholeIndex() implements Request<Outcome> {}
 
   /** Asks where the log ends. The answer covers all that was acknowledged before the question. */
-  @RequestId(0x070a12645cdee5aeL)
+  @RequestId(value = 0x070a12645cdee5aeL, cost = Cost.PROMPT)
   public record GetNewest() implements Request<Newest> {}
 
   /**
@@ -66,7 +66,7 @@ public final class LedgerCalls {
    * Asks whether all that was read at these positions belongs to the database as it is now. Whoever
    * puts several answers together asks this after the last of them.
    */
-  @RequestId(0x202b999b66eb5be5L)
+  @RequestId(value = 0x202b999b66eb5be5L, cost = Cost.PROMPT)
   public record Verify(List<Position> positions) implements Request<Continuity> {}
 
   /** The answer to a {@link Verify}. */
@@ -80,7 +80,7 @@ public final class LedgerCalls {
   }
 
   /** Asks where the log ended when its clock showed this, or where it ends now if that is later. */
-  @RequestId(0x0aeffeaff9943b9cL)
+  @RequestId(value = 0x0aeffeaff9943b9cL, cost = Cost.PROMPT)
   public record GetMoment(long clockMs) implements Request<Moment> {
     public static final GetMoment NOW = new GetMoment(Long.MAX_VALUE);
   }
@@ -91,7 +91,7 @@ public final class LedgerCalls {
   public record Moment(long position, long clockMs) {}
 
   /** Asks how long ago the log passed this TID, on its own clock. */
-  @RequestId(0xeefa05875e4ce406L)
+  @RequestId(value = 0xeefa05875e4ce406L, cost = Cost.PROMPT)
   public record GetAge(long tid) implements Request<Age> {}
 
   /** It may be up to a tenth too low or, if it is not {@code known}, any amount. */
@@ -99,20 +99,20 @@ public final class LedgerCalls {
 
   /** Asks how many open prepared transactions this leader has spared members of a set for. */
   @Since(5)
-  @RequestId(0x3d8a61f7c20b94e5L)
+  @RequestId(value = 0x3d8a61f7c20b94e5L, cost = Cost.PROMPT)
   public record CountKeepers(long sweep) implements Request<Keepers> {}
 
   public record Keepers(int transactions) {}
 
   /** Asks how much is left of the windows that began at these TIDs. */
-  @RequestId(0x69b606e465ac1e0fL)
+  @RequestId(value = 0x69b606e465ac1e0fL, cost = Cost.READ)
   public record GetWindows(long[] tids) implements Request<Windows> {}
 
   /** In the order of the question. Holds are not counted. */
   public record Windows(long[] leftMs) {}
 
   /** A node's own heartbeat, or those that a relay has gathered. The first one joins a node. */
-  @RequestId(0x070feee0421ca942L)
+  @RequestId(value = 0x070feee0421ca942L, cost = Cost.PROMPT)
   public record Heartbeats(List<String> counterNames, List<PackedHeartbeat> packed)
       implements Request<Request.Done> {
     public static Heartbeats of(List<Heartbeat> beats) {

@@ -23,7 +23,7 @@ public final class LimitCalls {
   private LimitCalls() {}
 
   /** The answer leaves out the questions if the terms are still of {@code knownVersion}. */
-  @RequestId(0xcaf83826337aba72L)
+  @RequestId(value = 0xcaf83826337aba72L, cost = Cost.PROMPT)
   public record GetTerms(long knownVersion) implements Request<Terms> {
     @Override
     public boolean hasLongReply() {
@@ -32,7 +32,7 @@ public final class LimitCalls {
   }
 
   /** Answered once the record has committed. */
-  @RequestId(0x4acfe81022926a73L)
+  @RequestId(value = 0x4acfe81022926a73L, cost = Cost.PROMPT)
   public record Ask(LedgerRecord.AskApproval record) implements Request<Request.Done> {}
 
   /**

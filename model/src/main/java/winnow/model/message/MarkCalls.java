@@ -16,11 +16,11 @@ public final class MarkCalls {
    * @param need the answer covers the verdicts through this TID
    */
   @Since(5)
-  @RequestId(0x9d41c6f27be3085aL)
+  @RequestId(value = 0x9d41c6f27be3085aL, cost = Cost.READ)
   public record GetMarks(long need, Place from, long oldest) implements Request<Page> {}
 
   @Since(5)
-  @RequestId(0xc81e47a9306bd5f2L)
+  @RequestId(value = 0xc81e47a9306bd5f2L, cost = Cost.PROMPT)
   public record GetGap() implements Request<Gap> {}
 
   /** The ledger lacks the marks of the commits through this TID, or of none if it is 0. */

@@ -23,7 +23,7 @@ public sealed interface Order {
    * @param ownTicket whether the caller brought the ticket. If not, its repeats have other nonces
    * @param author the name of the caller's token, or empty
    */
-  @RequestId(0xbc37a01569eff9d8L)
+  @RequestId(value = 0xbc37a01569eff9d8L, cost = Cost.PROMPT)
   record Give(Ticket ticket, boolean ownTicket, Order order, @Since(6) String author)
       implements Request<Answer> {
     public Give(Ticket ticket, boolean ownTicket, Order order) {

@@ -12,7 +12,7 @@ public final class ReachCalls {
   public static final long PAUSE_MS = 1_000;
 
   /** Tells the leader that every partition answered after its clock showed this, which may be 0. */
-  @RequestId(0x7697b848d5bdaa1dL)
+  @RequestId(value = 0x7697b848d5bdaa1dL, cost = Cost.PROMPT)
   public record Report(long reachedAfterMs) implements Request<Reading> {}
 
   /** The log's clock, and how soon the leader wants the next try. */

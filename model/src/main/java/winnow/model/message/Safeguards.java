@@ -11,7 +11,7 @@ public record Safeguards(long graceMs, String sweepLimit) {
   public static final String DEFAULT_LIMIT = "default";
 
   /** Asks the ledger's leader. */
-  @RequestId(0x3c9d51e7a80b64f2L)
+  @RequestId(value = 0x3c9d51e7a80b64f2L, cost = Cost.PROMPT)
   public record Get() implements Request<Safeguards> {}
 
   public boolean hasOwnLimit() {

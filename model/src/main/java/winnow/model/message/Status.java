@@ -126,7 +126,7 @@ public record Status(
   }
 
   /** Asks the ledger's leader. */
-  @RequestId(0x57b5c48984f7b81eL)
+  @RequestId(value = 0x57b5c48984f7b81eL, cost = Cost.READ)
   public record Get() implements Request<Status> {
     @Override
     public boolean hasLongReply() {

@@ -48,7 +48,7 @@ public final class StoreCalls {
    *
    * @param whole false leaves out references and bodies
    */
-  @RequestId(0xabc1881ada3a4d3bL)
+  @RequestId(value = 0xabc1881ada3a4d3bL, cost = Cost.READ)
   public record Read(int partition, long need, long at, long[] ids, long maxBytes, boolean whole)
       implements Request<ReadResult> {
     public Read(int partition, long need, long at, long[] ids, long maxBytes) {
@@ -70,7 +70,7 @@ public final class StoreCalls {
    * Reads as many of the objects as fit in its {@code maxBytes}. It leaves out any that is not
    * present or has more than {@code largest} bytes.
    */
-  @RequestId(0xe9462de3d507d7c5L)
+  @RequestId(value = 0xe9462de3d507d7c5L, cost = Cost.READ)
   public record ReadWhatFits(Read read, long largest) implements Request<ReadResult> {
     @Override
     public int partition() {
@@ -89,7 +89,7 @@ public final class StoreCalls {
   }
 
   /** Reads whatever the copy has by now, and asks how far it has come. */
-  @RequestId(0xfa4787e5f223b2fbL)
+  @RequestId(value = 0xfa4787e5f223b2fbL, cost = Cost.READ)
   public record ReadNewest(Read read) implements Request<NewestRead> {
     @Override
     public int partition() {
@@ -132,7 +132,7 @@ public final class StoreCalls {
    * Asks for the newest state of objects, to validate commits. Only {@code withRefs} get
    * references, and only if they have the {@code versions} that the commit expects.
    */
-  @RequestId(0x0e2e69453e7b650bL)
+  @RequestId(value = 0x0e2e69453e7b650bL, cost = Cost.READ)
   public record Inspect(
       int partition, long need, long[] withRefs, long[] versions, long[] withoutRefs, long maxRefs)
       implements Request<Inspected> {
@@ -156,7 +156,7 @@ public final class StoreCalls {
    *
    * @param maxBytes of bodies
    */
-  @RequestId(0xd09fdefea30a398cL)
+  @RequestId(value = 0xd09fdefea30a398cL, cost = Cost.READ)
   public record TryEdits(int partition, long need, List<Api.Edit> edits, long maxBytes)
       implements Request<Tried> {
     @Override
@@ -197,14 +197,14 @@ public final class StoreCalls {
   }
 
   /** Asks for one version's body, for a copy whose own is damaged. */
-  @RequestId(0xe287cbc8fbc063c7L)
+  @RequestId(value = 0xe287cbc8fbc063c7L, cost = Cost.REPAIR)
   public record FetchBody(int partition, long id, long version) implements Request<Fetched> {}
 
   /** The body as that copy has it, unchecked. {@code freed} says that it has let the version go. */
   public record Fetched(boolean freed, byte[] body) {}
 
   /** Lists the readable versions below {@code before}, as the snapshot {@code at} knows them. */
-  @RequestId(0x67412c8d662cb240L)
+  @RequestId(value = 0x67412c8d662cb240L, cost = Cost.QUERY)
   public record ListVersions(int partition, long need, long at, long id, long before, int limit)
       implements Request<Versions> {
     @Override

@@ -9,7 +9,7 @@ import winnow.model.log.SweepRecord;
  *
  * @param sweep a random number that names the sweep
  */
-@RequestId(0xa6c917180a102402L)
+@RequestId(value = 0xa6c917180a102402L, cost = Cost.PROMPT)
 public record SweepStep(long sweep, Step step) implements Request<Outcome> {
   /** A set that is still being condemned is ended if its sweep sends nothing for this long. */
   public static final long LEASE_MS = 10_000;

@@ -11,7 +11,7 @@ public final class TokenCalls {
 
   /** The answer covers every change that was acknowledged before the question. */
   @Since(6)
-  @RequestId(0x7c21e94b05d8a3f6L)
+  @RequestId(value = 0x7c21e94b05d8a3f6L, cost = Cost.PROMPT)
   public record GetChanges(long after) implements Request<Changes> {}
 
   /**

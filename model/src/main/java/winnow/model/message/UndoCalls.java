@@ -15,7 +15,7 @@ public final class UndoCalls {
   private UndoCalls() {}
 
   /** Asks the ledger's leader which objects a commit wrote. */
-  @RequestId(0x8ad8232cf858288cL)
+  @RequestId(value = 0x8ad8232cf858288cL, cost = Cost.QUERY)
   public record GetWritten(long need, long tid) implements Request<Written> {}
 
   /**
@@ -34,7 +34,7 @@ public final class UndoCalls {
    * A store of release 0.4.0 asks the leader which of these commits' replaced versions must outlast
    * the window.
    */
-  @RequestId(0xec3425819cb7286fL)
+  @RequestId(value = 0xec3425819cb7286fL, cost = Cost.READ)
   public record GetKept(long need, long[] tids) implements Request<Kept> {}
 
   /**
@@ -49,7 +49,7 @@ public final class UndoCalls {
    *
    * @param whole whether to give bodies and whole lists, or only what was dropped
    */
-  @RequestId(0xf6173c0412b44c2cL)
+  @RequestId(value = 0xf6173c0412b44c2cL, cost = Cost.READ)
   public record GetReplaced(
       int partition, long need, long tid, long[] ids, boolean whole, long maxBytes)
       implements Request<Replaced> {
@@ -90,7 +90,7 @@ public final class UndoCalls {
 
   /** Asks the leader which of these references the commits after a TID may have dropped. */
   @Since(5)
-  @RequestId(0x6d1c93b7a52e48f1L)
+  @RequestId(value = 0x6d1c93b7a52e48f1L, cost = Cost.QUERY)
   public record GetDrops(long need, long after, ReferenceSet references)
       implements Request<Drops> {}
 
@@ -106,14 +106,14 @@ public final class UndoCalls {
 
   /** Asks the leader where a commit put those of these objects that it dropped elsewhere. */
   @Since(5)
-  @RequestId(0x3f8e51c7d49ab206L)
+  @RequestId(value = 0x3f8e51c7d49ab206L, cost = Cost.QUERY)
   public record GetMoves(long tid, long[] ids) implements Request<ReferenceSet> {}
 
   /**
    * Asks the leader for a TID after which it knows every drop, and no orphan has been reclaimed.
    */
   @Since(5)
-  @RequestId(0x71b4d0e92c6f38a5L)
+  @RequestId(value = 0x71b4d0e92c6f38a5L, cost = Cost.PROMPT)
   public record GetReclaimedThrough(long need) implements Request<ReclaimedThrough> {}
 
   @Since(5)
@@ -121,7 +121,7 @@ public final class UndoCalls {
 
   /** Asks the leader what a commit dropped, once the stores have let its versions go. */
   @Since(5)
-  @RequestId(0x5a92c7e41d0b836fL)
+  @RequestId(value = 0x5a92c7e41d0b836fL, cost = Cost.QUERY)
   public record GetDropped(long tid, long maxBytes) implements Request<Dropped> {}
 
   /**
@@ -140,7 +140,7 @@ public final class UndoCalls {
    * @param most how many ids each set in the answer may have
    */
   @Since(6)
-  @RequestId(0xeb2f0a897c14e847L)
+  @RequestId(value = 0xeb2f0a897c14e847L, cost = Cost.QUERY)
   public record GetOrphans(int partition, long need, long judged, long commit, int most)
       implements Request<Orphans> {}
 
@@ -149,7 +149,7 @@ public final class UndoCalls {
   public record Orphans(IdSet ids, IdSet tops, long count) {}
 
   /** Has the leader log that bodies hold ids, unless it has. With false, it only asks. */
-  @RequestId(0x4a6b7fc1ee84af5dL)
+  @RequestId(value = 0x4a6b7fc1ee84af5dL, cost = Cost.PROMPT)
   public record Declare(boolean bodiesHoldIds) implements Request<Declared> {}
 
   /** The TID of that record, or 0 if there is none. */

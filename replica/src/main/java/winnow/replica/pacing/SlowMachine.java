@@ -8,6 +8,7 @@ import org.slf4j.LoggerFactory;
 import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.model.codec.Since;
+import winnow.model.message.Cost;
 import winnow.model.message.Request;
 import winnow.model.message.RequestId;
 import winnow.runtime.Gauge;
@@ -31,7 +32,7 @@ public final class SlowMachine {
   private static final long ASK_MS = 3_000;
 
   @Since(5)
-  @RequestId(0x7b3e91d4a60c58f2L)
+  @RequestId(value = 0x7b3e91d4a60c58f2L, cost = Cost.PROMPT)
   record Ask() implements Request<Answer> {}
 
   record Answer(boolean slow) {}

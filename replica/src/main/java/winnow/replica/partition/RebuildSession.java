@@ -11,6 +11,7 @@ import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.Role;
 import winnow.model.Topology;
+import winnow.model.message.Cost;
 import winnow.model.message.Request;
 import winnow.model.message.RequestId;
 import winnow.replica.MemoryUse;
@@ -49,7 +50,7 @@ final class RebuildSession {
 
   private static final long NOT_WORKING = Long.MAX_VALUE;
 
-  @RequestId(0x696c4688bbf14287L)
+  @RequestId(value = 0x696c4688bbf14287L, cost = Cost.PACED)
   record GetStart(int partition, long marker, long from) implements Request<Start> {}
 
   /** The checkpoint's bookmark, and some of its reclaimed ids; none once they are all sent. */

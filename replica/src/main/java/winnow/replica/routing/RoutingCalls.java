@@ -5,6 +5,7 @@ import winnow.model.Position;
 import winnow.model.Topology;
 import winnow.model.TopologyChange;
 import winnow.model.codec.Since;
+import winnow.model.message.Cost;
 import winnow.model.message.Request;
 import winnow.model.message.RequestId;
 
@@ -16,33 +17,33 @@ public final class RoutingCalls {
   private RoutingCalls() {}
 
   /** A ledger member answers as soon as it leads, and is unavailable if it does not in time. */
-  @RequestId(0xeaf572118fa3c630L)
+  @RequestId(value = 0xeaf572118fa3c630L, cost = Cost.PROMPT)
   public record AwaitLeading() implements Request<Request.Done> {}
 
   /** Ledger members and relays answer as soon as they know a topology newer than this one. */
-  @RequestId(0x02afea575f38d3f0L)
+  @RequestId(value = 0x02afea575f38d3f0L, cost = Cost.PROMPT)
   public record AwaitTopology(long version) implements Request<Topology> {}
 
   /** The same, for one that has the topology of this position. The answer is usually small. */
-  @RequestId(0x91c5e7a3d04b6f28L)
+  @RequestId(value = 0x91c5e7a3d04b6f28L, cost = Cost.PROMPT)
   public record AwaitChange(Position known) implements Request<TopologyChange> {}
 
   /** Asks a node who it is. */
-  @RequestId(0x6ea543fda15a42a2L)
+  @RequestId(value = 0x6ea543fda15a42a2L, cost = Cost.PROMPT)
   public record Identify() implements Request<Member> {}
 
   /** Asks a node how far its copy got, whether or not it serves. */
-  @RequestId(0xdeb06d56a5be07f1L)
+  @RequestId(value = 0xdeb06d56a5be07f1L, cost = Cost.PROMPT)
   public record Locate(int partition) implements Request<Location> {}
 
   public record Location(Position position) {}
 
   /** Asks a copy how it is doing. Only one that is serving answers. */
-  @RequestId(0xb4f669151cf41f66L)
+  @RequestId(value = 0xb4f669151cf41f66L, cost = Cost.PROMPT)
   public record Probe(int partition) implements Request<Standing> {}
 
   /** Asks a copy that serves which others do on the same loop, and in the same history. */
-  @RequestId(0x3d7f20b9c6e1845aL)
+  @RequestId(value = 0x3d7f20b9c6e1845aL, cost = Cost.PROMPT)
   public record ProbeLane(int partition) implements Request<Serving> {}
 
   /** {@code partitions} includes the one that was asked. */

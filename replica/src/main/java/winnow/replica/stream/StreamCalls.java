@@ -4,6 +4,7 @@ import java.util.List;
 import winnow.model.Position;
 import winnow.model.Role;
 import winnow.model.codec.Tag;
+import winnow.model.message.Cost;
 import winnow.model.message.Request;
 import winnow.model.message.RequestId;
 
@@ -31,7 +32,7 @@ public final class StreamCalls {
    * @param eager whether to answer as soon as the log moves, even with nothing for these partitions
    * @param positions for each of {@code partitions}
    */
-  @RequestId(0xc27314648a6e3d58L)
+  @RequestId(value = 0xc27314648a6e3d58L, cost = Cost.PROMPT)
   public record Pull(
       Role audience, long id, boolean eager, int[] partitions, List<Position> positions)
       implements Request<Answer> {
@@ -50,7 +51,7 @@ public final class StreamCalls {
   }
 
   /** Makes a pull that is being held eager. Unavailable if no such pull is held. */
-  @RequestId(0x3513d5b5e0f76273L)
+  @RequestId(value = 0x3513d5b5e0f76273L, cost = Cost.PROMPT)
   public record Hurry(Role audience, long id) implements Request<Request.Done> {
     @Override
     public int partition() {
@@ -62,7 +63,7 @@ public final class StreamCalls {
    * Asks which partitions have a share of the commits after one TID and through another.
    * Unavailable unless the feed's tail has all of those, and the asker's position too.
    */
-  @RequestId(0xe46a1d8b27f39c05L)
+  @RequestId(value = 0xe46a1d8b27f39c05L, cost = Cost.PROMPT)
   public record GetWritten(Role audience, Position asker, long after, long through)
       implements Request<Written> {
     @Override
@@ -75,7 +76,7 @@ public final class StreamCalls {
   public record Written(int[] partitions) {}
 
   /** Asks a ledger member where its log ends. */
-  @RequestId(0xbad0fc0649e1577eL)
+  @RequestId(value = 0xbad0fc0649e1577eL, cost = Cost.PROMPT)
   public record GetHead() implements Request<Head> {}
 
   public record Head(Position position) {}

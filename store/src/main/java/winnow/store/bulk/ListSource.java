@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import winnow.model.Position;
 import winnow.model.log.DroppedLinks;
+import winnow.model.message.Cost;
 import winnow.model.message.Request;
 import winnow.model.message.RequestId;
 import winnow.replica.MemoryUse;
@@ -19,7 +20,7 @@ public record ListSource(Replica replica, Contents contents) {
   static final long NEWEST = 0;
 
   /** Asks a copy that has reached {@code need} for the version of each id that a TID replaced. */
-  @RequestId(0x515bbd42480e238bL)
+  @RequestId(value = 0x515bbd42480e238bL, cost = Cost.READ)
   public record GetLists(int partition, long need, long[] ids, long[] replacedAt)
       implements Request<Lists> {}
 

@@ -13,6 +13,7 @@ import winnow.collector.search.Anchor;
 import winnow.collector.search.SearchCalls.Along;
 import winnow.model.IdSet;
 import winnow.model.Ids;
+import winnow.model.message.Cost;
 import winnow.model.message.Request;
 import winnow.model.message.RequestId;
 import winnow.replica.Replica;
@@ -29,7 +30,7 @@ public final class ChainService {
   static final long NONE = -1;
 
   /** Lists the sampled links of a few blocks. */
-  @RequestId(0x0834a0eb06818f84L)
+  @RequestId(value = 0x0834a0eb06818f84L, cost = Cost.PACED)
   record Sample(int partition, Viewpoint view, Along along, long from) implements Request<Listed> {}
 
   /**
@@ -37,7 +38,7 @@ public final class ChainService {
    */
   record Listed(IdSet links, IdSet oneWay, long next) {}
 
-  @RequestId(0xe5509fea8bdf54d5L)
+  @RequestId(value = 0xe5509fea8bdf54d5L, cost = Cost.PACED)
   record Step(int partition, Viewpoint view, Along along, IdSet ids) implements Request<Above> {}
 
   /**

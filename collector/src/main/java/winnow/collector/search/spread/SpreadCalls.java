@@ -4,6 +4,7 @@ import java.util.List;
 import winnow.collector.search.SearchCalls.Followed;
 import winnow.collector.search.chain.ChainSampler;
 import winnow.model.IdSet;
+import winnow.model.message.Cost;
 import winnow.model.message.Request;
 import winnow.model.message.RequestId;
 
@@ -17,13 +18,13 @@ final class SpreadCalls {
   private SpreadCalls() {}
 
   /** Looks for floods that an earlier sweep has left. {@code run} is the asker's. */
-  @RequestId(0x5bea9ba4ffa5b38eL)
+  @RequestId(value = 0x5bea9ba4ffa5b38eL, cost = Cost.PACED)
   record Find(int partition, Plan.Name name, long run) implements Request<Found> {}
 
   record Found(List<Plan> plans) {}
 
   /** Makes a worker, which will not visit the objects that are known to be {@code dead}. */
-  @RequestId(0x4301538f55c9acb2L)
+  @RequestId(value = 0x4301538f55c9acb2L, cost = Cost.PACED)
   record Enlist(int partition, IdSet dead) implements Request<Enlisted> {}
 
   record Enlisted(long worker) {}
@@ -34,7 +35,7 @@ final class SpreadCalls {
    * @param mostWaiting the greatest {@link Report#waiting} of the poll before
    * @param surveys whether the flood has turned out to be on a long chain
    */
-  @RequestId(0x37dd6c96e1b1c0c5L)
+  @RequestId(value = 0x37dd6c96e1b1c0c5L, cost = Cost.PACED)
   record Poll(int partition, long worker, List<Plan> plan, long mostWaiting, boolean surveys)
       implements Request<Report> {}
 
@@ -81,7 +82,7 @@ final class SpreadCalls {
   }
 
   /** Ids of the receiver's partitions. The sets mean what they do in {@link Followed}. */
-  @RequestId(0x30c8227e636f0bbfL)
+  @RequestId(value = 0x30c8227e636f0bbfL, cost = Cost.PACED)
   record Deliver(int partition, long worker, long depth, IdSet leads, IdSet ids, IdSet aside)
       implements Request<Request.Done> {}
 
@@ -95,7 +96,7 @@ final class SpreadCalls {
   }
 
   /** Reads one of the sets from an id on. */
-  @RequestId(0xde9442539f46ea92L)
+  @RequestId(value = 0xde9442539f46ea92L, cost = Cost.PACED)
   record Fetch(int partition, long worker, Part part, long from) implements Request<Page> {
     static Fetch nothing(Plan.Contact worker) {
       return new Fetch(worker.host(), worker.id(), Part.PRESUMED, Long.MAX_VALUE);
@@ -106,7 +107,7 @@ final class SpreadCalls {
   record Page(long changes, IdSet ids, boolean last, long[] shared, long due) {}
 
   /** Rests the worker if it still serves this sweep, and drops it unless it may be of use. */
-  @RequestId(0x3065a20d18398d23L)
+  @RequestId(value = 0x3065a20d18398d23L, cost = Cost.PROMPT)
   record Dismiss(int partition, long worker, long sweep, boolean keepMarks)
       implements Request<Request.Done> {}
 }

@@ -8,6 +8,7 @@ import java.util.OptionalLong;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import winnow.model.message.Cost;
 import winnow.model.message.Dispensable;
 import winnow.model.message.Request;
 import winnow.model.message.RequestId;
@@ -31,7 +32,7 @@ public final class MemberClocks {
   private static final long WARN_EVERY_GAINED_MS = 10_000;
 
   @Dispensable
-  @RequestId(0x6e1c84b95d27f30aL)
+  @RequestId(value = 0x6e1c84b95d27f30aL, cost = Cost.PROMPT)
   record Read() implements Request<Reading> {}
 
   /** Only readings with the same {@code origin} can be compared. */
