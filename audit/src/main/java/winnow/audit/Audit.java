@@ -49,8 +49,7 @@ final class Audit {
               new CheckpointHolders(loop, network, topology, marker, tuning, _ -> true),
               Comparison.Depth.VERDICTS);
       Verdicts verdicts = comparison.verdicts();
-      Mark mark =
-          new Mark(loop, newRun(marker, marker, 0), markers(comparison.soundStores()), tuning);
+      Mark mark = new Mark(loop, newRun(marker, marker, 0), comparison.soundStores(), tuning);
       long reachable = mark.from(IdSet.of(Ids.ROOT));
       IdSet unjudged = mark.listFrom(verdicts.mayBeCutOff());
       IdSet unreachable = mark.listFrom(comparison.covered());
@@ -121,14 +120,7 @@ final class Audit {
     var auditCopies =
         new CheckpointHolders(loop, network, cluster.topology(), marker, tuning, _ -> false);
     List<List<Witness>> stores = auditCopies.perPartition(it -> auditCopies.copies(Role.STORE, it));
-    return new Mark(loop, newRun(marker, asOf, takeovers), markers(stores), tuning.forBuild());
-  }
-
-  /** A store of release 0.4.0 cannot help another copy to begin again. */
-  private List<List<Witness>> markers(List<List<Witness>> stores) {
-    return cluster.topology().clusterVersion() >= 6
-        ? stores
-        : stores.stream().map(copies -> copies.subList(0, 1)).toList();
+    return new Mark(loop, newRun(marker, asOf, takeovers), stores, tuning.forBuild());
   }
 
   private Calls.Run newRun(long marker, long asOf, int takeovers) {

@@ -30,7 +30,7 @@ final class CheckpointHolders {
 
   private final Loop loop;
   private final long marker;
-  private final boolean isFinalized;
+
   private final AuditTuning tuning;
   private final List<List<Witness>> stores;
   private final List<List<Witness>> indexes;
@@ -50,7 +50,7 @@ final class CheckpointHolders {
     this.tuning = tuning;
     this.loop = loop;
     this.marker = marker;
-    isFinalized = topology.clusterVersion() >= 6;
+
     stores = gather(network, topology, Role.STORE, _ -> true);
     indexes = gather(network, topology, Role.COLLECTOR, withIndex);
   }
@@ -65,11 +65,6 @@ final class CheckpointHolders {
 
   int partitions() {
     return stores.size();
-  }
-
-  /** Whether the stores know the requests of cluster version 6. */
-  boolean isFinalized() {
-    return isFinalized;
   }
 
   /** The partition's copies that have not failed. Each partition begins with another node's. */

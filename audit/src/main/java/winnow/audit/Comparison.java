@@ -191,9 +191,7 @@ final class Comparison {
     long contents = 0;
     for (long from = 0; from != Slices.END; ) {
       Calls.StoreSums slice =
-          copy.ask(
-              new Calls.SumStore(
-                  copy.partition(), auditCopies.marker(), from, auditCopies.isFinalized()));
+          copy.ask(new Calls.SumStore(copy.partition(), auditCopies.marker(), from, true));
       contents += slice.contents();
       from = slice.next();
     }

@@ -29,14 +29,13 @@ import winnow.replica.Cluster;
  * judged, since those may have linked their orphans and detached them again.
  *
  * <p>It holds the questions, and as many of the newest other commits as the build's last verdict
- * has room for. The rest are the {@link Overflow}. Before cluster version 6 they are forgotten.
+ * has room for. The rest are the {@link Overflow}.
  */
 final class FormerMarks {
   private final Cluster cluster;
   private final BuildCalls.Build build;
   private final LimitCalls.Terms terms;
 
-  private final boolean mayOverflow;
   private final IdSet unlisted;
   private final IdSet kept = new IdSet();
   private final DetachBatch batch;
@@ -60,7 +59,6 @@ final class FormerMarks {
     this.build = build;
     this.terms = terms;
 
-    mayOverflow = cluster.topology().clusterVersion() >= 6;
     batch = new DetachBatch(tuning, cluster.topology().partitions());
     overflow = new Overflow(cluster, tuning, build.marker());
     unlisted = garbage.copy();
@@ -149,7 +147,7 @@ final class FormerMarks {
       batch.open(part);
     }
     boolean fits = batch.hasRoomFor(size);
-    boolean keeps = batch.has(size.commit()) || (mayKeep(part) && (fits || mayOverflow));
+    boolean keeps = batch.has(size.commit()) || mayKeep(part);
     for (Orphans group : part.groups()) {
       IdSet ids = group.ids().and(unlisted);
       if (ids.isEmpty()) {

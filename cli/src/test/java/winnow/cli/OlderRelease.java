@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 record OlderRelease(Path sources) {
   static final String V_0_3_0 = "e2d49607";
   static final String V_0_4_0 = "42a5cac3";
+  static final String V_0_5_0 = "ec9a704a";
 
   /** All tests share one copy, so that each release is built once. */
   static OlderRelease of(String commit) throws IOException, InterruptedException {

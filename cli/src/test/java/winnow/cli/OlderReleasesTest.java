@@ -44,6 +44,10 @@ import winnow.v1.StoredObject;
  */
 @Timeout(value = 15, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class OlderReleasesTest {
+  private static final String[] SMALLEST = {
+    "--ledgers=1", "--stores=1", "--collectors=1", "--gateways=1"
+  };
+
   @TempDir Path folder;
 
   @ParameterizedTest
@@ -52,7 +56,8 @@ class OlderReleasesTest {
     "fd991a4, fd991a4.zip, reads only format 1",
     "fa252377, 0.2.0.zip, reads only formats 1 to 2",
     "e2d49607, 0.3.0.zip, this program is too old",
-    "42a5cac3, 0.4.0.zip, this program is too old"
+    "42a5cac3, 0.4.0.zip, this program is too old",
+    "ec9a704a, 0.5.0.zip, this program is too old"
   })
   void anUpgradedFolderIsRefusedUntouched(String commit, String fixture, String reason)
       throws Exception {
@@ -99,13 +104,15 @@ class OlderReleasesTest {
 
   @Test
   void theLastReleaseCanUseItsBackupUntilTheUpgradeIsFinalized() throws Exception {
-    OlderRelease last = OlderRelease.of(OlderRelease.V_0_4_0);
+    OlderRelease last = OlderRelease.of(OlderRelease.V_0_5_0);
     Path dir = Files.createDirectory(folder.resolve("cluster"));
-    Fixture.unpack(Fixture.FOLDER.resolve("0.4.0.zip"), dir);
-    Path backup = dir.resolve(Fixture.BACKUP);
+    last.up(dir, SMALLEST);
+    Path backup = folder.resolve("backup");
     Object[] backUp = {"backup", "--once", "--dir", dir, "--to", backup, "--base-every", "1s"};
-    LocalCluster local = LocalCluster.up(dir, TestCluster.smallest());
+    LocalCluster local = LocalCluster.open(dir);
     try (TestCluster cluster = TestCluster.in(dir)) {
+      last.run(backUp).succeeded();
+      assertThat(command("upgrade", "--dir", dir, "--timeout=2m").exitCode()).isZero();
       WinnowClient client = cluster.client();
       long list = publish(client, 100);
       long tid = 0;
@@ -126,6 +133,27 @@ class OlderReleasesTest {
       assertThat(last.run("restore", "--check", "--from", backup).output())
           .contains("is sound for", "as of TID " + tid);
 
+      assertThat(command("upgrade", "--finalize", "--dir", dir, "--timeout=2m").err()).isEmpty();
+      tid = client.update(edit -> edit.unlink(list, 0));
+      assertThat(command(backUp).err()).isEmpty();
+      assertThat(command("restore", "--check", "--from", backup).out())
+          .contains("as of TID " + tid);
+    } finally {
+      local.down();
+    }
+  }
+
+  @Test
+  void aBackupInAnOlderFormatGoesOnInTheNewest() throws Exception {
+    Path dir = Files.createDirectory(folder.resolve("cluster"));
+    Fixture.unpack(Fixture.FOLDER.resolve("0.4.0.zip"), dir);
+    Path backup = dir.resolve(Fixture.BACKUP);
+    assertThat(Catalog.isOld(BackupFiles.in(backup))).isTrue();
+    LocalCluster local = LocalCluster.up(dir, TestCluster.smallest());
+    try (TestCluster cluster = TestCluster.in(dir)) {
+      WinnowClient client = cluster.client();
+      long list = publish(client, 100);
+      long tid;
       Stretch.Start oldest = Catalog.read(backup).stretches().getFirst().start();
       var brief = new Backup.Retention(Duration.ofSeconds(1), Duration.ofDays(1));
       try (DirectClient visit = cluster.visit();
@@ -133,17 +161,36 @@ class OlderReleasesTest {
         await(
             "the first base has expired",
             () -> !running.catalog().stretches().getFirst().start().equals(oldest));
-        BackedUpCluster.catchUp(running);
-        assertThat(Catalog.isOld(BackupFiles.in(backup))).isTrue();
-        assertThat(command("upgrade", "--finalize", "--dir", dir, "--timeout=2m").err()).isEmpty();
         await("it changes its format", () -> !Catalog.isOld(BackupFiles.in(backup)));
-        tid = client.update(edit -> edit.unlink(list, 0));
+        tid = client.update(edit -> edit.link(list, 0));
         BackedUpCluster.catchUp(running);
       }
       assertThat(command("restore", "--check", "--from", backup).out())
           .contains("as of TID " + tid);
-      assertThat(last.run("restore", "--check", "--from", backup).output())
+      OlderRelease older = OlderRelease.of(OlderRelease.V_0_4_0);
+      assertThat(older.run("restore", "--check", "--from", backup).output())
           .contains("has format 5");
+    } finally {
+      local.down();
+    }
+  }
+
+  @Test
+  void aClusterOfTheReleaseBeforeTheLastNeedsAStop() throws Exception {
+    Path dir = folder.resolve("cluster");
+    OlderRelease older = OlderRelease.of(OlderRelease.V_0_4_0);
+    older.up(dir, SMALLEST);
+    LocalCluster local = LocalCluster.open(dir);
+    try (TestCluster cluster = TestCluster.in(dir)) {
+      long top = publish(cluster.client(), 1);
+      assertRollingIsRefused(local);
+
+      local.down();
+      local.up();
+
+      assertThat(cluster.client().status().getClusterVersion()).isEqualTo(Codec.PREVIOUS_SCHEMA);
+      assertThat(cluster.client().read(top).getRefsCount()).isOne();
+      assertThat(VersionFile.isRecent(local.folder("ledger-1"))).isTrue();
     } finally {
       local.down();
     }
@@ -152,8 +199,7 @@ class OlderReleasesTest {
   @Test
   void aClusterThatWasNeverFinalizedNeedsAStopAndKeepsWhatAwaitsApproval() throws Exception {
     Path dir = folder.resolve("cluster");
-    OlderRelease.of(OlderRelease.V_0_3_0)
-        .up(dir, "--ledgers=1", "--stores=1", "--collectors=1", "--gateways=1");
+    OlderRelease.of(OlderRelease.V_0_3_0).up(dir, SMALLEST);
     OlderRelease last = OlderRelease.of(OlderRelease.V_0_4_0);
     LocalCluster local = LocalCluster.open(dir);
     try (TestCluster cluster = TestCluster.in(dir)) {
@@ -205,7 +251,7 @@ class OlderReleasesTest {
 
     assertThat(contents(local.dir(), List.of("collector-1"))).isEqualTo(before);
     assertThat(local.process("store-1").orElseThrow().pid()).isEqualTo(store);
-    assertThat(VersionFile.isIn(local.folder("ledger-1"))).isFalse();
+    assertThat(VersionFile.isRecent(local.folder("ledger-1"))).isFalse();
   }
 
   /** Returns an object under the root that has a folder of documents. */

@@ -54,7 +54,7 @@ class RollingUpgradeTest {
 
   @Test
   void fromTheLastRelease() throws Exception {
-    OlderRelease last = OlderRelease.of(OlderRelease.V_0_4_0);
+    OlderRelease last = OlderRelease.of(OlderRelease.V_0_5_0);
     Path dir = folder.resolve("cluster");
     last.up(dir, "--ledgers=3", "--stores=2", "--collectors=2", "--gateways=2");
     try (TestCluster cluster = TestCluster.in(dir)) {

@@ -138,13 +138,13 @@ final class IndexPartition implements PartitionState<Share> {
     if (!replica.leads()) {
       return Waits.NONE;
     }
-    boolean mayExplain = replica.cluster().topology().clusterVersion() >= 6;
+
     return new Waits(
         0,
         0,
         judge.isOnALongWalk(),
-        judge.delay().filter(_ -> mayExplain).orElse(""),
-        copies.failures().lastingCause().filter(_ -> mayExplain).orElse(""));
+        judge.delay().orElse(""),
+        copies.failures().lastingCause().orElse(""));
   }
 
   @Override

@@ -56,9 +56,6 @@ public final class RatisConsensus implements Consensus, Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(RatisConsensus.class);
   private static final long UPKEEP_MS = 100;
 
-  /** The cluster version from which members can change, and leave farewells. */
-  static final int CHANGES_SINCE = 6;
-
   /** Members authenticate each other with these. */
   public record Tls(KeyManager keys, TrustManager trust) {}
 
@@ -408,11 +405,9 @@ public final class RatisConsensus implements Consensus, Closeable {
                 .whenDone(() -> loop.fork(this::sayFarewell).whenDone(done)));
   }
 
-  /** In a fiber. An older leader would admit this member again without ending its farewell. */
+  /** In a fiber. */
   private boolean sayFarewell() {
-    if (addressing.clusterVersion().current() >= CHANGES_SINCE) {
-      rule.stop();
-    }
+    rule.stop();
     return true;
   }
 

@@ -6,7 +6,6 @@ import winnow.consensus.restart.Condition;
 import winnow.consensus.restart.MemberStatus;
 import winnow.consensus.restart.Participant;
 import winnow.consensus.restart.Seat;
-import winnow.model.LedgerMembers;
 import winnow.runtime.Addressing;
 import winnow.runtime.Consensus.Place;
 import winnow.runtime.Loop;
@@ -47,17 +46,9 @@ record RatisParticipant(
                     proven,
                     open.leads(term),
                     member.epochAbove(),
-                    sendable(open.members()));
+                    open.members());
               });
         });
-  }
-
-  /** Blocks. A changed list shows that the cluster has the version that can carry one. */
-  private LedgerMembers sendable(LedgerMembers list) {
-    if (list.isChanged()) {
-      addressing.clusterVersion().learn(RatisConsensus.CHANGES_SINCE);
-    }
-    return list;
   }
 
   @Override

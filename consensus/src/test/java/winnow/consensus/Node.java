@@ -64,7 +64,7 @@ final class Node implements Consensus.Listener, Closeable {
             new RealHost.Settings(unused, transport, 1, 1 << 20, (_, e) -> failure.complete(e)));
     host.addressing().clusterVersion().learn(Codec.SCHEMA);
     loop = host.newLoop("ledger");
-    host.addressing().clusterVersion().learn(RatisConsensus.CHANGES_SINCE);
+
     network = host.network(loop);
     consensus = new RatisConsensus(host, loop, network, settings);
     if (!entries.isEmpty()) {

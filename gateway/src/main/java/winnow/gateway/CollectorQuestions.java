@@ -68,9 +68,6 @@ final class CollectorQuestions {
   }
 
   ExplainCalls.Pending preview(ExplainCalls.Selection selection) {
-    if (selection.sort() != ExplainCalls.Sort.OBJECTS || !selection.only().isEmpty()) {
-      Refusal.requireVersion(cluster.topology(), 6, "sorting or searching the trash");
-    }
     long since = selection.since();
     Newest before = newestUnlessAStandby(Refusal.Code.INVALID);
     int partition = loop.random().nextInt(cluster.topology().partitions());
@@ -87,10 +84,6 @@ final class CollectorQuestions {
   }
 
   ExplainCalls.ApprovalEffect planApproval(long commit) {
-    if (cluster.topology().clusterVersion() < 6) {
-      throw new Refusal(
-          Refusal.Code.INVALID, "an approval can be planned only once the upgrade is finalized");
-    }
     int partition = loop.random().nextInt(cluster.topology().partitions());
     long need = newestUnlessAStandby(Refusal.Code.INVALID).position();
     return askOneCopy(partition, new ExplainCalls.PlanApproval(partition, need, commit));

@@ -165,10 +165,10 @@ public interface Database {
     return order(ticket, order, "");
   }
 
-  /** The named tokens that changed after a TID. There are none until the upgrade is finalized. */
+  /** The named tokens that changed after a TID. */
   TokenCalls.Changes tokenChanges(long after);
 
-  /** Who did what. Nothing is known of the time before the upgrade was finalized. */
+  /** Who did what. Nothing is known of the time before cluster version 6. */
   ActivityCalls.Found activity(ActivityCalls.Search search);
 
   /** The same for these commits. */

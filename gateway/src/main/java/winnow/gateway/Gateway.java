@@ -281,29 +281,19 @@ public final class Gateway implements Database {
 
   @Override
   public TokenCalls.Changes tokenChanges(long after) {
-    return refusing(
-        () ->
-            cluster.topology().clusterVersion() >= 6
-                ? cluster.askLedger(new TokenCalls.GetChanges(after))
-                : TokenCalls.Changes.NONE);
+    return refusing(() -> cluster.askLedger(new TokenCalls.GetChanges(after)));
   }
 
   @Override
   public ActivityCalls.Found activity(ActivityCalls.Search search) {
-    return refusing(
-        () -> {
-          Refusal.requireVersion(cluster.topology(), 6, "the log of who did what");
-          return cluster.askLedger(search);
-        });
+    return refusing(() -> cluster.askLedger(search));
   }
 
   @Override
   public List<ActivityCalls.Noted> activity(IdSet tids) {
     return refusing(
         () ->
-            cluster.topology().clusterVersion() >= 6 && !tids.isEmpty()
-                ? cluster.askLedger(new ActivityCalls.Look(tids)).entries()
-                : List.of());
+            tids.isEmpty() ? List.of() : cluster.askLedger(new ActivityCalls.Look(tids)).entries());
   }
 
   @Override

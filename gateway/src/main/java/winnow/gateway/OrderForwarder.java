@@ -37,8 +37,8 @@ final class OrderForwarder {
       Refusal.requireVersion(cluster.topology(), since.value(), "this order");
     }
     Order.Ticket ticket = brought.orElseGet(this::backdatedTicket);
-    String name = cluster.topology().clusterVersion() >= 6 ? author : "";
-    return switch (cluster.askLedger(new Order.Give(ticket, brought.isPresent(), order, name))) {
+
+    return switch (cluster.askLedger(new Order.Give(ticket, brought.isPresent(), order, author))) {
       case Order.CarriedOut done -> done.tid();
       case Order.Refused refused -> throw new Refusal(Refusal.Code.INVALID, refused.reason());
       case Order.Forgotten late ->

@@ -56,11 +56,6 @@ record Relinks(RescueReads reads, long parentId) {
   /** {@code before} is the parent's version after the last round, or 0. */
   private Round tryTops(RescueCall call, long commit, long before, int overtaken) {
     reads.refuseIfBodiesHoldIds();
-    if (!reads.database().evidence().isUpgraded()) {
-      throw new Refusal(
-          Refusal.Code.INVALID,
-          "the tops of a commit can be linked once the upgrade is finalized. Until then, relink them by their ids");
-    }
     CommitTops tops = CommitTops.find(reads, commit, before == 0 ? commit : Long.MAX_VALUE);
     if (tops.ids().length == 0 && before == 0) {
       throw new Refusal(

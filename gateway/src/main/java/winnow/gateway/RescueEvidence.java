@@ -5,7 +5,6 @@ import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -66,9 +65,7 @@ public final class RescueEvidence {
 
   /** For each object, whether it holds the same as just after the commit at this TID. */
   public List<LaterWorkCalls.Likeness> compare(long tid, long[] ids, boolean bodiesHoldIds) {
-    return isUpgraded()
-        ? past.compare(tid, ids, bodiesHoldIds)
-        : Collections.nCopies(ids.length, LaterWorkCalls.Likeness.NONE);
+    return past.compare(tid, ids, bodiesHoldIds);
   }
 
   /** The objects that the commit at this TID wrote, or none if the feed has passed it. */
@@ -97,11 +94,6 @@ public final class RescueEvidence {
         };
     long[] ids = objects.stream().mapToLong(Api.Check::id).toArray();
     return Scatter.ask(loop, partitions, ids, Scatter.inPieces(question, IDS_A_CALL));
-  }
-
-  /** Whether the nodes answer the calls that cluster version 6 brought. */
-  public boolean isUpgraded() {
-    return cluster.topology().clusterVersion() >= 6;
   }
 
   /** For each partition, what waits under a commit's mark. See {@link UndoCalls.GetOrphans}. */
@@ -163,11 +155,6 @@ public final class RescueEvidence {
    * more than {@code most}, or the ledger cannot name them all.
    */
   public Optional<ReferenceSet> lostAfter(long tid, IdSet ids, long need, long most) {
-    if (!isUpgraded()) {
-      return mayHaveLostAReference(ids, tid, need)
-          ? Optional.empty()
-          : Optional.of(ReferenceSet.NONE);
-    }
     ReferenceSet all = ReferenceSet.NONE;
     long after = tid;
     do {

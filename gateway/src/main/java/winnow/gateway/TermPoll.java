@@ -79,10 +79,7 @@ final class TermPoll {
     listener = listener == 0 ? loop.random().nextLong() : listener;
     long number = listener;
     CommitCalls.Unproven answer =
-        cluster.askLedger(
-            cluster.topology().clusterVersion() >= 6
-                ? new CommitCalls.GetUnproven(ids, heard, number)
-                : new CommitCalls.GetUnproven(ids, Position.START, 0));
+        cluster.askLedger(new CommitCalls.GetUnproven(ids, heard, number));
     if (!cache.hear(heard, answer.changes(), answer.news()) && number == listener) {
       listener = 0;
     }

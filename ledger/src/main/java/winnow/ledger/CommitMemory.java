@@ -94,9 +94,9 @@ public final class CommitMemory {
   }
 
   /**
-   * The same for parts that a node holds together, as all do below cluster version 6. It gets as
-   * much heap for each byte, write or check as the largest commit does. It must pass {@link
-   * #excess} too, as it has to when it is prepared.
+   * The same for parts that a node holds together. It gets as much heap for each byte, write or
+   * check as the largest commit does. It must pass {@link #excess} too, as it has to when it is
+   * prepared.
    */
   public static Optional<String> excessInParts(Amount amount, String node, long heapBytes) {
     long objects = Math.max(amount.writes(), amount.checks());

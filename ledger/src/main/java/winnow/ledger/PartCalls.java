@@ -34,7 +34,7 @@ public final class PartCalls {
   /** The answer to a {@link Gather}. */
   public sealed interface Gathered {}
 
-  /** From cluster version 6 on, a gateway holds only so many parts at once, and so much. */
+  /** A gateway holds only so many parts at once, and so much. */
   @Tag(0)
   public record Ready(Amount total, @Since(6) Amount atOnce, @Since(6) int partsAtOnce)
       implements Gathered {}

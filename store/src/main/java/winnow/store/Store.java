@@ -173,7 +173,7 @@ final class Store implements PartitionState<StoreKind.Writes> {
       insideACommit = true;
       replica.rows().put(INSIDE_A_COMMIT, new byte[0]);
     }
-    if (share.isPlain() && replica.cluster().topology().clusterVersion() >= 6) {
+    if (share.isPlain()) {
       contents.oldVersions().notePlain(tid);
     }
     for (Write write : share.writes()) {

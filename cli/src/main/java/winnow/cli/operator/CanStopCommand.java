@@ -40,10 +40,6 @@ public final class CanStopCommand extends ClusterCommand implements Reading {
   }
 
   private Optional<String> objection(StatusReply status) {
-    if (status.getSurvives() == StatusReply.Survives.SURVIVES_UNSPECIFIED) {
-      return Optional.of(
-          "the cluster cannot tell until its upgrade is finalized; use 'winnow wait --healthy'");
-    }
     if (status.getNodesList().stream()
         .noneMatch(it -> name.equals(isRack ? it.getRack() : it.getName()))) {
       return Optional.of(

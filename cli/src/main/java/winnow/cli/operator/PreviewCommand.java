@@ -65,7 +65,7 @@ public final class PreviewCommand extends ClusterCommand implements Reading {
         PreviewRequest.newBuilder()
             .setCandidates(candidates)
             .setPage(page)
-            .setSort(sort(client))
+            .setSort(sort())
             .setAuthor(author)
             .setCommits(commits == 0 && !json ? COMMITS_A_SCREEN : commits);
     if (last != null) {
@@ -83,11 +83,11 @@ public final class PreviewCommand extends ClusterCommand implements Reading {
     return 0;
   }
 
-  private String sort(WinnowClient client) {
+  private String sort() {
     if (sort != null) {
       return sort;
     }
-    return !json && client.status().getClusterVersion() >= 6 ? "bytes" : "objects";
+    return json ? "objects" : "bytes";
   }
 
   private static void print(PreviewReply reply, Screen screen) {

@@ -91,7 +91,7 @@ public final class StatusCommand extends ClusterCommand implements Reading {
           status.getNeeded(0).getName().isEmpty()
               ? "NO loss: it has " + status.getNeeded(0).getLeaves()
               : "NOT the loss of " + firstNeeded(status);
-      case SURVIVES_UNSPECIFIED, UNRECOGNIZED -> "not known until the upgrade is finalized";
+      case SURVIVES_UNSPECIFIED, UNRECOGNIZED -> "not known";
     };
   }
 

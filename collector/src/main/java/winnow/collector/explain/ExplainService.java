@@ -16,13 +16,10 @@ import winnow.collector.index.trash.Mark;
 import winnow.collector.judge.Judge;
 import winnow.collector.limit.Approvals;
 import winnow.collector.reading.IndexClient;
-import winnow.model.ForgottenSizes;
 import winnow.model.IdSet;
 import winnow.model.Ids;
-import winnow.model.SweepLimit;
 import winnow.model.message.ExplainCalls;
 import winnow.model.message.ExplainCalls.Cause;
-import winnow.model.message.LimitCalls.Allowance;
 import winnow.model.message.StoreCalls;
 import winnow.replica.Replica;
 import winnow.runtime.Network;
@@ -31,8 +28,6 @@ import winnow.runtime.Network;
 public final class ExplainService {
   private static final int ROWS_A_TURN = 512;
   private static final int MOST_PARENTS = 8;
-  private static final Allowance NOTHING_WAITS =
-      new Allowance(SweepLimit.ofObjects(Long.MAX_VALUE), 0, new long[0], ForgottenSizes.NONE);
 
   private final Replica replica;
   private final Index index;
@@ -62,7 +57,7 @@ public final class ExplainService {
     network.serve(
         ExplainCalls.Preview.class,
         partition,
-        question -> Previewer.answer(replica, index, copies, service::allowance, question));
+        question -> Previewer.answer(replica, index, copies, approvals::allowance, question));
     network.serve(Questions.Describe.class, partition, service::describe);
     network.serve(Questions.More.class, partition, service::more);
     if (partition == Judge.partition(replica.partitions())) {
@@ -79,20 +74,13 @@ public final class ExplainService {
 
   private ExplainCalls.Explanation explain(ExplainCalls.Explain question) {
     ExplainCalls.Explanation found =
-        new Explainer(replica, index, history, copies, this::allowance, question)
+        new Explainer(replica, index, history, copies, approvals::allowance, question)
             .explain()
             .ofAnIndexBuiltAt(index.marks().base());
     Row row = question.id() == Ids.ROOT ? null : index.row(question.id());
     return row != null && row.size() == 0 && row.referents().count() == 0
         ? found.ofABlankRow()
         : found;
-  }
-
-  /** In a fiber. Below cluster version 6 no answer can say that another commit keeps an orphan. */
-  private Allowance allowance() {
-    return replica.cluster().topology().clusterVersion() < 6
-        ? NOTHING_WAITS
-        : approvals.allowance();
   }
 
   private Questions.Described describe(Questions.Describe question) {

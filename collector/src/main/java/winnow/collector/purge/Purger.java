@@ -279,7 +279,7 @@ public final class Purger {
     /** The references go from {@code from} to {@code to}, and are sorted by the latter. */
     private CollectorRecord.Release recordOf(
         long[] survivors, long[] to, long[] from, long[] purged) {
-      int mostAsPairs = replica.cluster().topology().clusterVersion() >= 6 ? MOST_AS_PAIRS : 0;
+
       List<CollectorRecord.Released> many = new ArrayList<>();
       ReleasedPairs.Builder few = new ReleasedPairs.Builder();
       int end = 0;
@@ -291,7 +291,7 @@ public final class Purger {
         while (end < to.length && to[end] == survivor) {
           end++;
         }
-        if (end - first > mostAsPairs) {
+        if (end - first > MOST_AS_PAIRS) {
           many.add(
               new CollectorRecord.Released(
                   survivor, IdSet.of(Arrays.copyOfRange(from, first, end))));

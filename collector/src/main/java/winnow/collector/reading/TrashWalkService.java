@@ -105,9 +105,7 @@ public final class TrashWalkService {
       }
     }
     boolean allMarked = others.isEmpty();
-    if (replica.cluster().topology().clusterVersion() < 6) {
-      others = waiting = questions = new IdSet();
-    }
+
     return new Visited(
         read, next, left, allMarked, due, newest, trashUsedBy, others, waiting, questions);
   }

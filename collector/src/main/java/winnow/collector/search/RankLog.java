@@ -16,13 +16,10 @@ public interface RankLog {
   RankLog OF_SWEEPS =
       (context, lines, due) -> {
         long horizon = context.view().horizon();
-        boolean mayDate = context.replica().cluster().topology().clusterVersion() >= 6;
+
         var record =
             new CollectorRecord.Rerank(
-                context.view().position(),
-                lines,
-                horizon,
-                mayDate ? Math.clamp(due, 1, horizon + 1) : 0);
+                context.view().position(), lines, horizon, Math.clamp(due, 1, horizon + 1));
         context.copies().insistOn(() -> context.replica().cluster().submit(record));
       };
 }

@@ -211,9 +211,7 @@ public final class Commits {
   }
 
   private Api.Vote decide(Api.Transaction sent, Purpose purpose, RequestKey key, long sentMs) {
-    Api.Transaction transaction =
-        sent.sentAfter(RequestIds.dateOf(sent))
-            .sentBy(cluster.topology().clusterVersion() >= 6 ? sent.author() : "");
+    Api.Transaction transaction = sent.sentAfter(RequestIds.dateOf(sent));
     long deadline = loop.millis() + tuning.commitMs();
 
     Newest fresh = null;

@@ -1,13 +1,6 @@
 package winnow.gateway.commit;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.function.Function;
-import java.util.stream.Collectors;
 import winnow.gateway.Database;
 import winnow.gateway.Refusal;
 import winnow.gateway.RequestChecks;
@@ -23,8 +16,7 @@ import winnow.replica.Cluster;
 import winnow.runtime.Loop;
 
 /**
- * Stages the parts of a transaction in the ledger, and prepares it {@link PartByPart}. Below
- * cluster version 6 it puts them together again, as an ordinary transaction. In a fiber.
+ * Stages the parts of a transaction in the ledger, and prepares it {@link PartByPart}. In a fiber.
  */
 public record Parts(Loop loop, Cluster cluster, Commits commits) {
   public Api.Staged stage(Api.Transaction part, long leaseMs) {
@@ -83,8 +75,6 @@ public record Parts(Loop loop, Cluster cluster, Commits commits) {
           return switch (cluster.askLedger(gather)) {
             case PartCalls.Decided(CommitCalls.Verdict verdict) ->
                 Commits.voteFor(commits.madeFinal(verdict, key, RequestIds.dateOf(own)));
-            case PartCalls.Ready ready when ready.partsAtOnce() == 0 ->
-                room.within(ready.total(), () -> prepareWhole(own, gather, lease));
             case PartCalls.Ready ready ->
                 room.within(ready.atOnce(), () -> prepareByParts(own, gather, lease, ready));
           };
@@ -107,51 +97,11 @@ public record Parts(Loop loop, Cluster cluster, Commits commits) {
     }
   }
 
-  private Api.Vote prepareWhole(Api.Transaction own, PartCalls.Gather gather, Api.Lease lease) {
-    Api.Transaction whole = join(own, gather);
-    RequestChecks.checkWrittenOnce(whole);
-    commits.checkDated(whole, gather::request);
-    return keepingParts(
-        commits.submit(whole, new Purpose.Prepare(whole, lease, true), gather.request()), gather);
-  }
-
   private Api.Vote keepingParts(Api.Vote vote, PartCalls.Gather gather) {
     if (vote instanceof Api.Conflicts) {
       // The parts must last as long as the locks that were kept.
       cluster.askLedger(gather);
     }
     return vote;
-  }
-
-  private Api.Transaction join(Api.Transaction own, PartCalls.Gather gather) {
-    List<Api.Put> writes = new ArrayList<>();
-    List<Api.Check> checks = new ArrayList<>();
-    for (long part : gather.parts()) {
-      byte[] bytes = cluster.askLedger(new PartCalls.GetPart(gather.request(), part)).bytes();
-      PartContent content = PartContent.decode(bytes);
-      writes.addAll(content.writes());
-      checks.addAll(content.checks());
-    }
-    return new Api.Transaction(
-        own.requestId(),
-        overlay(writes, own.writes(), Api.Put::id),
-        own.edits(),
-        overlay(checks, own.checks(), Api.Check::id),
-        own.metadata(),
-        own.after(),
-        own.author());
-  }
-
-  /** A replacement keeps its place, so a resolved transaction claims the locks that it has kept. */
-  private static <T> List<T> overlay(List<T> staged, List<T> own, Function<T, Long> id) {
-    Map<Long, List<T>> unplaced =
-        own.stream().collect(Collectors.groupingBy(id, LinkedHashMap::new, Collectors.toList()));
-    List<T> all = new ArrayList<>(staged.size() + own.size());
-    for (T item : staged) {
-      all.addAll(
-          Objects.requireNonNullElse(unplaced.replace(id.apply(item), List.of()), List.of(item)));
-    }
-    unplaced.values().forEach(all::addAll);
-    return all;
   }
 }

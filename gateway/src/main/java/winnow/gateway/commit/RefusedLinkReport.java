@@ -44,7 +44,7 @@ record RefusedLinkReport(Loop loop, Cluster cluster, NewestPosition newestPositi
   private void report(long[] linked, boolean unseen) {
     Sorted targets = sort(IdSet.of(linked));
     boolean keepsAny = unseen || !targets.orphans().isEmpty() || !targets.unsure().isEmpty();
-    if (keepsAny && cluster.topology().clusterVersion() >= 6) {
+    if (keepsAny) {
       cluster.askLedger(new CommitCalls.KeepLinked(targets.orphans(), targets.unsure(), unseen));
     }
   }
@@ -77,8 +77,7 @@ record RefusedLinkReport(Loop loop, Cluster cluster, NewestPosition newestPositi
 
   private Sorted sort(int partition, IdSet ids, LedgerCalls.Newest newest) {
     var unknown = new Sorted(new IdSet(), ids);
-    if (cluster.topology().clusterVersion() < 6
-        || newest.rebuilding()
+    if (newest.rebuilding()
         || cluster.topology().copies(Role.COLLECTOR, partition).stream()
             .noneMatch(Topology.Node::up)) {
       return unknown;

@@ -41,7 +41,7 @@ public record LinkWatch(RescueReads reads, long ticket) {
       return new RescueCommit(puts, edits, List.of(), all, now);
     }
     ReferenceSet ofHubs = links.onlyTo(dropped::contains);
-    refuseIfAny(evidence.isUpgraded() ? droppedAmong(ofHubs, now) : dropped, "");
+    refuseIfAny(droppedAmong(ofHubs, now), "");
     ReferenceSet.Builder ofOthers = new ReferenceSet.Builder();
     ofOthers.add(ReferenceSet.ANY_PARENT, IdSet.of(all.ids()).without(dropped).toArray());
     ReferenceSet watched = ofOthers.build().plus(ofHubs).plus(pathsTo(dropped, now));

@@ -181,7 +181,7 @@ final class NewsRing {
     if (topology.version() != topologyVersion) {
       topologyVersion = topology.version();
       long gateways = topology.nodes(Role.GATEWAY).stream().filter(Topology.Node::up).count();
-      isWanted = topology.clusterVersion() >= 6 && gateways <= tuning.mostGateways();
+      isWanted = gateways <= tuning.mostGateways();
     }
     return isWanted;
   }

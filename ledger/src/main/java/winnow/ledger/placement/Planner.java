@@ -147,7 +147,7 @@ public final class Planner {
     Topology next =
         last.withPlacement(kept, positions(stores, positions), positions(collectors, positions))
             .withUnheardDrains(unheardDrains(last, nodes, positions.keySet()))
-            .withRepairs(repairs.withGone(gone(last, nodes.values(), positions.keySet())));
+            .withRepairs(repairs.withGone(gone(nodes.values(), positions.keySet())));
     Codec<Topology> codec = Codec.of(Topology.class);
     if (!Arrays.equals(codec.encodeVersioned(next), codec.encodeVersioned(last))) {
       return next;
@@ -181,10 +181,10 @@ public final class Planner {
     return drains;
   }
 
-  private List<Repairs.Gone> gone(Topology last, Collection<Node> nodes, Set<String> kept) {
+  private List<Repairs.Gone> gone(Collection<Node> nodes, Set<String> kept) {
     Stream<Repairs.Gone> leaving =
         nodes.stream()
-            .filter(node -> !node.draining() && last.clusterVersion() >= 6)
+            .filter(node -> !node.draining())
             .map(Node::member)
             .map(node -> new Repairs.Gone(node, nowMs - roster.absentMs(node.name())));
     return Stream.concat(repairs.gone().stream(), leaving)

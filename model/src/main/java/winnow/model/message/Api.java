@@ -23,8 +23,7 @@ public final class Api {
   public static final long MAX_REPLACED_REFS = 4_000_000;
 
   /**
-   * Until the upgrade from 0.4.0 is finalized, nodes hold a transaction in parts whole. It may then
-   * have the bytes, writes and checks of so many commits.
+   * The parts that a node holds at once may have the bytes, writes and checks of so many commits.
    */
   public static final int COMMITS_IN_PARTS = 2;
 

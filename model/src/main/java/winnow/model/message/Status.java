@@ -81,12 +81,7 @@ public record Status(
       List<String> lackRoom,
       long repairAfterMs,
       List<Maintenance> maintenance,
-      List<Gone> gone) {
-    /** Until an upgrade from 0.4.0 is finalized. */
-    public static final Resilience UNKNOWN =
-        new Resilience(
-            List.of(), List.of(), List.of(), List.of(), List.of(), 0, List.of(), List.of());
-  }
+      List<Gone> gone) {}
 
   /** A node or a rack, and in words what its loss would leave. */
   public record Needed(String name, boolean isRack, String leaves) {}

@@ -23,9 +23,7 @@ public final class TokenCalls {
    * @param suspendedBelow see {@link Entry#isSuspendedBy}
    */
   public record Changes(
-      List<Entry> entries, boolean more, long checksum, long wallMs, long suspendedBelow) {
-    public static final Changes NONE = new Changes(List.of(), false, 0, 0, 0);
-  }
+      List<Entry> entries, boolean more, long checksum, long wallMs, long suspendedBelow) {}
 
   /** A token, with the TIDs of its two orders. {@code revokedAt} is 0 until the second. */
   public record Entry(Token token, long addedAt, long revokedAt) {

@@ -106,7 +106,7 @@ public final class RollingRestart {
       if (running.contains(slot.name())) {
         continue;
       }
-      if (!mayBeDrained(slot) && VersionFile.isIn(cluster.folder(slot.name()))) {
+      if (!mayBeDrained(slot) && VersionFile.isRecent(cluster.folder(slot.name()))) {
         // The cluster may give no status until it runs.
         start(slot);
       } else {

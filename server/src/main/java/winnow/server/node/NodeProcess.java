@@ -132,7 +132,7 @@ public final class NodeProcess {
 
   private void checkSurroundings() {
     requireFreePorts();
-    if (!VersionFile.isIn(node.dir())) {
+    if (!VersionFile.isRecent(node.dir())) {
       OldClusterCheck.require(node.ledgers(), secret);
     }
   }

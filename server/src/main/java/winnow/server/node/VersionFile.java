@@ -24,16 +24,18 @@ public record VersionFile(int clusterVersion) {
   private static final String NAME = "version.json";
 
   /** Whether this program can use the folder without shutting an older one out. */
-  public static boolean isIn(Path dir) {
-    return Folders.exists(dir.resolve(NAME));
+  public static boolean isRecent(Path dir) {
+    return saved(dir) >= Codec.PREVIOUS_SCHEMA;
+  }
+
+  private static int saved(Path dir) {
+    Path file = dir.resolve(NAME);
+    return Folders.exists(file) ? JsonFiles.read(file, VersionFile.class).clusterVersion : 0;
   }
 
   /** Throws {@link SetupFailure} if this program is too old for the folder. */
   static int read(Path dir) {
-    int version =
-        isIn(dir)
-            ? JsonFiles.read(dir.resolve(NAME), VersionFile.class).clusterVersion
-            : Codec.PREVIOUS_SCHEMA;
+    int version = saved(dir);
     if (version > Codec.SCHEMA) {
       throw new SetupFailure(
           "cannot use the folder %s, because %s."
@@ -62,7 +64,7 @@ public record VersionFile(int clusterVersion) {
 
   private static synchronized void writeIn(int version, List<Path> dirs) {
     for (Path dir : dirs) {
-      if (!isIn(dir) || read(dir) < version) {
+      if (saved(dir) < version) {
         save(dir, version);
       }
     }

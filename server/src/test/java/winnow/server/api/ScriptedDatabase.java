@@ -175,7 +175,8 @@ public final class ScriptedDatabase implements Database, Loop, AutoCloseable {
         Status.Transactions.NONE,
         Status.Slowed.NONE,
         4,
-        Status.Resilience.UNKNOWN,
+        new Status.Resilience(
+            List.of(), List.of(), List.of(), List.of(), List.of(), 0, List.of(), List.of()),
         Status.Standby.NONE);
   }
 

@@ -100,7 +100,7 @@ final class Operator {
   }
 
   void rebuildAPartition() {
-    if (fleet.oracle().topology().filter(it -> it.clusterVersion() >= 6).isPresent()) {
+    if (fleet.oracle().topology().isPresent()) {
       give(new Order.RebuildPartitions(IdSet.of(dice.below(fleet.layout().partitions()))));
     }
   }

@@ -12,7 +12,6 @@ import java.util.stream.IntStream;
 import winnow.gateway.Refusal;
 import winnow.gateway.Rescues;
 import winnow.gateway.commit.ContentHash;
-import winnow.ledger.placement.NodeReports;
 import winnow.model.log.Commit;
 import winnow.model.log.Entry;
 import winnow.model.log.LedgerRecord;
@@ -88,8 +87,7 @@ public final class RescueOutcomes {
   private boolean bodiesHoldIds;
 
   private long clockMs;
-  private boolean beganOlder;
-  private long upgradeHeardAtMs = Long.MAX_VALUE;
+
   private long recoveredAt;
 
   RescueOutcomes(Graph graph) {
@@ -157,18 +155,6 @@ public final class RescueOutcomes {
     if (entry.record() instanceof Notice.Tick tick) {
       clockMs = tick.clockMs();
       refusals.windowEndsAt(tick.oldestSnapshot());
-      if (clockMs >= upgradeHeardAtMs) {
-        refusals.isUpgradedBy(entry.tid());
-      }
-    } else if (entry.record() instanceof LedgerRecord.Placement placement) {
-      if (placement.topology().clusterVersion() < 6) {
-        beganOlder = true;
-      } else if (beganOlder) {
-        // Gateways hear of it with their next heartbeat.
-        upgradeHeardAtMs = Math.min(upgradeHeardAtMs, clockMs + NodeReports.DOWN_MS / 2);
-      } else {
-        refusals.isUpgradedBy(entry.tid());
-      }
     } else if (entry.record() instanceof LedgerRecord.Epoch) {
       recoveredAt = entry.tid();
     } else if (entry.record() instanceof LedgerRecord.Aborted aborted) {

@@ -16,7 +16,6 @@ final class RescueRefusals {
   private final Graph graph;
   private final LaterWork later;
   private long oldestSnapshot;
-  private long upgradedAt = Long.MAX_VALUE;
 
   RescueRefusals(Graph graph) {
     this.graph = graph;
@@ -25,10 +24,6 @@ final class RescueRefusals {
 
   void windowEndsAt(long tid) {
     oldestSnapshot = tid;
-  }
-
-  void isUpgradedBy(long tid) {
-    upgradedAt = Math.min(upgradedAt, tid);
   }
 
   boolean justify(Api.Undo undo, long since, Refusal refusal) {
@@ -89,7 +84,6 @@ final class RescueRefusals {
     return wasDropped(id, graph.all(), since)
         && (!graph.isReachable(id)
             || graph.get(id).rescuedAt > since
-            || since < upgradedAt
             || refusal.getMessage().contains("the index cannot tell"));
   }
 
@@ -102,7 +96,6 @@ final class RescueRefusals {
     return life.newest().tid() > tid
         && (life.newest().tid() > since
             || !life.isAlikeAt(tid, Long.MAX_VALUE)
-            || since < upgradedAt
             || life.versions().stream()
                 .anyMatch(it -> it.tid() > tid && it.tid() <= oldestSnapshot));
   }
@@ -120,7 +113,7 @@ final class RescueRefusals {
             .map(at -> later.reachableIfUndone(tid, at))
             .toList();
     Set<Long> before = graph.reachableAt(tid - 1);
-    boolean pastIsKnown = tid - 1 > oldestSnapshot && since >= upgradedAt;
+    boolean pastIsKnown = tid - 1 > oldestSnapshot;
     return names(
         refusal,
         id ->

@@ -287,6 +287,18 @@ public final class Story {
     }
   }
 
+  /** Builds the index after these commits have left their window unjudged, so it forgets them. */
+  public void forgetInARebuild(Runnable commits) {
+    List<Node> collectors = fleet.nodes(Role.COLLECTOR);
+    collectors.forEach(node -> node.machine().crash());
+    commits.run();
+    world.runFor(3 * GRACE_MS);
+    order(new Order.Rebuild());
+    restart(collectors);
+    runUntil(LedgerRecord.Rebuilt.class::isInstance);
+    world.runFor(2_000);
+  }
+
   public void restart(List<Node> nodes) {
     nodes.forEach(node -> node.machine().crash());
     nodes.forEach(Node::start);

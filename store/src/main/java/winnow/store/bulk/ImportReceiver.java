@@ -60,10 +60,8 @@ public final class ImportReceiver {
     awaitTurn(tid);
     long bytes = request.items().bytes().length;
     claimRoom(bytes);
-    if (replica.cluster().topology().clusterVersion() >= 6) {
-      // It replaces only the empty root, which no undo will want.
-      contents.oldVersions().notePlain(tid);
-    }
+    // It replaces only the empty root, which no undo will want.
+    contents.oldVersions().notePlain(tid);
     IdSet differing = new IdSet();
     contents.totals().importedTwice.ifPresent(differing::add);
     request

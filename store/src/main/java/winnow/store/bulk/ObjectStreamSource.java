@@ -254,7 +254,7 @@ public final class ObjectStreamSource {
     List<Header> lacking =
         rows.stream().map(OldRow::header).filter(it -> it.version() > since).toList();
     Iterator<byte[]> bytes = Arrays.asList(bodies.readAsIs(lacking)).iterator();
-    boolean dated = replica.cluster().topology().clusterVersion() >= 6;
+
     List<BulkCalls.OldVersion> versions = new ArrayList<>();
     for (OldRow old : rows) {
       Header header = old.header();
@@ -268,7 +268,7 @@ public final class ObjectStreamSource {
               header.version() > since ? bytes.next() : new byte[0],
               header.originalVersion(),
               old.isPlain(),
-              dated && !old.isPlain() ? contents.oldVersions().windowEndMs(old.replacedAt()) : 0));
+              old.isPlain() ? 0 : contents.oldVersions().windowEndMs(old.replacedAt())));
     }
     return versions;
   }

@@ -331,7 +331,7 @@ public final class OldVersions {
 
   /** A copy that is being filled may have to {@link #mend} or {@link #forget} a version. */
   private boolean mayUseRuns() {
-    return replica.filling().isEmpty() && replica.cluster().topology().clusterVersion() >= 6;
+    return replica.filling().isEmpty();
   }
 
   private Replaced put(Listed version, boolean mayUseRuns) {

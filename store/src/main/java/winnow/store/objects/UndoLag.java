@@ -128,8 +128,7 @@ final class UndoLag {
         replica.rows().delete(FLOORS);
         hasSavedFloors = false;
       }
-    } else if (nowMs - floorsSavedMs >= SAVE_FLOORS_MS
-        && replica.cluster().topology().clusterVersion() >= 6) {
+    } else if (nowMs - floorsSavedMs >= SAVE_FLOORS_MS) {
       replica.rows().put(FLOORS, CODEC.encode(floors.save()));
       hasSavedFloors = true;
       floorsSavedMs = nowMs;

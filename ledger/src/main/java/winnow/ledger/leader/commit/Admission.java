@@ -260,9 +260,7 @@ public final class Admission {
       if (backpressure.lacksDiskRoomFor(proposal)) {
         // Locks that it has kept would hold up the commits that make room.
         holders.end(key);
-        if (state.topology().clusterVersion() >= 6) {
-          return new CommitCalls.NoRoomToLink(objection);
-        }
+        return new CommitCalls.NoRoomToLink(objection);
       }
       return new CommitCalls.Overloaded(objection);
     }

@@ -173,9 +173,7 @@ public final class Backpressure {
 
   /** The same for all parts of a transaction. */
   Optional<String> excess(Amount amount) {
-    return state.topology().clusterVersion() >= 6
-        ? CommitMemory.excessOnDisk(amount, heap.node(), heap.bytes())
-        : excessAtOnce(amount);
+    return CommitMemory.excessOnDisk(amount, heap.node(), heap.bytes());
   }
 
   /** The same for parts that any gateway may have to hold together. */

@@ -71,9 +71,7 @@ final class RefusedLinkKeeper {
 
   /** In a fiber. */
   void keepForAPart() {
-    if (state.topology().clusterVersion() >= 6) {
-      keep(new CommitCalls.KeepLinked(new IdSet(), new IdSet(), true));
-    }
+    keep(new CommitCalls.KeepLinked(new IdSet(), new IdSet(), true));
   }
 
   /** No window may end that was still open at this reading of the window's clock. */

@@ -44,9 +44,6 @@ public final class Staging {
   private static final int MOST_PARTS_AT_ONCE = 4;
   private static final long MOST_BYTES_AT_ONCE = 16 << 20;
 
-  /** Release 0.4.0 reads no more. */
-  private static final int MAX_PARTS_HELD_WHOLE = 256;
-
   private final Loop loop;
   private final Sequencer sequencer;
   private final LedgerState state;
@@ -160,9 +157,6 @@ public final class Staging {
   }
 
   private PartCalls.Ready ready(List<Part> parts, Amount total) {
-    if (state.topology().clusterVersion() < 6) {
-      return new PartCalls.Ready(total, Amount.NONE, 0);
-    }
     Amount largest = parts.stream().map(Part::amount).reduce(Amount.NONE, Amount::max);
     Amount atOnce = largest;
     int count = 1;
@@ -249,13 +243,13 @@ public final class Staging {
       return renew(key, call.leaseMs());
     }
     List<Part> earlier = staged.find(key).map(Open::parts).orElse(List.of());
-    int most = state.topology().clusterVersion() >= 6 ? Api.MAX_PARTS : MAX_PARTS_HELD_WHOLE;
+
     Optional<String> excess =
-        earlier.size() < most
+        earlier.size() < Api.MAX_PARTS
             ? backpressure
                 .excess(sum(earlier, call.amount()))
                 .or(() -> backpressure.excessAtOnce(call.amount()))
-            : Optional.of("a transaction may have at most " + most + " parts");
+            : Optional.of("a transaction may have at most " + Api.MAX_PARTS + " parts");
     if (excess.isPresent()) {
       return new CommitCalls.TooLarge(excess.get());
     }

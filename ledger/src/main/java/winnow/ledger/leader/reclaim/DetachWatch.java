@@ -64,11 +64,7 @@ public final class DetachWatch {
         state
             .clock()
             .leftMs(summary.largest().stream().mapToLong(DetachCalls.Large::commit).toArray());
-    return new Status.Detached(
-        summary,
-        leftMs,
-        state.judged().through(),
-        state.topology().clusterVersion() >= 6 ? measureGoneBytes() : 0);
+    return new Status.Detached(summary, leftMs, state.judged().through(), measureGoneBytes());
   }
 
   /** A set that is named stays so, also while its newest use waits for the judge. */

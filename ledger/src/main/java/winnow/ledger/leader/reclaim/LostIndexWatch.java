@@ -62,7 +62,7 @@ public final class LostIndexWatch {
    */
   public static LedgerRecord.WantRebuild wish(Topology topology, String reason, IdSet partitions) {
     int most = Math.min(Math.ceilDiv(topology.partitions(), 4), topology.partitions() - 1);
-    return topology.clusterVersion() >= 6 && partitions.size() <= most
+    return partitions.size() <= most
         ? new LedgerRecord.WantRebuild(reason, partitions)
         : new LedgerRecord.WantRebuild(reason);
   }

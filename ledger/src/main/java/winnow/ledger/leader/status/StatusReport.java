@@ -199,9 +199,6 @@ public final class StatusReport {
   }
 
   private Status.Resilience resilience(Shortfalls shortfalls, List<String> unconfirmed) {
-    if (topology.clusterVersion() < 6) {
-      return Status.Resilience.UNKNOWN;
-    }
     long now = state.clockMs();
     Repairs repairs = topology.repairs();
     Survival survival = new Survival(topology, ledgers, roster, Set.copyOf(unconfirmed), now);

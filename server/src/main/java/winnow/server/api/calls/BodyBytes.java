@@ -16,7 +16,7 @@ final class BodyBytes {
   static Optional<StatusReply.Bodies> of(StatusReplyOrBuilder status, long goneBytes) {
     List<StatusReply.Node> stores = caughtUp(status, "store");
     List<StatusReply.Node> collectors = caughtUp(status, "collector");
-    if (status.getClusterVersion() < 6 || stores.isEmpty() || collectors.isEmpty()) {
+    if (stores.isEmpty() || collectors.isEmpty()) {
       return Optional.empty();
     }
     int partitions = status.getPartitions();

@@ -239,9 +239,6 @@ public final class StatusReplies {
   }
 
   private static StatusReply.Survives survives(Status.Resilience resilience) {
-    if (resilience.equals(Status.Resilience.UNKNOWN)) {
-      return StatusReply.Survives.SURVIVES_UNSPECIFIED;
-    }
     if (resilience.needed().isEmpty()) {
       return StatusReply.Survives.ANY_RACK;
     }

@@ -138,33 +138,18 @@ class AuthorStoriesTest {
   }
 
   @Test
-  void untilTheUpgradeIsFinalizedCommitsAndOrdersGoWithoutAName() {
-    story = Story.beforeFinalizing();
-    long unnamed = commitBy("ann", draft -> draft.write(ROOT));
-    ask(database -> database.order(Optional.empty(), new Order.Pause("why"), "ann"));
-    assertThat(tokens().entries()).isEmpty();
-    assertThat(refusal(new Order.AddToken(token("web", 1)))).contains("finalized");
-
-    story.finalizeUpgrade();
-    story.world.runFor(3_000);
-    long named = commitBy("ann", draft -> draft.write(ROOT));
-    assertThat(look(unnamed, named)).map(it -> it.activity().tid()).containsExactly(named);
-  }
-
-  @Test
   void aSearchOfTheTrashIsToldOfDetachesThatTheLogLacks() {
-    story = Story.beforeFinalizing();
-    story.order(new Order.SetGrace(3_600_000));
-    long early = story.unlink(ROOT, story.child(ROOT));
-    story.finalizeUpgrade();
-    story.world.runFor(3_000);
+    story.order(new Order.Pause("checking"));
+    long top = story.child(ROOT);
+    story.forgetInARebuild(() -> story.unlink(ROOT, top));
+    long built = story.commit(draft -> draft.write(ROOT));
     long late = story.unlink(ROOT, story.child(ROOT));
     story.world.runFor(5_000);
 
-    assertThat(oldestAfter(0)).contains(early);
-    assertThat(oldestAfter(early)).containsExactly(late);
+    assertThat(oldestAfter(0)).as("0 stands for what a build found").containsExactly(0, late);
+ assertThat(oldestAfter(built)).containsExactly(late);
     assertThat(oldestAfter(late)).isEmpty();
-    assertThat(look(0, early, late)).map(it -> it.activity().tid()).containsExactly(late);
+    assertThat(look(0, late)).map(it -> it.activity().tid()).containsExactly(late);
   }
 
   private long[] oldestAfter(long since) {

@@ -11,7 +11,9 @@ import org.junit.jupiter.api.Test;
 import winnow.gateway.Database;
 import winnow.gateway.ObjectCache;
 import winnow.ledger.CommitCalls;
+import winnow.ledger.News;
 import winnow.model.HistoryId;
+import winnow.model.Role;
 import winnow.model.message.Api;
 import winnow.model.message.Request;
 import winnow.model.message.StoreCalls;
@@ -40,7 +42,15 @@ class GatewayCacheStoriesTest {
 
   @Test
   void withoutNewsAnObjectIsReadFromMemoryOnlyWhileItIsUnchanged() {
-    story = Story.beforeFinalizing();
+    News.Tuning usual = News.Tuning.STANDARD;
+    story.world.tune(
+        new News.Tuning(
+            0,
+            usual.keptBytes(),
+            usual.answerBytes(),
+            usual.largestObject(),
+            usual.contentBytesAMs()));
+    story.restart(story.fleet.nodes(Role.LEDGER));
     begin();
     read();
     assertThat(storeCalls).isEmpty();

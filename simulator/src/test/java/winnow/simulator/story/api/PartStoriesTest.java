@@ -126,45 +126,8 @@ class PartStoriesTest {
         .hasMessageContaining("none twice");
   }
 
-  /** Such a heap has room for 2 MiB. */
   @Test
-  void beforeAnUpgradeIsFinalizedTheSmallestHeapBoundsAllPartsTogether() {
-    story = Story.beforeFinalizing();
-    story.world.host("gateway-2").counters().get(CommitMemory.HEAP_COUNTER).add(116 << 20);
-    story.world.runFor(1_000);
-    Api.Transaction whole = story.transaction(800_000, draft -> draft.create(story.newIds(3)));
-    long[] parts =
-        stageEachWrite(writing(whole, whole.writes().get(0), whole.writes().get(1)), LEASE.ms());
-    Api.Transaction third = writing(whole, whole.writes().get(2));
-
-    assertThatThrownBy(
-            () -> new Rewind(story).ask(it -> it.stage(third, LEASE.ms())), "a third part")
-        .hasMessageContaining("gateway-2 can take 2097152 bytes");
-    assertThatThrownBy(
-            () ->
-                new Rewind(story)
-                    .ask(it -> it.prepare(third, parts, LEASE, (_, work) -> work.get())))
-        .hasMessageContaining("gateway-2 can take");
-  }
-
-  /** The three bodies fit in 2 MiB, but not with what such a node counts for each write. */
-  @Test
-  void andAPartIsRefusedIfASmallNodeWouldRefuseTheWhole() {
-    story = Story.beforeFinalizing();
-    story.world.host("store-1").counters().get(CommitMemory.HEAP_COUNTER).add(116 << 20);
-    story.world.runFor(1_000);
-    Api.Transaction whole = story.transaction(699_000, draft -> draft.create(story.newIds(3)));
-    Api.Transaction two = writing(whole, whole.writes().get(0), whole.writes().get(1));
-    long[] parts = stageEachWrite(two, LEASE.ms());
-    Api.Transaction third = writing(whole, whole.writes().get(2));
-
-    assertThatThrownBy(() -> new Rewind(story).ask(it -> it.stage(third, LEASE.ms())))
-        .hasMessageContainingAll("store-1 can take 2097152 bytes", "200 more for each write");
-    assertThat(prepare(two, parts)).isInstanceOf(Api.Prepared.class);
-  }
-
-  @Test
-  void afterwardsItBoundsEachPartAndTheNumberOfObjects() {
+  void theSmallestHeapBoundsEachPartAndTheNumberOfObjects() {
     story.world.host("store-1").counters().get(CommitMemory.HEAP_COUNTER).add(116 << 20);
     story.world.runFor(1_000);
     Api.Transaction whole = story.transaction(800_000, draft -> draft.create(story.newIds(4)));

@@ -7,7 +7,6 @@ import static winnow.simulator.story.Story.ROOT;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import winnow.collector.index.CollectorTuning;
-import winnow.model.codec.Codec;
 import winnow.model.log.LedgerRecord;
 import winnow.model.message.ExplainCalls.Cause;
 import winnow.model.message.ExplainCalls.Detachment;
@@ -73,7 +72,7 @@ class BlameStoriesTest extends SweepLimitStories {
 
   @Test
   void theOldestOfThousandsOfDueTopsKeepsItsCommitThroughARebuild() {
-    Story wide = wideStory(Codec.SCHEMA);
+    Story wide = wideStory();
     long oldest = wide.child(ROOT);
     long detach = wide.unlink(ROOT, oldest);
     rebuildBehindThousandsOfTops(wide);
@@ -83,21 +82,19 @@ class BlameStoriesTest extends SweepLimitStories {
 
   @Test
   void aTopWhoseCommitARebuildHasForgottenIsRelinkedByItsMark() {
-    Story wide = wideStory(Codec.SCHEMA - 1);
+    Story wide = wideStory();
     long oldest = wide.child(ROOT);
-    wide.unlink(ROOT, oldest);
-    rebuildBehindThousandsOfTops(wide);
+    wide.forgetInARebuild(() -> wide.unlink(ROOT, oldest));
     long mark = wide.ask(() -> wide.client.explain(oldest)).mark();
-    wide.finalizeUpgrade();
 
     wide.ask(wide.client.relinkCommit(wide.ask(wide.client::newTicket), mark, ROOT));
 
     assertThat(wide.oracle.graph().isReachable(oldest)).isTrue();
   }
 
-  private static Story wideStory(int clusterVersion) {
+  private static Story wideStory() {
     Layout layout = new Layout(1, 0, 1, 1, 1, 128, Story.GRACE_MS, CollectorTuning.STANDARD);
-    Story wide = new Story(1, layout.atClusterVersion(clusterVersion));
+    Story wide = new Story(1, layout);
     wide.order(new Order.Pause("checking"));
     return wide;
   }

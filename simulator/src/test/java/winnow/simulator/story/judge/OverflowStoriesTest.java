@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static winnow.simulator.story.Story.ROOT;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -37,7 +36,7 @@ class OverflowStoriesTest extends SweepLimitStories {
   private final List<Verdict> overflow = new ArrayList<>();
 
   OverflowStoriesTest() {
-    super(Story.beforeFinalizing());
+    super(new Story());
     AuditTuning usual = AuditTuning.STANDARD;
     story.world.tune(
         new AuditTuning(
@@ -60,7 +59,7 @@ class OverflowStoriesTest extends SweepLimitStories {
 
   @Test
   void everyDetachKeepsItsCommitThroughTwoRebuildsAndThenGoes() {
-    story.finalizeUpgrade();
+
     detachSmall(2 * COMMITS_A_VERDICT + 1);
 
     for (int rebuilds = 1; rebuilds <= 2; rebuilds++) {
@@ -77,7 +76,7 @@ class OverflowStoriesTest extends SweepLimitStories {
 
   @Test
   void soDoesTheOldestOfManyLargeOnes() {
-    story.finalizeUpgrade();
+
     detach(3, DetachCalls.LEAST_LISTED);
 
     rebuild();
@@ -88,7 +87,7 @@ class OverflowStoriesTest extends SweepLimitStories {
 
   @Test
   void anOlderQuestionStillWaitsAndALowerLimitAsksAboutTheOverflow() {
-    story.finalizeUpgrade();
+
     story.order(new Order.SetSweepLimit(300));
     long[] asked = story.folder(400, 1);
     long[] within = story.folder(200, 1);
@@ -112,7 +111,7 @@ class OverflowStoriesTest extends SweepLimitStories {
 
   @Test
   void aBuildGoesOnWhereItWasIfAnswersAreLost() {
-    story.finalizeUpgrade();
+
     detachSmall(2 * COMMITS_A_VERDICT + 1);
     List<Long> attempts = story.watchBuildAttempts();
     Map<Long, Long> lostFromMs = new TreeMap<>();
@@ -137,7 +136,7 @@ class OverflowStoriesTest extends SweepLimitStories {
 
   @Test
   void aBuildWhoseOwnerIsLostAmidTheOverflowBeginsAgain() {
-    story.finalizeUpgrade();
+
     detachSmall(2 * COMMITS_A_VERDICT + 1);
     List<Long> attempts = story.watchBuildAttempts();
     String[] owner = {""};
@@ -160,27 +159,11 @@ class OverflowStoriesTest extends SweepLimitStories {
   }
 
   @Test
-  void beforeFinalizingTheOldestIsBlamedOnNobodyAndCanStillBeUndone() {
-    detachSmall(COMMITS_A_VERDICT + 1);
-    Detachment oldest =
-        detaches.values().stream().min(Comparator.comparingLong(Detachment::commit)).orElseThrow();
-
-    rebuild();
-
-    assertThat(explained(oldest.top())).isEqualTo(Detachment.unknown(oldest.top()));
-    story.ask(story.client.undo(story.ask(story.client::newTicket), oldest.commit(), true));
-    story.order(new Order.Resume());
-    story.settle();
-    assertThat(story.present(oldest.top())).hasSize(1);
-  }
-
-  @Test
   void aMadeUpCommitAmidTheOverflowLeavesTheHistory() {
-    detachSmall(COMMITS_A_VERDICT + 1);
-    rebuild();
+    story.forgetInARebuild(() -> detachSmall(1));
     long madeUp = story.ask(() -> story.client.explain(detaches.keySet().iterator().next())).mark();
     assertThat(madeUpInTheHistory()).containsExactly(madeUp);
-    story.finalizeUpgrade();
+
     detachSmall(COMMITS_A_VERDICT + 1);
 
     rebuild();

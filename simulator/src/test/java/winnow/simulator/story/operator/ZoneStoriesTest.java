@@ -109,15 +109,6 @@ class ZoneStoriesTest {
     assertThat(story.present(folder)).hasSize(folder.length);
   }
 
-  @Test
-  void beforeAnUpgradeIsFinalizedTheseOrdersAreRefused() {
-    Story upgrading = Story.beforeFinalizing();
-
-    assertThatThrownBy(() -> upgrading.order(new Order.SetRepairAfter(10_000)))
-        .hasMessageContaining("--finalize");
-    assertThat(upgrading.status().resilience()).isEqualTo(Status.Resilience.UNKNOWN);
-  }
-
   private Status.Resilience resilience() {
     return story.status().resilience();
   }
