@@ -50,7 +50,8 @@ def test_it_outlives_a_kill_reclaims_and_grows_into_a_cluster(tmp_path: Path) ->
             assert "The cluster has version" in cluster.command("upgrade", "--finalize")
             kept, dropped = publish(site, b"kept"), publish(site, b"dropped")
 
-        with served(cluster) as process:
+        with served(cluster, "--grace=3d") as process:
+            assert site.status().grace_ms == 3 * 24 * 3_600_000
             assert site.get(dropped).data == b"dropped"
             site.transact(lambda it: it.unlink(winnow.ROOT, dropped))
             await_reclaimed(operator, dropped)

@@ -35,7 +35,8 @@ final class ServeCommand implements Callable<Integer> {
   @Option(
       names = "--grace",
       paramLabel = "TIME",
-      description = "A new database's grace window (10m). Later, 'winnow grace' changes it.")
+      description =
+          "The grace window (10m). An existing database takes it if it is new and longer.")
   void grace(Duration window) {
     options.grace(window);
   }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import winnow.model.Role;
 import winnow.platform.Folders;
 import winnow.platform.Libc;
 import winnow.platform.SetupFailure;
+import winnow.server.node.Durations;
 import winnow.server.node.NodeJvm;
 import winnow.server.node.NodeProcess;
 import winnow.server.node.NodeSettings;
@@ -55,16 +57,23 @@ public final class OneProcess {
     Path real = LocalCluster.prepareToServe(dir, options).dir();
     Folders.create(Folders.parent(log(real)));
     Folders.makePrivate(Folders.parent(log(real)));
+    Optional<String> grace = options.grace.map(Durations::format);
     List<String> command =
-        new ArrayList<>(NodeJvm.together(real, nodes(real, options.restored), OneProcess.class));
+        new ArrayList<>(
+            NodeJvm.together(real, nodes(real, options.restored, grace), OneProcess.class));
     command.addAll(List.of(real.toString(), String.valueOf(options.restored)));
+    grace.ifPresent(command::add);
     Libc.exec(command);
   }
 
-  /** The arguments are the folder, and whether it is an older copy. */
+  /**
+   * The arguments are the folder, whether it is an older copy, and any window that was asked for.
+   */
   public static void main(String[] args) throws InterruptedException {
     Path dir = Path.of(args[0]);
-    NodeProcess.run(() -> nodes(dir, Boolean.parseBoolean(args[1])), _ -> announce(dir));
+    Optional<String> grace = Arrays.stream(args).skip(2).findFirst();
+    NodeProcess.run(
+        () -> nodes(dir, Boolean.parseBoolean(args[1]), grace), _ -> announce(dir, grace));
   }
 
   static Path log(Path dir) {
@@ -82,7 +91,7 @@ public final class OneProcess {
     }
   }
 
-  private static List<NodeSettings> nodes(Path dir, boolean restored) {
+  private static List<NodeSettings> nodes(Path dir, boolean restored, Optional<String> grace) {
     Layout layout = Layout.read(dir);
     return ROLES.stream()
         .map(
@@ -95,12 +104,16 @@ public final class OneProcess {
               if (restored && role == Role.LEDGER) {
                 text.put(NodeSettings.RESTORED, "true");
               }
+              if (grace.isPresent() && role == Role.LEDGER) {
+                text.remove("first-grace");
+                text.put("grace", grace.get());
+              }
               return NodeSettings.parse(text);
             })
         .toList();
   }
 
-  private static void announce(Path dir) {
+  private static void announce(Path dir, Optional<String> grace) {
     LocalCluster cluster = LocalCluster.open(dir);
     cluster.publish();
     Readiness readiness = cluster.readiness();
@@ -113,6 +126,15 @@ public final class OneProcess {
       System.out.println(awaitsImport.getMessage());
       return;
     }
+    readiness
+        .grace()
+        .map(Durations::format)
+        .filter(window -> grace.isPresent() && !grace.get().equals(window))
+        .ifPresent(
+            window ->
+                System.out.printf(
+                    "The grace window stays at %s, since --grace only lengthens it, and only once for each value. 'winnow grace' sets it.%n",
+                    window));
     System.out.printf(
         """
         Winnow takes commits at %s, and logs to %s.
