@@ -2,8 +2,10 @@ package winnow.backup;
 
 import com.google.common.base.Throwables;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -35,6 +37,8 @@ import winnow.transfer.TransferFailure;
 public final class DirectClient implements AutoCloseable {
   private static final int LANES = Math.min(8, Runtime.getRuntime().availableProcessors());
 
+  private static final Duration LONGEST_START = Duration.ofSeconds(5);
+
   private final RealHost host;
   private final List<TransferClient> lanes = new ArrayList<>();
   private final AtomicInteger turn = new AtomicInteger();
@@ -64,7 +68,22 @@ public final class DirectClient implements AutoCloseable {
 
   /** The cluster that {@code winnow up} started in this folder. */
   public static DirectClient local(Path dir) {
-    return new DirectClient(ClusterFile.read(dir).ledgers(), dir.resolve(Secret.FILE));
+    return new DirectClient(ledgersRunningIn(dir), dir.resolve(Secret.FILE));
+  }
+
+  /** Throws a {@link TransferFailure} unless one of them runs in this very folder, or soon does. */
+  public static List<Address> ledgersRunningIn(Path dir) {
+    List<Address> ledgers = ClusterFile.read(dir).ledgers();
+    try {
+      if (!ClusterFile.awaitALedger(dir, LONGEST_START)) {
+        throw new TransferFailure(
+            "no ledger node of %s is running. Start it with 'winnow up' or 'winnow serve'"
+                .formatted(dir));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return ledgers;
   }
 
   @Override

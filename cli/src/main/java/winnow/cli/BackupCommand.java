@@ -17,7 +17,6 @@ import winnow.backup.folder.BackupFiles;
 import winnow.backup.folder.Catalog;
 import winnow.backup.storage.Patience;
 import winnow.cli.operator.BackupPlace;
-import winnow.transfer.TransferClient;
 import winnow.transfer.TransferFailure;
 
 @Command(
@@ -84,13 +83,8 @@ final class BackupCommand extends TransferCommand {
   }
 
   @Override
-  void announceTo(DirectClient cluster) {
-    if (once && !assist) {
-      super.announceTo(cluster);
-    } else {
-      awaitAnswer(() -> cluster.call(TransferClient::partitions), this::say);
-      awaitAnswer(() -> super.announceTo(cluster), this::say);
-    }
+  boolean waitsForItsCluster() {
+    return !once || assist;
   }
 
   private void assist(BackupFiles files, ReadLimit limit) {

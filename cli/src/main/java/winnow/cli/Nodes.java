@@ -6,9 +6,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Option;
+import winnow.backup.DirectClient;
 import winnow.platform.net.Address;
 import winnow.platform.security.Secret;
-import winnow.server.local.ClusterFile;
 
 /** The options of a command that calls a cluster's nodes themselves, and not a gateway. */
 final class Nodes {
@@ -38,7 +38,7 @@ final class Nodes {
   List<Address> ledgers() {
     return fleet != null
         ? fleet.ledgers.stream().map(Address::parse).toList()
-        : ClusterFile.read(dir).ledgers();
+        : DirectClient.ledgersRunningIn(dir);
   }
 
   Path secretFile() {

@@ -21,7 +21,6 @@ import winnow.cli.operator.BackupPlace;
 import winnow.cli.operator.Reading;
 import winnow.ledger.StandbyCalls.Stage;
 import winnow.model.IdSet;
-import winnow.transfer.TransferClient;
 import winnow.transfer.TransferFailure;
 
 @Command(name = "restore", description = "Restores a backup into a new cluster, paused.")
@@ -108,11 +107,8 @@ final class RestoreCommand extends TransferCommand implements Reading {
   }
 
   @Override
-  void announceTo(DirectClient cluster) {
-    if (follow) {
-      BackupCommand.awaitAnswer(() -> cluster.call(TransferClient::partitions), this::say);
-    }
-    super.announceTo(cluster);
+  boolean waitsForItsCluster() {
+    return follow;
   }
 
   private void follow() {

@@ -1,5 +1,8 @@
 package winnow.cli;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Model.CommandSpec;
@@ -9,6 +12,7 @@ import winnow.backup.DirectClient;
 import winnow.backup.Progress;
 import winnow.backup.continuous.Follower;
 import winnow.ledger.StandbyCalls.Stage;
+import winnow.transfer.TransferClient;
 import winnow.transfer.TransferFailure;
 
 /** A command that moves objects between a file and a running cluster's stores. */
@@ -22,10 +26,27 @@ abstract class TransferCommand implements Runnable {
     return new ProgressNotes(spec.commandLine().getErr());
   }
 
+  /** The client is left open: the process ends next, and closing amid connects only makes noise. */
   DirectClient visit() {
-    DirectClient cluster = connect();
-    announceTo(cluster);
-    return cluster;
+    if (nodes == null) {
+      throw new ParameterException(
+          spec.commandLine(), "give either --dir, or --ledgers and --secret");
+    }
+    DirectClient cluster = new DirectClient(answerTo(nodes::ledgers), nodes.secretFile());
+    if (waitsForItsCluster()) {
+      var _ = answerTo(() -> cluster.call(TransferClient::partitions));
+    }
+    String command = String.join(" ", spec.root().commandLine().getParseResult().originalArgs());
+    return answerTo(
+        () -> {
+          cluster.announce(command);
+          return cluster;
+        });
+  }
+
+  /** Whether it runs as a service, which may start before its cluster does. */
+  boolean waitsForItsCluster() {
+    return false;
   }
 
   DirectClient visitUnlessAStandby(String advice) {
@@ -37,17 +58,13 @@ abstract class TransferCommand implements Runnable {
     return cluster;
   }
 
-  void announceTo(DirectClient cluster) {
-    cluster.announce(String.join(" ", spec.root().commandLine().getParseResult().originalArgs()));
-  }
-
-  /** It is left open: the process ends next, and closing amid connects only makes noise. */
-  private DirectClient connect() {
-    if (nodes == null) {
-      throw new ParameterException(
-          spec.commandLine(), "give either --dir, or --ledgers and --secret");
+  private <T> T answerTo(Supplier<T> question) {
+    List<T> answer = new ArrayList<>();
+    if (waitsForItsCluster()) {
+      BackupCommand.awaitAnswer(() -> answer.add(question.get()), this::say);
+      return answer.getFirst();
     }
-    return new DirectClient(nodes.ledgers(), nodes.secretFile());
+    return question.get();
   }
 
   void say(String sentence) {

@@ -67,20 +67,32 @@ public record ClusterFile(
    * stopped gateway's port, and would hear the token.
    */
   public static List<String> awaitGateways(Path dir, Duration patience) throws IOException {
+    return awaitRunning(dir, Role.GATEWAY, patience).stream()
+        .map(slot -> url(slot.http()))
+        .toList();
+  }
+
+  /**
+   * Whether a ledger node runs in this folder, once one does or the time is up. A copy of a folder
+   * has the same addresses and secret, so the original's nodes would answer for it.
+   */
+  public static boolean awaitALedger(Path dir, Duration patience) throws IOException {
+    return !awaitRunning(dir, Role.LEDGER, patience).isEmpty();
+  }
+
+  private static List<Layout.Slot> awaitRunning(Path dir, Role role, Duration patience)
+      throws IOException {
     Layout layout = Layout.read(dir);
     Processes processes = new Processes(dir.toRealPath());
-    List<String> urls = new ArrayList<>();
+    List<Layout.Slot> slots = new ArrayList<>();
     Processes.within(
         patience,
         () -> {
           Map<String, ProcessHandle> running = processes.running(layout);
-          return urls.addAll(
-              layout.of(Role.GATEWAY).stream()
-                  .filter(slot -> running.containsKey(slot.name()))
-                  .map(slot -> url(slot.http()))
-                  .toList());
+          return slots.addAll(
+              layout.of(role).stream().filter(slot -> running.containsKey(slot.name())).toList());
         });
-    return urls;
+    return slots;
   }
 
   private static String url(Address http) {
