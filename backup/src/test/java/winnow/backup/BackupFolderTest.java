@@ -239,6 +239,25 @@ class BackupFolderTest {
   }
 
   @Test
+  void aBackupDeletesNothingThatItDidNotWrite() throws IOException {
+    folder.close();
+    Files.delete(path.resolve("catalog"));
+    Path draft = Files.writeString(path.resolve("catalog.123.partial"), "");
+    List<Path> others = new ArrayList<>();
+    for (String name : List.of("catalog-db/catalog", "catalog.txt", "contents/000000000001.txt")) {
+      Files.createDirectories(path.resolve(name).resolveSibling(""));
+      others.add(Files.writeString(path.resolve(name), ""));
+    }
+
+    folder = BackupFolder.open(BackupFiles.in(path), 1, 4, _ -> {});
+    logThrough(40);
+
+    assertThat(others).allMatch(Files::exists);
+    assertThat(draft).doesNotExist();
+    assertThat(path.resolve("catalog")).exists();
+  }
+
+  @Test
   void aFolderWithOtherFilesIsRefusedAndLeftAlone() throws IOException {
     Path home = Files.createDirectory(path.resolve("home"));
     Path letter = Files.writeString(home.resolve("letter"), "");

@@ -61,8 +61,13 @@ public final class FailingStorage implements Storage {
   }
 
   @Override
-  public void deleteStartingWith(String prefix) {
-    folder.deleteStartingWith(prefix);
+  public void deleteFiles(String name, Predicate<String> chosen) {
+    folder.deleteFiles(name, chosen);
+  }
+
+  @Override
+  public void deleteFolder(String name) {
+    folder.deleteFolder(name);
   }
 
   @Override

@@ -92,7 +92,7 @@ class BucketStorageTest {
       assertIsAnOutage(() -> behind(proxy, url).list("many"));
     }
 
-    bucket.deleteStartingWith("many/");
+    bucket.deleteFolder("many");
     var left = server.admin.listObjectVersions(it -> it.bucket("pages"));
     assertThat(left.versions()).map(it -> it.key()).containsExactly("site one/many-more");
     assertThat(left.deleteMarkers()).isEmpty();
@@ -113,6 +113,37 @@ class BucketStorageTest {
       proxy.faults = _ -> lost.getAndSet(true) ? Fault.NONE : Fault.LOSE_THE_ANSWER;
       assertThat(bucket.create("unanswered", large)).isTrue();
     }
+  }
+
+  @Test
+  void aBackupDeletesNothingThatItDidNotWrite() {
+    Storage bucket = server.storage(server.newBucket("neighbours"));
+    BackupFiles files = new BackupFiles(bucket, Optional.empty());
+    List<String> others = List.of("catalog-db/catalog", "catalog.txt");
+    try (BackupFolder first = BackupFolder.open(files, 1, 1, _ -> {})) {
+      first.beginAnew(head(10), 0);
+    }
+    others.forEach(name -> bucket.create(name, ONE));
+    server.admin.deleteObject(it -> it.bucket("neighbours").key("site one/catalog"));
+
+    try (BackupFolder second = BackupFolder.open(files, 1, 1, _ -> {})) {
+      advance(second, 1);
+    }
+
+    assertThat(others).allMatch(name -> bucket.size(name).isPresent());
+    assertThat(bucket.size("catalog")).isPresent();
+  }
+
+  @Test
+  void aBucketUnderAnotherNameWithdrawsItsFormerReport() {
+    Storage bucket = server.storage(server.newBucket("reports"));
+    List<Long> withdrawn = new CopyOnWriteArrayList<>();
+
+    for (long name : List.of(1L, 1L, 2L, 2L, 1L)) {
+      bucket.openForWriting().reportAs(name, withdrawn::add);
+    }
+
+    assertThat(withdrawn).containsExactly(1L, 2L);
   }
 
   @Test

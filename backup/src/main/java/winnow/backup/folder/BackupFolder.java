@@ -236,7 +236,7 @@ public final class BackupFolder implements AutoCloseable {
     for (String name : files.storage().list("").keySet()) {
       Matcher stretch = STRETCH.matcher(name);
       if (stretch.matches() && Integer.parseInt(stretch.group(1)) < first) {
-        files.storage().deleteStartingWith(name + "/");
+        files.storage().deleteFolder(name);
       }
     }
   }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import winnow.backup.storage.BadFile;
 import winnow.backup.storage.StorageFailure;
@@ -27,6 +28,9 @@ final class CatalogFiles {
   private static final String COPY = "-copy";
   private static final int DIGITS = 12;
   private static final Pattern GENERATION = Pattern.compile("\\d{" + DIGITS + "}(" + COPY + ")?");
+
+  /** What a write that was killed may leave after a file's name. */
+  private static final String DRAFT = "(\\.(\\d+\\.|second\\.)?partial)?";
 
   private final BackupFiles files;
 
@@ -94,7 +98,7 @@ final class CatalogFiles {
     // The copy goes only if the first is sound.
     var _ = generation == 0 ? readOld(first) : readOne(first);
     deleteOlder();
-    files.storage().deleteStartingWith(first + COPY);
+    delete(generation == 0 ? "" : FOLDER, first.substring(first.indexOf('/') + 1) + COPY);
     if (inOldFormat) {
       writeOld(catalog, false);
     } else {
@@ -126,16 +130,20 @@ final class CatalogFiles {
   }
 
   private void deleteOlder() {
-    Collection<String> names = files.storage().list(FOLDER).keySet();
-    if (highestOf(names) > generation) {
+    if (newest() > generation) {
       throw overtaken();
     }
-    names.stream()
-        .filter(name -> name.length() >= DIGITS)
-        .map(name -> FOLDER + "/" + name.substring(0, DIGITS))
-        .filter(name -> name.compareTo(nameOf(generation)) < 0)
-        .distinct()
-        .forEach(files.storage()::deleteStartingWith);
+    Predicate<String> isOwn = Pattern.compile(GENERATION.pattern() + DRAFT).asMatchPredicate();
+    files
+        .storage()
+        .deleteFiles(
+            FOLDER,
+            name -> isOwn.test(name) && Long.parseLong(name.substring(0, DIGITS)) < generation);
+  }
+
+  /** Deletes the files whose whole names match, and their drafts. */
+  private void delete(String folder, String pattern) {
+    files.storage().deleteFiles(folder, Pattern.compile(pattern + DRAFT).asMatchPredicate());
   }
 
   private void endWrite() {
@@ -150,7 +158,7 @@ final class CatalogFiles {
     try {
       files.read(OLD);
     } catch (BadFile _) {
-      files.storage().deleteStartingWith(OLD);
+      delete("", OLD + "(" + COPY + ")?");
       var _ = files.create(OLD, new Draft());
     }
   }

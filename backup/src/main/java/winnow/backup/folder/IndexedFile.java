@@ -41,7 +41,7 @@ record IndexedFile(BackupFiles files, String folder) implements BackupFile {
 
   @Override
   public void delete() {
-    files.storage().deleteStartingWith(folder + "/");
+    files.storage().deleteFolder(folder);
   }
 
   boolean isWhole() {

@@ -56,7 +56,7 @@ record OldFile(BackupFiles files, String name, Optional<Extent> durable) impleme
 
   @Override
   public void delete() {
-    files.storage().deleteStartingWith(storedName());
+    files.storage().deleteFile(storedName());
   }
 
   /** Reads a whole file from the disk, while it is still stored under another name. */

@@ -2,8 +2,10 @@ package winnow.backup.folder;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -63,9 +65,14 @@ public final class PartWriter implements PieceWriter {
 
   /** Returns whether it had stored any. */
   synchronized boolean deleteItsParts() {
-    IntStream.range(first, open.number())
-        .forEach(number -> files.storage().deleteStartingWith(nameOf(folder, number)));
-    return open.number() > first;
+    Set<String> own =
+        IntStream.range(first, open.number())
+            .mapToObj(number -> nameOf(folder, number))
+            .collect(Collectors.toSet());
+    if (!own.isEmpty()) {
+      files.storage().deleteFiles(folder, name -> own.contains(folder + "/" + name));
+    }
+    return !own.isEmpty();
   }
 
   private synchronized Numbered beginNext() {

@@ -1,6 +1,8 @@
 package winnow.backup.storage;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.URI;
@@ -14,8 +16,11 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.ApiCallAttemptTimeoutException;
 import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.exception.SdkException;
@@ -29,7 +34,6 @@ import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
-import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.S3Error;
@@ -44,6 +48,7 @@ public final class BucketStorage implements Storage {
   public static final String PROBE = "probe-";
 
   private static final int CONNECTIONS = 128;
+  private static final int DELETED_A_CALL = 1_000;
   private static final Duration SILENCE = Duration.ofSeconds(15);
 
   /** A socket has no timeout for writing. */
@@ -185,26 +190,39 @@ public final class BucketStorage implements Storage {
         });
   }
 
-  /** It deletes by version, since a bucket with versioning would otherwise keep the bytes. */
   @Override
-  public void deleteStartingWith(String prefix) {
-    for (boolean more = true; more; ) {
-      // Each round lists from the start, since a page's last version is gone by the next.
-      ListObjectVersionsResponse page =
-          call(
-              "list the versions of",
-              prefix,
-              () -> s3.listObjectVersions(it -> it.bucket(address.bucket()).prefix(key(prefix))));
-      List<ObjectIdentifier> versions =
-          Stream.concat(
-                  page.versions().stream().map(it -> version(it.key(), it.versionId())),
-                  page.deleteMarkers().stream().map(it -> version(it.key(), it.versionId())))
-              .toList();
-      if (!versions.isEmpty()) {
-        delete(prefix, versions);
-      }
-      more = Boolean.TRUE.equals(page.isTruncated());
-    }
+  public void deleteFiles(String folder, Predicate<String> chosen) {
+    String prefix = folder.isEmpty() ? "" : folder + "/";
+    deleteVersions(prefix, "/", key -> chosen.test(key.substring(key(prefix).length())));
+  }
+
+  @Override
+  public void deleteFolder(String name) {
+    deleteVersions(name + "/", null, _ -> true);
+  }
+
+  /** It deletes by version, since a bucket with versioning would otherwise keep the bytes. */
+  private void deleteVersions(String prefix, @Nullable String delimiter, Predicate<String> keys) {
+    // All are listed first, since a listing cannot go on from a version that is gone.
+    List<ObjectIdentifier> versions =
+        call(
+            "list the versions of",
+            prefix,
+            () ->
+                s3
+                    .listObjectVersionsPaginator(
+                        it -> it.bucket(address.bucket()).prefix(key(prefix)).delimiter(delimiter))
+                    .stream()
+                    .flatMap(
+                        page ->
+                            Stream.concat(
+                                page.versions().stream()
+                                    .map(it -> version(it.key(), it.versionId())),
+                                page.deleteMarkers().stream()
+                                    .map(it -> version(it.key(), it.versionId()))))
+                    .filter(it -> keys.test(it.key()))
+                    .toList());
+    Lists.partition(versions, DELETED_A_CALL).forEach(some -> delete(prefix, some));
   }
 
   private void delete(String prefix, List<ObjectIdentifier> versions) {
@@ -263,13 +281,37 @@ public final class BucketStorage implements Storage {
     String probe = PROBE + UUID.randomUUID();
     create(probe, new byte[] {1});
     boolean overwrites = create(probe, new byte[] {2});
-    deleteStartingWith(probe);
+    deleteFile(probe);
     if (overwrites) {
       throw new StorageFailure(
           "the server of %s ignores If-None-Match, so two writers could spoil a backup there"
               .formatted(address));
     }
-    return new Writer() {};
+    return this::reportAs;
+  }
+
+  /** It keeps the name where a folder does, so the two still have the same files. */
+  private void reportAs(long name, LongConsumer withdraw) {
+    OptionalLong former = formerName();
+    if (!former.equals(OptionalLong.of(name))) {
+      former.ifPresent(withdraw);
+      RequestBody body = RequestBody.fromBytes(Longs.toByteArray(name));
+      call(
+          "write",
+          FolderStorage.LOCK,
+          () -> s3.putObject(it -> it.bucket(address.bucket()).key(key(FolderStorage.LOCK)), body));
+    }
+  }
+
+  private OptionalLong formerName() {
+    try {
+      byte[] noted = read(FolderStorage.LOCK);
+      return noted.length == Long.BYTES
+          ? OptionalLong.of(Longs.fromByteArray(noted))
+          : OptionalLong.empty();
+    } catch (BadFile _) {
+      return OptionalLong.empty();
+    }
   }
 
   private String key(String name) {

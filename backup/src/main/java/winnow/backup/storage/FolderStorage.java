@@ -25,6 +25,7 @@ import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import winnow.backup.DirectClient;
 import winnow.platform.Folders;
 import winnow.platform.Libc;
@@ -165,17 +166,17 @@ public final class FolderStorage implements Storage {
   }
 
   @Override
-  public void deleteStartingWith(String prefix) {
-    int slash = prefix.lastIndexOf('/');
-    Path folder = root.resolve(prefix.substring(0, slash + 1));
-    String start = prefix.substring(slash + 1);
-    if (start.isEmpty()) {
-      delete(folder);
-    } else {
-      Folders.list(folder).stream()
-          .filter(name -> name.startsWith(start))
-          .forEach(name -> delete(folder.resolve(name)));
-    }
+  public void deleteFiles(String folder, Predicate<String> chosen) {
+    Folders.list(root.resolve(folder)).stream()
+        .filter(chosen)
+        .map(name -> Path.of(folder, name).toString())
+        .filter(name -> size(name).isPresent())
+        .forEach(name -> delete(root.resolve(name)));
+  }
+
+  @Override
+  public void deleteFolder(String name) {
+    delete(root.resolve(name));
   }
 
   private static void delete(Path path) {

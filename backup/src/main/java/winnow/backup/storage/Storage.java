@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 
 /**
  * Files that never change once they are written. Slashes in their names divide them into folders.
@@ -34,8 +35,16 @@ public interface Storage {
   /** The sizes of all that is directly in a folder, by name. The top folder's name is empty. */
   SortedMap<String, Long> list(String folder);
 
-  /** Erases the files and folders whose names begin so. A prefix with a slash at its end is one. */
-  void deleteStartingWith(String prefix);
+  /** Erases the files directly in a folder whose own names are chosen, and no folder. */
+  void deleteFiles(String folder, Predicate<String> chosen);
+
+  default void deleteFile(String name) {
+    int slash = name.lastIndexOf('/');
+    deleteFiles(name.substring(0, Math.max(0, slash)), name.substring(slash + 1)::equals);
+  }
+
+  /** Erases a folder that the backup has made, with all that is in it. */
+  void deleteFolder(String name);
 
   /** Makes the next reading of the file come from the medium itself. */
   void dropFromCache(String name);
@@ -66,7 +75,7 @@ public interface Storage {
      * Notes under which name this run reports to the ledger. If the last run had another, {@code
      * withdraw} gets that one first.
      */
-    default void reportAs(long name, LongConsumer withdraw) {}
+    void reportAs(long name, LongConsumer withdraw);
 
     /** Whether the place itself has gone, as when its disk is unmounted. */
     default boolean isGone() {
