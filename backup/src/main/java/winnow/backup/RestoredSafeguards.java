@@ -30,17 +30,18 @@ public final class RestoredSafeguards {
     long position = cluster.askLedger(LedgerCalls.GetMoment.NOW).position();
     Safeguards own = cluster.askLedger(new Safeguards.Get());
     List<String> notes = new ArrayList<>();
-    if (old.graceMs() > own.graceMs()) {
-      give(cluster, position, new Order.SetGrace(old.graceMs()));
+    Safeguards wanted = own.takingOverFrom(old);
+    if (wanted.graceMs() != own.graceMs()) {
+      give(cluster, position, new Order.SetGrace(wanted.graceMs()));
     }
     notes.add(
         old.graceMs() >= own.graceMs()
             ? "The grace window is %s, as in the old database.".formatted(window(old))
             : "The grace window stays at %s. The old database's was %s; 'winnow grace' sets that."
                 .formatted(window(own), window(old)));
-    boolean keepsOwn = own.hasOwnLimit() && !own.sweepLimit().equals(old.sweepLimit());
-    if (old.hasOwnLimit() && !own.hasOwnLimit()) {
-      give(cluster, position, limitOrder(old.sweepLimit()));
+    boolean keepsOwn = !wanted.sweepLimit().equals(old.sweepLimit());
+    if (!wanted.sweepLimit().equals(own.sweepLimit())) {
+      give(cluster, position, limitOrder(wanted.sweepLimit()));
     }
     notes.add(
         keepsOwn

@@ -26,8 +26,15 @@ final class PromoteCommand extends TransferCommand {
   @Override
   public void run() {
     List<String> notes = new ArrayList<>();
-    long tid = new Promotion(visit(), timeout, notes::add).run(Math.max(0, least));
-    say("Promoted, as of the primary's TID %d. The index is being built.".formatted(tid));
+    Promotion.Result result = new Promotion(visit(), timeout, notes::add).run(Math.max(0, least));
+    if (!result.isNew()) {
+      say(
+          "The standby was promoted already, as of the primary's TID %d. Nothing was changed."
+              .formatted(result.tid()));
+      say("'winnow status' says whether it reclaims.");
+      return;
+    }
+    say("Promoted, as of the primary's TID %d. The index is being built.".formatted(result.tid()));
     say(RestoreCommand.PAUSED);
     notes.forEach(this::say);
   }

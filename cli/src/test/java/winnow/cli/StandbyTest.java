@@ -10,6 +10,8 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -117,6 +119,7 @@ class StandbyTest extends BackedUpCluster {
     assertThat(onStandby("audit").exitCode()).isZero();
     promoted.operator().setGrace(GRACE);
     promoted.operator().resume();
+    assertThat(onStandby("promote").out()).contains("promoted already").doesNotContain("paused");
     await("it reclaims by itself", () -> promoted.read(orphan).getState() == State.RECLAIMED);
   }
 
@@ -152,6 +155,22 @@ class StandbyTest extends BackedUpCluster {
       assertThat(visit.askLedger(step)).isInstanceOf(StandbyCalls.Refused.class);
     }
     assertThat(standby.client().read(id).getData()).isEqualTo(text("a later body"));
+  }
+
+  @Test
+  void aCommandThatIsGivenACopyOfAFolderLeavesTheOriginalAlone() throws IOException {
+    Path copy =
+        Files.createDirectory(
+            scratch.resolve("copy"),
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    for (String name : List.of("cluster.json", "layout.json", "secret.json")) {
+      Files.copy(dir().resolve(name), copy.resolve(name), StandardCopyOption.COPY_ATTRIBUTES);
+    }
+    Path file = scratch.resolve("export");
+
+    assertThat(command("export", "--dir", copy, file).err()).contains("no ledger node of " + copy);
+    assertThat(file).doesNotExist();
+    assertThatThrownBy(() -> DirectClient.local(copy)).hasMessageContaining("no ledger node of");
   }
 
   private void requireRefusals() {

@@ -22,15 +22,35 @@ public record Standby(
    * A place in the backup. Its TIDs are the primary's.
    *
    * @param stretch the key of the stretch in which to go on
-   * @param file the number of the file of its log
+   * @param file the number of the file of its log. A copy of the backup that has gone on by itself
+   *     has another file of that number, so only the TIDs say what the standby lacks
    * @param through every commit up to this one is applied
-   * @param ahead nothing that is applied is from after this TID
+   * @param ahead nothing that is applied is from after this TID. In a leap over a gap, {@link
+   *     #LEAP} is added to it
    * @param swept every sweep up to this TID is applied, and no other
    */
   public record Place(long stretch, int file, long through, long ahead, long swept) {
+    private static final long LEAP = 1L << 62;
+
     /** Whether the stores hold the primary's state at {@code through}, and nothing else. */
     public boolean isWhole() {
       return ahead <= through;
+    }
+
+    /** Whether it has begun a leap, which only another leap can end. */
+    public boolean isLeaping() {
+      return ahead >= LEAP;
+    }
+
+    /**
+     * The newest TID of which it may have something. Release 0.5.0 did not say where a leap ends.
+     */
+    public long furthest() {
+      return ahead == Long.MAX_VALUE ? through : Math.max(through, ahead % LEAP);
+    }
+
+    public Place leapingTo(long tid) {
+      return new Place(stretch, file, through, LEAP + tid, swept);
     }
 
     public Place in(long otherStretch, int otherFile) {

@@ -143,7 +143,7 @@ record BackedUpState(
       }
       readLog(
           stretch,
-          Selection.ofParts(part -> !part.reclaimed().isEmpty()),
+          Selection.SWEEPS,
           piece -> {
             if (piece instanceof Piece.Reclaimed gone) {
               long by = earliest.accumulateAndGet(Math.max(until, gone.after() + 1), Math::min);
@@ -184,6 +184,11 @@ record BackedUpState(
   /** The same, for one who knows from an earlier reading which bodies are lost. */
   void readAgain(Share share, IdSet knownAsLost, Consumer<List<BulkCalls.Item>> receiver) {
     read(scopeOf(share), receiver, knownAsLost::contains);
+  }
+
+  /** Finds only what has been reclaimed. */
+  Found readSweeps() {
+    return read(new Scope(_ -> false, _ -> false, Selection.SWEEPS), _ -> {}, _ -> true);
   }
 
   /** Reads only the objects in some blocks of ids, and what has been reclaimed there. */

@@ -2,6 +2,8 @@ package winnow.backup.continuous;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
@@ -10,7 +12,10 @@ import org.jspecify.annotations.Nullable;
 import winnow.backup.folder.BackupFiles;
 import winnow.backup.folder.Catalog;
 import winnow.backup.folder.LogTail;
+import winnow.backup.folder.Piece;
+import winnow.backup.folder.Selection;
 import winnow.backup.folder.Stretch;
+import winnow.backup.folder.StretchFiles;
 import winnow.model.IdSet;
 import winnow.model.Standby;
 import winnow.transfer.ReclaimedSet;
@@ -33,6 +38,8 @@ final class BackupReplay {
 
   private static final int RECLAIMED_A_STEP = 1 << 20;
   private static final String FOR_GOOD = ". Promote it as it is, or load a new standby";
+  private static final String RECOVERED =
+      "the primary was recovered to an earlier state, or imported" + FOR_GOOD;
   private static final String AWAITS_A_SCAN = "the standby waits for the scan that makes up for it";
 
   private final BackupFiles files;
@@ -96,17 +103,27 @@ final class BackupReplay {
             .orElseThrow(() -> gap("its files have expired, or are in another place" + FOR_GOOD));
     List<Stretch> history = all.subList(at, endOfHistory(all, at));
     Stretch last = history.getLast();
-    writer.learn(news(catalog, last, writer.place(), writer.standby().objects()));
+    if (history.stream()
+        .anyMatch(
+            it -> it.doubts(writer.place().furthest()) || it.doubts(writer.place().swept()))) {
+      throw gap(RECOVERED);
+    }
+    writer.learnFrom(standby -> newsFor(standby, catalog, last));
     for (int i = 0; i < history.size(); i++) {
       if (lacksTheScanOf(history.get(i))) {
         i += leap(catalog, history.subList(i, history.size()));
       }
-      followLog(history.get(i));
+      if (!writer.place().isLeaping()) {
+        followLog(catalog, history.get(i));
+      }
+      requireAllThrough(history.get(i).head().through());
     }
     if (!last.equals(all.getLast())) {
-      throw gap("the primary was recovered to an earlier state, or imported" + FOR_GOOD);
+      throw gap(RECOVERED);
     }
-    writer.learn(news(catalog, last, writer.place(), writer.standby().objects()));
+    if (!writer.place().isWhole()) {
+      throw gap("it lacks the rest of a step that the standby has begun");
+    }
     writer.endRound();
   }
 
@@ -130,6 +147,18 @@ final class BackupReplay {
         catalog.safeguardsAt(hasAll ? Long.MAX_VALUE : place.through(), objects).stream().toList());
   }
 
+  /** An older copy of the backup must not make the standby forget what it has heard. */
+  private static Standby.Primary newsFor(Standby standby, Catalog catalog, Stretch lastOfHistory) {
+    Standby.Primary known = standby.primary();
+    if (lastOfHistory.head().through() < standby.place().through()) {
+      return known;
+    }
+    Standby.Primary news = news(catalog, lastOfHistory, standby.place(), standby.objects());
+    Standby.Primary newest = news.position() < known.position() ? known : news;
+    return new Standby.Primary(
+        newest.position(), newest.nextId(), news.backedUp(), news.currentAt(), news.safeguards());
+  }
+
   private boolean lacksTheScanOf(Stretch stretch) {
     return !stretch.start().base()
         && (!stretch.isScanned()
@@ -137,31 +166,82 @@ final class BackupReplay {
             || writer.place().swept() < stretch.reclaimedThrough());
   }
 
-  private void followLog(Stretch stretch) {
+  private void followLog(Catalog catalog, Stretch stretch) {
     long key = stretch.start().key();
     if (writer.place().stretch() != key) {
       writer.reach(writer.place().in(key, 0));
     }
-    for (int file = writer.place().file(); file < stretch.log().size(); file++) {
-      if (stretch.log().get(file).isOld()) {
+    for (int file = firstFileToRead(catalog, stretch); file < stretch.log().size(); file++) {
+      Stretch.LogFile listed = stretch.log().get(file);
+      if (listed.isOld()) {
         throw gap("an earlier release has written what follows" + FOR_GOOD);
       }
-      if (file > writer.place().file()) {
+      requireAllThrough(listed.after());
+      if (file != writer.place().file()) {
         writer.reach(writer.place().in(key, file));
       }
-      if (tail == null || !tail.folder().equals(stretch.logFile(file))) {
+      if (!isReading(stretch, file)) {
         tail = new LogTail(files, stretch.logFile(file));
       }
-      tail.readOn(stretch.log().get(file), steps);
+      Objects.requireNonNull(tail).readOn(listed, steps);
     }
-    if (writer.place().through() < stretch.head().through()) {
-      throw gap("its log ends early" + FOR_GOOD);
+  }
+
+  private void requireAllThrough(long tid) {
+    if (writer.place().through() < tid) {
+      throw gap("its log lacks the commits up to TID " + tid + FOR_GOOD);
     }
+  }
+
+  private boolean isReading(Stretch stretch, int file) {
+    return tail != null
+        && file < stretch.log().size()
+        && tail.folder().equals(stretch.logFile(file));
+  }
+
+  /**
+   * The first file that may have a commit or a sweep which the standby lacks. Its own number for
+   * that file may be from another copy of the backup, whose log was cut at other TIDs.
+   */
+  private int firstFileToRead(Catalog catalog, Stretch stretch) {
+    Standby.Place place = writer.place();
+    if (isReading(stretch, place.file())) {
+      return place.file();
+    }
+    List<Stretch.LogFile> log = stretch.log();
+    int first = Math.max(0, Math.min(place.file(), log.size() - 1));
+    while (first > 0 && log.get(first).after() > place.through()) {
+      first--;
+    }
+    // The catalog does not say which sweeps a file has, but they come in the order of their TIDs.
+    var stored = new StretchFiles(files, stretch, catalog.partitions());
+    for (int file = first - 1; file >= 0 && !log.get(file).isOld(); file--) {
+      LongSummaryStatistics sweeps = new LongSummaryStatistics();
+      stored
+          .log(file)
+          .read(
+              Selection.SWEEPS,
+              piece -> {
+                if (piece instanceof Piece.Reclaimed gone) {
+                  sweeps.accept(gone.after() + 1);
+                }
+              });
+      if (sweeps.getMax() > place.swept()) {
+        first = file;
+      }
+      if (sweeps.getMin() <= place.swept()) {
+        break;
+      }
+    }
+    return first;
   }
 
   /**
    * Goes over a gap, to the first end of a file of the log at which the state is whole again.
    * Returns the index of that file's stretch.
+   *
+   * <p>It reclaims before it writes, so a pause or a hold stops it while the standby is still
+   * whole, and a full disk gets room first.
    */
   private int leap(Catalog catalog, List<Stretch> ahead) {
     List<Stretch> sources = sourcesOfALeap(ahead).orElseThrow(() -> gap(whyNoLeap(ahead)));
@@ -175,37 +255,32 @@ final class BackupReplay {
     if (writer.standby().problem().endsWith(AWAITS_A_SCAN)) {
       writer.report("");
     }
+    var state = new BackedUpState(files, catalog, sources, tid, Long.MAX_VALUE);
     ReclaimedSet gone = reclaimedBy.apply(writer.mark());
-    IdSet lost = new IdSet();
-    BackedUpState.Found found =
-        new BackedUpState(files, catalog, sources, tid, Long.MAX_VALUE)
-            .read(
-                items -> {
-                  synchronized (lost) {
-                    items.stream()
-                        .filter(it -> !gone.contains(it.id()))
-                        .map(it -> StepReplay.replayed(it, lost.contains(it.id())))
-                        .forEach(it -> writer.add(it, Long.MAX_VALUE));
-                  }
-                },
-                lost::add);
+    BackedUpState.Found sweeps = state.readSweeps();
     int file = Math.max(0, last.log().size() - 1);
-    long swept = Math.max(writer.place().swept(), found.swept().get());
-    land(new Standby.Place(last.start().key(), file, tid, 0, swept), found.reclaimed(), gone);
+    long swept = Math.max(writer.place().swept(), sweeps.swept().get());
+    var end = new Standby.Place(last.start().key(), file, tid, 0, swept);
+    Standby.Place midway = writer.place().leapingTo(tid);
+    if (tid == writer.place().through()) {
+      reclaim(sweeps.reclaimed(), gone, midway, end);
+    } else {
+      reclaim(sweeps.reclaimed(), gone, midway, midway);
+      write(state, gone, midway);
+      writer.reach(end);
+    }
     return sources.size() - 1;
   }
 
-  /** Most leaps only reclaim a few ids. Those take one step, so the standby stays whole. */
-  private void land(Standby.Place end, ReclaimedSet reclaimed, ReclaimedSet gone) {
-    Standby.Place midway = writer.place().aheadTo(Long.MAX_VALUE);
-    if (writer.hasUnsent()) {
-      writer.reach(midway);
-    }
+  /** Adds the ids to {@code gone}. A million take one step, which goes straight to {@code end}. */
+  private void reclaim(
+      ReclaimedSet reclaimed, ReclaimedSet gone, Standby.Place midway, Standby.Place end) {
     IdSet fresh = new IdSet();
     reclaimed.forEachBatch(
         RECLAIMED_A_STEP,
         ids -> {
           fresh.addAll(ids.without(gone.among(ids)));
+          gone.addAll(ids);
           if (fresh.size() > RECLAIMED_A_STEP) {
             writer.reclaim(fresh.take(RECLAIMED_A_STEP), midway);
           }
@@ -213,10 +288,24 @@ final class BackupReplay {
     writer.reclaim(fresh, end);
   }
 
+  private void write(BackedUpState state, ReclaimedSet gone, Standby.Place midway) {
+    IdSet lost = new IdSet();
+    state.read(
+        items -> {
+          synchronized (lost) {
+            items.stream()
+                .filter(it -> !gone.contains(it.id()))
+                .map(it -> StepReplay.replayed(it, lost.contains(it.id())))
+                .forEach(it -> writer.add(it, midway.ahead()));
+          }
+        },
+        lost::add);
+  }
+
   /** The last of them has its log cut short, so that the leap takes no longer than it must. */
   private Optional<List<Stretch>> sourcesOfALeap(List<Stretch> ahead) {
     List<Stretch> sources = new ArrayList<>();
-    long floor = writer.place().through();
+    long floor = writer.place().furthest();
     for (Stretch stretch : ahead) {
       if (!stretch.start().base()) {
         if (!stretch.isScanned()) {

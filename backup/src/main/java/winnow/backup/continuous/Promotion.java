@@ -3,7 +3,6 @@ package winnow.backup.continuous;
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
-import java.util.List;
 import java.util.function.Consumer;
 import winnow.backup.DirectClient;
 import winnow.backup.RestoredSafeguards;
@@ -22,25 +21,41 @@ import winnow.transfer.TransferFailure;
 public record Promotion(DirectClient cluster, Duration patience, Consumer<String> notes) {
   private static final Duration GLANCE = Duration.ofMillis(100);
 
-  /** Returns the primary's TID that the database has, which is at least {@code least}. */
-  public long run(long least) {
+  /**
+   * @param tid the primary's last that the database has
+   * @param isNew false if the standby had been promoted before, so that nothing was changed
+   */
+  public record Result(long tid, boolean isNew) {}
+
+  /** The database then has the primary's TID {@code least}. */
+  public Result run(long least) {
     Stopwatch waited = Stopwatch.createStarted();
     Stage stage = Follower.stageOf(cluster);
     if (stage == Stage.NO_STANDBY) {
       throw new TransferFailure("this cluster is not a standby");
     }
-    List<String> settings = List.of();
-    if (stage == Stage.FOLLOWING) {
-      Standby standby = least == 0 ? awaitTheBackup(waited) : awaitTid(least, waited);
-      settings =
-          RestoredSafeguards.apply(cluster, standby.primary().safeguards().stream().findAny());
+    if (stage == Stage.FOLLOWING && least == 0) {
+      awaitTheBackup(waited);
+    } else if (stage == Stage.FOLLOWING) {
+      awaitTid(least, waited);
     }
+    long tid = promote(waited);
+    if (tid < least) {
+      throw new TransferFailure("the standby was promoted already, as of TID " + tid);
+    }
+    boolean isNew = stage != Stage.PROMOTED;
+    if (isNew) {
+      // The ledger has taken them with the promotion, unless it runs 0.5.0.
+      RestoredSafeguards.apply(cluster, last().standby().primary().safeguards().stream().findAny())
+          .forEach(notes);
+    }
+    return new Result(tid, isNew);
+  }
+
+  private long promote(Stopwatch waited) {
     while (true) {
       switch (cluster.askLedger(new StandbyCalls.Promote())) {
-        case StandbyCalls.Done(long tid) when tid < least ->
-            throw new TransferFailure("the standby was promoted already, as of TID " + tid);
         case StandbyCalls.Done(long tid) -> {
-          settings.forEach(notes);
           return tid;
         }
         case StandbyCalls.Refused(String reason) -> throw new TransferFailure(reason);
@@ -49,16 +64,16 @@ public record Promotion(DirectClient cluster, Duration patience, Consumer<String
     }
   }
 
-  private Standby awaitTid(long least, Stopwatch waited) {
-    Standby standby = last().standby();
-    for (; standby.place().through() < least; standby = last().standby()) {
+  private void awaitTid(long least, Stopwatch waited) {
+    for (Standby standby = last().standby();
+        standby.place().through() < least;
+        standby = last().standby()) {
       pause(waited, "it has only reached TID " + standby.place().through());
     }
-    return standby;
   }
 
   /** The follower's present round may have read its catalog before this call, but not the next. */
-  private Standby awaitTheBackup(Stopwatch waited) {
+  private void awaitTheBackup(Stopwatch waited) {
     Standby standby = last().standby();
     for (long wanted = standby.rounds() + 2;
         standby.rounds() < wanted;
@@ -72,7 +87,6 @@ public record Promotion(DirectClient cluster, Duration patience, Consumer<String
                   + " running, or give those commits up with --at-least %d")
               .formatted(tid, why, tid));
     }
-    return standby;
   }
 
   private Followed last() {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import winnow.ledger.CommitMemory;
 import winnow.ledger.StandbyCalls;
 import winnow.model.IdSet;
 import winnow.model.Standby;
@@ -28,7 +29,7 @@ final class StandbyWriter {
     }
   }
 
-  /** A node with the least memory takes a commit of this size. */
+  /** A node with the least memory takes a commit of this weight. See {@link #weigh}. */
   static final long RECORD_BYTES = 4 << 20;
 
   private static final Duration PAUSE = Duration.ofMillis(500);
@@ -38,6 +39,7 @@ final class StandbyWriter {
   private final Map<Long, Replayed.Version> unsent = new LinkedHashMap<>();
   private long unsentBytes;
   private Followed last;
+  private Function<Standby, Standby.Primary> news = Standby::primary;
 
   /** {@code problems} hears why a step has to wait. */
   StandbyWriter(
@@ -57,9 +59,16 @@ final class StandbyWriter {
     return standby().place();
   }
 
-  /** The next step carries it. */
-  void learn(Standby.Primary news) {
-    last = new Followed(last.follower(), last.step(), standby().knowing(news));
+  /**
+   * Each step from now on carries what {@code source} knows of the primary at that step's place.
+   */
+  void learnFrom(Function<Standby, Standby.Primary> source) {
+    news = source;
+  }
+
+  /** What a standby's ledger counts for an object of so many bytes. */
+  static long weigh(long bytes) {
+    return CommitMemory.weigh(bytes, 1);
   }
 
   /**
@@ -68,16 +77,12 @@ final class StandbyWriter {
    */
   void add(Replayed.Version version, long wholeAt) {
     Replayed.Version replaced = unsent.remove(version.id());
-    unsentBytes -= replaced == null ? 0 : replaced.bytes();
-    if (!unsent.isEmpty() && unsentBytes + version.bytes() > RECORD_BYTES) {
+    unsentBytes -= replaced == null ? 0 : weigh(replaced.bytes());
+    if (!unsent.isEmpty() && unsentBytes + weigh(version.bytes()) > RECORD_BYTES) {
       reach(place().aheadTo(wholeAt));
     }
     unsent.put(version.id(), version);
-    unsentBytes += version.bytes();
-  }
-
-  boolean hasUnsent() {
-    return !unsent.isEmpty();
+    unsentBytes += weigh(version.bytes());
   }
 
   /** Sends what was added. */
@@ -113,7 +118,8 @@ final class StandbyWriter {
 
   private void step(Standby standby, Replayed objects, IdSet reclaimed) {
     while (true) {
-      var next = new Followed(last.follower(), last.step() + 1, standby);
+      var next =
+          new Followed(last.follower(), last.step() + 1, standby.knowing(news.apply(standby)));
       switch (ledger.apply(new StandbyCalls.Step(next, objects, reclaimed))) {
         case StandbyCalls.Done _ -> {
           last = next;

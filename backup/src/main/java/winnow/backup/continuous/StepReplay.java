@@ -23,7 +23,7 @@ final class StepReplay implements Consumer<Piece> {
   private final StandbyWriter writer;
   private final List<Piece.Edited> pages = new ArrayList<>();
 
-  /** The size of the held versions that each commit wrote whole. */
+  /** The weight of the held versions that each commit wrote whole. */
   private final NavigableMap<Long, Long> bytesAt = new TreeMap<>();
 
   private long heldBytes;
@@ -59,7 +59,7 @@ final class StepReplay implements Consumer<Piece> {
     List<BulkCalls.Version> versions = page.page().versions();
     pages.add(page);
     for (BulkCalls.Version version : versions) {
-      bytesAt.merge(version.version(), version.item().bytes(), Long::sum);
+      bytesAt.merge(version.version(), StandbyWriter.weigh(version.item().bytes()), Long::sum);
       heldBytes += version.item().bytes();
     }
     editedBytes +=

@@ -16,6 +16,9 @@ import winnow.model.Ids;
 public record Selection(Predicate<Summary> parts, LongPredicate joined) {
   public static final Selection ALL = new Selection(_ -> true, _ -> true);
 
+  /** The ids that were reclaimed. */
+  public static final Selection SWEEPS = ofParts(part -> !part.reclaimed().isEmpty());
+
   /** Every version of the objects in these blocks, and when they were reclaimed. */
   public static Selection ofBlocks(IdSet blocks) {
     return new Selection(

@@ -19,6 +19,7 @@ import java.util.OptionalLong;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -36,13 +37,18 @@ import winnow.backup.folder.ScanWriter;
 import winnow.backup.folder.Stretch;
 import winnow.backup.storage.BadFile;
 import winnow.ledger.BackupCalls;
+import winnow.ledger.CommitMemory;
 import winnow.ledger.StandbyCalls;
 import winnow.model.IdSet;
 import winnow.model.PositionsSeen;
 import winnow.model.Standby;
+import winnow.model.Topology;
+import winnow.model.log.Commit;
 import winnow.model.log.LedgerRecord.Followed;
 import winnow.model.log.Replayed;
+import winnow.model.log.RequestKey;
 import winnow.model.message.Request;
+import winnow.model.message.Safeguards;
 import winnow.store.BulkCalls;
 import winnow.transfer.ReclaimedSet;
 
@@ -77,6 +83,7 @@ class BackupReplayTest {
   private Standby progress;
   private int killedOneIn = Integer.MAX_VALUE;
   private int stepsNotWhole;
+  private boolean isHeld;
   private final List<Standby> steps = new ArrayList<>();
 
   @BeforeEach
@@ -194,6 +201,119 @@ class BackupReplayTest {
 
     folder.expire(_ -> true, () -> {});
     assertThatThrownBy(this::follow).hasMessageContainingAll("gap after TID " + before, "expired");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void inACopyThatWentOnByItselfItSkipsNoCommitAndNoSweep(boolean onlyASweep, @TempDir Path copy)
+      throws IOException {
+    load(OptionalLong.empty());
+    commit(400, 1);
+    commit(40, 1);
+    logStep();
+    long sweepsInTheCopy = loggedSweeps;
+    copyTo(copy);
+    List<BulkCalls.Version> sinceTheCopy = new ArrayList<>();
+    for (int run = 0; run < 2; run++) {
+      commit(3, 10);
+      sinceTheCopy.addAll(unlogged);
+      logStepOfANewRun();
+    }
+    follow();
+
+    moveTo(copy);
+    unlogged.addAll(sinceTheCopy);
+    loggedSweeps = sweepsInTheCopy;
+    if (onlyASweep) {
+      while (sweeps.isEmpty()) {
+        sweep();
+      }
+    } else {
+      commit(3, 10);
+    }
+    logStepOfANewRun();
+    commit(3, 10);
+    logStepOfANewRun();
+    follow();
+
+    assertThat(progress.place().through()).isEqualTo(commits.lastKey());
+    assertThat(standby.keySet()).isEqualTo(primary.keySet());
+  }
+
+  @Test
+  void itLeavesNoLostHistoryForThatOfAnEarlierCopy(@TempDir Path copy) throws IOException {
+    load(OptionalLong.empty());
+    long kept = commits.lastKey();
+    copyTo(copy);
+    commit(3, 10);
+    logStep();
+    follow();
+    long lost = commits.lastKey();
+
+    moveTo(copy);
+    commit(3, 10);
+    logStepOfANewRun();
+    var gap = new Topology.Gap(kept, lost + 1, false);
+    var head = new Stretch.Head(clock, head().place(), nextId, 0, List.of(gap), 0);
+    folder.update(last(), it -> it.logged(head, it.log()));
+
+    assertThatThrownBy(this::follow).hasMessageContaining("recovered to an earlier state");
+    assertThat(progress.place().through()).isEqualTo(lost);
+  }
+
+  @Test
+  void eachStepHasTheSafeguardsOfItsOwnTid() {
+    folder.note(new Catalog.Settings(new Safeguards(3_000, "default"), 1), OptionalLong.of(clock));
+    load(OptionalLong.empty());
+    long before = clock;
+    var tighter = new Safeguards(15_000, "100");
+    folder.note(new Catalog.Settings(tighter, 1), OptionalLong.of(++clock));
+    for (int step = 0; step < 3; step++) {
+      commit(3, 10);
+      logStep();
+    }
+
+    follow();
+
+    assertThat(steps)
+        .filteredOn(it -> it.place().through() > before)
+        .hasSizeGreaterThan(2)
+        .allMatch(it -> it.primary().safeguards().equals(List.of(tighter)));
+  }
+
+  @Test
+  void aHoldStopsItBeforeALeapAndNotInside() {
+    commit(400, 1);
+    commit(40, 1);
+    logStep();
+    load(OptionalLong.empty());
+    long before = commits.lastKey();
+    while (sweeps.isEmpty()) {
+      sweep();
+    }
+    commit(3, 10);
+    missTheLog();
+    scan();
+
+    isHeld = true;
+    assertThatThrownBy(this::follow).hasMessage("held");
+    assertThat(progress.place().isWhole()).isTrue();
+    assertThat(progress.place().through()).isEqualTo(before);
+
+    isHeld = false;
+    follow();
+    assertThat(standby.keySet()).isEqualTo(primary.keySet());
+  }
+
+  @Test
+  void aNodeWithTheLeastMemoryTakesEachRecordOfManySmallObjects() {
+    load(OptionalLong.empty());
+    commit(60_000, 100);
+    logStep();
+
+    follow();
+
+    assertThat(progress.place().through()).isEqualTo(commits.lastKey());
   }
 
   @Test
@@ -328,6 +448,25 @@ class BackupReplayTest {
     unlogged.clear();
   }
 
+  private void logStepOfANewRun() {
+    log = new LogWriter(files);
+    logStep();
+  }
+
+  private void copyTo(Path copy) throws IOException {
+    try (Stream<Path> all = Files.walk(path)) {
+      for (Path each : all.skip(1).toList()) {
+        Files.copy(each, copy.resolve(path.relativize(each)));
+      }
+    }
+  }
+
+  private void moveTo(Path copy) {
+    folder.close();
+    files = BackupFiles.in(copy);
+    folder = BackupFolder.open(files, 1, 1, _ -> {});
+  }
+
   private void missTheLog() {
     unlogged.clear();
     loggedSweeps = clock;
@@ -391,6 +530,12 @@ class BackupReplayTest {
   private StandbyCalls.Answer answer(Request<StandbyCalls.Answer> call, int oneIn) {
     if (call instanceof StandbyCalls.Step(Followed next, Replayed objects, IdSet ids)) {
       assertThat(objects.bytes()).isLessThanOrEqualTo(StandbyWriter.RECORD_BYTES);
+      var commit = new Commit(new RequestKey(0, 0, 0), Replayed.asWrites(objects.versions()));
+      assertThat(CommitMemory.Size.of(commit).weight())
+          .isLessThanOrEqualTo(StandbyWriter.RECORD_BYTES);
+      if (isHeld && !ids.isEmpty()) {
+        throw new StandbyWriter.Dismissed("held");
+      }
       for (Replayed.Version version : objects.versions()) {
         assertThat(reclaimed.contains(version.id())).as("written when reclaimed").isFalse();
         standby.put(version.id(), version);

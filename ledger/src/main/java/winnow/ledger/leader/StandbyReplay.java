@@ -9,9 +9,11 @@ import winnow.ledger.leader.reclaim.OpenSweeps;
 import winnow.ledger.state.LedgerState;
 import winnow.model.IdLine;
 import winnow.model.Standby;
+import winnow.model.SweepLimit;
 import winnow.model.log.LedgerRecord;
 import winnow.model.log.LedgerRecord.Followed;
 import winnow.model.log.Notice;
+import winnow.model.message.Safeguards;
 import winnow.model.message.Status;
 import winnow.runtime.Loop;
 
@@ -129,6 +131,7 @@ final class StandbyReplay {
                   .formatted(through)));
     }
     Standby.Primary primary = standby.primary();
+    primary.safeguards().forEach(this::takeOver);
     long now = sequencer.appendAbove(primary.position(), _ -> last.orElseThrow()).tid();
     long nextId = IdLine.afterRestore(primary.nextId(), primary.position(), now, loop.random());
     imports.promote(
@@ -145,6 +148,19 @@ final class StandbyReplay {
     Standby standby = state.followed().orElseThrow().standby();
     long lagMs = Math.max(0, (loop.wallMicros() - standby.currentAt()) / 1_000);
     return new Status.Standby(standby.place().through(), lagMs);
+  }
+
+  /** Only here is it known at which TID the standby stops, and so which settings it must get. */
+  private void takeOver(Safeguards old) {
+    Safeguards own = state.safeguards();
+    Safeguards wanted = own.takingOverFrom(old);
+    if (wanted.graceMs() != own.graceMs()) {
+      sweeps.changeWindow(wanted.graceMs(), new LedgerRecord.SetGrace(wanted.graceMs()));
+    }
+    if (!wanted.sweepLimit().equals(own.sweepLimit())) {
+      sweeps.endSweepsBefore(
+          new LedgerRecord.SetSweepLimit(SweepLimit.parse(wanted.sweepLimit()).orElseThrow()));
+    }
   }
 
   private Optional<String> objectionToReclaiming() {

@@ -14,6 +14,15 @@ public record Safeguards(long graceMs, String sweepLimit) {
   @RequestId(value = 0x3c9d51e7a80b64f2L, cost = Cost.PROMPT)
   public record Get() implements Request<Safeguards> {}
 
+  /**
+   * Those of a database that takes over from another: the longer window, and its own limit if it
+   * has one.
+   */
+  public Safeguards takingOverFrom(Safeguards old) {
+    return new Safeguards(
+        Math.max(graceMs, old.graceMs), hasOwnLimit() ? sweepLimit : old.sweepLimit);
+  }
+
   public boolean hasOwnLimit() {
     return !sweepLimit.equals(DEFAULT_LIMIT);
   }
