@@ -45,7 +45,6 @@ record ActivityAnswers(Loop loop) {
 
   private static Noted noted(Activity entry, byte[] metadata) {
     return new Noted(
-        entry.withFirstParents(),
-        Arrays.copyOf(metadata, Math.min(metadata.length, ActivityCalls.NOTE_BYTES)));
+        entry, Arrays.copyOf(metadata, Math.min(metadata.length, ActivityCalls.NOTE_BYTES)));
   }
 }

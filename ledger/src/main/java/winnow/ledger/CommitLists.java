@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import winnow.ledger.feed.ChangePage;
+import winnow.ledger.feed.ChangeHistory;
 import winnow.ledger.feed.FeedCalls;
 import winnow.ledger.state.LedgerTable;
 import winnow.model.message.Api;
@@ -16,27 +16,25 @@ record CommitLists(Loop loop) {
   private static final long ENOUGH_IDS = 1_000_000;
 
   FeedCalls.Listed list(LedgerTable table, FeedCalls.ListCommits request) {
-    List<ChangePage.Change> commits = new ArrayList<>();
+    List<ChangeHistory.Count> commits = new ArrayList<>();
     long through = request.through();
     long ids = 0;
     while (commits.size() < request.limit() && ids < ENOUGH_IDS && through > floor(table)) {
-      Optional<ChangePage> page = table.changes().through(through, loop);
+      Optional<ChangeHistory.Counts> page = table.changes().through(through, loop);
       if (page.isEmpty()) {
         break;
       }
       commits.addAll(page.get().commits().reversed());
-      ids += page.get().weight();
+      ids += page.get().commits().stream().mapToLong(it -> 1L + it.writes()).sum();
       through = page.get().after();
     }
     long[] tids =
-        commits.stream().limit(request.limit()).mapToLong(ChangePage.Change::tid).toArray();
+        commits.stream().limit(request.limit()).mapToLong(ChangeHistory.Count::tid).toArray();
     List<byte[]> metadata = table.state().metadata().of(tids, loop);
     return new FeedCalls.Listed(
         IntStream.range(0, metadata.size())
             .filter(i -> tids[i] > floor(table))
-            .mapToObj(
-                i ->
-                    new Api.ListedCommit(tids[i], commits.get(i).written().length, metadata.get(i)))
+            .mapToObj(i -> new Api.ListedCommit(tids[i], commits.get(i).writes(), metadata.get(i)))
             .toList());
   }
 

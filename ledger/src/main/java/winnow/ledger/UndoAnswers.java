@@ -18,6 +18,7 @@ import winnow.model.IdSet;
 import winnow.model.ReferenceSet;
 import winnow.model.log.DroppedLinks;
 import winnow.model.log.Keeping;
+import winnow.model.log.Write;
 import winnow.model.message.ActivityCalls;
 import winnow.model.message.LaterWorkCalls;
 import winnow.model.message.MarkCalls;
@@ -27,6 +28,7 @@ import winnow.runtime.Addressing;
 import winnow.runtime.Host;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
+import winnow.runtime.ServedCall;
 import winnow.runtime.Unavailable;
 
 /**
@@ -34,6 +36,10 @@ import winnow.runtime.Unavailable;
  * {@link ActivityAnswers}, which need a member's table.
  */
 final class UndoAnswers {
+  // What an answer about a commit's dropped references takes, as it is read, built and sent.
+  private static final long BYTES_A_PARENT = 200;
+  private static final long BYTES_A_REF = 32;
+
   private final Loop loop;
 
   private UndoAnswers(Loop loop) {
@@ -100,27 +106,38 @@ final class UndoAnswers {
     }
   }
 
+  /** It holds one page at a time, of the feed or of the history of drops. */
   private UndoCalls.Written written(LedgerTable table, UndoCalls.GetWritten request) {
     long tid = request.tid();
-    Optional<long[]> ids = Optional.empty();
-    if (table.changes().after(tid - 1, loop) instanceof FeedCalls.Found(ChangePage page)) {
-      ids =
-          page.commits().stream()
-              .filter(commit -> commit.tid() == tid)
-              .map(ChangePage.Change::written)
-              .findAny();
+    if (isInWindow(table, tid)) {
+      Optional<long[]> ids = inFeed(table, tid);
+      if (isInWindow(table, tid)) {
+        return new UndoCalls.Written(ids.isPresent(), false, ids.orElse(new long[0]), false);
+      }
     }
-    if (tid > table.state().clock().time().oldestSnapshot()) {
-      return new UndoCalls.Written(ids.isPresent(), false, ids.orElse(new long[0]), false);
+    Optional<DropHistory.Drop> kept = keptAt(table, tid);
+    if (kept.isPresent()) {
+      return new UndoCalls.Written(
+          true,
+          false,
+          kept.get().rewritten(),
+          kept.get().unexamined() && PruningFloor.wasNeverLetGo(table.state(), tid));
     }
-    List<DropHistory.Drop> kept = keptAt(table, tid);
-    return kept.isEmpty()
-        ? new UndoCalls.Written(ids.isPresent(), true, ids.orElse(new long[0]), false)
-        : new UndoCalls.Written(
-            true,
-            false,
-            kept.getFirst().rewritten(),
-            kept.getFirst().unexamined() && PruningFloor.wasNeverLetGo(table.state(), tid));
+    Optional<long[]> ids = inFeed(table, tid);
+    return new UndoCalls.Written(ids.isPresent(), true, ids.orElse(new long[0]), false);
+  }
+
+  private static boolean isInWindow(LedgerTable table, long tid) {
+    return tid > table.state().clock().time().oldestSnapshot();
+  }
+
+  private Optional<long[]> inFeed(LedgerTable table, long tid) {
+    return table.changes().after(tid - 1, loop) instanceof FeedCalls.Found(ChangePage page)
+        ? page.commits().stream()
+            .filter(commit -> commit.tid() == tid)
+            .map(ChangePage.Change::written)
+            .findAny()
+        : Optional.empty();
   }
 
   /** The history of drops is whole only for the commits whose versions may be kept. */
@@ -129,17 +146,32 @@ final class UndoAnswers {
         Math.max(state.reclaimedThrough(), state.clock().time().detachesKeptAfter()));
   }
 
+  /** It reads the commit twice, so as to hold nothing while it waits for the answer's memory. */
   private UndoCalls.Dropped dropped(LedgerTable table, UndoCalls.GetDropped request) {
-    long[] tid = {request.tid()};
-    List<DropHistory.Drop> noted = table.drops().among(tid, loop);
-    if (noted.isEmpty()
-        || noted.getFirst().counts().length == 0
-        || request.tid() <= table.state().dropsKeptAfter()) {
-      return new UndoCalls.Dropped(false, List.of());
-    }
-    List<UndoCalls.Earlier> parents = loop.offload(() -> byParent(noted.getFirst())).await();
-    long bytes = parents.stream().mapToLong(UndoCalls.Earlier::bytes).sum();
-    return new UndoCalls.Dropped(true, bytes > request.maxBytes() ? List.of() : parents);
+    ServedCall.charge(
+        withParents(table, request.tid())
+            .filter(drop -> fits(drop, request))
+            .map(
+                drop -> BYTES_A_PARENT * drop.counts().length + BYTES_A_REF * drop.dropped().length)
+            .orElse(0L));
+    Optional<DropHistory.Drop> noted = withParents(table, request.tid());
+    return new UndoCalls.Dropped(
+        noted.isPresent(),
+        noted
+            .filter(drop -> fits(drop, request))
+            .map(drop -> loop.offload(() -> byParent(drop)).await())
+            .orElse(List.of()));
+  }
+
+  private Optional<DropHistory.Drop> withParents(LedgerTable table, long tid) {
+    return table
+        .drops()
+        .find(tid, loop)
+        .filter(drop -> drop.counts().length > 0 && tid > table.state().dropsKeptAfter());
+  }
+
+  private static boolean fits(DropHistory.Drop drop, UndoCalls.GetDropped request) {
+    return Write.bytes(drop.dropped(), 0) <= request.maxBytes();
   }
 
   private static List<UndoCalls.Earlier> byParent(DropHistory.Drop drop) {
@@ -160,10 +192,10 @@ final class UndoAnswers {
   }
 
   private ReferenceSet moves(LedgerTable table, UndoCalls.GetMoves request) {
-    List<DropHistory.Drop> noted = table.drops().among(new long[] {request.tid()}, loop);
+    Optional<DropHistory.Drop> noted = table.drops().find(request.tid(), loop);
     return noted.isEmpty()
         ? new ReferenceSet.Builder().build()
-        : loop.offload(() -> noted.getFirst().movesOf(IdSet.of(request.ids()))).await();
+        : loop.offload(() -> noted.get().movesOf(IdSet.of(request.ids()))).await();
   }
 
   /** The answer reads nothing, and has the store keep plain commits' versions too. */
@@ -175,15 +207,20 @@ final class UndoAnswers {
 
   private CommitCalls.Verdict relink(Leader leader, LedgerTable table, CommitCalls.Relink request) {
     return leader.relink(
-        request, () -> table.drops().droppedAfter(request.since(), request.references(), loop));
+        request,
+        () -> {
+          IdSet dropped = table.drops().droppedAfter(request.since(), request.references(), loop);
+          ServedCall.discharge();
+          return dropped;
+        });
   }
 
-  private List<DropHistory.Drop> keptAt(LedgerTable table, long tid) {
+  private Optional<DropHistory.Drop> keptAt(LedgerTable table, long tid) {
     if (table.lacksOlderDrops()) {
       throw new Unavailable("this member has yet to read the commits of the earlier release");
     }
     return table.state().clock().time().keeping().mayKeep(tid)
-        ? table.drops().among(new long[] {tid}, loop)
-        : List.of();
+        ? table.drops().find(tid, loop)
+        : Optional.empty();
   }
 }

@@ -167,7 +167,8 @@ abstract sealed class QueuedLoop implements Loop permits ThreadLoop, SocketLoop 
     return !ready.isEmpty();
   }
 
-  final boolean hasTasks() {
+  @Override
+  public final boolean hasTasks() {
     return !inbox.isEmpty() || !ready.isEmpty();
   }
 

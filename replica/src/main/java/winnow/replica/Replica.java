@@ -155,7 +155,7 @@ public interface Replica {
 
   /**
    * In a fiber: waits until the node has room for work that takes so much memory, and then does it.
-   * Throws Unavailable if too many requests wait. Turns of one use must not nest.
+   * Turns of one use must not nest. For an answer it is {@link winnow.runtime.ServedCall#charge}.
    */
   <T> T withMemory(MemoryUse use, long bytes, Supplier<T> work);
 

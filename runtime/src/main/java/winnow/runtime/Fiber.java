@@ -2,6 +2,7 @@ package winnow.runtime;
 
 import jdk.internal.vm.Continuation;
 import jdk.internal.vm.ContinuationScope;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Straight-line code that waits without holding its loop's thread.
@@ -13,6 +14,9 @@ final class Fiber extends Continuation {
   private static final ContinuationScope SCOPE = new ContinuationScope("winnow");
 
   private final Loop loop;
+
+  /** The call that it answers, if any. */
+  @Nullable ServedCall call;
 
   Fiber(Loop loop, Runnable body) {
     super(SCOPE, body);
@@ -32,7 +36,11 @@ final class Fiber extends Continuation {
   }
 
   void wake() {
-    loop.execute(this::run);
+    if (call != null && call.takesTurns()) {
+      call.runInTurn(() -> loop.runNow(this::run));
+    } else {
+      loop.execute(this::run);
+    }
   }
 
   Loop loop() {

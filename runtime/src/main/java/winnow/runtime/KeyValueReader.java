@@ -13,6 +13,11 @@ public interface KeyValueReader {
 
     byte[] value();
 
+    /** The length of the value. A table on disk tells it without taking that much of the heap. */
+    default int valueBytes() {
+      return value().length;
+    }
+
     @Override
     void close();
   }

@@ -44,6 +44,16 @@ public interface Loop extends Executor {
   /** On the loop, before a long task: messages may otherwise wait until the loop has no more. */
   default void sendWhatWaits() {}
 
+  /** On the loop: whether other tasks wait to run. */
+  default boolean hasTasks() {
+    return false;
+  }
+
+  /** On the loop's thread: runs the task as {@link #execute} would, but at once. */
+  default void runNow(Runnable task) {
+    task.run();
+  }
+
   default long millis() {
     return Math.floorDiv(nanos(), 1_000_000);
   }

@@ -43,7 +43,10 @@ public interface Network {
     return answers;
   }
 
-  /** Answers requests of one type for one partition, each in a fiber of its own on this loop. */
+  /**
+   * Answers requests of one type for one partition, each in a fiber of its own on this loop, when
+   * {@link CallAdmission} lets it.
+   */
   <Q extends Request<R>, R> Binding serve(Class<Q> type, int partition, Function<Q, R> handler);
 
   default <Q extends Request<R>, R> Binding serve(Class<Q> type, Function<Q, R> handler) {

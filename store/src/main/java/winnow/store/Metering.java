@@ -4,6 +4,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import winnow.replica.MemoryUse;
 import winnow.replica.Replica;
+import winnow.runtime.ServedCall;
 
 /**
  * The way by which a store comes to decode references or read bodies: it measures them from their
@@ -52,6 +53,7 @@ public final class Metering {
   }
 
   private <T> Attempt<T> attempt(MemoryUse use, long bytes, Supplier<Job<T>> lookUp) {
+    ServedCall.requireCaller();
     return bytes <= smallBytes
         ? runIfWithin(smallBytes, lookUp.get())
         : replica.withMemory(use, COPIES * bytes, () -> runIfWithin(bytes, lookUp.get()));

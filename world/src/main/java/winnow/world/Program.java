@@ -9,6 +9,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import winnow.model.message.Request;
 import winnow.runtime.Addressing;
+import winnow.runtime.CallAdmission;
 import winnow.runtime.Counters;
 import winnow.runtime.Disk;
 import winnow.runtime.Heap;
@@ -21,7 +22,7 @@ import winnow.runtime.Promise;
 final class Program implements Host {
   private record Route(Class<?> type, int partition) {}
 
-  record Handler(Loop loop, Function<Object, ?> answer) {}
+  record Handler(CallAdmission.Entrance entrance, Function<Object, ?> answer) {}
 
   private final Machine machine;
   private final Scheduler scheduler;
@@ -29,6 +30,7 @@ final class Program implements Host {
   private final SplittableRandom random;
   private final Disk disk;
   private final long clockOrigin;
+  private final CallAdmission admission;
   private final Addressing addressing = new Addressing();
   private final Counters counters = new Counters();
   private final List<SeededLoop> loops = new ArrayList<>();
@@ -42,6 +44,7 @@ final class Program implements Host {
     this.wires = wires;
     this.random = random;
     disk = machine.disk();
+    admission = new CallAdmission(machine::heapBytes);
     clockOrigin = random.nextLong(-(1L << 50), 1L << 50);
   }
 
@@ -92,7 +95,9 @@ final class Program implements Host {
       public <Q extends Request<R>, R> Binding serve(
           Class<Q> type, int partition, Function<Q, R> answer) {
         Route route = new Route(type, partition);
-        Handler handler = new Handler(loop, request -> answer.apply(type.cast(request)));
+        Handler handler =
+            new Handler(
+                admission.entrance(loop, type), request -> answer.apply(type.cast(request)));
         if (handlers.putIfAbsent(route, handler) != null) {
           throw new IllegalStateException(machine.address() + " already serves " + route);
         }

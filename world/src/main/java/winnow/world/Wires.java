@@ -19,6 +19,7 @@ import winnow.runtime.Addressing.Envelope;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
 import winnow.runtime.Promise;
+import winnow.runtime.ServedCall;
 import winnow.runtime.Unavailable;
 
 /** The network between machines. Each request and reply travels as the bytes of its codec. */
@@ -161,6 +162,7 @@ public final class Wires {
     private final Envelope envelope;
     private final Request<R> request;
     private final RequestCodecs codecs;
+    private final long timeoutMillis;
     private final Loop.Timer timeout;
 
     Call(
@@ -175,6 +177,7 @@ public final class Wires {
       this.to = to;
       this.envelope = envelope;
       this.request = request;
+      this.timeoutMillis = timeoutMillis;
       codecs = RequestCodecs.of(request.getClass());
       timeout = loop.after(timeoutMillis, () -> result.fail(unavailable("timed out")));
     }
@@ -188,12 +191,13 @@ public final class Wires {
             if (refused.test(message)) {
               refuse(unavailable("was refused"));
             } else {
-              arrive((Request<?>) codecs.request().decodeVersioned(bytes, "a request"));
+              arrive(
+                  (Request<?>) codecs.request().decodeVersioned(bytes, "a request"), bytes.length);
             }
           });
     }
 
-    private void arrive(Request<?> copy) {
+    private void arrive(Request<?> copy, int bytes) {
       Machine machine = machines.apply(to);
       Program program = machine == null ? null : machine.program();
       if (program == null) {
@@ -202,17 +206,34 @@ public final class Wires {
       }
       Program.Handler handler = program.handlerOf(copy);
       if (handler != null) {
-        handler.loop().spawn(() -> answer(program, handler, copy));
+        admit(program, handler, copy, bytes);
       } else if (!program.isPaused()) {
         refuse(unavailable("found no handler"));
       }
     }
 
+    private void admit(Program program, Program.Handler handler, Request<?> copy, int bytes) {
+      try {
+        ServedCall call = handler.entrance().admit(bytes, Math.max(1, timeoutMillis), () -> false);
+        call.start(() -> answer(program, handler, copy, call));
+      } catch (Unavailable e) {
+        if (!program.isPaused()) {
+          refuse(e);
+        }
+      }
+    }
+
+    /** A wire takes a reply at once, so the call ends here. */
     @SuppressWarnings("unchecked") // A handler of this request returns an R.
-    private void answer(Program program, Program.Handler handler, Request<?> copy) {
+    private void answer(
+        Program program, Program.Handler handler, Request<?> copy, ServedCall call) {
       try {
         Object reply =
-            program.addressing().answer(envelope, copy, () -> handler.answer().apply(copy));
+            call.answer(
+                () ->
+                    program
+                        .addressing()
+                        .answer(envelope, copy, () -> handler.answer().apply(copy)));
         byte[] bytes = encode(codecs.reply(), reply);
         reply(
             reply,
@@ -221,6 +242,7 @@ public final class Wires {
       } catch (Unavailable e) {
         refuse(e);
       }
+      call.end();
     }
 
     private void refuse(Unavailable refusal) {

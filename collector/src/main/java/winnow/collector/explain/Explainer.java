@@ -21,7 +21,7 @@ import winnow.model.message.ExplainCalls.Fate;
 import winnow.model.message.LimitCalls.Allowance;
 import winnow.replica.MemoryUse;
 import winnow.replica.Replica;
-import winnow.runtime.Unavailable;
+import winnow.runtime.ServedCall;
 
 /**
  * Finds out why one object is kept, or when and why it went. In a fiber.
@@ -32,9 +32,6 @@ import winnow.runtime.Unavailable;
 final class Explainer {
   private static final long MOST_TRIPS = 2_048;
   private static final long BYTES_A_ROW = 200;
-
-  /** The gateway has asked another copy by then. */
-  private static final long LONGEST_WAIT_MS = 15_000;
 
   /** Most objects are reachable, and a short walk shows that without waiting for the judge. */
   private static final long FIRST_WALK_TRIPS = 64;
@@ -86,6 +83,7 @@ final class Explainer {
     if (!wasCutShort.getAsBoolean() && (needsNoJudge || !isBehind)) {
       return first;
     }
+    ServedCall.discharge();
     awaitVerdict(replica, index, lastCommit, beganMs + JUDGE_PATIENCE_MS);
     return walkInTurn(MOST_TRIPS);
   }
@@ -94,12 +92,7 @@ final class Explainer {
     return replica.withMemory(
         MemoryUse.ANSWERS,
         mostTrips * ExplainReader.ROWS_A_TRIP * BYTES_A_ROW,
-        () -> {
-          if (replica.loop().millis() - beganMs > LONGEST_WAIT_MS) {
-            throw new Unavailable("too many explanations wait at this collector; try again later");
-          }
-          return walk(mostTrips);
-        });
+        () -> walk(mostTrips));
   }
 
   private Explanation walk(long mostTrips) {

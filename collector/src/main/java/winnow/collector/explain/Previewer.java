@@ -26,7 +26,6 @@ import winnow.model.message.ExplainCalls.Totals;
 import winnow.model.message.LimitCalls.Allowance;
 import winnow.replica.MemoryUse;
 import winnow.replica.Replica;
-import winnow.runtime.Unavailable;
 
 /** Makes one page of a preview from the marks, in a fiber. */
 final class Previewer {
@@ -39,8 +38,6 @@ final class Previewer {
 
   /** An estimate for the fullest page, with its tops' rows and its encoding. */
   private static final long PAGE_BYTES = 16 << 20;
-
-  private static final long LONGEST_WAIT_MS = 15_000;
 
   private final Replica replica;
   private final IndexClient copies;
@@ -65,12 +62,7 @@ final class Previewer {
     return replica.withMemory(
         MemoryUse.ANSWERS,
         PAGE_BYTES,
-        () -> {
-          if (replica.loop().millis() - beganMs > LONGEST_WAIT_MS) {
-            throw new Unavailable("too many previews wait at this collector; try again later");
-          }
-          return new Previewer(replica, index, copies, question).page(allowance.get());
-        });
+        () -> new Previewer(replica, index, copies, question).page(allowance.get()));
   }
 
   private Previewer(

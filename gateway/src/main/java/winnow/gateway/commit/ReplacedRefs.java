@@ -31,8 +31,8 @@ public final class ReplacedRefs {
   public ReplacedRefs(Heap heap) {
     long bytes = Math.max(LEAST_BYTES, heap.part(PARTS_OF_THE_HEAP));
     // The gateway's limit on calls bounds those that wait.
-    few = new MemoryTurns(bytes, Integer.MAX_VALUE);
-    many = new MemoryTurns(bytes, Integer.MAX_VALUE);
+    few = new MemoryTurns(bytes);
+    many = new MemoryTurns(bytes);
   }
 
   /** One validation, and the ledger's answer to it. */

@@ -33,6 +33,7 @@ public final class ActivityLog {
   private static final Codec<Page> PAGE = Codec.of(Page.class);
   private static final int NUMBERS_A_PAGE = 512;
   private static final int PAGES_AN_ANSWER = 512;
+  private static final long BYTES_AN_ANSWER = 16 << 20;
 
   /** Keeps a save short after a long hold. */
   private static final int MOST_DROPPED = 4_096;
@@ -42,7 +43,10 @@ public final class ActivityLog {
   /** Ascending. Its key has its first TID, inverted, and its last. */
   record Page(List<Activity> entries) {}
 
-  /** Newest first. {@code next} is as in an {@link ActivityCalls.Found}. */
+  /**
+   * Newest first, each with its first parents. {@code next} is as in an {@link
+   * ActivityCalls.Found}.
+   */
   public record Matches(List<Activity> entries, long next) {}
 
   private final KeyValueReader table;
@@ -93,25 +97,26 @@ public final class ActivityLog {
   public Matches search(ActivityCalls.Search search, Loop loop) {
     List<Activity> inMemory = List.copyOf(between(recent, search.after(), search.before()));
     long savedBefore = Math.min(search.before(), firstInMemory());
-    return loop.offload(
-            () -> {
-              List<Activity> found = new ArrayList<>();
-              if (collect(inMemory, search, found)) {
+    return PageReads.offload(
+        loop,
+        pages -> {
+          List<Activity> found = new ArrayList<>();
+          if (collect(inMemory, search, found)) {
+            return new Matches(found, found.getLast().tid());
+          }
+          try (KeyValueReader.Scan scan = pagesFrom(savedBefore - 1)) {
+            for (int read = 1; scan.next() && lastOf(scan) > search.after(); read++) {
+              if (collect(
+                  between(decode(pages.at(scan)), search.after(), savedBefore), search, found)) {
                 return new Matches(found, found.getLast().tid());
               }
-              try (KeyValueReader.Scan scan = pagesFrom(savedBefore - 1)) {
-                for (int pages = 1; scan.next() && lastOf(scan) > search.after(); pages++) {
-                  if (collect(between(decode(scan), search.after(), savedBefore), search, found)) {
-                    return new Matches(found, found.getLast().tid());
-                  }
-                  if (pages == PAGES_AN_ANSWER) {
-                    return new Matches(found, firstOf(scan));
-                  }
-                }
+              if (read == PAGES_AN_ANSWER || pages.readBytes() > BYTES_AN_ANSWER) {
+                return new Matches(found, firstOf(scan));
               }
-              return new Matches(found, 0);
-            })
-        .await();
+            }
+          }
+          return new Matches(found, 0);
+        });
   }
 
   /** Returns whether the answer is full. */
@@ -119,7 +124,7 @@ public final class ActivityLog {
       List<Activity> ascending, ActivityCalls.Search search, List<Activity> found) {
     for (Activity entry : ascending.reversed()) {
       if (search.filter().matches(entry)) {
-        found.add(entry);
+        found.add(entry.withFirstParents());
         if (found.size() >= search.limit()) {
           return true;
         }
@@ -128,27 +133,33 @@ public final class ActivityLog {
     return false;
   }
 
-  /** In a fiber: those of the TIDs that it has. */
+  /** In a fiber: those of the TIDs that it has, each with its first parents. */
   public List<Activity> among(IdSet tids, Loop loop) {
-    List<Activity> found = new ArrayList<>();
+    List<Activity> inMemory = new ArrayList<>();
     long[] wanted = tids.toArray();
-    Arrays.stream(wanted).forEach(tid -> found.addAll(between(recent, tid - 1, tid + 1)));
+    Arrays.stream(wanted).forEach(tid -> addIfThere(recent, tid, inMemory));
     long savedBefore = firstInMemory();
-    loop.awaitOffloaded(
-        () -> {
+    return PageReads.offload(
+        loop,
+        pages -> {
+          List<Activity> found = new ArrayList<>(inMemory);
           List<Activity> page = List.of();
           for (long tid : wanted) {
             if (tid < savedBefore) {
               if (page.isEmpty() || page.getLast().tid() < tid) {
                 try (KeyValueReader.Scan scan = pagesFrom(tid)) {
-                  page = scan.next() && lastOf(scan) >= tid ? decode(scan) : List.of();
+                  page = scan.next() && lastOf(scan) >= tid ? decode(pages.at(scan)) : List.of();
                 }
               }
-              found.addAll(between(page, tid - 1, tid + 1));
+              addIfThere(page, tid, found);
             }
           }
+          return found;
         });
-    return found;
+  }
+
+  private static void addIfThere(List<Activity> ascending, long tid, List<Activity> found) {
+    between(ascending, tid - 1, tid + 1).forEach(entry -> found.add(entry.withFirstParents()));
   }
 
   /** Hands over the rows of the next save. The one before it must be durable. */
@@ -208,8 +219,8 @@ public final class ActivityLog {
     return Keys.number(scan.key(), 1);
   }
 
-  private static List<Activity> decode(KeyValueReader.Scan scan) {
-    return PAGE.decodeVersioned(scan.value(), "the log of who did what").entries();
+  private static List<Activity> decode(byte[] page) {
+    return PAGE.decodeVersioned(page, "the log of who did what").entries();
   }
 
   private static List<Activity> between(List<Activity> ascending, long after, long before) {

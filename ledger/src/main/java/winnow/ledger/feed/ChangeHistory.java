@@ -1,6 +1,7 @@
 package winnow.ledger.feed;
 
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import winnow.model.codec.Codec;
@@ -15,6 +16,7 @@ import winnow.runtime.KeyValues;
 import winnow.runtime.Keys;
 import winnow.runtime.Loop;
 import winnow.runtime.Promise;
+import winnow.runtime.ServedCall;
 
 /**
  * The ids that each commit wrote, which a ledger member keeps after the log itself has been cut.
@@ -28,6 +30,20 @@ public final class ChangeHistory {
 
   /** Shorter than the wait after which a gateway looks for another leader. */
   private static final long WAIT_MS = 100;
+
+  private static final int MOST_IDS_UNCHARGED = 1 << 16;
+
+  /** A page without its ids. */
+  public record Counts(long after, List<Count> commits) {
+    static Counts of(ChangePage page) {
+      return new Counts(
+          page.after(),
+          page.commits().stream().map(it -> new Count(it.tid(), it.written().length)).toList());
+    }
+  }
+
+  /** How many objects a commit wrote or created. */
+  public record Count(long tid, int writes) {}
 
   private final KeyValueReader table;
   private final FeedTuning tuning;
@@ -76,23 +92,30 @@ public final class ChangeHistory {
     if (tid >= recent.through()) {
       news.doneWithin(WAIT_MS);
     }
-    return tid >= recent.after()
-        ? new FeedCalls.Found(recent.slice(tid, tuning.pageIds()))
-        : loop.offload(() -> read(tid)).await();
+    if (tid < recent.after()) {
+      return PageReads.offload(loop, pages -> read(tid, pages));
+    }
+    ChangePage page = recent.slice(tid, tuning.pageIds());
+    if (page.weight() > MOST_IDS_UNCHARGED) {
+      // The ids are those in memory, but each caller gets an encoded copy.
+      ServedCall.charge(Long.BYTES * page.weight());
+    }
+    return new FeedCalls.Found(page);
   }
 
   /**
    * In a fiber: some of the newest commits at or below a TID. If it has none, the newest is the one
-   * that it follows. There is no page where the feed does not reach.
+   * that it follows. There are none where the feed does not reach.
    */
-  public Optional<ChangePage> through(long tid, Loop loop) {
-    FeedCalls.Answer answer =
-        tid > recent.after()
-            ? new FeedCalls.Found(recent)
-            : loop.offload(() -> read(tid - 1)).await();
-    return answer instanceof FeedCalls.Found(ChangePage page)
-        ? Optional.of(page.upTo(tid))
-        : Optional.empty();
+  public Optional<Counts> through(long tid, Loop loop) {
+    return tid > recent.after()
+        ? Optional.of(Counts.of(recent.upTo(tid)))
+        : PageReads.offload(
+            loop,
+            pages ->
+                read(tid - 1, pages) instanceof FeedCalls.Found(ChangePage page)
+                    ? Optional.of(Counts.of(page.upTo(tid)))
+                    : Optional.empty());
   }
 
   /** In a fiber: whether a record that is no commit has this TID, as far back as the feed goes. */
@@ -131,10 +154,10 @@ public final class ChangeHistory {
   }
 
   /** Blocks: the saved page that goes on from a TID. */
-  FeedCalls.Answer read(long tid) {
+  FeedCalls.Answer read(long tid, PageReads pages) {
     try (KeyValueReader.Scan scan = table.scan(Keys.of(PAGES, tid + 1), Keys.after(PAGES))) {
       if (scan.next()) {
-        ChangePage page = PAGE.decodeVersioned(scan.value(), "the change feed");
+        ChangePage page = PAGE.decodeVersioned(pages.at(scan), "the change feed");
         if (page.after() <= tid) {
           return new FeedCalls.Found(page);
         }

@@ -16,10 +16,10 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import winnow.model.IdSet;
 import winnow.model.ReferenceSet;
 import winnow.model.codec.Codec;
@@ -316,7 +316,8 @@ public final class DropHistory {
   public static void adopt(ChangeHistory feed, long after, long through, KeyValues table) {
     List<KeyValues.Change> rows = new ArrayList<>();
     for (long at = after;
-        at < through && feed.read(at) instanceof FeedCalls.Found(ChangePage page);
+        at < through
+            && feed.read(at, PageReads.uncharged()) instanceof FeedCalls.Found(ChangePage page);
         at = page.through()) {
       List<Drop> drops =
           page.upTo(through).commits().stream()
@@ -336,27 +337,36 @@ public final class DropHistory {
         Keys.of(PAGES, drops.getLast().tid()), PAGE.encodeVersioned(new Page(drops)));
   }
 
-  /** In a fiber: those of these ascending TIDs that it has. */
-  public List<Drop> among(long[] tids, Loop loop) {
+  /** In a fiber: the commit at this TID, if it has it. */
+  public Optional<Drop> find(long tid, Loop loop) {
+    return Optional.ofNullable(among(new long[] {tid}, Optional::of, loop).get(tid));
+  }
+
+  /**
+   * In a fiber: something of each commit that it has among these ascending TIDs. Many whole commits
+   * may not fit in memory, so {@code extract} keeps little.
+   */
+  public <T> Map<Long, T> among(long[] tids, Function<Drop, Optional<T>> extract, Loop loop) {
     Predicate<Drop> wanted = drop -> Arrays.binarySearch(tids, drop.tid()) >= 0;
     List<Drop> inMemory = recent.stream().filter(wanted).toList();
     long savedBefore = firstInMemory();
-    List<Drop> saved =
-        loop.offload(
-                () -> {
-                  List<Drop> found = new ArrayList<>();
-                  long readThrough = 0;
-                  for (long tid : tids) {
-                    if (readThrough < tid && tid < savedBefore) {
-                      List<Drop> page = pageFrom(tid);
-                      page.stream().filter(wanted).forEach(found::add);
-                      readThrough = page.isEmpty() ? Long.MAX_VALUE : page.getLast().tid();
-                    }
-                  }
-                  return found;
-                })
-            .await();
-    return Stream.concat(saved.stream(), inMemory.stream()).toList();
+    return PageReads.offload(
+        loop,
+        pages -> {
+          Map<Long, T> found = new TreeMap<>();
+          Consumer<Drop> reader =
+              drop -> extract.apply(drop).ifPresent(it -> found.put(drop.tid(), it));
+          inMemory.forEach(reader);
+          long readThrough = 0;
+          for (long tid : tids) {
+            if (readThrough < tid && tid < savedBefore) {
+              List<Drop> page = pageFrom(tid, pages);
+              page.stream().filter(wanted).forEach(reader);
+              readThrough = page.isEmpty() ? Long.MAX_VALUE : page.getLast().tid();
+            }
+          }
+          return found;
+        });
   }
 
   /** In a fiber: the objects to which a commit after the TID may have dropped one of these. */
@@ -375,56 +385,49 @@ public final class DropHistory {
 
   /** In a fiber. */
   public LaterWorkCalls.Lost answer(LaterWorkCalls.GetLost request, Loop loop) {
-    ReferenceSet.Builder lost = new ReferenceSet.Builder();
-    AtomicBoolean isWhole = new AtomicBoolean(true);
-    long next =
-        readAfter(
-            request.after(),
-            IDS_AN_ANSWER,
-            drop -> {
-              if (!drop.addLost(request.ids(), lost)) {
-                isWhole.set(false);
-              }
-            },
-            loop);
-    return new LaterWorkCalls.Lost(lost.build(), isWhole.get(), next);
+    List<Drop> inMemory = List.copyOf(recent);
+    return PageReads.offload(
+        loop,
+        pages -> {
+          ReferenceSet.Builder lost = new ReferenceSet.Builder();
+          AtomicBoolean isWhole = new AtomicBoolean(true);
+          Consumer<Drop> reader =
+              drop -> {
+                if (drop.tid() > request.after() && !drop.addLost(request.ids(), lost)) {
+                  isWhole.set(false);
+                }
+              };
+          inMemory.forEach(reader);
+          long next = readSaved(request.after(), IDS_AN_ANSWER, reader, pages);
+          return new LaterWorkCalls.Lost(lost.build(), isWhole.get(), next);
+        });
   }
 
   private UndoCalls.Drops search(long after, ReferenceSet references, long enoughIds, Loop loop) {
-    BitSet found = new BitSet();
-    BitSet possible = new BitSet();
-    long next =
-        readAfter(
-            after,
-            enoughIds,
-            drop -> drop.note(references, drop.knowsParents() ? found::set : possible::set),
-            loop);
-    possible.or(found);
-    return new UndoCalls.Drops(possible.stream().toArray(), found.stream().toArray(), next);
-  }
-
-  /** In a fiber, with the reader on another thread. It returns what {@link #readSaved} does. */
-  private long readAfter(long after, long enoughIds, Consumer<Drop> reader, Loop loop) {
-    Consumer<Drop> ifLater =
-        drop -> {
-          if (drop.tid() > after) {
-            reader.accept(drop);
-          }
-        };
     List<Drop> inMemory = List.copyOf(recent);
-    return loop.offload(
-            () -> {
-              inMemory.forEach(ifLater);
-              return readSaved(after, enoughIds, ifLater);
-            })
-        .await();
+    return PageReads.offload(
+        loop,
+        pages -> {
+          BitSet found = new BitSet();
+          BitSet possible = new BitSet();
+          Consumer<Drop> reader =
+              drop -> {
+                if (drop.tid() > after) {
+                  drop.note(references, drop.knowsParents() ? found::set : possible::set);
+                }
+              };
+          inMemory.forEach(reader);
+          long next = readSaved(after, enoughIds, reader, pages);
+          possible.or(found);
+          return new UndoCalls.Drops(possible.stream().toArray(), found.stream().toArray(), next);
+        });
   }
 
   /** Blocks. Returns the TID at which it had read enough, or 0 if it has read all. */
-  private long readSaved(long after, long enoughIds, Consumer<Drop> reader) {
+  private long readSaved(long after, long enoughIds, Consumer<Drop> reader, PageReads pages) {
     try (KeyValueReader.Scan scan = table.scan(Keys.of(PAGES, after + 1), Keys.after(PAGES))) {
       for (long ids = 0; scan.next(); ) {
-        for (Drop drop : decode(scan)) {
+        for (Drop drop : decode(pages.at(scan))) {
           reader.accept(drop);
           ids += 1 + drop.rewritten().length + drop.dropped().length;
         }
@@ -462,7 +465,7 @@ public final class DropHistory {
           long key = Keys.number(removal.key(), 0);
           expired.add(key);
           if (!asked.isEmpty()) {
-            pageFrom(key).forEach(drop -> spareIfNeeded(key, drop, asked));
+            pageFrom(key, PageReads.uncharged()).forEach(drop -> spareIfNeeded(key, drop, asked));
           }
         });
     spared.values().forEach(commit -> expired.removeAll(commit.pages()));
@@ -486,13 +489,13 @@ public final class DropHistory {
   }
 
   /** The first saved page that ends at this TID or later. */
-  private List<Drop> pageFrom(long tid) {
+  private List<Drop> pageFrom(long tid, PageReads pages) {
     try (KeyValueReader.Scan scan = table.scan(Keys.of(PAGES, tid), Keys.after(PAGES))) {
-      return scan.next() ? decode(scan) : List.of();
+      return scan.next() ? decode(pages.at(scan)) : List.of();
     }
   }
 
-  private static List<Drop> decode(KeyValueReader.Scan scan) {
-    return PAGE.decodeVersioned(scan.value(), "the history of dropped references").drops();
+  private static List<Drop> decode(byte[] page) {
+    return PAGE.decodeVersioned(page, "the history of dropped references").drops();
   }
 }

@@ -5,9 +5,9 @@ import com.google.common.collect.Multimaps;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import winnow.ledger.state.LedgerState;
 import winnow.model.IdSet;
@@ -194,28 +194,30 @@ public final class MarkHistory {
     }
     MarkCalls.Page page = loop.offload(() -> rows.read(request.from(), request.oldest())).await();
     long[] commits = page.parts().stream().mapToLong(it -> it.size().commit()).sorted().toArray();
-    Map<Long, DropHistory.Drop> drops = new HashMap<>();
-    history.among(commits, loop).forEach(drop -> drops.put(drop.tid(), drop));
+    Map<Long, ReferenceSet> dropped = history.among(commits, MarkHistory::referencesIfFew, loop);
     List<Part> parts = new ArrayList<>();
     for (Part part : page.parts()) {
-      DropHistory.Drop drop = drops.get(part.size().commit());
+      ReferenceSet references = dropped.get(part.size().commit());
       parts.add(
-          drop == null || drop.dropped().length > FEW_DROPPED
+          references == null
               ? part
-              : new Part(part.size(), part.origin(), part.groups(), references(drop)));
+              : new Part(part.size(), part.origin(), part.groups(), references));
     }
     return new MarkCalls.Page(parts, page.next());
   }
 
   /** There are none if it is not known which object lost which. */
-  private static ReferenceSet references(DropHistory.Drop drop) {
+  private static Optional<ReferenceSet> referencesIfFew(DropHistory.Drop drop) {
+    if (drop.dropped().length > FEW_DROPPED) {
+      return Optional.empty();
+    }
     ReferenceSet.Builder references = new ReferenceSet.Builder();
     int[] counts = drop.counts();
     for (int i = 0, from = 0; i < counts.length; from += counts[i++]) {
       references.add(
           drop.rewritten()[i], Arrays.copyOfRange(drop.dropped(), from, from + counts[i]));
     }
-    return references.build();
+    return Optional.of(references.build());
   }
 
   /** Begins the next save. The result blocks, and hands over the rows. */

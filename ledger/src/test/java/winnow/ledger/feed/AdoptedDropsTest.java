@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import winnow.model.log.Batch;
@@ -43,7 +44,8 @@ class AdoptedDropsTest {
     table.write(rows);
     DropHistory.adopt(feed, 0, through, table);
     long[] tids = commits.stream().mapToLong(Entry::tid).toArray();
-    return world.call(loop, () -> new DropHistory(table).among(tids, loop));
+    return world.call(
+        loop, () -> List.copyOf(new DropHistory(table).among(tids, Optional::of, loop).values()));
   }
 
   private static Write emptying(long id) {

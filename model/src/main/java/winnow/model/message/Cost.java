@@ -28,11 +28,19 @@ public enum Cost {
    */
   READ,
 
-  /** About a page of an answer, which is charged before it begins. It always runs in turns. */
+  /**
+   * About a page of an answer, which is charged before it begins. It always runs in turns. A
+   * handler that has been charged must not make such a call, or the two may wait for each other.
+   */
   QUERY,
 
   /** A {@link #READ} for which other reads may wait, so its memory is apart from theirs. */
   REPAIR;
+
+  /** Whether clients may cause any number of such calls, which change nothing. */
+  public boolean isRead() {
+    return this != PROMPT && this != PACED;
+  }
 
   /** That of a request's class. One that a test made up may have no {@link RequestId}. */
   public static Cost of(Class<?> request) {

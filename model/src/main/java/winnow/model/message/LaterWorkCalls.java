@@ -53,7 +53,7 @@ public final class LaterWorkCalls {
 
   /** Asks a copy of the index which of these objects are detached, by the commit {@code judged}. */
   @Since(6)
-  @RequestId(value = 0x96ecbe5c1bd12b82L, cost = Cost.QUERY)
+  @RequestId(value = 0x96ecbe5c1bd12b82L, cost = Cost.READ)
   public record GetMarked(int partition, long need, long judged, IdSet ids)
       implements Request<Marked> {}
 

@@ -140,7 +140,7 @@ public final class UndoCalls {
    * @param most how many ids each set in the answer may have
    */
   @Since(6)
-  @RequestId(value = 0xeb2f0a897c14e847L, cost = Cost.QUERY)
+  @RequestId(value = 0xeb2f0a897c14e847L, cost = Cost.READ)
   public record GetOrphans(int partition, long need, long judged, long commit, int most)
       implements Request<Orphans> {}
 

@@ -69,6 +69,11 @@ final class RocksScan implements KeyValueReader.Scan {
   }
 
   @Override
+  public int valueBytes() {
+    return part.use(_ -> row().value(new byte[1]));
+  }
+
+  @Override
   public void close() {
     part.close();
   }

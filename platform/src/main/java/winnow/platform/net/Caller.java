@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** The end of a connection that sends requests. All of a node's loops share one for each peer. */
 final class Caller extends Connection implements Link {
   /** A peer's socket thread answers pings, so this much silence means a dead path or process. */
-  private static final int DEAD_TICKS = 5;
+  static final int DEAD_TICKS = 5;
 
   static final int IDLE_TICKS = 60;
 
@@ -50,6 +50,12 @@ final class Caller extends Connection implements Link {
   @Override
   public void abandon(long call) {
     waiting.remove(call);
+  }
+
+  /** A large reply that nobody waits for takes no memory. */
+  @Override
+  public boolean reserve(long call, int bytes) {
+    return waiting.containsKey(call);
   }
 
   @Override

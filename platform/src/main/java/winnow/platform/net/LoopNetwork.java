@@ -1,8 +1,6 @@
 package winnow.platform.net;
 
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import winnow.model.codec.Codec;
@@ -11,20 +9,19 @@ import winnow.model.codec.NeedsNewerSchema;
 import winnow.model.message.Request;
 import winnow.platform.net.RequestType.Addressed;
 import winnow.runtime.Addressing;
+import winnow.runtime.CallAdmission;
 import winnow.runtime.ClusterVersion;
 import winnow.runtime.Counters;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
 import winnow.runtime.Promise;
+import winnow.runtime.ServedCall;
 import winnow.runtime.Unavailable;
 
 /** One loop's calls and handlers. It does the encoding and decoding; socket threads move bytes. */
 final class LoopNetwork implements Network {
   /** Decoding more than this would hold up the loop, so another thread does it. */
   private static final int INLINE_DECODE_BYTES = 1 << 20;
-
-  /** Requests are refused while the loop has yet to start on this much. */
-  private static final long BACKLOG_BYTES = 128 << 20;
 
   private final Loop loop;
   private final Handlers handlers;
@@ -33,7 +30,6 @@ final class LoopNetwork implements Network {
   private final LongSupplier callNumbers;
   private final LongAdder calls;
   private final LongAdder bytesSent;
-  private final AtomicLong backlog = new AtomicLong();
 
   LoopNetwork(
       Loop loop,
@@ -63,7 +59,7 @@ final class LoopNetwork implements Network {
       result.fail(e);
       return result;
     }
-    long call = callNumbers.getAsLong();
+    long call = Message.callNumber(callNumbers.getAsLong(), timeoutMillis);
     Link link = links.apply(address);
     Loop.Timer timeout =
         loop.after(
@@ -131,8 +127,7 @@ final class LoopNetwork implements Network {
 
   private <Q extends Request<R>, R> Binding bind(
       Class<Q> type, int partition, Function<Q, R> handler, boolean atOnce) {
-    Service service =
-        new Service(RequestType.of(type), request -> handler.apply(type.cast(request)), atOnce);
+    Service service = new Service(type, request -> handler.apply(type.cast(request)), atOnce);
     Binding route = handlers.add(service.type, partition, service);
     return () -> {
       service.closed = true;
@@ -175,56 +170,60 @@ final class LoopNetwork implements Network {
     return message.body().length > INLINE_DECODE_BYTES;
   }
 
-  private final class Service implements Link {
+  private final class Service implements Handlers.Handler {
     private final RequestType type;
+    private final CallAdmission.Entrance entrance;
     private final Function<Object, Object> handler;
     private final boolean atOnce;
     private volatile boolean closed;
 
-    Service(RequestType type, Function<Object, Object> handler, boolean atOnce) {
+    Service(Class<?> request, Function<Object, Object> handler, boolean atOnce) {
       this.atOnce = atOnce;
-      this.type = type;
       this.handler = handler;
+      type = RequestType.of(request);
+      entrance = handlers.admission().entrance(loop, request);
     }
 
     @Override
-    public void send(Message request, Consumer<Message> onAnswer) {
+    public void serve(Message request, Handlers.WayBack back) {
+      ServedCall call;
+      try {
+        call = entrance.admit(request.body().length, request.patienceMs(), back::isClosed);
+      } catch (Unavailable e) {
+        back.refuse(Message.refusal(request.call(), e.getMessage()));
+        return;
+      }
       if (atOnce && !isLarge(request)) {
-        onAnswer.accept(answer(request));
-        return;
+        back.answer(answer(request, call), call);
+      } else {
+        call.start(() -> back.answer(answer(request, call), call));
       }
-      if (backlog.get() >= BACKLOG_BYTES) {
-        onAnswer.accept(Message.refusal(request.call(), "the node is overloaded"));
-        return;
-      }
-      backlog.addAndGet(request.weight());
-      loop.spawn(
-          () -> {
-            backlog.addAndGet(-request.weight());
-            onAnswer.accept(answer(request));
-          });
     }
 
-    private Message answer(Message request) {
+    private Message answer(Message request, ServedCall call) {
       try {
-        Addressed decoded = (Addressed) decode(type.request(), request);
-        if (closed) {
-          return Message.refusal(request.call(), "the node no longer serves " + type.name());
-        }
-        long database = decoded.envelope().database();
-        if (database != 0 && database == addressing.database()) {
-          addressing.clusterVersion().learn(request.schema());
-        }
-        Object reply =
-            addressing.answer(
-                decoded.envelope(), decoded.request(), () -> handler.apply(decoded.request()));
-        return request.reply(
-            decoded.request().hasLongReply()
-                ? loop.offload(() -> encode(type.reply(), reply)).await()
-                : encode(type.reply(), reply));
+        return call.answer(() -> handle(request));
       } catch (Unavailable e) {
         return Message.refusal(request.call(), e.getMessage());
       }
+    }
+
+    private Message handle(Message request) {
+      Addressed decoded = (Addressed) decode(type.request(), request);
+      if (closed) {
+        return Message.refusal(request.call(), "the node no longer serves " + type.name());
+      }
+      long database = decoded.envelope().database();
+      if (database != 0 && database == addressing.database()) {
+        addressing.clusterVersion().learn(request.schema());
+      }
+      Object reply =
+          addressing.answer(
+              decoded.envelope(), decoded.request(), () -> handler.apply(decoded.request()));
+      return request.reply(
+          decoded.request().hasLongReply()
+              ? loop.offload(() -> encode(type.reply(), reply)).await()
+              : encode(type.reply(), reply));
     }
   }
 }

@@ -35,6 +35,7 @@ import winnow.platform.SetupFailure;
 import winnow.platform.security.Identity;
 import winnow.platform.security.Secret;
 import winnow.runtime.Addressing;
+import winnow.runtime.CallAdmission;
 import winnow.runtime.Counters;
 import winnow.runtime.Heap;
 import winnow.runtime.Loop;
@@ -108,8 +109,8 @@ public final class Transport implements AutoCloseable {
     this.counters = counters;
     Address address = settings.address;
     self = Objects.toString(address, "a visitor");
-    // A request takes several times its size once it is decoded and applied.
-    handlers = new Handlers(self, Heap.ofThisJvm().part(16));
+    Heap heap = Heap.ofThisJvm();
+    handlers = new Handlers(self, new CallAdmission(heap::bytes));
     credentials = new Credentials(settings.secret, settings.identity.map(Encryption::new));
     source = address == null ? null : source(address.resolve());
     threads = new SocketThreads(threadCount, factory);

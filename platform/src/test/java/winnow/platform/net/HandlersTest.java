@@ -5,11 +5,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import winnow.model.message.Request;
+import winnow.platform.Hosts;
+import winnow.runtime.CallAdmission;
+import winnow.runtime.Promise;
+import winnow.runtime.ServedCall;
+import winnow.runtime.Unavailable;
 
 class HandlersTest {
   private static final int MIB = 1 << 20;
@@ -17,18 +28,32 @@ class HandlersTest {
 
   record Work() implements Request<Request.Done> {}
 
-  private final Handlers handlers = new Handlers("a node", 2 * MIB);
+  /** Large requests may take 4 MiB of this heap, replies 16 MiB, and handlers' work 6.4 MiB. */
+  private final CallAdmission admission = new CallAdmission(() -> 64 * MIB);
+
+  private final Handlers handlers = new Handlers("a node", admission);
   private final List<Runnable> unanswered = new ArrayList<>();
   private final List<Message.Kind> answers = new ArrayList<>();
+  @TempDir Path folder;
+  private Hosts hosts;
+  private Hosts.Node node;
+
+  @BeforeEach
+  void start() {
+    hosts = new Hosts(folder);
+    node = hosts.start();
+  }
+
+  @AfterEach
+  void stop() {
+    hosts.close();
+  }
 
   @Test
   void largeRequestsAreRefusedWhileUnansweredOnesFillTheirShareAndSmallOnesPass() {
-    handlers.add(
-        TYPE,
-        Request.NODE,
-        (request, onAnswer) -> unanswered.add(() -> onAnswer.accept(request.reply(new byte[0]))));
+    serve(0);
 
-    send(3 * MIB);
+    send(6 * MIB);
     send(MIB);
     send(100);
     assertThat(unanswered).hasSize(2);
@@ -45,38 +70,96 @@ class HandlersTest {
     EmbeddedChannel first = connection();
     EmbeddedChannel second = connection();
 
-    frames(first, 3 * MIB, 1);
+    frames(first, 6 * MIB, 1);
     frames(second, MIB, MIB / Frames.PIECE_BYTES);
     assertThat(second.inboundMessages()).isEmpty();
 
     first.finishAndReleaseAll();
     frames(second, MIB, MIB / Frames.PIECE_BYTES);
     assertThat(second.<Message>readInbound().body()).hasSize(MIB);
-    frames(second, 3 * MIB, 3 * MIB / Frames.PIECE_BYTES);
-    assertThat(second.<Message>readInbound().body()).hasSize(3 * MIB);
-    assertThat(handlers.reserve(MIB)).isTrue();
+    frames(second, 6 * MIB, 6 * MIB / Frames.PIECE_BYTES);
+    assertThat(second.<Message>readInbound().body()).hasSize(6 * MIB);
+    assertThat(admission.beginArriving(MIB)).isTrue();
   }
 
   @Test
   void callersThatReadNothingCannotEachHaveTheirOwnBacklogOfReplies() {
-    handlers.add(
-        TYPE, Request.NODE, (request, onAnswer) -> onAnswer.accept(request.reply(new byte[MIB])));
+    serve(2 * MIB);
     List<Callee> callees = Stream.generate(() -> new Callee(handlers, 1_000)).limit(3).toList();
     List<EmbeddedChannel> channels = callees.stream().map(EmbeddedChannel::new).toList();
 
-    channels.forEach(HandlersTest::askTenTimes);
+    channels.forEach(this::askTenTimes);
 
-    assertThat(callees).extracting(it -> it.outbox.largeBytes() / MIB).containsExactly(8L, 1L, 1L);
+    assertThat(callees).extracting(it -> it.outbox.largeBytes() / MIB).containsExactly(16L, 2L, 2L);
     channels.get(0).finishAndReleaseAll();
     channels.get(1).finishAndReleaseAll();
     askTenTimes(channels.get(2));
-    assertThat(callees.get(2).outbox.largeBytes() / MIB).isEqualTo(8);
+    assertThat(callees.get(2).outbox.largeBytes() / MIB).isEqualTo(18);
   }
 
-  private static void askTenTimes(EmbeddedChannel channel) {
+  @Test
+  void repliesThatAreNotReadKeepTheirMemoryFromFurtherWork() {
+    serve(16 * MIB);
+    List<EmbeddedChannel> channels =
+        Stream.generate(() -> new EmbeddedChannel(new Callee(handlers, 1_000))).limit(2).toList();
+    channels.forEach(this::askTenTimes);
+    ServedCall next = admit(0, CallAdmission.NO_TIMEOUT, () -> false);
+    Promise<Boolean> charged = new Promise<>();
+
+    next.start(
+        () -> {
+          ServedCall.charge(1);
+          charged.complete(true);
+        });
+    assertThat(node.call(() -> charged.doneWithin(100))).isFalse();
+
+    channels.forEach(EmbeddedChannel::finishAndReleaseAll);
+    assertThat(node.call(charged::await)).isTrue();
+  }
+
+  @Test
+  void aCallerThatHasGivenUpAndReadsNothingLosesItsConnection() {
+    Callee callee = new Callee(handlers, 1_000);
+    EmbeddedChannel channel = new EmbeddedChannel(callee);
+    AtomicBoolean hasGivenUp = new AtomicBoolean();
+    callee.answer(
+        new Message(Message.Kind.REPLY, 1, 0, 0, new byte[MIB]),
+        admit(0, CallAdmission.NO_TIMEOUT, hasGivenUp::get));
+
+    for (int tick = 0; tick < 10; tick++) {
+      callee.tick(channel.pipeline().firstContext(), tick);
+    }
+    assertThat(channel.isOpen()).isTrue();
+
+    hasGivenUp.set(true);
+    callee.tick(channel.pipeline().firstContext(), 10);
+    assertThat(channel.isOpen()).isFalse();
+  }
+
+  /** Each call is answered, with so many bytes, when its entry in {@link #unanswered} is run. */
+  private void serve(int replyBytes) {
+    handlers.add(
+        TYPE,
+        Request.NODE,
+        (request, back) -> {
+          try {
+            ServedCall call = admit(request.body().length, request.patienceMs(), back::isClosed);
+            unanswered.add(() -> back.answer(request.reply(new byte[replyBytes]), call));
+          } catch (Unavailable e) {
+            back.refuse(Message.refusal(request.call(), e.getMessage()));
+          }
+        });
+  }
+
+  private ServedCall admit(int bytes, long patienceMs, BooleanSupplier isCutOff) {
+    return admission.entrance(node.loop(), Work.class).admit(bytes, patienceMs, isCutOff);
+  }
+
+  private void askTenTimes(EmbeddedChannel channel) {
     for (int call = 0; call < 10; call++) {
       channel.writeInbound(
           new Message(Message.Kind.REQUEST, call, TYPE.id(), Request.NODE, new byte[0]));
+      unanswered.removeFirst().run();
     }
   }
 

@@ -8,7 +8,6 @@ import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import winnow.runtime.Loop;
 import winnow.runtime.Promise;
-import winnow.runtime.Unavailable;
 
 /**
  * Bounds the memory of large pieces of work. They start in the order of asking, while they fit
@@ -18,7 +17,6 @@ public final class MemoryTurns {
   private record Turn(Loop loop, long bytes, Promise<Boolean> granted) {}
 
   private final long maxBytes;
-  private final int maxWaiting;
   private final ArrayDeque<Turn> waiting = new ArrayDeque<>();
 
   /** With what each still holds. */
@@ -26,9 +24,8 @@ public final class MemoryTurns {
 
   private long takenBytes;
 
-  public MemoryTurns(long maxBytes, int maxWaiting) {
+  public MemoryTurns(long maxBytes) {
     this.maxBytes = maxBytes;
-    this.maxWaiting = maxWaiting;
   }
 
   /** In a fiber of {@code loop}: waits for room, and runs the work. */
@@ -62,9 +59,6 @@ public final class MemoryTurns {
     if (waiting.isEmpty() && fits(turn)) {
       start(turn);
       return true;
-    }
-    if (waiting.size() >= maxWaiting) {
-      throw new Unavailable("too many large reads wait at this node; try again later");
     }
     waiting.add(turn);
     return false;

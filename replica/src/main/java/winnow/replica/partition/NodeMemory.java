@@ -1,8 +1,5 @@
 package winnow.replica.partition;
 
-import java.util.EnumMap;
-import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -10,25 +7,22 @@ import java.util.function.Supplier;
 import winnow.replica.MemoryUse;
 import winnow.runtime.Host;
 import winnow.runtime.Loop;
+import winnow.runtime.ServedCall;
 
-/** The memory in which all the copies on a node decode references and read bodies. */
+/**
+ * The memory in which all the copies on a node decode references and read bodies. What they read
+ * for an answer is charged to its call.
+ */
 public final class NodeMemory {
   private static final int PARTS_OF_THE_HEAP = 10;
-  private static final int REQUESTS_WAITING_A_LANE = 256;
 
-  private final Map<MemoryUse, MemoryTurns> turns = new EnumMap<>(MemoryUse.class);
+  private final MemoryTurns background;
+  private final MemoryTurns applying;
   private final AtomicInteger stalledTurns = new AtomicInteger();
 
   public NodeMemory(Host host) {
-    for (MemoryUse use : MemoryUse.values()) {
-      // Each copy has only a few jobs of its own, and none of them is turned away.
-      int waiting =
-          switch (use) {
-            case BACKGROUND, APPLYING -> Integer.MAX_VALUE;
-            case ANSWERS, REPAIRS -> REQUESTS_WAITING_A_LANE * host.lanes();
-          };
-      turns.put(use, new MemoryTurns(host.heap().part(PARTS_OF_THE_HEAP), waiting));
-    }
+    background = new MemoryTurns(host.heap().part(PARTS_OF_THE_HEAP));
+    applying = new MemoryTurns(host.heap().part(PARTS_OF_THE_HEAP));
   }
 
   /** In a fiber of {@code loop}: waits for room, and runs the work. */
@@ -38,7 +32,14 @@ public final class NodeMemory {
 
   /** The same for work that tells, once it knows, how many of those bytes it still needs. */
   <T> T inTurn(Loop loop, MemoryUse use, long bytes, Function<LongConsumer, T> work) {
-    return Objects.requireNonNull(turns.get(use)).inTurn(loop, bytes, work);
+    return switch (use) {
+      case BACKGROUND -> background.inTurn(loop, bytes, work);
+      case APPLYING -> applying.inTurn(loop, bytes, work);
+      case ANSWERS, REPAIRS -> {
+        ServedCall.charge(bytes);
+        yield work.apply(_ -> {});
+      }
+    };
   }
 
   /** In a fiber: waits for work that has stalled on the disk, and keeps its turn meanwhile. */
@@ -55,6 +56,7 @@ public final class NodeMemory {
 
   /** Ends the turns of a loop whose fibers will never run again. */
   void forget(Loop loop) {
-    turns.values().forEach(it -> it.forget(loop));
+    background.forget(loop);
+    applying.forget(loop);
   }
 }

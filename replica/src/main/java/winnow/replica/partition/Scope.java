@@ -15,6 +15,7 @@ import winnow.runtime.Damaged;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
 import winnow.runtime.Promise;
+import winnow.runtime.ServedCall;
 import winnow.runtime.Unavailable;
 
 /**
@@ -132,6 +133,11 @@ final class Scope implements Loop, Network {
   }
 
   @Override
+  public void runNow(Runnable task) {
+    run(task);
+  }
+
+  @Override
   public Timer after(long millis, Runnable task) {
     return lane.after(millis, () -> run(task));
   }
@@ -185,7 +191,7 @@ final class Scope implements Loop, Network {
     if (closed) {
       throw new Unavailable("this copy has been closed");
     }
-    Promise<R> answer = fork(() -> handler.apply(request));
+    Promise<R> answer = ServedCall.continueOn(this, () -> handler.apply(request));
     answering.add(answer);
     try {
       return answer.await();

@@ -1,7 +1,6 @@
 package winnow.replica.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -10,16 +9,14 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import winnow.runtime.Loop;
 import winnow.runtime.Promise;
-import winnow.runtime.Unavailable;
 import winnow.world.World;
 
 class MemoryTurnsTest {
   private static final long HALF = 16 << 20;
-  private static final int MAX_WAITING = 254;
 
   private final World world = new World(1);
   private final Map<String, Loop> lanes = new HashMap<>();
-  private final MemoryTurns turns = new MemoryTurns(2 * HALF, MAX_WAITING);
+  private final MemoryTurns turns = new MemoryTurns(2 * HALF);
   private final List<String> started = new ArrayList<>();
   private final Promise<Boolean> never = new Promise<>();
 
@@ -49,15 +46,6 @@ class MemoryTurnsTest {
     world.runFor(10);
 
     assertThat(started).containsExactly("closed", "next");
-  }
-
-  @Test
-  void aFullQueueRefuses() {
-    for (int i = 0; i < 2 + MAX_WAITING; i++) {
-      ask("waits", HALF, never);
-    }
-
-    assertThatThrownBy(ask("one more", 1, never)::await).isInstanceOf(Unavailable.class);
   }
 
   private Promise<Boolean> ask(String owner, long bytes, Promise<Boolean> ends) {

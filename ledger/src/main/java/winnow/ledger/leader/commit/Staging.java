@@ -28,6 +28,7 @@ import winnow.model.log.RequestKey;
 import winnow.model.message.Api;
 import winnow.runtime.Counters;
 import winnow.runtime.Loop;
+import winnow.runtime.ServedCall;
 import winnow.runtime.Unavailable;
 
 /**
@@ -54,7 +55,6 @@ public final class Staging {
   private final LongSupplier clockMs;
   private final Counters counters;
   private final Set<RequestKey> inFlight = new HashSet<>();
-  private final CommitMemory beingRead = new CommitMemory();
 
   public Staging(
       Loop loop,
@@ -186,15 +186,9 @@ public final class Staging {
   /** In a fiber. */
   public PartCalls.Content read(PartCalls.GetPart call) {
     Part part = find(call.request(), call.part()).orElseThrow(Staging::gone);
-    long bytes = part.amount().bytes();
-    if (!beingRead.take(bytes, backpressure.heapBytes())) {
-      throw new Unavailable("the ledger has no memory to read more parts");
-    }
-    try {
-      return new PartCalls.Content(staged.content(part, loop).orElseThrow(Staging::gone));
-    } finally {
-      beingRead.giveBack(bytes);
-    }
+    // It is held as it was read, in the encoder's buffer, and as it is sent.
+    ServedCall.charge(3 * CommitMemory.weigh(part.amount().bytes(), (int) part.amount().writes()));
+    return new PartCalls.Content(staged.content(part, loop).orElseThrow(Staging::gone));
   }
 
   /** Aborts the transactions whose parts' lease ended by this reading of the log's clock. */

@@ -22,6 +22,7 @@ import winnow.gateway.Rescues;
 import winnow.gateway.Rescues.Signature;
 import winnow.model.IdSet;
 import winnow.model.SweepLimit;
+import winnow.model.message.ActivityCalls;
 import winnow.model.message.Api;
 import winnow.model.message.ExplainCalls;
 import winnow.model.message.Order;
@@ -57,6 +58,10 @@ public final class OperatorCalls {
 
   /** A relink or an undo holds its objects so many times over. */
   private static final long RESCUE_COPIES = Api.MAX_READ_BYTES / Api.MAX_COMMIT_BYTES;
+
+  // What an undo holds beside bodies and lists, in its questions, its answers and its plan.
+  private static final long BYTES_AN_UNDONE_WRITE = 1_000;
+  private static final long BYTES_A_DROPPED_REF = 64;
 
   private final Lanes lanes;
 
@@ -256,7 +261,8 @@ public final class OperatorCalls {
   private CompletableFuture<UndoReply> undo(UndoRequest request, String author) {
     Api.Undo undo = undoIn(request);
     Optional<Order.Ticket> ticket = ticketOf(request);
-    return rescue(
+    return rescueFrom(
+        undo.tid(),
         new Signature(author, "undo of commit " + undo.tid()),
         (_, rescues) -> {
           Api.Undone undone = rescues.undo(ticket, undo);
@@ -273,7 +279,8 @@ public final class OperatorCalls {
 
   private CompletableFuture<UndoPlan> planUndo(UndoRequest request) {
     Api.Undo undo = undoIn(request);
-    return rescue(
+    return rescueFrom(
+        undo.tid(),
         Signature.NONE,
         (_, rescues) -> {
           Api.UndoPlan plan = rescues.plan(undo);
@@ -298,11 +305,32 @@ public final class OperatorCalls {
         request.getMayDetach() || request.getSkipConflicts());
   }
 
-  /** It is tried with little memory first, so a small one waits for no other. */
+  /** An undo looks at all that its commit wrote and dropped, so it first waits for that memory. */
+  private <R> CompletableFuture<R> rescueFrom(
+      long commit, Signature signature, BiFunction<Database, Rescues, R> work) {
+    return lanes
+        .run(database -> bytesToUndo(database, commit))
+        .thenCompose(bytes -> rescue(bytes, signature, work));
+  }
+
+  private static long bytesToUndo(Database database, long commit) {
+    return database.activity(IdSet.of(commit)).stream()
+        .map(ActivityCalls.Noted::activity)
+        .mapToLong(it -> BYTES_AN_UNDONE_WRITE * it.writes() + BYTES_A_DROPPED_REF * it.dropped())
+        .sum();
+  }
+
   private <R> CompletableFuture<R> rescue(
       Signature signature, BiFunction<Database, Rescues, R> work) {
+    return rescue(0, signature, work);
+  }
+
+  /** It is tried with as little memory as it may need, so a small one waits for no other. */
+  private <R> CompletableFuture<R> rescue(
+      long leastBytes, Signature signature, BiFunction<Database, Rescues, R> work) {
     return rescueMemory.read(
         0,
+        leastBytes,
         allowance -> {
           long maxBytes =
               rescueMemory.isLargest(allowance) ? Api.MAX_COMMIT_BYTES : allowance / RESCUE_COPIES;

@@ -147,7 +147,7 @@ class AuthorStoriesTest {
     story.world.runFor(5_000);
 
     assertThat(oldestAfter(0)).as("0 stands for what a build found").containsExactly(0, late);
- assertThat(oldestAfter(built)).containsExactly(late);
+    assertThat(oldestAfter(built)).containsExactly(late);
     assertThat(oldestAfter(late)).isEmpty();
     assertThat(look(0, late)).map(it -> it.activity().tid()).containsExactly(late);
   }
