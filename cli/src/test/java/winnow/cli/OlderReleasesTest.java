@@ -133,6 +133,7 @@ class OlderReleasesTest {
       assertThat(last.run("restore", "--check", "--from", backup).output())
           .contains("is sound for", "as of TID " + tid);
 
+      assertThat(command(backUp).err()).isEmpty();
       assertThat(command("upgrade", "--finalize", "--dir", dir, "--timeout=2m").err()).isEmpty();
       tid = client.update(edit -> edit.unlink(list, 0));
       assertThat(command(backUp).err()).isEmpty();
@@ -153,6 +154,10 @@ class OlderReleasesTest {
     try (TestCluster cluster = TestCluster.in(dir)) {
       WinnowClient client = cluster.client();
       long list = publish(client, 100);
+      assertThat(
+              command("backup", "--once", "--dir", dir, "--to", backup, "--base-every", "1s").err())
+          .isEmpty();
+      client.update(edit -> edit.link(list, edit.create(List.of(), ByteString.EMPTY)));
       long tid;
       Stretch.Start oldest = Catalog.read(backup).stretches().getFirst().start();
       var brief = new Backup.Retention(Duration.ofSeconds(1), Duration.ofDays(1));
