@@ -1,6 +1,7 @@
 package winnow.gateway;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -22,12 +23,20 @@ final class PageCache {
   /** What a page takes besides its ids, in ids. */
   private static final int PAGE_WEIGHT = 8;
 
+  private static final ChangePage NO_PAGE = new ChangePage(0, List.of());
+
   private final Loop loop;
   private final Cluster cluster;
   private final long mostWeight;
   private final NavigableMap<Long, ChangePage> byThrough = new TreeMap<>();
   private final Map<Long, Promise<FeedCalls.Answer>> fetches = new HashMap<>();
   private long weight;
+
+  /**
+   * The last page that alone is over the weight. It stays beside the others, or each subscriber
+   * that is still before its commit would have the ledger read it again.
+   */
+  private ChangePage large = NO_PAGE;
 
   /** The pages were fetched in this term. The next may not have their commits. */
   private long term;
@@ -41,12 +50,15 @@ final class PageCache {
   /** The newest commit that it has seen, or 0. */
   long newest() {
     dropOtherTerms();
-    return byThrough.isEmpty() ? 0 : byThrough.lastKey();
+    return Math.max(large.through(), byThrough.isEmpty() ? 0 : byThrough.lastKey());
   }
 
   /** A page with the next commit after the TID. */
   Optional<ChangePage> kept(long after) {
     dropOtherTerms();
+    if (large.after() <= after && after < large.through()) {
+      return Optional.of(large);
+    }
     return Optional.ofNullable(byThrough.higherEntry(after))
         .map(Map.Entry::getValue)
         .filter(page -> page.after() <= after);
@@ -87,17 +99,22 @@ final class PageCache {
     if (newest != term) {
       term = newest;
       byThrough.clear();
+      large = NO_PAGE;
       weight = 0;
     }
   }
 
   private void keep(ChangePage page) {
+    if (weigh(page) > mostWeight) {
+      large = page;
+      return;
+    }
     ChangePage other = byThrough.get(page.through());
     if (other == null || other.after() > page.after()) {
       byThrough.put(page.through(), page);
       weight += weigh(page) - (other == null ? 0 : weigh(other));
     }
-    while (weight > mostWeight && byThrough.size() > 1) {
+    while (weight > mostWeight) {
       weight -= weigh(byThrough.pollFirstEntry().getValue());
     }
   }

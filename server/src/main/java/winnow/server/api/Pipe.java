@@ -6,7 +6,6 @@ import com.linecorp.armeria.common.HttpHeaders;
 import com.linecorp.armeria.common.HttpObject;
 import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
-import com.linecorp.armeria.common.HttpResponseWriter;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -20,6 +19,7 @@ import org.reactivestreams.Subscriber;
 import org.reactivestreams.Subscription;
 import winnow.platform.Handoffs;
 import winnow.server.api.clients.ClientConnection;
+import winnow.server.api.clients.ReplyStream;
 import winnow.server.api.encoding.Encoding;
 import winnow.server.api.encoding.GrpcEncoding;
 import winnow.v1.PipedCall;
@@ -34,7 +34,7 @@ final class Pipe implements Subscriber<HttpObject> {
   private static final int MAX_OPEN_CALLS = 1_024;
   private static final Encoding GRPC = new GrpcEncoding();
 
-  private final HttpResponseWriter replies = HttpResponse.streaming();
+  private final ReplyStream replies;
   private final ServiceRequestContext context;
   private final Caller caller;
   private final Executor eventLoop;
@@ -56,6 +56,7 @@ final class Pipe implements Subscriber<HttpObject> {
     this.context = context;
     this.eventLoop = context.eventLoop().withoutContext();
     this.connection = ClientConnection.of(context);
+    replies = new ReplyStream(context, GrpcEncoding.HEADERS);
     this.share = share;
     this.calls = calls;
   }
@@ -70,7 +71,7 @@ final class Pipe implements Subscriber<HttpObject> {
       Pipes calls) {
     var eventLoop = context.eventLoop().withoutContext();
     Pipe pipe = new Pipe(context, caller, share, calls);
-    pipe.replies.write(GrpcEncoding.HEADERS);
+
     request.subscribe(pipe, eventLoop);
     // The server's timeout would reset the stream, which gRPC reports as INTERNAL.
     context.clearRequestTimeout();
@@ -80,8 +81,8 @@ final class Pipe implements Subscriber<HttpObject> {
     var ended = ClientConnection.whenOver(context).thenRun(share::close);
     ended.thenRun(() -> timer.cancel(false));
     // The pipe counts until the client has ended its side too.
-    pipe.replies.whenComplete().thenRun(() -> ended.thenRun(pipe.connection.beginTransfer()::end));
-    return pipe.replies;
+    pipe.replies.whenEnded().thenRun(() -> ended.thenRun(pipe.connection.beginTransfer()::end));
+    return pipe.replies.response();
   }
 
   @Override
@@ -168,18 +169,10 @@ final class Pipe implements Subscriber<HttpObject> {
     unsent = new ArrayList<>(2);
     byte[][] frames = new byte[leaving.size()][];
     Arrays.setAll(frames, i -> leaving.get(i).frame());
-    if (replies.tryWrite(HttpData.wrap(Bytes.concat(frames)))) {
-      var sending = connection.beginTransfer();
-      replies
-          .whenConsumed()
-          .whenComplete((_, _) -> sending.end())
-          .handleAsync((_, _) -> written(leaving), eventLoop);
-    } else {
-      written(leaving);
-    }
+    replies.send(Bytes.concat(frames)).thenRunAsync(() -> written(leaving), eventLoop);
   }
 
-  private boolean written(List<Pipes.Answer> answers) {
+  private void written(List<Pipes.Answer> answers) {
     answers.forEach(answer -> answer.sent().run());
     open -= answers.size();
     writing = !unsent.isEmpty();
@@ -187,7 +180,6 @@ final class Pipe implements Subscriber<HttpObject> {
       eventLoop.execute(this::write);
     }
     proceed();
-    return true;
   }
 
   private void end(HttpHeaders trailers) {
@@ -200,8 +192,8 @@ final class Pipe implements Subscriber<HttpObject> {
   }
 
   private void proceed() {
-    if (ending != null && open == 0 && replies.tryWrite(ending)) {
-      replies.close();
+    if (ending != null && open == 0) {
+      replies.end(ending);
     }
     if (!awaitsInput && (open < MAX_OPEN_CALLS || ending != null)) {
       awaitsInput = true;

@@ -3,16 +3,19 @@ package winnow.server.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.sun.management.ThreadMXBean;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
 import io.grpc.ManagedChannelBuilder;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
+import io.grpc.Status;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufAllocatorMetricProvider;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketException;
@@ -21,6 +24,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
@@ -31,8 +36,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.client.WinnowClient;
+import winnow.ledger.feed.ChangePage;
 import winnow.platform.security.Secret;
 import winnow.server.api.clients.ClientConnection.Patience;
+import winnow.v1.ChangesRequest;
 import winnow.v1.CommitRequest;
 import winnow.v1.PipedCall;
 import winnow.v1.ReadRequest;
@@ -46,6 +53,7 @@ class StalledClientsTest {
   private static final Duration SOON = Duration.ofMillis(200);
   private static final Duration NEVER = Duration.ofDays(1);
   private static final ReadRequest READ = ReadRequest.newBuilder().addIds(7).build();
+  private static final ChangesRequest CHANGES = ChangesRequest.getDefaultInstance();
 
   private final List<AutoCloseable> opened = new ArrayList<>();
   private Budget budget;
@@ -67,6 +75,69 @@ class StalledClientsTest {
     Polling.await("the replies fill the budget", () -> budget.bytes() >= 30 * MIB);
 
     assertThat(client.commit(commit(20 * MIB))).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Read", "FollowChanges"})
+  void aCancelledReplyStaysChargedUntilItsConnectionIsCutOff(String method) throws Exception {
+    start(new Patience(SOON, 1_000, NEVER));
+    WinnowClient client = store(30 * MIB);
+    gateway.database.changes = List.of(largeChange(30 * MIB));
+    var stalled = new BareGrpcClient(send(""));
+    int call = stalled.call(method, method.equals("Read") ? READ : CHANGES);
+    stalled.awaitFirstData();
+
+    stalled.cancel(call);
+    stalled.call("Commit", commit(1));
+    Polling.await("the cancel was read", () -> gateway.database.commits.size() == 2);
+    gateway.get("/v1/status");
+
+    assertThat(budget.bytes()).isGreaterThan(29 * MIB);
+    assertThat(client.commit(commit(20 * MIB))).isPositive();
+    Polling.await("the reply is dropped", () -> budget.bytes() == 0);
+  }
+
+  @Test
+  void aPieceOfAStreamIsChargedUntilItHasLeft() throws Exception {
+    start(new Patience(NEVER, 0, NEVER));
+    gateway.database.changes = List.of(largeChange(20 * MIB));
+    var stalled = new BareGrpcClient(send(""));
+    stalled.call("FollowChanges", CHANGES);
+    stalled.awaitFirstData();
+    gateway.get("/v1/status");
+
+    assertThat(gateway.database.histories).as("pages that were read").hasSize(1);
+    assertThat(budget.bytes()).isGreaterThan(19 * MIB);
+  }
+
+  @Test
+  void aSubscriberThatFindsNoRoomCostsNoEncoding() throws Exception {
+    start(new Patience(NEVER, 0, NEVER));
+    gateway.database.changes = List.of(largeChange(30 * MIB));
+    var stalled = new BareGrpcClient(send(""));
+    stalled.call("FollowChanges", CHANGES);
+    stalled.awaitFirstData();
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getTotalThreadAllocatedBytes();
+
+    ManagedChannel channel = channel();
+    for (int after = 1; after <= 20; after++) {
+      var closed = new CompletableFuture<Status>();
+      var call = open(channel, WinnowGrpc.getFollowChangesMethod(), closed);
+      call.sendMessage(ChangesRequest.newBuilder().setAfter(after).build());
+      call.halfClose();
+      assertThat(closed.get().getCode()).isEqualTo(Status.Code.UNAVAILABLE);
+    }
+
+    assertThat(threads.getTotalThreadAllocatedBytes() - before)
+        .as("bytes allocated, where 20 frames have 600 MiB")
+        .isLessThan(300 * MIB);
+  }
+
+  /** Each id takes eight bytes, in memory and in a reply. */
+  private static ChangePage.Change largeChange(int bytes) {
+    return new ChangePage.Change(
+        100, LongStream.range(0, bytes / 8).map(it -> it + (1L << 50)).toArray());
   }
 
   @Test
@@ -254,6 +325,11 @@ class StalledClientsTest {
 
   /** It asks for no reply, so HTTP/2's flow control holds them back. */
   private <Q, R> ClientCall<Q, R> open(ManagedChannel channel, MethodDescriptor<Q, R> method) {
+    return open(channel, method, new CompletableFuture<>());
+  }
+
+  private <Q, R> ClientCall<Q, R> open(
+      ManagedChannel channel, MethodDescriptor<Q, R> method, CompletableFuture<Status> closed) {
     Metadata headers = new Metadata();
     headers.put(
         Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER),
@@ -262,7 +338,14 @@ class StalledClientsTest {
         channel.newCall(
             method.toBuilder().setType(MethodDescriptor.MethodType.BIDI_STREAMING).build(),
             CallOptions.DEFAULT);
-    call.start(new ClientCall.Listener<>() {}, headers);
+    call.start(
+        new ClientCall.Listener<>() {
+          @Override
+          public void onClose(Status status, Metadata trailers) {
+            closed.complete(status);
+          }
+        },
+        headers);
     // gRPC never frees the replies of an ended call that nobody has asked for.
     opened.add(() -> call.request(Integer.MAX_VALUE));
     return call;

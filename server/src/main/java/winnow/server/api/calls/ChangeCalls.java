@@ -2,9 +2,7 @@ package winnow.server.api.calls;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import com.linecorp.armeria.common.HttpData;
 import com.linecorp.armeria.common.HttpResponse;
-import com.linecorp.armeria.common.HttpResponseWriter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -15,7 +13,7 @@ import winnow.model.HistoryId;
 import winnow.server.api.Call;
 import winnow.server.api.Lanes;
 import winnow.server.api.Rejection;
-import winnow.server.api.clients.ClientConnection;
+import winnow.server.api.clients.ReplyStream;
 import winnow.server.api.encoding.GrpcEncoding;
 import winnow.v1.ChangesReply;
 import winnow.v1.ChangesRequest;
@@ -27,20 +25,18 @@ public final class ChangeCalls {
   private static final int DEFAULT_STREAM_LIMIT = 10_000;
   private static final int DEFAULT_STREAM_WAIT_MS = 1_000;
   private static final int BYTES_PER_COMMIT = 48;
-  private static final long SHARED_FRAME_BYTES = 8 << 20;
 
   /** A part of the feed. The same TIDs always give the same commits. */
   private record Stretch(long after, long through, HistoryId history) {}
 
   private final Lanes lanes;
 
-  /** Streams that keep up all want the same stretch next, so it is encoded once. */
-  private final Cache<Stretch, byte[]> frames =
-      CacheBuilder.newBuilder()
-          .concurrencyLevel(1)
-          .maximumWeight(SHARED_FRAME_BYTES)
-          .weigher((Stretch _, byte[] frame) -> 128 + frame.length)
-          .build();
+  /**
+   * Streams that keep up all want the same stretch next, so it is encoded once. A frame stays only
+   * while a stream holds it, and each such stream is charged for it.
+   */
+  private final Cache<Stretch, CompletableFuture<byte[]>> frames =
+      CacheBuilder.newBuilder().weakValues().build();
 
   public ChangeCalls(Lanes lanes) {
     this.lanes = lanes;
@@ -77,9 +73,9 @@ public final class ChangeCalls {
 
   private HttpResponse follow(ChangesRequest request, Call.Exchange exchange) {
     Stream stream = new Stream(exchange);
-    stream.replies.write(GrpcEncoding.HEADERS);
+
     stream.next(request);
-    return stream.replies;
+    return stream.replies.response();
   }
 
   /** What a page takes while it waits to be encoded. */
@@ -106,56 +102,60 @@ public final class ChangeCalls {
    */
   @SuppressWarnings("FutureReturnValueIgnored") // Each step ends the stream if it fails.
   private final class Stream {
-    final HttpResponseWriter replies = HttpResponse.streaming();
+    final ReplyStream replies;
     private final Call.Exchange exchange;
-    private final ClientConnection connection;
+
+    @SuppressWarnings("UnusedVariable") // It keeps the frame that is being sent in the cache.
+    private volatile @Nullable CompletableFuture<byte[]> held;
 
     Stream(Call.Exchange exchange) {
       this.exchange = exchange;
-      connection = ClientConnection.of(exchange.context());
+      replies = new ReplyStream(exchange.context(), GrpcEncoding.HEADERS);
     }
 
     void next(ChangesRequest request) {
+      held = null;
+      exchange.share().holdInstead(0);
       if (replies.isOpen()) {
         read(request, exchange, DEFAULT_STREAM_LIMIT, DEFAULT_STREAM_WAIT_MS)
             .thenCompose(
                 page -> {
-                  byte[] frame = chargedFrame(page);
+                  CompletableFuture<byte[]> frame = chargedFrame(page);
                   ChangesRequest following =
                       request.toBuilder()
                           .setAfter(page.answer().through())
                           .setHistory(page.history().text())
                           .build();
-                  return CompletableFuture.runAsync(
-                      () -> send(frame, following), exchange.eventLoop());
+                  return frame.thenAcceptAsync(
+                      bytes -> send(bytes, following), exchange.eventLoop());
                 })
             .exceptionallyAsync(this::end, exchange.eventLoop());
       }
     }
 
-    /** On the lane, so that no page waits for the event loop uncharged. */
-    private byte[] chargedFrame(Named<ChangePage> page) {
-      byte[] frame =
+    /** A page is charged on the lane before it is encoded, and a bulky one is encoded elsewhere. */
+    private CompletableFuture<byte[]> chargedFrame(Named<ChangePage> page) {
+      var stretch = new Stretch(page.answer().after(), page.answer().through(), page.history());
+      long bytes = bytesOf(page.answer());
+      CompletableFuture<byte[]> frame = frames.getIfPresent(stretch);
+      exchange.share().holdInstead(frame != null && frame.isDone() ? frame.join().length : bytes);
+      frame =
           frames
               .asMap()
               .computeIfAbsent(
-                  new Stretch(page.answer().after(), page.answer().through(), page.history()),
-                  _ -> GrpcEncoding.frame(reply(page)));
-      exchange.share().holdInstead(frame.length);
+                  stretch,
+                  _ -> exchange.bulk().convert(bytes, () -> GrpcEncoding.frame(reply(page))));
+      held = frame;
       return frame;
     }
 
     private void send(byte[] frame, ChangesRequest following) {
-      if (replies.tryWrite(HttpData.wrap(frame))) {
-        var sending = connection.beginTransfer();
-        replies.whenConsumed().whenComplete((_, _) -> sending.end()).thenRun(() -> next(following));
-      }
+      exchange.share().holdInstead(frame.length);
+      replies.send(frame).thenRun(() -> next(following));
     }
 
     private @Nullable Void end(Throwable cause) {
-      if (replies.tryWrite(GrpcEncoding.trailers(Rejection.ofCall(cause, exchange.context())))) {
-        replies.close();
-      }
+      replies.end(GrpcEncoding.trailers(Rejection.ofCall(cause, exchange.context())));
       return null;
     }
   }

@@ -5,6 +5,7 @@ import com.linecorp.armeria.server.ServiceRequestContext;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.ChannelPipeline;
@@ -60,12 +61,16 @@ public final class ClientConnection extends ChannelDuplexHandler {
   /** Bytes that were read, or offered to the socket. It belongs to the event loop. */
   private long traffic;
 
+  /** Writes end in order, so nothing waits for the socket once this has. It belongs there too. */
+  private ChannelFuture lastWrite;
+
   private ClientConnection(
       Channel channel, Patience patience, LongSupplier refusals, OtherRequests others) {
     this.channel = channel;
     this.patience = patience;
     this.refusals = refusals;
     this.others = others;
+    lastWrite = channel.newSucceededFuture();
   }
 
   /** {@code refusals} counts the calls that the gateway has had no room for. */
@@ -82,10 +87,29 @@ public final class ClientConnection extends ChannelDuplexHandler {
     return Objects.requireNonNull(channel).attr(KEY).get();
   }
 
-  /** Completes once the reply has left and the request has ended, in whatever way. */
+  /** Completes once the request has ended, in whatever way, and the reply's memory is free. */
   public static CompletableFuture<?> whenOver(ServiceRequestContext context) {
-    return CompletableFuture.allOf(context.request().whenComplete(), context.log().whenComplete())
+    CompletableFuture<?> freed =
+        context
+            .log()
+            .whenComplete()
+            .thenCompose(log -> of(context).whenFreed(log.responseCause() != null));
+    return CompletableFuture.allOf(context.request().whenComplete(), freed)
         .exceptionally(_ -> null);
+  }
+
+  /**
+   * A write that is cancelled ends at once. But the socket still has to send the slice that it was
+   * last given, and that slice keeps the whole buffer alive. So this waits for the socket.
+   */
+  CompletableFuture<Void> whenFreed(boolean wasCancelled) {
+    if (!wasCancelled) {
+      return CompletableFuture.completedFuture(null);
+    }
+    Transfer leaving = beginTransfer();
+    CompletableFuture<Void> freed = new CompletableFuture<>();
+    channel.eventLoop().execute(() -> lastWrite.addListener(_ -> freed.complete(null)));
+    return freed.thenRun(leaving::end);
   }
 
   /** A request on its way in, or a reply on its way out. */
@@ -161,10 +185,9 @@ public final class ClientConnection extends ChannelDuplexHandler {
   }
 
   @Override
-  @SuppressWarnings("FutureReturnValueIgnored") // The writer has the promise.
   public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
     count(message);
-    context.write(message, promise);
+    lastWrite = context.write(message, promise.unvoid());
   }
 
   private void count(Object message) {

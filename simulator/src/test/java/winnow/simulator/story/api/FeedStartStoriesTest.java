@@ -4,15 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.simulator.story.Story.ROOT;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import winnow.ledger.feed.ChangePage;
+import winnow.ledger.feed.FeedCalls;
 import winnow.ledger.feed.FeedTuning;
 import winnow.model.Role;
 import winnow.model.message.Order;
+import winnow.model.message.Request;
 import winnow.simulator.cluster.Node;
 import winnow.simulator.story.Rewind;
 import winnow.simulator.story.Story;
@@ -86,6 +89,36 @@ class FeedStartStoriesTest {
     story.world.runFor(BEYOND_THE_FEED_MS);
 
     assertUnknown(export);
+  }
+
+  @Test
+  void aCommitTooLargeForTheGatewaysCacheIsFetchedOnceForAllWhoAreBeforeIt() {
+    story.world.tune(new FeedTuning(16, 100, 100, BEYOND_THE_FEED_MS));
+    story.restart(story.fleet.nodes());
+    long before = commit();
+    story.folder(200, 1);
+    long large = changes(before, 0).through();
+    List<Request<?>> fetches = new ArrayList<>();
+    story
+        .world
+        .wires()
+        .delay(
+            it -> {
+              if (it.reply() == null
+                  && it.request() instanceof FeedCalls.GetPage(long after)
+                  && after < large) {
+                fetches.add(it.request());
+              }
+              return 0;
+            });
+
+    for (int i = 0; i < 5; i++) {
+      long newest = commit();
+      assertThat(changes(large, 0).through()).isEqualTo(newest);
+      assertThat(changes(before, 0).through()).isEqualTo(large);
+    }
+
+    assertThat(fetches).isEmpty();
   }
 
   private long commit() {
