@@ -45,9 +45,7 @@ public final class Backlog<T> {
   }
 
   public void add(long dueMs, T work) {
-    Encoder out = new Encoder().number(dueMs);
-    codec.write(out, work);
-    rows.put(Keys.of(kind, tail++), out.toArray());
+    put(tail++, dueMs, work);
     writeEnds();
     added.complete(true);
   }
@@ -70,6 +68,11 @@ public final class Backlog<T> {
     return Math.min(nowMs, oldestDueMs.orElse(nowMs));
   }
 
+  /** Leaves only this much to do of the oldest item. */
+  public void replaceOldest(T rest) {
+    put(head, row(0).number(), rest);
+  }
+
   public void removeOldest(int items) {
     oldestDueMs = items == 0 ? oldestDueMs : OptionalLong.empty();
     for (int i = 0; i < items; i++) {
@@ -89,6 +92,12 @@ public final class Backlog<T> {
           added = new Promise<>();
           added.await();
         });
+  }
+
+  private void put(long place, long dueMs, T work) {
+    Encoder out = new Encoder().number(dueMs);
+    codec.write(out, work);
+    rows.put(Keys.of(kind, place), out.toArray());
   }
 
   private Decoder row(long index) {

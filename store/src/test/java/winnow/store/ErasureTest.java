@@ -6,6 +6,8 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import winnow.model.codec.Encoder;
 import winnow.runtime.DataFile;
 import winnow.runtime.Keys;
@@ -32,6 +34,30 @@ class ErasureTest {
     stores.settle();
 
     assertThat(stores.holdsPartOf(List.of(old))).isFalse();
+    stores.assertReadsAllBelow(100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anExpiredVersionGoesThoughTheWindowStopsBeforeTheNext(boolean dropsAReference) {
+    stores.fill(100, 300);
+    byte[] expired = stores.body(300);
+    byte[] kept = stores.body(300);
+    stores.log.write(50, expired, 6).write(51, kept, 6).commit();
+    stores.settle();
+    long[] refs = dropsAReference ? new long[0] : new long[] {6};
+    stores.log.holdAt(stores.log.write(50, stores.body(300), refs).commit());
+    stores.log.write(51, stores.body(300), refs).commit();
+    stores.world.runFor(120_000);
+
+    assertThat(stores.holdsPartOf(List.of(expired))).isFalse();
+    assertThat(stores.holdsPartOf(List.of(kept))).isTrue();
+
+    stores.world.machine("a").crash();
+    stores.start("a");
+    stores.log.holdAt(Long.MAX_VALUE);
+    stores.settle();
+    assertThat(stores.holdsPartOf(List.of(kept))).isFalse();
     stores.assertReadsAllBelow(100);
   }
 

@@ -35,7 +35,7 @@ final class ScriptedLog {
   private final Map<Long, IdSet> sets = new TreeMap<>();
   private Notice.Tick time = Notice.Tick.START;
   private long lastCommit;
-  private boolean held;
+  private long highestFloor = Long.MAX_VALUE;
   private Keeping keeping = Keeping.NOTHING;
 
   long position() {
@@ -79,7 +79,11 @@ final class ScriptedLog {
   }
 
   void holdFloor() {
-    held = true;
+    holdAt(time.floor());
+  }
+
+  void holdAt(long tid) {
+    highestFloor = tid;
   }
 
   /** With 0, the pruning floor follows the window again. */
@@ -90,7 +94,7 @@ final class ScriptedLog {
   void tick(long clockMs) {
     lastCommitByClock.put(clockMs, lastCommit);
     long floor = lastCommitByClock.floorEntry(Math.max(0, clockMs - GRACE_MS)).getValue();
-    floor = held ? time.floor() : floor;
+    floor = Math.min(floor, highestFloor);
     time = new Notice.Tick(clockMs, floor, floor, 0).with(keeping);
     steps.add(new Step(position() + 1, null, time, null, null));
   }

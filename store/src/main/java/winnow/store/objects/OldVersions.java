@@ -47,9 +47,6 @@ public final class OldVersions {
   /** The cache of rows is so many times the memory that the runs may take beside it. */
   private static final int CACHE_TO_RUNS = 4;
 
-  /** The pruning floor trails the window by less than this, unless something stops it. */
-  private static final long STANDING_MS = 10_000;
-
   /**
    * A version to prune when the window has passed the TID that replaced it.
    *
@@ -370,10 +367,6 @@ public final class OldVersions {
   private void prune() {
     Notice.Tick start = replica.time();
     undoLag.observe();
-    if (start.clockMs() - undoLag.oldestEndedMs(start.clockMs()) > STANDING_MS
-        && RowRoom.forFreeing(replica) > 0) {
-      undoable.splitAt(start.pruningFloor());
-    }
     while (isDue(start)) {
       replica.paceBriefly(replica.time().clockMs() - prunedThroughMs);
       if (RowRoom.forFreeing(replica) <= 0) {

@@ -8,7 +8,7 @@ import winnow.store.objects.OldVersions.Replaced;
 
 /** Old versions that wait for the same floor to pass the TIDs that replaced them. */
 final class PruningQueue {
-  /** In TID order. They go together, once the floor has passed the last. */
+  /** In TID order, and stored as one row. */
   record Group(List<Replaced> versions) {}
 
   private final Replica replica;
@@ -19,10 +19,8 @@ final class PruningQueue {
   /** Those from a peer arrive by id, so they cannot join the groups. They go in the first. */
   private final List<VersionQueue> unordered;
 
-  /** The last TID in the oldest group, or 0 if it has not been read. */
+  /** The first TID in the oldest group, or 0 if it has not been read. */
   private long oldestGroupAt;
-
-  private long oldestGroupFrom;
 
   PruningQueue(Replica replica, int versionsAGroup, char groupsKind, char... unorderedKinds) {
     this.replica = replica;
@@ -57,12 +55,10 @@ final class PruningQueue {
     return recent.isEmpty() && oldest() == VersionQueue.NONE;
   }
 
-  /** The lowest floor at which {@link #take} has something, or {@link VersionQueue#NONE}. */
+  /** The lowest TID that replaced one of them, or {@link VersionQueue#NONE}. */
   long oldest() {
     if (oldestGroupAt == 0 && groups.size() > 0) {
-      List<Replaced> versions = groups.get(0).work().versions();
-      oldestGroupFrom = versions.getFirst().tid();
-      oldestGroupAt = versions.getLast().tid();
+      oldestGroupAt = groups.get(0).work().versions().getFirst().tid();
     }
     long oldest = oldestGroupAt == 0 ? VersionQueue.NONE : oldestGroupAt;
     for (VersionQueue queue : unordered) {
@@ -78,20 +74,19 @@ final class PruningQueue {
         return queue.take(floor, versionsAGroup);
       }
     }
-    return takeGroup();
+    return takeFromOldestGroup(floor);
   }
 
-  /** Breaks up the group in which the floor stands, so that its earlier versions need not wait. */
-  void splitAt(long floor) {
-    if (oldest() > floor && oldestGroupAt != 0 && oldestGroupFrom <= floor) {
-      takeGroup().forEach(this::addCopied);
+  /** The floor may stand inside a group for days, so the earlier versions do not wait for it. */
+  private List<Replaced> takeFromOldestGroup(long floor) {
+    List<Replaced> versions = groups.get(0).work().versions();
+    int due = (int) versions.stream().takeWhile(it -> it.tid() <= floor).count();
+    if (due == versions.size()) {
+      groups.removeOldest(1);
+    } else {
+      groups.replaceOldest(new Group(versions.subList(due, versions.size())));
     }
-  }
-
-  private List<Replaced> takeGroup() {
-    Group group = groups.get(0).work();
-    groups.removeOldest(1);
     oldestGroupAt = 0;
-    return group.versions();
+    return versions.subList(0, due);
   }
 }

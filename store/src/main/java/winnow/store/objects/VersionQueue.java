@@ -19,6 +19,9 @@ final class VersionQueue {
   private final char kind;
   private long oldest;
 
+  /** With {@link #oldest}, the first key. A scan from before it would wade through deleted rows. */
+  private long oldestId;
+
   VersionQueue(Rows rows, char kind) {
     this.rows = rows;
     this.kind = kind;
@@ -32,7 +35,10 @@ final class VersionQueue {
 
   void add(Replaced version) {
     rows.put(key(version.tid(), version.id()), CODEC.encode(version));
-    oldest = Math.min(oldest, version.tid());
+    if (version.tid() < oldest || (version.tid() == oldest && version.id() < oldestId)) {
+      oldest = version.tid();
+      oldestId = version.id();
+    }
   }
 
   /** Removes and returns the oldest of those that were replaced by this TID. */
@@ -45,7 +51,7 @@ final class VersionQueue {
 
   private List<Replaced> list(long throughTid, int limit) {
     List<Replaced> found = new ArrayList<>();
-    try (KeyValueReader.Scan scan = rows.scan(key(oldest, 0), key(throughTid + 1, 0))) {
+    try (KeyValueReader.Scan scan = rows.scan(key(oldest, oldestId), key(throughTid + 1, 0))) {
       while (found.size() < limit && scan.next()) {
         found.add(CODEC.decode(scan.value()));
       }
@@ -54,7 +60,9 @@ final class VersionQueue {
   }
 
   private void findOldest() {
-    oldest = list(NONE - 1, 1).stream().mapToLong(Replaced::tid).findAny().orElse(NONE);
+    List<Replaced> first = list(NONE - 1, 1);
+    oldest = first.isEmpty() ? NONE : first.getFirst().tid();
+    oldestId = first.isEmpty() ? 0 : first.getFirst().id();
   }
 
   private byte[] key(long replacedAt, long id) {
