@@ -106,7 +106,8 @@ final class ClusterController {
             roster.slowest(topology, Role.COLLECTOR, Progress::clockMs),
             roster.slowest(topology, Role.COLLECTOR, this::settledMs),
             lags.purgedMs(),
-            lags.erasedMs());
+            lags.erasedMs(),
+            topology.clusterVersion() >= 7 ? lags.undatedMs() : 0);
     if (!analysed.equals(state.analysed())) {
       sequencer.append(analysed);
     }

@@ -13,6 +13,7 @@ import winnow.ledger.PrepareCalls;
 import winnow.ledger.StandbyCalls;
 import winnow.ledger.leader.commit.Admission;
 import winnow.ledger.leader.commit.Backpressure;
+import winnow.ledger.leader.commit.GraphRoom;
 import winnow.ledger.leader.commit.LeasePauses;
 import winnow.ledger.leader.commit.LockHolders;
 import winnow.ledger.leader.commit.Locks;
@@ -318,7 +319,14 @@ public final class Leader {
             loop, sequencer, state, admission, backpressure, timekeeper::nowMs, host.counters());
     parts =
         new PartValidation(
-            sequencer, state, admission, holders, sweeps, backpressure, timekeeper::nowMs);
+            sequencer,
+            state,
+            admission,
+            holders,
+            sweeps,
+            backpressure,
+            new GraphRoom(sequencer, state, holders, backpressure),
+            timekeeper::nowMs);
     reads = new ReadAnswers(sequencer, state, recent, admission, leadership, news);
     lags = new Lags(state, roster);
     controller =

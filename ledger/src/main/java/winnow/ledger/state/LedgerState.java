@@ -370,7 +370,8 @@ public final class LedgerState {
                   Math.max(analysed.clockMs(), next.clockMs()),
                   Math.max(analysed.settledMs(), next.settledMs()),
                   next.purgedMs(),
-                  next.erasedMs());
+                  next.erasedMs(),
+                  next.undatedMs());
       case LedgerRecord.WantRebuild want -> index.wantBuild(want.reason(), want.only());
       case LedgerRecord.ClaimBuild claim -> index.apply(claim);
       case LedgerRecord.Rebuilt built -> index.apply(built);

@@ -73,7 +73,7 @@ record SavedState(
           new Import(0, 0, false),
           Topology.unplaced(0, 0),
           new Cut(0, 0),
-          new Analysed(0, 0, 0, 0, 0),
+          new Analysed(0, 0, 0, 0, 0, 0),
           new LastAudit(0, "", 0),
           List.of(),
           RecentOrders.Saved.START,

@@ -8,12 +8,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import winnow.model.codec.Codec;
@@ -22,6 +22,7 @@ import winnow.model.log.Amount;
 import winnow.model.log.Batch;
 import winnow.model.log.Commit;
 import winnow.model.log.Entry;
+import winnow.model.log.GraphChange;
 import winnow.model.log.LedgerRecord;
 import winnow.model.log.LedgerRecord.Validated;
 import winnow.model.log.RequestKey;
@@ -56,8 +57,8 @@ public final class StagedParts {
   /** The rows of a commit's parts. */
   private record Committed(long tid, long[] rows) {}
 
-  /** A part's newest validation. */
-  private record Found(long tid, Validated record) {}
+  /** A part's newest validation. What it checked stays in its row, since only a new leader asks. */
+  private record Found(long tid, GraphChange graph, boolean hasChecks) {}
 
   private record Summary(
       long newest,
@@ -133,26 +134,21 @@ public final class StagedParts {
     return rows.unsavedBytes();
   }
 
-  /** What the graphs of this request's other parts take. */
-  public long graphBytes(RequestKey request, long besideName) {
-    return validatedOf(request).entrySet().stream()
-        .filter(it -> it.getKey() != besideName)
-        .mapToLong(it -> it.getValue().record().graph().bytes())
-        .sum();
+  /** What each part's graph takes in memory, by the part's name. */
+  public Map<Long, Long> graphBytes(RequestKey request) {
+    return Maps.transformValues(validatedOf(request), part -> part.graph().bytes());
   }
 
-  /** The same for all other requests. */
-  public long graphBytesBeside(RequestKey request) {
-    return validated.keySet().stream()
-        .filter(other -> !other.equals(request.withoutContent()))
-        .mapToLong(other -> graphBytes(other, -1))
-        .sum();
+  /** Blocks: visits the graph of each part of a prepared commit, with the ids that it checked. */
+  public void forEachValidated(Commit commit, BiConsumer<GraphChange, long[]> action) {
+    for (Found part : foundFor(commit).values()) {
+      action.accept(
+          part.graph(), part.hasChecks() ? rows.validated(part.tid()).checked() : new long[0]);
+    }
   }
 
-  /** What was found for the parts of a prepared commit, by TID, without the splices. */
-  public Map<Long, Validated> validatedFor(Commit commit) {
-    Map<Long, Validated> all = new HashMap<>();
-    validatedOf(commit.request()).values().forEach(it -> all.put(it.tid(), it.record()));
+  private Map<Long, Found> foundFor(Commit commit) {
+    Map<Long, Found> all = Maps.uniqueIndex(validatedOf(commit.request()).values(), Found::tid);
     return Maps.toMap(
         Lists.transform(commit.parts().named(), Commit.Part::validated),
         tid -> Objects.requireNonNull(all.get(tid)));
@@ -160,7 +156,7 @@ public final class StagedParts {
 
   /** For a prepared commit in parts, which has got this TID. */
   public Commit withGraph(long tid, Commit commit) {
-    Map<Long, Validated> parts = validatedFor(commit);
+    Map<Long, Found> parts = foundFor(commit);
     return rows.withGraph(tid, commit, at -> Objects.requireNonNull(parts.get(at)).graph());
   }
 
@@ -214,7 +210,9 @@ public final class StagedParts {
   private void note(long tid, Validated record) {
     validated
         .computeIfAbsent(record.request().withoutContent(), _ -> new LinkedHashMap<>())
-        .put(record.request().content(), new Found(tid, record.withoutUndo()));
+        .put(
+            record.request().content(),
+            new Found(tid, record.graph(), record.checked().length > 0));
   }
 
   private Map<Long, Found> validatedOf(RequestKey request) {

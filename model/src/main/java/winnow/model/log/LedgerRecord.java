@@ -110,12 +110,13 @@ public sealed interface LedgerRecord extends LogRecord {
       return writes;
     }
 
-    public Validated withoutUndo() {
-      return new Validated(request, graph, List.of(), checked);
+    /** It takes the place of the part's validation, and so frees that one's memory. */
+    public static Validated ofNothing(RequestKey part) {
+      return new Validated(part, GraphChange.of(List.of()), List.of(), new long[0]);
     }
 
     Validated withoutContent() {
-      return new Validated(request, GraphChange.of(List.of()), List.of(), new long[0]);
+      return ofNothing(request);
     }
 
     /** About what it takes in memory. */
@@ -320,10 +321,16 @@ public sealed interface LedgerRecord extends LogRecord {
    *
    * @param purgedMs the same for the stores' freeing of space, or 0 if it is not known
    * @param erasedMs the same for their erasure
+   * @param undatedMs since when a running store has had files that it cannot date, or 0
    */
   @Tag(47)
   record Analysed(
-      long position, long clockMs, long settledMs, @Since(3) long purgedMs, @Since(3) long erasedMs)
+      long position,
+      long clockMs,
+      long settledMs,
+      @Since(3) long purgedMs,
+      @Since(3) long erasedMs,
+      @Since(7) long undatedMs)
       implements LedgerRecord {}
 
   /** The audit at {@code tid} ran to its end. {@code findings} is empty if it was clean. */

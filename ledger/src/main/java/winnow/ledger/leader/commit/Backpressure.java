@@ -185,12 +185,20 @@ public final class Backpressure {
     return CommitMemory.excessOfGraph(bytes, heap.node(), heap.bytes());
   }
 
+  /** Every member holds the parts and their validations in memory until it has saved them. */
+  Optional<String> objectionToUnsaved(long bytes) {
+    long unsaved = state.staged().unsavedBytes();
+    return sequencer.overloaded()
+            || (unsaved > 0 && unsaved + bytes > memberHeap.bytes() / HEAP_PER_STAGED_BYTE)
+        ? Optional.of("the ledger has no memory for more parts until its next save")
+        : Optional.empty();
+  }
+
   /** In a fiber, which waits only to refuse. Counts a part, or says why there is no room for it. */
   Optional<String> admitPart(long bytes) {
-    long unsaved = state.staged().unsavedBytes();
-    if (sequencer.overloaded()
-        || (unsaved > 0 && unsaved + bytes > memberHeap.bytes() / HEAP_PER_STAGED_BYTE)) {
-      return Optional.of("the ledger has no memory for more parts until its next save");
+    Optional<String> noMemory = objectionToUnsaved(bytes);
+    if (noMemory.isPresent()) {
+      return noMemory;
     }
     Optional<String> noRoom = disks.admitPart(bytes);
     if (noRoom.isPresent()) {

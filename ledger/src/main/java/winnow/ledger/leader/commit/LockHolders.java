@@ -2,7 +2,6 @@ package winnow.ledger.leader.commit;
 
 import com.google.common.collect.EvictingQueue;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,11 +17,11 @@ import winnow.ledger.LockSets;
 import winnow.ledger.PrepareCalls.Prepare;
 import winnow.ledger.state.LedgerState;
 import winnow.ledger.state.PreparedRecords;
+import winnow.ledger.state.StagedParts;
 import winnow.model.IdSet;
 import winnow.model.log.Commit;
 import winnow.model.log.LedgerRecord.Prepared;
 import winnow.model.log.LedgerRecord.Renewed;
-import winnow.model.log.LedgerRecord.Validated;
 import winnow.model.log.RequestKey;
 import winnow.model.message.Api;
 import winnow.model.message.LedgerCalls;
@@ -79,13 +78,13 @@ public final class LockHolders {
       RequestKey request = record.commit().request();
       Locks.Claim claim =
           record.commit().isInParts()
-              ? takeOver(record, state.staged().validatedFor(record.commit()).values())
+              ? takeOver(record, state.staged())
               : locks.claim(request, record.locked(), record.commit().writes().size());
       hold(record, claim, open.untilMs(), open.pausedMs());
     }
   }
 
-  private Locks.Claim takeOver(Prepared record, Collection<Validated> parts) {
+  private Locks.Claim takeOver(Prepared record, StagedParts staged) {
     RequestKey request = record.commit().request();
     int written = record.commit().writes().size();
     long[] own = record.locked();
@@ -94,11 +93,13 @@ public final class LockHolders {
             IdSet.of(Arrays.copyOf(own, written)),
             IdSet.of(Arrays.copyOfRange(own, written, own.length)));
     ValidatedParts validated = new ValidatedParts();
-    for (Validated part : parts) {
-      Arrays.stream(part.graph().ids()).forEach(sets.written()::add);
-      Arrays.stream(part.checked()).forEach(sets.checked()::add);
-      validated.keep(part);
-    }
+    staged.forEachValidated(
+        record.commit(),
+        (graph, checked) -> {
+          Arrays.stream(graph.ids()).forEach(sets.written()::add);
+          Arrays.stream(checked).forEach(sets.checked()::add);
+          validated.keep(graph);
+        });
     inParts.put(request.withoutContent(), validated);
     return locks.claim(request, sets);
   }
@@ -125,6 +126,11 @@ public final class LockHolders {
   Optional<ValidatedParts> validatedParts(RequestKey request) {
     return Optional.ofNullable(inParts.get(request.withoutContent()))
         .filter(parts -> parts.areFor(request) && find(request).isEmpty());
+  }
+
+  /** Whether parts are being validated under this request's id, for any content. */
+  boolean isValidating(RequestKey request) {
+    return inParts.containsKey(request.withoutContent()) && find(request).isEmpty();
   }
 
   boolean hasValidated(Commit commit) {
@@ -252,6 +258,7 @@ public final class LockHolders {
               membersAmong(holder.record() == null ? new long[0] : holder.record().kept(), set);
           if (inParts.containsKey(request)) {
             own.addAll(set.membersAmong(inParts.get(request).kept()));
+            own.addAll(set.membersAmong(holder.claim().sets().checked()));
           }
           if (!own.isEmpty()) {
             found.addAll(own);

@@ -163,9 +163,14 @@ public final class Locks {
       return sets == null ? ids.length : (int) (sets.written().size() + sets.checked().size());
     }
 
-    /** What the leader holds for it. An object counts twice: for its write, and for its lock. */
+    /**
+     * What the leader holds for it. An object counts twice: for its write, and for its lock. What
+     * is written in parts is held a second time, by {@link ValidatedParts}.
+     */
     long weight() {
-      return sets == null ? CommitMemory.weigh(0, 2 * ids.length) : 2 * sets.bytes();
+      return sets == null
+          ? CommitMemory.weigh(0, 2 * ids.length)
+          : sets.bytes() + sets.written().bytes();
     }
 
     boolean isInParts() {

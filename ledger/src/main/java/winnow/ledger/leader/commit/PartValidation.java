@@ -34,6 +34,7 @@ public record PartValidation(
     LockHolders holders,
     OpenSweeps sweeps,
     Backpressure backpressure,
+    GraphRoom room,
     LongSupplier clockMs) {
 
   /** In a fiber. It answers {@code NotCommitted} unless something stands in the way. */
@@ -89,6 +90,9 @@ public record PartValidation(
             GraphChange.of(writes),
             writes.stream().map(Write::undo).toList(),
             Arrays.copyOfRange(expected, writes.size(), expected.length));
+    if (holders.validatedParts(key).isPresent()) {
+      room.makeFor(key, call.part(), record.graph().bytes());
+    }
     long[] named = Longs.concat(expected, record.graph().targets());
     while (sweeps.awaitSealChange(named)) {
       // It looks at all of them again.
@@ -107,14 +111,16 @@ public record PartValidation(
     if (!admission.stillValid(proposal)) {
       return admission.recall(key, proposal.after());
     }
-    long bytes = record.graph().bytes() + state.staged().graphBytes(key, call.part());
+    long bytes = record.graph().bytes() + room.takenBy(key, call.part());
     Optional<String> excess = backpressure.excessOfGraph(bytes);
     if (excess.isPresent()) {
       return admission.refusing(
           key, /* undated= */ true, Ground.TOO_LARGE, new CommitCalls.TooLarge(excess.get()));
     }
-    if (backpressure.excessOfGraph(bytes + state.staged().graphBytesBeside(key)).isPresent()) {
-      return new CommitCalls.Overloaded("the ledger has no memory for more large transactions");
+    Optional<String> objection =
+        room.objectionTo(key, bytes).or(() -> backpressure.objectionToUnsaved(record.bytes()));
+    if (objection.isPresent()) {
+      return new CommitCalls.Overloaded(objection.get());
     }
     holders.extend(key, clockMs.getAsLong() + call.leaseMs());
     Sequencer.Appended appended = sequencer.append(record);

@@ -247,11 +247,12 @@ public final class Staging {
     if (excess.isPresent()) {
       return new CommitCalls.TooLarge(excess.get());
     }
-    Optional<String> objection =
-        staged.all().stream().mapToInt(open -> open.parts().size()).sum() + inFlight.size()
-                < MOST_PARTS
-            ? backpressure.admitPart(call.content().length)
-            : Optional.of("the ledger holds " + MOST_PARTS + " parts, and can take no more");
+    if (!hasPlaceFor(earlier.size())) {
+      renewIfShort(key, call.leaseMs());
+      return new CommitCalls.Overloaded(
+          "the ledger holds as many parts as it can, until other transactions have ended");
+    }
+    Optional<String> objection = backpressure.admitPart(call.content().length);
     if (objection.isPresent()) {
       return new CommitCalls.Overloaded(objection.get());
     }
@@ -266,6 +267,36 @@ public final class Staging {
         key,
         new LedgerRecord.Staged(key, call.amount(), call.content(), sinceMs, untilMs),
         untilMs);
+  }
+
+  /**
+   * Whether a transaction that has so many parts may have one more. The places that are left must
+   * be enough for the largest unprepared transaction to reach the limit. So one can always end, and
+   * transactions never wait for each other's places.
+   */
+  private boolean hasPlaceFor(int own) {
+    int all = inFlight.size();
+    int growing = inFlight.size();
+    int largest = 0;
+    for (Open open : staged.all()) {
+      int parts = open.parts().size();
+      all += parts;
+      if (state.prepared().find(open.request()).isEmpty()) {
+        growing += parts;
+        largest = Math.max(largest, parts + (inFlight.contains(open.request()) ? 1 : 0));
+      }
+    }
+    return all < MOST_PARTS && (own >= largest || growing - largest < MOST_PARTS - Api.MAX_PARTS);
+  }
+
+  /** A client that waits for a place has not gone away. */
+  private void renewIfShort(RequestKey key, long leaseMs) {
+    if (staged
+        .find(key)
+        .filter(it -> extended(it, leaseMs) - it.untilMs() > leaseMs / 4)
+        .isPresent()) {
+      renew(key, leaseMs);
+    }
   }
 
   private Verdict renew(RequestKey key, long leaseMs) {

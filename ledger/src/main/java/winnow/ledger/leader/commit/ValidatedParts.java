@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import winnow.ledger.PartCalls;
 import winnow.model.IdSet;
 import winnow.model.log.Commit;
+import winnow.model.log.GraphChange;
 import winnow.model.log.LedgerRecord.Validated;
 import winnow.model.log.RequestKey;
 import winnow.runtime.Promise;
@@ -17,8 +18,16 @@ import winnow.runtime.Promise;
  * as long as it holds those, since no sweep may take what they name.
  */
 final class ValidatedParts {
+  /**
+   * @param checkedFor the content for which it was validated, if it has checks. They are not kept,
+   *     since nothing bounds those of all transactions together
+   */
   private record Noted(
-      PartCalls.Valid valid, Validated record, PartCalls.Replaced left, Promise<Boolean> durable) {}
+      PartCalls.Valid valid,
+      long[] written,
+      @Nullable RequestKey checkedFor,
+      PartCalls.Replaced left,
+      Promise<Boolean> durable) {}
 
   /** By name, the newest in the log. */
   private final Map<Long, Noted> parts = new HashMap<>();
@@ -39,33 +48,36 @@ final class ValidatedParts {
   /** {@code left} are the part's writes and checks that were left out. */
   void add(
       PartCalls.Valid valid, Validated record, PartCalls.Replaced left, Promise<Boolean> durable) {
-    parts.put(valid.name(), new Noted(valid, record.withoutUndo(), left, durable));
-    keep(record);
+    RequestKey checkedFor = record.checked().length == 0 ? null : request;
+    parts.put(valid.name(), new Noted(valid, record.graph().ids(), checkedFor, left, durable));
+    keep(record.graph());
   }
 
-  void keep(Validated record) {
-    Arrays.stream(record.graph().ids()).forEach(kept::add);
-    Arrays.stream(record.graph().targets()).forEach(kept::add);
-    Arrays.stream(record.checked()).forEach(kept::add);
+  void keep(GraphChange graph) {
+    Arrays.stream(graph.ids()).forEach(kept::add);
+    Arrays.stream(graph.targets()).forEach(kept::add);
   }
 
-  /** All that they write, check, link or unlink. */
+  /** All that they write, link or unlink. What they check is in their locks. */
   IdSet kept() {
     return kept;
   }
 
-  /** The part's validation, if it left out just what a prepare with this content replaces. */
+  /**
+   * The part's validation, if it is known to have left out just what a prepare with this content
+   * replaces.
+   */
   Optional<PartCalls.Valid> find(long name, PartCalls.Replaced own) {
     return Optional.ofNullable(parts.get(name))
         .filter(it -> it.durable().succeeded())
-        .filter(it -> fits(it.record().graph().ids(), it.left().writes(), own.writes()))
-        .filter(it -> fits(it.record().checked(), it.left().checks(), own.checks()))
+        .filter(it -> it.left().writes().without(own.writes()).isEmpty())
+        .filter(it -> it.left().checks().without(own.checks()).isEmpty())
+        .filter(
+            it ->
+                own.writes().isEmpty()
+                    || Arrays.stream(it.written()).noneMatch(own.writes()::contains))
+        .filter(it -> own.checks().isEmpty() || it.checkedFor() == null || areFor(it.checkedFor()))
         .map(Noted::valid);
-  }
-
-  private static boolean fits(long[] taken, IdSet left, IdSet replaced) {
-    return left.without(replaced).isEmpty()
-        && (replaced.isEmpty() || Arrays.stream(taken).noneMatch(replaced::contains));
   }
 
   boolean hasAll(Commit commit) {

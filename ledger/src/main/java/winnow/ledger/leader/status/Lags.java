@@ -90,7 +90,7 @@ public final class Lags {
   /** The log's clock up to which the stores and the ledger's members have erased. */
   public long erasedMs() {
     return Longs.min(
-        stores.observe(unheardMs(inherited.erasedMs())),
+        stores.observe(unheardMs(inherited.erasedMs()), undatedFromMs()),
         silentErasers.slowestBeside(stores.byStore()),
         membersErasedMs(),
         silentMembers.slowestBeside(provenMembers()));
@@ -108,7 +108,18 @@ public final class Lags {
 
   /** See {@link Upkeep#OTHER_ERASURE_LAG_MS}. A store's known work is in the purge lag. */
   long otherErasureMs() {
-    return Math.max(logErasureMs(), sinceMs(stores.undatedSinceMs()));
+    return Math.max(logErasureMs(), sinceMs(stores.undatedSinceMs(undatedFromMs())));
+  }
+
+  /** Since when a running store has had files that it cannot date, or 0. */
+  public long undatedMs() {
+    long sinceMs = stores.undatedSinceMs(undatedFromMs());
+    return sinceMs < state.clockMs() ? sinceMs : 0;
+  }
+
+  /** Files that a new leader finds undated may have been so under the one before. */
+  private long undatedFromMs() {
+    return inherited.undatedMs() == 0 ? state.clockMs() : unheardMs(inherited.undatedMs());
   }
 
   private long membersErasedMs() {

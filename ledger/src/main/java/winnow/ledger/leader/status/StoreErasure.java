@@ -36,7 +36,7 @@ final class StoreErasure {
   private final LongBinaryOperator broughtForward;
   private Map<Copy, Erased> copies = Map.of();
 
-  /** The log's clock when this leader first found that a running store could not date a copy. */
+  /** The log's clock since which a running store has been unable to date a copy. */
   private final Map<Copy, Long> undatedSinceMs = new HashMap<>();
 
   /** {@code broughtForward} tells where a copy is now, from when it reported and where it was. */
@@ -50,8 +50,9 @@ final class StoreErasure {
    * Takes in the newest heartbeats. Returns the log's clock that the slowest copy has reached.
    *
    * @param unheardMs where a copy may be that has not said
+   * @param undatedFromMs since when a copy counts as undated that is first found so now
    */
-  long observe(long unheardMs) {
+  long observe(long unheardMs, long undatedFromMs) {
     Map<Copy, Erased> heard = new HashMap<>();
     Set<Copy> dated = new HashSet<>();
     for (Heartbeat node : roster.up()) {
@@ -84,15 +85,15 @@ final class StoreErasure {
     Set<Copy> undated =
         Sets.filter(Sets.difference(heard.keySet(), dated), copy -> roster.isUp(copy.node()));
     undatedSinceMs.keySet().retainAll(undated);
-    undated.forEach(copy -> undatedSinceMs.putIfAbsent(copy, state.clockMs()));
+    undated.forEach(copy -> undatedSinceMs.putIfAbsent(copy, undatedFromMs));
     return ofRunningStores()
         .mapToLong(copy -> copy.getValue().throughMs())
         .reduce(unheardMs, Math::min);
   }
 
   /** Since when a running store has had files that it cannot speak for, as last observed. */
-  long undatedSinceMs() {
-    return undatedSinceMs.values().stream().reduce(state.clockMs(), Math::min);
+  long undatedSinceMs(long atLatestMs) {
+    return undatedSinceMs.values().stream().reduce(atLatestMs, Math::min);
   }
 
   /** A store that comes back is running for some time before it has opened its copies. */

@@ -88,6 +88,23 @@ class LargeTransactionStoriesTest {
   }
 
   @Test
+  void soIsWhatAPartChecks() {
+    long orphan = story.child(ROOT);
+    var check = new Api.Check(orphan, story.oracle.graph().get(orphan).newest().tid());
+    story.unlink(ROOT, orphan);
+    var checking = new Api.Transaction(whole.requestId(), List.of(), List.of(check));
+    long[] part = {story.ask(() -> story.client.stage(checking, LEASE.ms()))};
+    var all = new Api.Transaction(whole.requestId(), whole.writes(), List.of(check));
+    story.ask(() -> story.client.prepare(all, whole, part, LEASE));
+
+    story.world.runFor(3 * Story.GRACE_MS);
+    story.restart(story.fleet.nodes(Role.LEDGER));
+    story.world.runFor(3 * Story.GRACE_MS);
+
+    assertThat(story.present(orphan)).containsExactly(orphan);
+  }
+
+  @Test
   void afterAConflictOnlyThePartThatItWasInIsValidatedAgain() {
     stage(16);
     long version = story.commit(draft -> draft.write(folder[3]));

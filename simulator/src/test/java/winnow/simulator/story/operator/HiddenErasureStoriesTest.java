@@ -120,6 +120,21 @@ class HiddenErasureStoriesTest {
     assertThat(otherErasureLagMs(story)).isBetween(100_000L, 125_000L);
   }
 
+  @Test
+  void aStoreThatCannotDateItsFilesCountsOnUnderTheNextLeader() {
+    story.child(ROOT);
+    story.world.runFor(120_000);
+    Node stalled = follower(Role.STORE);
+    stalled.machine().setSlowestOffload(STALLED_MS);
+    stalled.machine().crash();
+    stalled.start();
+    story.world.runFor(100_000);
+
+    electAnotherThan(stalled);
+    story.world.runFor(10_000);
+    assertThat(otherErasureLagMs(story)).isBetween(105_000L, 125_000L);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void keptVersionsKeepTheirOwnDatesThroughRestartsAndCopies(boolean copied) {
