@@ -268,13 +268,16 @@ public final class Backpressure {
         .orElse(sequencer.overloaded() ? "the ledger's queue is full" : "");
   }
 
-  /** Counts a standby's objects like a commit that grows, or says why there is no room for them. */
+  /** Counts a standby's objects, or says why there is no room for them. */
   public Optional<String> admit(Replayed objects) {
     Commit commit = new Commit(new RequestKey(0, 0, 0), Replayed.asWrites(objects.versions()));
     long[] none = {};
-    Propose proposal = new Propose(commit, 0, 0, none, none, none, /* grows= */ true);
+    Propose proposal = new Propose(commit, 0, 0, none, none, none, /* grows= */ false);
     Optional<String> objection =
-        Stream.of(excess(proposal), objectionTo(proposal)).filter(it -> !it.isEmpty()).findFirst();
+        Stream.of(excess(proposal), objectionTo(proposal))
+            .filter(it -> !it.isEmpty())
+            .findFirst()
+            .or(() -> disks.objectionToReplaying(commit));
     if (objection.isEmpty()) {
       admitted(commit);
     }

@@ -209,6 +209,14 @@ final class DiskRoom {
     return objectionTo(Kind.of(proposal), mostBytes(proposal), takesIt);
   }
 
+  /**
+   * A standby reaches the sweep that frees its disk only through all commits before it, so a full
+   * disk takes them. They leave the room that detaching needs after a promotion.
+   */
+  Optional<String> objectionToReplaying(Commit commit) {
+    return objectionTo(Kind.LINKS, bytesOnDisk(commit), takes(commit));
+  }
+
   /** A store may have been given a partition that it does not report yet, or the reverse. */
   private Predicate<Heartbeat> takes(Commit commit) {
     Supplier<BitSet> written =

@@ -25,18 +25,36 @@ class DiskRoomTest {
     assertEightEditsLeaveNoRoom(0);
   }
 
+  @Test
+  void aFullStandbyTakesItsPrimarysCommitsButLeavesAQuarterOfTheReserve() {
+    DiskRoom room = new DiskRoom();
+    room.observe(List.of(store(Heartbeat.Space.FULL, 8 << 20)), Topology.unplaced(1, 1), 1, 1);
+
+    assertThat(room.objectionToReplaying(writing(100))).isEmpty();
+    assertThat(room.objectionToReplaying(writing(3 << 20))).isPresent();
+  }
+
+  private static Commit writing(int bytes) {
+    return new Commit(
+        new RequestKey(0, 0, 0), List.of(Write.creating(1, new long[0], new byte[bytes])));
+  }
+
+  private static Heartbeat store(Heartbeat.Space space, long freeBytes) {
+    return new Heartbeat(
+        new Member("store", Role.STORE, "store", ""),
+        1,
+        1,
+        false,
+        space,
+        freeBytes,
+        List.of(new Heartbeat.Progress(0, true, 1, 1, 0, 0)),
+        List.of(new Heartbeat.Counter(Heartbeat.DISK_RESERVE_BYTES, 10 << 20)));
+  }
+
   private static void assertEightEditsLeaveNoRoom(long loggedBytes) {
     DiskRoom room = new DiskRoom();
-    var store =
-        new Heartbeat(
-            new Member("store", Role.STORE, "store", ""),
-            1,
-            1,
-            false,
-            Heartbeat.Space.AMPLE,
-            100 << 20,
-            List.of(new Heartbeat.Progress(0, true, 1, 1, 0, 0)),
-            List.of(new Heartbeat.Counter(Heartbeat.DISK_RESERVE_BYTES, 10 << 20)));
+    Heartbeat store = store(Heartbeat.Space.AMPLE, 100 << 20);
+
     room.observe(List.of(store), Topology.unplaced(1, 1), 1, 1);
     assertThat(room.admitPart(1)).isEmpty();
 
