@@ -171,6 +171,27 @@ class BackupFolderTest {
   }
 
   @Test
+  void aStretchThatCannotBeDeletedStopsOnlyItsOwnExpiry() {
+    folder.close();
+    FailingStorage disk = new FailingStorage(path);
+    folder = BackupFolder.open(disk.files(), 1, 4, _ -> {});
+    scanned(0, 10);
+    for (int index = 1; index <= 2; index++) {
+      folder.beginBase();
+      scanned(index, 30);
+    }
+    List<String> names = folder.catalog().stretches().stream().map(Stretch::folder).toList();
+    disk.undeletable = names.getFirst()::equals;
+
+    folder.expire(_ -> true, () -> {});
+
+    assertThat(names)
+        .map(name -> Folders.exists(path.resolve(name)))
+        .containsExactly(true, false, true);
+    assertThatThrownBy(folder::requireExpiredAreGone).hasMessageContaining("not permitted");
+  }
+
+  @Test
   void expiryGoesThroughAfterTheDiskFilledBetweenACatalogAndItsCopy() {
     scanned(0, 10);
     Path oldest = path.resolve(folder.catalog().stretches().getFirst().folder());

@@ -19,6 +19,8 @@ public final class FailingStorage implements Storage {
   private final Storage folder;
   private volatile Predicate<String> refused = _ -> false;
 
+  public volatile Predicate<String> undeletable = _ -> false;
+
   public FailingStorage(Path path) {
     folder = new FolderStorage(path);
   }
@@ -67,6 +69,9 @@ public final class FailingStorage implements Storage {
 
   @Override
   public void deleteFolder(String name) {
+    if (undeletable.test(name)) {
+      throw new BadFile(this, name, "cannot be used: Operation not permitted");
+    }
     folder.deleteFolder(name);
   }
 

@@ -52,7 +52,7 @@ record BackedUpState(
       Math.min(Workers.READERS, Runtime.getRuntime().availableProcessors());
 
   private static final String DONE_WITHOUT =
-      ". An earlier base and the log are used instead. Rename that file, so that the backup notices it.";
+      ". An earlier base and the log are used instead. Delete that file, so that the backup notices it.";
 
   /**
    * What one reading found.
@@ -94,15 +94,34 @@ record BackedUpState(
 
   /**
    * Runs a reading of this state. If a file is bad, it runs it again from each earlier base in
-   * turn, since the logs lead from there to the same TID. If none helps, the first flaw is thrown.
+   * turn, since the logs lead from there to the same TID. It then tries without the end of the log,
+   * if that is bad and comes after this state. If nothing helps, the first flaw is thrown.
    *
-   * @param notes hears of each file that was done without
+   * @param notes hears of each base that was done without
    */
   <T> T fromASoundBase(Function<BackedUpState, T> reading, Consumer<String> notes) {
+    Stretch last = sources.getLast();
+    try {
+      return fromAnyBase(last, reading, notes);
+    } catch (BadFile e) {
+      long needed = Math.max(tid, sweptThrough);
+      Stretch sound = needed < last.head().through() ? filesOf(last).withSoundLog() : last;
+      if (sound.equals(last) || sound.head().through() < needed) {
+        throw e;
+      }
+      return fromAnyBase(sound, reading, notes);
+    }
+  }
+
+  /** {@code last} stands for the last of the sources. */
+  private <T> T fromAnyBase(
+      Stretch last, Function<BackedUpState, T> reading, Consumer<String> notes) {
     SequencedMap<String, BadFile> flaws = new LinkedHashMap<>();
     for (List<Stretch> way = sources; !way.isEmpty(); way = catalog.fromAnEarlierBase(way, tid)) {
+      List<Stretch> stretches =
+          Stream.concat(way.stream().limit(way.size() - 1), Stream.of(last)).toList();
       try {
-        T result = reading.apply(new BackedUpState(files, catalog, way, tid, sweptThrough));
+        T result = reading.apply(new BackedUpState(files, catalog, stretches, tid, sweptThrough));
         flaws.values().forEach(flaw -> notes.accept(flaw.getMessage() + DONE_WITHOUT));
         return result;
       } catch (BadFile e) {
@@ -289,7 +308,7 @@ record BackedUpState(
     return new BackedUpState(
         files,
         catalog,
-        all.subList(all.indexOf(sources.getLast()), all.size()),
+        all.stream().dropWhile(it -> !it.start().equals(sources.getLast().start())).toList(),
         Long.MAX_VALUE,
         Long.MAX_VALUE);
   }

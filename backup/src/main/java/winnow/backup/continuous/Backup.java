@@ -184,6 +184,7 @@ public final class Backup implements AutoCloseable {
     }
     // Reading files back may have found damage, which takes a new base to make up for.
     catchUpWithin(forever);
+    folder.requireExpiredAreGone();
   }
 
   /** Waits until it is closed, or throws what ended it. */

@@ -4,6 +4,7 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -38,6 +39,7 @@ public final class BackupFolder implements AutoCloseable {
   private final BackupFiles files;
   private final Storage.Writer lock;
   private final CatalogFiles catalogFiles;
+  private final Deletions deletions;
   private final Consumer<String> notes;
   private volatile Catalog catalog;
   private volatile boolean writesOldFormat;
@@ -52,7 +54,8 @@ public final class BackupFolder implements AutoCloseable {
     this.files = files;
     this.lock = lock;
     this.notes = notes;
-    catalogFiles = new CatalogFiles(files);
+    deletions = new Deletions(notes);
+    catalogFiles = new CatalogFiles(files, deletions);
     catalog =
         catalogFiles.exist()
             ? catalogFiles.read(notes)
@@ -229,14 +232,25 @@ public final class BackupFolder implements AutoCloseable {
       if (fromBase.apply(catalog).stretches().getFirst().start().equals(base.start())) {
         List<Stretch> older = before.stretches().subList(0, before.stretches().indexOf(base));
         rescue(bodies, older, base, goOn);
-        makeRoom(fromBase);
+        makeRoom(fromBase, () -> deleteBefore(base));
       }
     }
-    int first = catalog.stretches().getFirst().start().number();
+    deleteBefore(catalog.stretches().getFirst());
+  }
+
+  /** Throws if something that has expired could not be deleted at the last attempt. */
+  public void requireExpiredAreGone() {
+    Optional<BadFile> failure = deletions.anyFailure();
+    if (failure.isPresent()) {
+      throw failure.get();
+    }
+  }
+
+  private void deleteBefore(Stretch first) {
     for (String name : files.storage().list("").keySet()) {
       Matcher stretch = STRETCH.matcher(name);
-      if (stretch.matches() && Integer.parseInt(stretch.group(1)) < first) {
-        files.storage().deleteFolder(name);
+      if (stretch.matches() && Integer.parseInt(stretch.group(1)) < first.start().number()) {
+        deletions.attempt(name, () -> files.storage().deleteFolder(name));
       }
     }
   }
@@ -251,8 +265,16 @@ public final class BackupFolder implements AutoCloseable {
     List<BackupFile> all = older.stream().flatMap(it -> filesOf(it).all().stream()).toList();
     List<BackupFile> holders = bodies.holdersAmong(all, goOn);
     if (!holders.isEmpty()) {
-      makeRoom(it -> it.withDamageBefore(base));
-      all.stream().filter(it -> !holders.contains(it)).forEach(BackupFile::delete);
+      Runnable deleteTheOthers =
+          () -> {
+            for (Stretch stretch : older) {
+              filesOf(stretch).all().stream()
+                  .filter(it -> !holders.contains(it))
+                  .forEach(file -> deletions.attempt(stretch.folder(), file::delete));
+            }
+          };
+      makeRoom(it -> it.withDamageBefore(base), deleteTheOthers);
+      deleteTheOthers.run();
       String key = HexFormat.of().toHexDigits(BackupFiles.newNameKey());
       try (PieceWriter file =
           writesOldFormat
@@ -264,15 +286,23 @@ public final class BackupFolder implements AutoCloseable {
     }
   }
 
-  /** Saves a catalog that lets files go. */
-  private synchronized void makeRoom(UnaryOperator<Catalog> change) {
+  /**
+   * Saves a catalog that lets expired files go. A full bucket takes not even that, so {@code
+   * deletion} then comes first. A kill leaves them listed, until the next run expires them again.
+   */
+  private synchronized void makeRoom(UnaryOperator<Catalog> change, Runnable deletion) {
     Catalog rest = change.apply(catalog);
     if (!rest.equals(catalog)) {
       try {
         save(rest);
-      } catch (BadFile e) {
+      } catch (BadFile _) {
         // The disk may be full. If it has failed instead, so does this.
-        catalogFiles.writeOnAFullDisk(rest, writesOldFormat);
+        try {
+          catalogFiles.writeOnAFullDisk(rest, writesOldFormat);
+        } catch (BadFile _) {
+          deletion.run();
+          catalogFiles.writeOnAFullDisk(rest, writesOldFormat);
+        }
         catalog = rest;
       }
     }

@@ -33,14 +33,21 @@ final class CatalogFiles {
   private static final String DRAFT = "(\\.(\\d+\\.|second\\.)?partial)?";
 
   private final BackupFiles files;
+  private final Deletions deletions;
 
   /** The last that was read or written. A catalog from before format 5 has 0. */
   private long generation;
 
   private boolean hasWritten;
 
+  /** For reading. */
   CatalogFiles(BackupFiles files) {
+    this(files, new Deletions(_ -> {}));
+  }
+
+  CatalogFiles(BackupFiles files, Deletions deletions) {
     this.files = files;
+    this.deletions = deletions;
   }
 
   boolean exist() {
@@ -134,11 +141,16 @@ final class CatalogFiles {
       throw overtaken();
     }
     Predicate<String> isOwn = Pattern.compile(GENERATION.pattern() + DRAFT).asMatchPredicate();
-    files
-        .storage()
-        .deleteFiles(
-            FOLDER,
-            name -> isOwn.test(name) && Long.parseLong(name.substring(0, DIGITS)) < generation);
+    deletions.attempt(
+        FOLDER,
+        () ->
+            files
+                .storage()
+                .deleteFiles(
+                    FOLDER,
+                    name ->
+                        isOwn.test(name)
+                            && Long.parseLong(name.substring(0, DIGITS)) < generation));
   }
 
   /** Deletes the files whose whole names match, and their drafts. */

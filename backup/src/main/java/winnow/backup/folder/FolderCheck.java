@@ -2,6 +2,7 @@ package winnow.backup.folder;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import winnow.backup.Workers;
 import winnow.backup.storage.BadFile;
 
@@ -25,6 +26,8 @@ public record FolderCheck(Catalog proven, List<String> flaws) {
         }
         checked.add(stretch);
       } catch (BadFile e) {
+        soundStartOf(new StretchFiles(files, stretch, catalog.partitions()))
+            .ifPresent(checked::add);
         checked.add(stretch.withDamage());
         // It may have expired meanwhile.
         if (Catalog.read(files).countsAsSound(stretch)) {
@@ -33,5 +36,17 @@ public record FolderCheck(Catalog proven, List<String> flaws) {
       }
     }
     return new FolderCheck(catalog.with(checked), flaws);
+  }
+
+  /** A flaw in the log leaves the TIDs before it covered. */
+  private static Optional<Stretch> soundStartOf(StretchFiles whole) {
+    Stretch start = whole.withSoundLog();
+    try {
+      new StretchFiles(whole.files(), start, whole.partitions())
+          .readBack(Workers.READERS, _ -> {}, () -> {});
+      return Optional.of(start);
+    } catch (BadFile _) {
+      return Optional.empty();
+    }
   }
 }

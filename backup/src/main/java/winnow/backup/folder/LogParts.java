@@ -58,6 +58,25 @@ record LogParts(BackupFiles files, String folder, Stretch.LogFile listed) implem
     index().delete();
   }
 
+  /** The first parts of a file, which have every commit through a TID. */
+  record Steps(int parts, long through) {}
+
+  /** Those before the first flaw. A file from before format 5 has none. */
+  Steps soundSteps() {
+    Steps sound = new Steps(0, listed.after());
+    try {
+      for (int number = 0; number < listed.parts(); number++) {
+        if (files.read(PartWriter.nameOf(folder, number)).pieces().getLast()
+            instanceof Piece.StepEnd(long through)) {
+          sound = new Steps(number + 1, through);
+        }
+      }
+    } catch (BadFile _) {
+      // The steps before it need nothing that follows.
+    }
+    return sound;
+  }
+
   private List<Part> parts() {
     try {
       return index().parts().subList(0, listed.parts());

@@ -139,11 +139,15 @@ public record Stretch(
   public Stretch endingSoonAfter(long tid) {
     for (int i = 1; i < log.size(); i++) {
       if (log.get(i).after() >= tid) {
-        var end = new Head(log.get(i).after(), head.place(), head.nextId(), head.term());
-        return logged(end, log.subList(0, i));
+        return endingWith(log.subList(0, i), log.get(i).after());
       }
     }
     return this;
+  }
+
+  /** As if its log ended with these files, which have every commit through the TID. */
+  Stretch endingWith(List<LogFile> files, long through) {
+    return logged(new Head(through, head.place(), head.nextId(), head.term()), List.copyOf(files));
   }
 
   public Stretch withDamage() {

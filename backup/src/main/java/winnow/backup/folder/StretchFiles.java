@@ -54,6 +54,29 @@ public record StretchFiles(BackupFiles files, Stretch stretch, int partitions) {
     return Stream.concat(old, inParts).toList();
   }
 
+  /**
+   * The stretch as if its log ended with the last whole step before its first flaw, if it has one.
+   */
+  public Stretch withSoundLog() {
+    List<Stretch.LogFile> sound = new ArrayList<>();
+    for (Stretch.LogFile listed : stretch.log()) {
+      try {
+        log(sound.size()).read(Selection.ALL, _ -> {});
+        sound.add(listed);
+      } catch (BadFile _) {
+        LogParts.Steps steps =
+            new LogParts(files, stretch.logFile(sound.size()), listed).soundSteps();
+        if (steps.parts() > 0) {
+          sound.add(
+              new Stretch.LogFile(
+                  listed.after(), listed.begunMs(), listed.durable(), listed.key(), steps.parts()));
+        }
+        return stretch.endingWith(sound, steps.through());
+      }
+    }
+    return stretch;
+  }
+
   /** Each is there, at its length. */
   void glance() {
     List<BackupFile> all = requireAll();

@@ -1,12 +1,16 @@
 package winnow.backup.storage;
 
 import com.google.common.base.Throwables;
+import com.google.common.base.Ticker;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
-import java.io.ByteArrayInputStream;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -21,21 +25,22 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.exception.ApiCallAttemptTimeoutException;
 import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.exception.SdkException;
-import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.regions.providers.AwsProfileRegionProvider;
 import software.amazon.awssdk.regions.providers.AwsRegionProviderChain;
 import software.amazon.awssdk.regions.providers.SystemSettingsRegionProvider;
+import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
-import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Error;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
@@ -51,14 +56,25 @@ public final class BucketStorage implements Storage {
   private static final int DELETED_A_CALL = 1_000;
   private static final Duration SILENCE = Duration.ofSeconds(15);
 
-  /** A socket has no timeout for writing. */
+  /** For calls that carry no file. A socket has no timeout for writing. */
   private static final Duration LONGEST_ATTEMPT = Duration.ofMinutes(5);
+
+  /** A file may take any time on a slow link, as long as its bytes move. */
+  private static final AwsRequestOverrideConfiguration ANY_TIME =
+      AwsRequestOverrideConfiguration.builder().apiCallAttemptTimeout(Duration.ofDays(365)).build();
+
+  /** A file is damaged if the server fails so many readings of it, and answers after each. */
+  private static final int READINGS = 4;
+
+  private static final Duration BETWEEN_READINGS = Duration.ofSeconds(1);
 
   private static final Set<String> PASSING_ERRORS =
       Set.of("InternalError", "RequestTimeout", "SlowDown");
   private static final int CONFLICT = 409;
   private static final int NAME_IS_TAKEN = 412;
   private static final int PAST_THE_END = 416;
+  private static final int NOT_IMPLEMENTED = 501;
+  private static final int NO_ROOM = 507;
 
   private final BucketAddress address;
   private final Optional<URI> endpoint;
@@ -72,6 +88,8 @@ public final class BucketStorage implements Storage {
     this.endpoint = endpoint;
     S3ClientBuilder client =
         S3Client.builder()
+            // Some servers delete nothing without this checksum.
+            .addPlugin(LegacyMd5Plugin.create())
             .httpClientBuilder(
                 Apache5HttpClient.builder().maxConnections(CONNECTIONS).socketTimeout(SILENCE))
             .overrideConfiguration(calls -> calls.apiCallAttemptTimeout(LONGEST_ATTEMPT));
@@ -91,15 +109,13 @@ public final class BucketStorage implements Storage {
 
   @Override
   public boolean create(String name, byte[] bytes) {
-    RequestBody body =
-        RequestBody.fromContentProvider(
-            () -> new ByteArrayInputStream(bytes), bytes.length, "application/octet-stream");
+
     return call(
         "write",
         name,
         () -> {
           try {
-            s3.putObject(it -> it.bucket(address.bucket()).key(key(name)).ifNoneMatch("*"), body);
+            put(name, bytes, it -> it.ifNoneMatch("*"));
             return true;
           } catch (S3Exception e) {
             if (!hasStatus(e, NAME_IS_TAKEN)) {
@@ -109,6 +125,21 @@ public final class BucketStorage implements Storage {
             return holds(name, bytes);
           }
         });
+  }
+
+  /** A bucket without room fails as a full disk does. */
+  private void put(String name, byte[] bytes, Consumer<PutObjectRequest.Builder> condition) {
+    var request =
+        condition.andThen(
+            it -> it.bucket(address.bucket()).key(key(name)).overrideConfiguration(ANY_TIME));
+    try {
+      new WatchedUpload(bytes, Ticker.systemTicker()).send(body -> s3.putObject(request, body));
+    } catch (S3Exception e) {
+      if (hasStatus(e, NO_ROOM) || codeOf(e).endsWith("QuotaExceeded")) {
+        throw new BadFile(this, name, "cannot be written: " + reasonOf(e));
+      }
+      throw e;
+    }
   }
 
   private boolean holds(String name, byte[] bytes) {
@@ -130,24 +161,58 @@ public final class BucketStorage implements Storage {
     return get(name, _ -> {});
   }
 
+  /**
+   * A server that checks its files hands out no damaged bytes. It fails each reading of that key,
+   * or breaks it off. Only its answers about another key tell this from an outage.
+   */
   private byte[] get(String name, Consumer<GetObjectRequest.Builder> range) {
     return call(
         "read",
         name,
         () -> {
-          try {
-            return s3.getObjectAsBytes(
-                    range.andThen(it -> it.bucket(address.bucket()).key(key(name))))
-                .asByteArrayUnsafe();
-          } catch (NoSuchKeyException _) {
-            throw new BadFile(this, name, BadFile.MISSING);
-          } catch (S3Exception e) {
-            if (!hasStatus(e, PAST_THE_END)) {
-              throw e;
+          for (int reading = 1; ; reading++) {
+            try {
+              return download(name, range)
+                  .orElseThrow(() -> new BadFile(this, name, BadFile.MISSING));
+            } catch (SdkException e) {
+              if (!mayMeanDamage(e)) {
+                throw e;
+              }
+              // This throws in an outage.
+              var _ = download(PROBE, _ -> {});
+              if (reading == READINGS) {
+                throw new BadFile(
+                    this, name, "cannot be read, although its server answers: " + reasonOf(e));
+              }
+              Uninterruptibles.sleepUninterruptibly(BETWEEN_READINGS);
             }
-            return new byte[0];
           }
         });
+  }
+
+  /** Empty if there is no such key. */
+  private Optional<byte[]> download(String name, Consumer<GetObjectRequest.Builder> range) {
+    var request =
+        range.andThen(
+            it -> it.bucket(address.bucket()).key(key(name)).overrideConfiguration(ANY_TIME));
+    try {
+      return Optional.of(s3.getObjectAsBytes(request).asByteArrayUnsafe());
+    } catch (NoSuchKeyException _) {
+      return Optional.empty();
+    } catch (S3Exception e) {
+      if (!hasStatus(e, PAST_THE_END)) {
+        throw e;
+      }
+      return Optional.of(new byte[0]);
+    }
+  }
+
+  /** A server that is silent, or asks for fewer calls, says nothing about the file. */
+  private static boolean mayMeanDamage(SdkException failure) {
+    return isOutage(failure)
+        && !(failure instanceof S3Exception answer && answer.isThrottlingException())
+        && Throwables.getCausalChain(failure).stream()
+            .noneMatch(InterruptedIOException.class::isInstance);
   }
 
   /** It lists, since the answer to HEAD does not tell a missing file from a missing bucket. */
@@ -222,28 +287,37 @@ public final class BucketStorage implements Storage {
                                     .map(it -> version(it.key(), it.versionId()))))
                     .filter(it -> keys.test(it.key()))
                     .toList());
-    Lists.partition(versions, DELETED_A_CALL).forEach(some -> delete(prefix, some));
+    List<String> refusals = new ArrayList<>();
+    for (List<ObjectIdentifier> some : Lists.partition(versions, DELETED_A_CALL)) {
+      refusals.addAll(call("delete", prefix, () -> delete(prefix, some)));
+    }
+    if (!refusals.isEmpty()) {
+      throw new BadFile(this, prefix, "cannot be deleted: " + refusals.getFirst());
+    }
   }
 
-  private void delete(String prefix, List<ObjectIdentifier> versions) {
-    call(
-        "delete",
-        prefix,
-        () -> {
-          DeleteObjectsResponse answer =
-              s3.deleteObjects(
+  /** Returns why the server will not delete some of them. */
+  private List<String> delete(String prefix, List<ObjectIdentifier> versions) {
+    List<S3Error> errors;
+    try {
+      errors =
+          s3.deleteObjects(
                   it ->
-                      it.bucket(address.bucket()).delete(all -> all.objects(versions).quiet(true)));
-          // A call that succeeds may still have failed for some keys.
-          if (!answer.errors().isEmpty()) {
-            S3Error first = answer.errors().getFirst();
-            throw new StorageFailure(
-                "cannot delete %s: %s".formatted(describe(prefix), first.message()),
-                PASSING_ERRORS.contains(String.valueOf(first.code())),
-                null);
-          }
-          return answer;
-        });
+                      it.bucket(address.bucket()).delete(all -> all.objects(versions).quiet(true)))
+              .errors();
+    } catch (S3Exception e) {
+      if (isOutage(e)) {
+        throw e;
+      }
+      return List.of(reasonOf(e));
+    }
+    for (S3Error error : errors) {
+      if (PASSING_ERRORS.contains(String.valueOf(error.code()))) {
+        throw new StorageFailure(
+            "cannot delete %s: %s".formatted(describe(prefix), error.message()), true, null);
+      }
+    }
+    return errors.stream().map(error -> error.key() + ": " + error.message()).toList();
   }
 
   private static ObjectIdentifier version(String key, String version) {
@@ -275,31 +349,68 @@ public final class BucketStorage implements Storage {
     // The bucket's policy decides who else can write.
   }
 
-  /** A bucket has no locks, so all depends on a name that only one writer can take. */
   @Override
   public Writer openForWriting() {
+    return new ProbingWriter();
+  }
+
+  /**
+   * A bucket has no locks, so all depends on a name that only one writer can take. A full bucket is
+   * tested for that once the backup has made room.
+   */
+  private final class ProbingWriter implements Writer {
+    private boolean isFull = !probeIfThereIsRoom();
+
+    @Override
+    public boolean isFull() {
+      return isFull;
+    }
+
+    /** It keeps the name where a folder does, so the two still have the same files. */
+    @Override
+    public void reportAs(long name, LongConsumer withdraw) {
+      if (isFull) {
+        probe(createProbe());
+        isFull = false;
+      }
+      OptionalLong former = formerName();
+      if (!former.equals(OptionalLong.of(name))) {
+        former.ifPresent(withdraw);
+        call(
+            "write",
+            FolderStorage.LOCK,
+            () -> {
+              put(FolderStorage.LOCK, Longs.toByteArray(name), _ -> {});
+              return true;
+            });
+      }
+    }
+  }
+
+  private boolean probeIfThereIsRoom() {
+    String probe;
+    try {
+      probe = createProbe();
+    } catch (BadFile _) {
+      return false;
+    }
+    probe(probe);
+    return true;
+  }
+
+  private String createProbe() {
     String probe = PROBE + UUID.randomUUID();
     create(probe, new byte[] {1});
-    boolean overwrites = create(probe, new byte[] {2});
-    deleteFile(probe);
+    return probe;
+  }
+
+  private void probe(String created) {
+    boolean overwrites = create(created, new byte[] {2});
+    deleteFile(created);
     if (overwrites) {
       throw new StorageFailure(
           "the server of %s ignores If-None-Match, so two writers could spoil a backup there"
               .formatted(address));
-    }
-    return this::reportAs;
-  }
-
-  /** It keeps the name where a folder does, so the two still have the same files. */
-  private void reportAs(long name, LongConsumer withdraw) {
-    OptionalLong former = formerName();
-    if (!former.equals(OptionalLong.of(name))) {
-      former.ifPresent(withdraw);
-      RequestBody body = RequestBody.fromBytes(Longs.toByteArray(name));
-      call(
-          "write",
-          FolderStorage.LOCK,
-          () -> s3.putObject(it -> it.bucket(address.bucket()).key(key(FolderStorage.LOCK)), body));
     }
   }
 
@@ -325,22 +436,29 @@ public final class BucketStorage implements Storage {
   private <T> T callOnce(String verb, String name, Supplier<T> request) {
     try {
       return request.get();
-    } catch (SdkException e) {
-      String reason =
-          e instanceof S3Exception refusal && refusal.awsErrorDetails().errorMessage() != null
-              ? refusal.awsErrorDetails().errorMessage()
-              : e.getMessage();
+    } catch (SdkException | UncheckedIOException e) {
       throw new StorageFailure(
-          "cannot %s %s: %s".formatted(verb, describe(name), reason), isOutage(e), e);
+          "cannot %s %s: %s".formatted(verb, describe(name), reasonOf(e)), isOutage(e), e);
     }
   }
 
-  private static boolean isOutage(SdkException failure) {
+  private static String reasonOf(RuntimeException failure) {
+    return failure instanceof S3Exception refusal
+            && refusal.awsErrorDetails().errorMessage() != null
+        ? refusal.awsErrorDetails().errorMessage()
+        : String.valueOf(failure.getMessage());
+  }
+
+  private static String codeOf(S3Exception refusal) {
+    return String.valueOf(refusal.awsErrorDetails().errorCode());
+  }
+
+  private static boolean isOutage(RuntimeException failure) {
     if (failure instanceof S3Exception answer) {
-      return answer.statusCode() >= 500
+      return (answer.statusCode() >= 500 && answer.statusCode() != NOT_IMPLEMENTED)
           || answer.statusCode() == CONFLICT
           || answer.isThrottlingException()
-          || PASSING_ERRORS.contains(String.valueOf(answer.awsErrorDetails().errorCode()));
+          || PASSING_ERRORS.contains(codeOf(answer));
     }
     return Throwables.getCausalChain(failure).stream()
         .anyMatch(

@@ -11,8 +11,9 @@ import java.util.function.Predicate;
  * Files that never change once they are written. Slashes in their names divide them into folders.
  * Thread-safe, and several processes may use one at once.
  *
- * <p>Every call sees all that has returned before it. A file that is missing or unreadable is a
- * {@link BadFile}. A store that does not answer, or refuses, is a {@link StorageFailure}.
+ * <p>Every call sees all that has returned before it. A file that is missing or unreadable, finds
+ * no room, or cannot be deleted is a {@link BadFile}. A store that does not answer, or refuses the
+ * caller, is a {@link StorageFailure}.
  */
 public interface Storage {
   /** The size that a listing gives for what is no file. */

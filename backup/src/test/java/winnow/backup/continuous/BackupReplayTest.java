@@ -2,6 +2,7 @@ package winnow.backup.continuous;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
@@ -26,9 +27,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.backup.folder.BackupFiles;
 import winnow.backup.folder.BackupFolder;
 import winnow.backup.folder.Catalog;
+import winnow.backup.folder.FolderCheck;
 import winnow.backup.folder.LogTail;
 import winnow.backup.folder.LogWriter;
 import winnow.backup.folder.PartWriter;
@@ -47,6 +50,7 @@ import winnow.model.log.Commit;
 import winnow.model.log.LedgerRecord.Followed;
 import winnow.model.log.Replayed;
 import winnow.model.log.RequestKey;
+import winnow.model.message.Api;
 import winnow.model.message.Request;
 import winnow.model.message.Safeguards;
 import winnow.store.BulkCalls;
@@ -58,6 +62,8 @@ import winnow.transfer.ReclaimedSet;
  */
 class BackupReplayTest {
   private static final long LIST = 0;
+  private static final String STILL_STICKS =
+      "journal/bugs/standby-refused-what-its-primary-took.md";
 
   /** The follower dies, and does not learn that its last step was taken. */
   private static final class Killed extends RuntimeException {}
@@ -84,6 +90,7 @@ class BackupReplayTest {
   private int killedOneIn = Integer.MAX_VALUE;
   private int stepsNotWhole;
   private boolean isHeld;
+  private long roomBytes = Long.MAX_VALUE;
   private final List<Standby> steps = new ArrayList<>();
 
   @BeforeEach
@@ -316,6 +323,55 @@ class BackupReplayTest {
     assertThat(progress.place().through()).isEqualTo(commits.lastKey());
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aMissingPartCostsARestoreOnlyTheTidsFromThereOn(int missing) throws IOException {
+    long base = commits.lastKey();
+    List<Long> ends = new ArrayList<>(List.of(base));
+    for (int step = 0; step < 3; step++) {
+      commit(3, 10);
+      logStep();
+      ends.add(commits.lastKey());
+    }
+    Files.delete(path.resolve(last().logFile(0) + "/00000" + missing));
+    long sound = ends.get(missing);
+
+    assertThat(FolderCheck.of(files).proven().describeCoverage()).endsWith(base + " to " + sound);
+    assertThat(new Restore(files, OptionalLong.of(sound), (_, _, _) -> {}).objects())
+        .isEqualTo(commits.get(sound).size());
+    assertThatThrownBy(() -> new Restore(files, OptionalLong.of(sound + 1), (_, _, _) -> {}))
+        .hasMessageContaining("is missing");
+  }
+
+  @Test
+  @ExpectedToFail(value = STILL_STICKS, withExceptions = AssertionError.class)
+  void aNodeWithTheLeastMemoryTakesAListThatEditsHaveGrown() {
+    load(OptionalLong.empty());
+    var list = new BulkCalls.Item(LIST, new long[Api.MAX_REFS], new byte[0]);
+    var version = new BulkCalls.Version(list, clock += 10, 0);
+    unlogged.add(version);
+    everWritten.put(LIST, version);
+    commits.put(clock, Map.copyOf(everWritten));
+    logStep();
+
+    follow();
+
+    assertThat(progress.place().through()).isEqualTo(clock);
+  }
+
+  @Test
+  @ExpectedToFail(value = STILL_STICKS, withExceptions = AssertionError.class)
+  void aStandbyBeginsNoCommitThatItHasNoRoomToFinish() {
+    load(OptionalLong.empty());
+    commit(20, 1_000_000);
+    logStep();
+    roomBytes = 2 * StandbyWriter.RECORD_BYTES;
+
+    var _ = catchThrowableOfType(StandbyWriter.Dismissed.class, this::follow);
+
+    assertThat(progress.place().isWhole()).isTrue();
+  }
+
   @Test
   void itDoesNotPassAMissingPart() throws IOException {
     load(OptionalLong.empty());
@@ -535,6 +591,10 @@ class BackupReplayTest {
           .isLessThanOrEqualTo(StandbyWriter.RECORD_BYTES);
       if (isHeld && !ids.isEmpty()) {
         throw new StandbyWriter.Dismissed("held");
+      }
+      roomBytes -= objects.bytes();
+      if (roomBytes < 0) {
+        throw new StandbyWriter.Dismissed("full");
       }
       for (Replayed.Version version : objects.versions()) {
         assertThat(reclaimed.contains(version.id())).as("written when reclaimed").isFalse();
