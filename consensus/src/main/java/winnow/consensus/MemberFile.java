@@ -21,6 +21,8 @@ final class MemberFile {
   private final Path file;
   private final String clusterId;
   private final Seat given;
+  private final RestoredMark mark;
+  private volatile boolean restored;
   private volatile Seat seat;
   private volatile boolean knowsItsSeat;
   private volatile Condition condition = Condition.EMPTY;
@@ -31,6 +33,8 @@ final class MemberFile {
     this.clusterId = settings.clusterId();
     given = Seat.of(settings.self(), settings.members());
     seat = given;
+    mark = new RestoredMark(settings.folder());
+    restored = mark.isSet();
   }
 
   synchronized void load() throws IOException {
@@ -87,6 +91,19 @@ final class MemberFile {
 
   long epochAbove() {
     return epochAbove;
+  }
+
+  boolean isRestored() {
+    return restored;
+  }
+
+  synchronized void setRestored(boolean next) throws IOException {
+    if (next && !restored) {
+      mark.set();
+    } else if (!next && restored) {
+      mark.clear();
+    }
+    restored = next;
   }
 
   synchronized void setCondition(Condition next) throws IOException {

@@ -105,6 +105,7 @@ public final class RatisConsensus implements Consensus, Closeable {
   private volatile LedgerMembers listAtOpening = LedgerMembers.NONE;
   private volatile ToLongFunction<byte[]> databaseOf = _ -> 0;
   private @Nullable Dispatch dispatch;
+  private boolean clearsRestoredMark;
   private Place saved = Place.START;
   private long cut = Place.START.index();
 
@@ -445,6 +446,27 @@ public final class RatisConsensus implements Consensus, Closeable {
   @Override
   public long epochAbove() {
     return member.epochAbove();
+  }
+
+  @Override
+  public boolean isRestored() {
+    return member.isRestored() && !clearsRestoredMark;
+  }
+
+  @Override
+  public void forgetRestore() {
+    if (isRestored()) {
+      clearsRestoredMark = true;
+      loop.fork(
+              () ->
+                  Blocking.await(
+                      loop,
+                      () -> {
+                        member.setRestored(false);
+                        return true;
+                      }))
+          .whenDone(() -> clearsRestoredMark = false);
+    }
   }
 
   /** Stops the server and frees its port and folder. Blocks; any thread but the loop's may call. */

@@ -23,6 +23,9 @@ record RatisParticipant(
     implements Participant {
   private static final long COMMIT_TIMEOUT_MS = 3000;
 
+  /** The cluster version from which members tell each other of a restore. */
+  private static final int RESTORED_SINCE = 7;
+
   @Override
   public MemberStatus standing(boolean proven) {
     OpenLog open = log.get();
@@ -46,7 +49,8 @@ record RatisParticipant(
                     proven,
                     open.leads(term),
                     member.epochAbove(),
-                    open.members());
+                    open.members(),
+                    member.isRestored() && addressing.clusterVersion().current() >= RESTORED_SINCE);
               });
         });
   }
@@ -94,6 +98,16 @@ record RatisParticipant(
         loop,
         () -> {
           member.setCondition(Condition.WHOLE);
+          return true;
+        });
+  }
+
+  @Override
+  public void markRestored() {
+    Blocking.await(
+        loop,
+        () -> {
+          member.setRestored(true);
           return true;
         });
   }

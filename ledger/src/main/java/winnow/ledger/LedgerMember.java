@@ -144,6 +144,10 @@ public final class LedgerMember implements Consensus.Listener {
       // Members that are proven without a leader move past every term that is in their logs.
       sawLogGrow = place.term() >= consensus.term();
     }
+    // The only member of a ledger never sees the log grow, and may have further terms.
+    if (sawLogGrow || own != null) {
+      consensus.forgetRestore();
+    }
     if (sawLogGrow && !state.clock().time().equals(time)) {
       leaderlessTime.watch(place.term(), state.clock().time());
     }

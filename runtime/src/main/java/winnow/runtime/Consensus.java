@@ -94,4 +94,15 @@ public interface Consensus {
   default long epochAbove() {
     return 0;
   }
+
+  /**
+   * Whether an operator has said that all the members' disks are older copies, and no leader is
+   * known to have acted on that. It outlasts a crash, and a leader knows it if its voters did.
+   */
+  default boolean isRestored() {
+    return false;
+  }
+
+  /** A leader that was elected since this member started has committed its first entry. */
+  default void forgetRestore() {}
 }

@@ -12,6 +12,8 @@ import winnow.runtime.Consensus.Place;
  * @param last the end of its log, or of its saved state if the log is empty
  * @param epochAbove the TID named by the newest forced recovery that it knows of, or 0
  * @param list the newest in its log, or none if the log knows of no change
+ * @param restored whether it has been told that all disks are older copies, and knows of no leader
+ *     that has acted on that
  */
 public record MemberStatus(
     Seat seat,
@@ -23,4 +25,5 @@ public record MemberStatus(
     boolean proven,
     boolean leading,
     long epochAbove,
-    @Since(6) LedgerMembers list) {}
+    @Since(6) LedgerMembers list,
+    @Since(7) boolean restored) {}

@@ -25,6 +25,9 @@ public interface Participant {
   /** Durably sets its condition to {@link Condition#WHOLE}. */
   void markWhole();
 
+  /** Durably takes over another member's {@link MemberStatus#restored}. */
+  void markRestored();
+
   /** Durably takes another seat, and begins to open its log anew. */
   void takeSeat(Seat seat);
 

@@ -223,6 +223,10 @@ public final class RestartRule {
     MemberPoll fenced =
         MemberPoll.take(network, first.list(), new MemberCalls.Fence(term, first.epochAbove()));
     if (suffices(fenced)) {
+      // After a restore every member comes this way, so whichever is elected knows of it.
+      if (fenced.answers().values().stream().anyMatch(MemberStatus::restored)) {
+        participant.markRestored();
+      }
       admit(new RejoinTerms(term, fenced.newest()), fenced.epochAbove(), began);
     }
   }

@@ -60,7 +60,8 @@ class HeirTest {
                 true,
                 stood.contains(self),
                 0,
-                LedgerMembers.NONE);
+                LedgerMembers.NONE,
+                false);
     Loop loop = world.host(self).newLoop("ledger");
     loop.execute(
         () -> {

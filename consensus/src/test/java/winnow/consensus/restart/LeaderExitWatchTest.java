@@ -127,7 +127,8 @@ class LeaderExitWatchTest {
               !member.equals(unproven),
               member.equals("a"),
               0,
-              LedgerMembers.NONE);
+              LedgerMembers.NONE,
+              false);
         });
     return network;
   }

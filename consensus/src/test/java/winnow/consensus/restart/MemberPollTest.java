@@ -22,7 +22,8 @@ class MemberPollTest {
           false,
           false,
           0,
-          LedgerMembers.NONE);
+          LedgerMembers.NONE,
+          false);
 
   @Test
   void aLeaderThatKnowsNoDatabaseYetIsNotTrusted() {
@@ -73,6 +74,7 @@ class MemberPollTest {
         true,
         leading,
         0,
-        LedgerMembers.NONE);
+        LedgerMembers.NONE,
+        false);
   }
 }

@@ -321,7 +321,8 @@ final class ModelRaft implements Participant {
         isProven,
         leading,
         0,
-        listIn(disk.log()));
+        listIn(disk.log()),
+        false);
   }
 
   @Override
@@ -361,6 +362,9 @@ final class ModelRaft implements Participant {
   public void markWhole() {
     disk = new Disk(disk.term(), disk.votedFor(), disk.log(), Condition.WHOLE, seat());
   }
+
+  @Override
+  public void markRestored() {}
 
   @Override
   public void takeSeat(Seat seat) {

@@ -69,7 +69,17 @@ class SlowMemberTest {
     Condition condition = last.equals(Place.START) ? Condition.EMPTY : Condition.WHOLE;
     var standing =
         new MemberStatus(
-            Seat.of(name, MEMBERS), 0, 0, 1, last, condition, false, false, 0, LedgerMembers.NONE);
+            Seat.of(name, MEMBERS),
+            0,
+            0,
+            1,
+            last,
+            condition,
+            false,
+            false,
+            0,
+            LedgerMembers.NONE,
+            false);
     network.serve(MemberCalls.Ask.class, _ -> after(loop, delayMs, standing));
     network.serve(MemberCalls.Fence.class, _ -> after(loop, delayMs, standing));
     network.serve(

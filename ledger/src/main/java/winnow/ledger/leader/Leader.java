@@ -65,13 +65,10 @@ import winnow.runtime.Consensus;
 import winnow.runtime.Host;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
-import winnow.runtime.Promise;
 import winnow.runtime.Unavailable;
 
 /** The ledger's leader for one term. It starts with no memory but the replayed state. */
 public final class Leader {
-  private static final Heartbeat.Counter RESTORED = new Heartbeat.Counter(Heartbeat.RESTORED, 1);
-
   private static final long CUT_EVERY_MS = 1_000;
 
   private final Loop loop;
@@ -258,7 +255,7 @@ public final class Leader {
           new Notice.Pause(
               "a forced recovery may have lost commits, holds and other orders; check, then resume"));
     }
-    boolean restored = mayBeRestored && host.counters().read().contains(RESTORED);
+    boolean restored = consensus.isRestored();
     if (start.forced() || restored) {
       state.tokens().suspensionThrough(sequencer.newest()).ifPresent(sequencer::append);
     }
@@ -266,14 +263,6 @@ public final class Leader {
       sweeps.pause(
           new Notice.Pause(
               "the folders were restored, so commits and holds may be lost; check, then resume"));
-      // The only member of a ledger never sees the log grow, and may have further terms.
-      Promise<?> logged = firstRecord.durable();
-      logged.whenDone(
-          () -> {
-            if (logged.succeeded()) {
-              host.counters().get(RESTORED.name()).reset();
-            }
-          });
     }
     OldQuestions.pauseFor(state).ifPresent(sweeps::pause);
     WrongIndexWatch wrongIndex = new WrongIndexWatch(sequencer, state, sweeps);

@@ -65,11 +65,6 @@ public record Heartbeat(
   /** It is 1 while the ledger hears the node, and all its copies serve. */
   public static final String READY = "ready";
 
-  /**
-   * The counter that is 1 on a member whose folder is said to be an older copy, until it pauses.
-   */
-  public static final String RESTORED = "started_as_restored";
-
   /** The counter of the newest cluster version that the node's program knows. */
   public static final String NEWEST_CLUSTER_VERSION = "newest_cluster_version";
 

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import winnow.consensus.RestoredMark;
 import winnow.model.Role;
 import winnow.model.message.Heartbeat;
 import winnow.platform.Folders;
@@ -155,7 +156,7 @@ public final class LocalCluster {
             OneProcess.requireFit(Layout.read(dir), cluster.processes);
           }
           Layout layout = cluster.plan(options);
-          return cluster.prepare(layout, layout.slots());
+          return cluster.prepare(layout, layout.slots(), options.restored);
         });
     return cluster;
   }
@@ -291,10 +292,7 @@ public final class LocalCluster {
             () -> {
               Layout layout = plan(options);
               processes.requireSeparate(layout);
-              if (options.restored
-                  && layout.of(Role.LEDGER).stream()
-                      .map(Layout.Slot::name)
-                      .anyMatch(processes.running(layout)::containsKey)) {
+              if (options.restored && hasUnmarkedMemberRunning(layout)) {
                 throw new SetupFailure(
                     "--restored is for a stopped cluster, and this one's ledger is running. Run 'winnow pause' at once.");
               }
@@ -315,6 +313,15 @@ public final class LocalCluster {
           "the cluster is up, but its grace window is %s, and 'up' does not change that. Leave out --grace, or use 'winnow grace'."
               .formatted(Durations.format(grace.get())));
     }
+  }
+
+  /** Those that a failed start with {@code --restored} has left running still have their marks. */
+  private boolean hasUnmarkedMemberRunning(Layout layout) {
+    Map<String, ProcessHandle> running = processes.running(layout);
+    return layout.of(Role.LEDGER).stream()
+        .filter(slot -> running.containsKey(slot.name()))
+        .map(slot -> NodeSettings.parse(layout.settings(dir, slot)))
+        .anyMatch(node -> !new RestoredMark(node.raftFolder()).isSet());
   }
 
   private Layout plan(Options options) {
@@ -341,15 +348,15 @@ public final class LocalCluster {
     Map<String, ProcessHandle> running = processes.running(layout);
     List<Layout.Slot> missing =
         wanted.stream().filter(slot -> !running.containsKey(slot.name())).toList();
-    Secret secret = prepare(layout, missing);
+    Secret secret = prepare(layout, missing, restored);
     Map<Layout.Slot, ProcessHandle> launched = new LinkedHashMap<>();
-    missing.forEach(slot -> launched.put(slot, processes.start(layout, slot, restored)));
+    missing.forEach(slot -> launched.put(slot, processes.start(layout, slot)));
     launched.forEach((slot, process) -> running.put(slot.name(), process));
     ClusterFile.publish(dir, layout, secret, running);
     return launched;
   }
 
-  private Secret prepare(Layout layout, List<Layout.Slot> missing) {
+  private Secret prepare(Layout layout, List<Layout.Slot> missing, boolean restored) {
     List<NodeSettings> nodes =
         missing.stream().map(slot -> NodeSettings.parse(layout.settings(dir, slot))).toList();
     nodes.forEach(Ports::requireFree);
@@ -359,9 +366,22 @@ public final class LocalCluster {
     Secret secret = hasSecret ? Secret.read(secretFile) : Secret.create(dir);
     nodes.forEach(node -> NodeFolder.check(node, secret.clusterId()));
     nodes.forEach(LocalCluster::makeRoomToStart);
+    if (restored) {
+      nodes.stream().filter(node -> node.role() == Role.LEDGER).forEach(LocalCluster::markRestored);
+    }
     certifyGateways(layout);
     JsonFiles.write(dir.resolve(Layout.FILE), layout);
     return secret;
+  }
+
+  /** Every member has its mark before any starts, so it does not matter which of them crash. */
+  private static void markRestored(NodeSettings member) {
+    try {
+      TrustedPaths.createFolder(member.dir());
+    } catch (IOException e) {
+      throw new SetupFailure("cannot make the folder " + member.dir() + ": " + e, e);
+    }
+    new RestoredMark(member.raftFolder()).set();
   }
 
   /** The cluster's own files are written before any node can give up its ballast. */

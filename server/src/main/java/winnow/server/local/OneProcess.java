@@ -59,21 +59,17 @@ public final class OneProcess {
     Folders.makePrivate(Folders.parent(log(real)));
     Optional<String> grace = options.grace.map(Durations::format);
     List<String> command =
-        new ArrayList<>(
-            NodeJvm.together(real, nodes(real, options.restored, grace), OneProcess.class));
-    command.addAll(List.of(real.toString(), String.valueOf(options.restored)));
+        new ArrayList<>(NodeJvm.together(real, nodes(real, grace), OneProcess.class));
+    command.add(real.toString());
     grace.ifPresent(command::add);
     Libc.exec(command);
   }
 
-  /**
-   * The arguments are the folder, whether it is an older copy, and any window that was asked for.
-   */
+  /** The arguments are the folder, and any window that was asked for. */
   public static void main(String[] args) throws InterruptedException {
     Path dir = Path.of(args[0]);
-    Optional<String> grace = Arrays.stream(args).skip(2).findFirst();
-    NodeProcess.run(
-        () -> nodes(dir, Boolean.parseBoolean(args[1]), grace), _ -> announce(dir, grace));
+    Optional<String> grace = Arrays.stream(args).skip(1).findFirst();
+    NodeProcess.run(() -> nodes(dir, grace), _ -> announce(dir, grace));
   }
 
   static Path log(Path dir) {
@@ -91,7 +87,7 @@ public final class OneProcess {
     }
   }
 
-  private static List<NodeSettings> nodes(Path dir, boolean restored, Optional<String> grace) {
+  private static List<NodeSettings> nodes(Path dir, Optional<String> grace) {
     Layout layout = Layout.read(dir);
     return ROLES.stream()
         .map(
@@ -101,9 +97,6 @@ public final class OneProcess {
               text.put("log", log(dir).toString());
               // One lane for each role. Every further thread would cost an idle site CPU.
               text.put("cores", "1");
-              if (restored && role == Role.LEDGER) {
-                text.put(NodeSettings.RESTORED, "true");
-              }
               if (grace.isPresent() && role == Role.LEDGER) {
                 text.remove("first-grace");
                 text.put("grace", grace.get());

@@ -17,13 +17,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
-import winnow.model.Role;
 import winnow.platform.Folders;
 import winnow.platform.SetupFailure;
 import winnow.platform.TrustedPaths;
 import winnow.server.node.NodeJvm;
 import winnow.server.node.NodeProcess;
-import winnow.server.node.NodeSettings;
 
 /**
  * A local cluster's processes. They are found by their command lines, never by a remembered pid,
@@ -94,14 +92,10 @@ final class Processes {
   }
 
   /** Starts the node in a session of its own, so that it outlives this process and its terminal. */
-  ProcessHandle start(Layout layout, Layout.Slot slot, boolean restored) {
-    Map<String, String> settings = new HashMap<>(layout.settings(dir, slot));
-    if (restored && slot.role() == Role.LEDGER) {
-      settings.put(NodeSettings.RESTORED, "true");
-    }
+  ProcessHandle start(Layout layout, Layout.Slot slot) {
     List<String> command = new ArrayList<>(List.of("setsid"));
     command.addAll(slot.wrapper());
-    command.addAll(NodeJvm.command(settings, layout.slots().size()));
+    command.addAll(NodeJvm.command(layout.settings(dir, slot), layout.slots().size()));
     try {
       Folders.create(Folders.parent(output(slot)));
       Folders.makePrivate(Folders.parent(output(slot)));

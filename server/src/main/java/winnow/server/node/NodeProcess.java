@@ -24,6 +24,7 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.consensus.RatisConsensus;
+import winnow.consensus.RestoredMark;
 import winnow.gateway.Database;
 import winnow.ledger.Founding;
 import winnow.model.Member;
@@ -156,6 +157,9 @@ public final class NodeProcess {
       Folders.create(data);
       Ballast.makeRoom(node.dir(), 0);
     }
+    if (node.restored() && node.role() == Role.LEDGER) {
+      new RestoredMark(node.raftFolder()).set();
+    }
     if (node.role() == Role.STORE) {
       Holes.require(data);
       Holes.requireOwnSegments(data);
@@ -226,9 +230,6 @@ public final class NodeProcess {
     host.counters().get(Heartbeat.RELEASE).add(Release.of(NodeProcess.class).number());
     host.counters().get(Heartbeat.SECRET_FINGERPRINT).add(secret.fingerprint());
     host.counters().get(Heartbeat.CONFIGURED_LEDGERS).add(node.ledgers().size());
-    if (node.restored()) {
-      host.counters().get(Heartbeat.RESTORED).add(1);
-    }
     if (node.named().contains("grace")) {
       host.counters().get(Heartbeat.CONFIGURED_GRACE_MS).add(node.grace().toMillis());
     }
@@ -284,7 +285,7 @@ public final class NodeProcess {
     Identity identity = secret.identity();
     RatisConsensus.Settings raft =
         new RatisConsensus.Settings(
-            node.dir().resolve("raft"),
+            node.raftFolder(),
             secret.clusterId(),
             peers.self().address(),
             peers.ledgers(),

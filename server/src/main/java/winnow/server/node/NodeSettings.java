@@ -161,6 +161,11 @@ public record NodeSettings(
         .toList();
   }
 
+  /** Where a ledger member keeps its log. */
+  public Path raftFolder() {
+    return dir.resolve("raft");
+  }
+
   /** Every port that the node opens. Ledger members speak Raft on the port after their own. */
   public List<Address> listensOn() {
     return Stream.concat(portsOfTheRole().stream(), ownProbes().stream()).toList();

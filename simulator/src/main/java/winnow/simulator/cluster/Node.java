@@ -77,8 +77,8 @@ public final class Node {
     machine.disk().relent();
     Host host = world.host(machine.address());
     host.counters().get(Heartbeat.NEWEST_CLUSTER_VERSION).add(Codec.SCHEMA);
-    if (restored) {
-      host.counters().get(Heartbeat.RESTORED).add(1);
+    if (restored && seat != null) {
+      seat.markRestored();
     }
     switch (role()) {
       case LEDGER -> startLedger(host, peers, Objects.requireNonNull(seat));

@@ -16,6 +16,7 @@ public final class Seat {
   long deafUntil;
   long stalledUntil;
   long votedIn;
+  boolean restored;
 
   /** The furthest that the member has applied the log, in any of its lives. */
   long applied = -1;
@@ -48,6 +49,12 @@ public final class Seat {
   public void wipe() {
     first = 0;
     last = -1;
+    restored = false;
+  }
+
+  /** An operator says that all the members' disks are older copies. */
+  public void markRestored() {
+    restored = true;
   }
 
   String address() {

@@ -92,6 +92,16 @@ final class Session implements Consensus {
     return quorum.epochAbove();
   }
 
+  @Override
+  public boolean isRestored() {
+    return seat.restored;
+  }
+
+  @Override
+  public void forgetRestore() {
+    seat.restored = false;
+  }
+
   Seat seat() {
     return seat;
   }

@@ -35,6 +35,19 @@ class UnnoticedStoriesTest {
   }
 
   @Test
+  void alsoIfTheMembersCrashBeforeTheFirstElection() {
+    Rewind rewind = loseALinkWithEveryDisk();
+    story.fleet.nodes().forEach(Node::startAsRestored);
+    story.fleet.nodes(Role.LEDGER).forEach(member -> member.machine().crash());
+    rewind.startEveryNode();
+    story.world.runFor(30_000);
+
+    Status status = rewind.ask(Database::status);
+    assertThat(status.objectsReclaimed()).isZero();
+    assertThat(status.pauses()).singleElement().asString().contains("restored");
+  }
+
+  @Test
   void aLaterLeaderDoesNotPauseAgain() {
     Rewind rewind = loseALinkWithEveryDisk();
     story.fleet.nodes().forEach(Node::startAsRestored);
