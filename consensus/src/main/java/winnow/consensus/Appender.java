@@ -7,6 +7,7 @@ import java.util.function.Supplier;
 import org.apache.ratis.grpc.server.GrpcLogAppender;
 import org.apache.ratis.grpc.server.GrpcServicesImpl;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
@@ -60,6 +61,8 @@ final class Appender extends GrpcLogAppender {
   /** Whether the stream is being given entries that {@link #sent} does not show yet. */
   private volatile boolean isReading;
 
+  private volatile boolean followerIsRemoved;
+
   Appender(
       RaftServer.Division server,
       LeaderState leader,
@@ -74,6 +77,11 @@ final class Appender extends GrpcLogAppender {
     direct = new DirectAppends(this, calls, address);
     // Otherwise an appender that Ratis has restarted orders a copy that nobody needs.
     follower.setAttemptedToInstallSnapshot();
+  }
+
+  @Override
+  public boolean isRunning() {
+    return !followerIsRemoved && super.isRunning();
   }
 
   @Override
@@ -219,11 +227,26 @@ final class Appender extends GrpcLogAppender {
     if (request == null) {
       return null;
     }
+    if (request.getEntriesList().stream().anyMatch(this::removesFollower)) {
+      followerIsRemoved = true;
+      return null;
+    }
     var stamped = request.toBuilder().setServerRequest(gate.stamp(request.getServerRequest()));
     if (!request.hasPreviousLog()) {
       // Without a previous entry, Ratis lets the follower commit one more than it was sent.
       stamped.setLeaderCommit(Math.min(request.getLeaderCommit(), request.getEntriesCount() - 1L));
     }
     return stamped.build();
+  }
+
+  /**
+   * A member must not get the list that ends its removal, which Ratis sends it after an election.
+   * If that made its log the longest, it would neither stand nor vote for anyone.
+   */
+  private boolean removesFollower(LogEntryProto entry) {
+    return entry.hasConfigurationEntry()
+        && entry.getIndex() >= getServer().getRaftConf().getLogEntryIndex()
+        && !getLeaderState().isFollowerBootstrapping(getFollower())
+        && !RaftPeers.names(entry.getConfigurationEntry(), getFollowerId());
   }
 }

@@ -252,7 +252,7 @@ final class OpenLog implements Closeable {
 
   /** The newest list in the log, committed or not. None if the log knows of no change. */
   LedgerMembers members() {
-    return RaftPeers.listIn(division.getRaftConf());
+    return gate.members();
   }
 
   /** Blocks. Reads what no append can change meanwhile. */

@@ -29,6 +29,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 import winnow.consensus.disk.DurableReplies;
 import winnow.consensus.restart.RejoinTerms;
+import winnow.model.LedgerMembers;
 import winnow.runtime.Addressing;
 import winnow.runtime.Consensus.Place;
 
@@ -48,6 +49,7 @@ final class RaftMessageFilter {
   private final LogFolder folder;
   private final Events events;
   private final DurableReplies replies = new DurableReplies();
+  private final CandidateList list = new CandidateList();
   private volatile boolean running;
   private final Abstention abstention =
       new Abstention(() -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
@@ -69,6 +71,14 @@ final class RaftMessageFilter {
 
   synchronized void setRunning(boolean running) {
     this.running = running;
+    if (running) {
+      list.update(division.get());
+    }
+  }
+
+  /** The newest list in the log, committed or not. None if the log knows of no change. */
+  LedgerMembers members() {
+    return list.logged(division.get());
   }
 
   boolean isRunning() {
@@ -85,6 +95,7 @@ final class RaftMessageFilter {
     }
     CompletableFuture<AppendEntriesReplyProto> reply =
         ((RaftServerAsynchronousProtocol) division.get()).appendEntriesAsync(request);
+    list.update(division.get());
     if (term() != before) {
       if (reply.isCompletedExceptionally()) {
         events.diskFailed(reply.exceptionNow());

@@ -212,7 +212,7 @@ public final class RatisConsensus implements Consensus, Closeable {
               run.attach(open);
               boolean tidied = false;
               while (!run.endsWithin(UPKEEP_MS) && open.isAlive() && !run.ranOutOfSpace()) {
-                boolean mayStand = rule.proven() && members.isMember();
+                boolean mayStand = rule.proven() && members.mayLead();
                 addressing.ignoreMemberCount(!mayStand || members.current().isChanged());
                 if (mayStand != open.candidacy().isAllowed()) {
                   Blocking.await(loop, () -> open.candidacy().allow(mayStand));

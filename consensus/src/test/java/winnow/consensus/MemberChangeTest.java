@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import winnow.model.LedgerMembers;
 
 /** The members change under real Ratis servers, and disks come back with old lists or none. */
 class MemberChangeTest {
@@ -139,6 +140,65 @@ class MemberChangeTest {
       members.stop(1);
       members.commit("by the first and the third");
       members.awaitAgreement();
+    }
+  }
+
+  /** With one of four down, the change needs the one that leaves. The others then forget it. */
+  @Test
+  void aMemberThatIsBeingRemovedIsElectedIfOnlyItHasTheChange() throws IOException {
+    try (Members members = Members.started(root, 4)) {
+      members.stopAll();
+      List<Members.Backup> before = List.of(members.backUp(0), members.backUp(1));
+      members.startAll();
+      members.awaitAgreement();
+      members.stop(2);
+      members.remove(3);
+      members.stopAll();
+      for (Members.Backup backup : before) {
+        members.rollBack(backup);
+      }
+
+      members.startAll();
+
+      members.commit("after the restart");
+      members.awaitAgreement();
+      assertThat(members.node(0).members().addresses()).hasSize(4);
+      members.remove(3);
+      members.commit("after the second attempt");
+      members.awaitAgreement();
+    }
+  }
+
+  /** It could otherwise have the longest log, and a list that does not let it stand. */
+  @Test
+  void aNewLeaderDoesNotSendTheEndOfARemovalToTheMemberThatLeaves() throws IOException {
+    try (Members members = Members.started(root, 3)) {
+      int leader = members.leader();
+      int leaving = (leader + 1) % 3;
+      int absent = (leader + 2) % 3;
+      LedgerMembers from = LedgerMembers.founding(members.addresses);
+      var staying = from.seats().stream().filter(it -> it.seat() != leaving + 1).toList();
+      members.stop(absent);
+      OpenLog log = members.node(leader).consensus.log();
+      members.await(
+          "the beginning of the change",
+          () -> {
+            if (members.node(leaving).leadingTerm != 0) {
+              members.change(leaving, List.of());
+            }
+            var _ = log.appends().reconfigure(from, new LedgerMembers(1, staying, List.of()));
+            return log.members().isChanging();
+          });
+
+      members.stopAll();
+      members.startAll();
+      members.commit("after the election");
+      members.commit("and another");
+
+      LedgerMembers told = members.node(leaving).consensus.log().members();
+      assertThat(!told.isChanged() || told.seatOf(members.addresses.get(leaving)).isPresent())
+          .as("%s still has the member", told)
+          .isTrue();
     }
   }
 

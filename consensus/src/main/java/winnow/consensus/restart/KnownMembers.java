@@ -41,7 +41,12 @@ public final class KnownMembers {
     return list.isChanged() ? list : founders();
   }
 
-  /** Whether its own log lets it lead. */
+  /** Whether its own log lets it lead. One that is being removed may have the only whole log. */
+  public boolean mayLead() {
+    return seat().isHeldBy(self, current());
+  }
+
+  /** The same, unless it is being removed. */
   public boolean isMember() {
     LedgerMembers list = current();
     return list.addresses().contains(self) && seat().isHeldBy(self, list);

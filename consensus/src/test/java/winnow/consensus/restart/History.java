@@ -29,7 +29,7 @@ import winnow.world.World;
  * One seeded run of a model cluster through restarts, lost disks and a hostile network. A disk goes
  * bad only when the last bad one has been proven: that is what the rule promises to survive. Where
  * the members change, a disk goes bad only in a ledger of three or more, but its old copy may be
- * from any time. If it goes bad in the middle of a change, the cluster need not recover.
+ * from any time. It may go bad in the middle of a change.
  */
 final class History {
   private static final int NODES = 6;
@@ -99,12 +99,7 @@ final class History {
       world.runFor(random.nextLong(random.nextBoolean() ? 150 : 1500));
       disturb();
     }
-    if (amidChanges) {
-      world.wires().heal();
-      world.runFor(20_000);
-    } else {
-      recover();
-    }
+    recover();
   }
 
   void recover() {

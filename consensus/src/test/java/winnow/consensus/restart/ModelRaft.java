@@ -151,7 +151,7 @@ final class ModelRaft implements Participant {
       lead();
     } else if (loop.millis() - quietSince > loop.random().nextLong(200, 1200)) {
       quietSince = loop.millis();
-      if (proven() && members.isMember()) {
+      if (proven() && members.mayLead()) {
         canvass(
             true,
             () -> {
@@ -197,7 +197,8 @@ final class ModelRaft implements Participant {
   }
 
   private LedgerMembers settled() {
-    return new LedgerMembers(list().version(), list().seats(), List.of());
+    LedgerMembers own = list().forCandidate(seat().place());
+    return new LedgerMembers(own.version(), own.seats(), List.of());
   }
 
   private void lead() {

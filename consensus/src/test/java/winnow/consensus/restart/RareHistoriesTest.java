@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import winnow.consensus.restart.ModelRaft.Disk;
 
 /** Old lists and old farewells, lined up as random histories seldom do. */
@@ -134,6 +136,52 @@ class RareHistoriesTest {
     history.world.runUntil(history.run("m0")::proven);
 
     forgetCommitsThatTheKeepersMissed(atFarewell);
+  }
+
+  @Test
+  void aLeaderDiesWhenOnlyTheMemberThatItRemovesHasTheChange() {
+    boot(4);
+    String leader = history.leader().orElseThrow();
+    String leaving = beginRemovalThatReachesOnlyItsSubject(leader);
+
+    history.world.machine(leader).crash();
+    history.world.wires().heal();
+
+    history.awaitCommit();
+    assertThat(history.run(leaving).leading()).isTrue();
+    assertThat(history.inForce().addresses()).containsExactlyElementsOf(history.members);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2,false", "3,false", "3,true", "4,false", "4,true", "5,false", "5,true"})
+  void orComesBackWithoutIt(int founders, boolean allRestart) {
+    boot(founders);
+    String leader = history.leader().orElseThrow();
+    Disk before = history.run(leader).disk();
+    beginRemovalThatReachesOnlyItsSubject(leader);
+
+    if (allRestart) {
+      history.members.forEach(it -> history.restart(it, history.run(it).disk(), history.members));
+    }
+    history.restart(leader, before, history.members);
+
+    history.recover();
+  }
+
+  /** Returns the member that is to leave. */
+  private String beginRemovalThatReachesOnlyItsSubject(String leader) {
+    String leaving = history.members.stream().filter(it -> !it.equals(leader)).findAny().get();
+    history
+        .world
+        .wires()
+        .drop(
+            it ->
+                it.request() instanceof ModelRaft.Append append
+                    && history.run(leader).listIn(append.log()).isChanged()
+                    && !(it.to().equals(leaving) && history.run(leader).list().isChanging()));
+    history.toggle(leaving);
+    history.world.runUntil(() -> history.run(leaving).list().isChanging());
+    return leaving;
   }
 
   private Disk sayFarewellToTwoOfFour() {
