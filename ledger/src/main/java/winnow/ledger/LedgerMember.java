@@ -9,6 +9,7 @@ import winnow.ledger.feed.FeedTuning;
 import winnow.ledger.leader.Leader;
 import winnow.ledger.leader.LeadershipCheck;
 import winnow.ledger.leader.Sequencer;
+import winnow.ledger.leader.TokenExpiry;
 import winnow.ledger.leader.window.MemberClocks;
 import winnow.ledger.state.LedgerFolder;
 import winnow.ledger.state.LedgerState;
@@ -80,6 +81,7 @@ public final class LedgerMember implements Consensus.Listener {
         .guard(FeedCalls.FindRecord.class, (caller, _) -> member.leader().requireInformed(caller));
     network.serve(FeedCalls.FindRecord.class, member::findRecord);
     MemberClocks.serve(loop, network);
+    TokenExpiry.serve(loop, network);
     UndoAnswers.serve(host, loop, member::leader, folder::table);
     LeadershipCheck.serve(network, peers, consensus);
     CutOffWatch watch = new CutOffWatch(consensus);

@@ -4,7 +4,7 @@ package winnow.model;
  * A token with a name of its own. No node stores its text.
  *
  * @param sha256 of that text, in hex
- * @param expiresAtMs the time of day at the ledger's leader, or 0 for never
+ * @param expiresAtMs the time of day at a majority of the ledger's members, or 0 for never
  */
 public record Token(String name, String sha256, Access access, long expiresAtMs) {
   /**

@@ -8,7 +8,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -159,7 +161,8 @@ public final class TokenCommand {
 
   @Command(
       name = "import",
-      description = "Adds the valid tokens of another cluster's 'token list --json'.")
+      description =
+          "Adds the valid tokens of another cluster's 'token list --json', and revokes those that have ended there.")
   static final class Import extends ClusterCommand {
     @Parameters(paramLabel = "FILE")
     Path file = Path.of("");
@@ -175,11 +178,41 @@ public final class TokenCommand {
       } catch (IOException | Rejection e) {
         return screen.refuse(file + " cannot be read as a 'token list --json': " + e.getMessage());
       }
-      return addAll(
-          client,
-          screen,
-          list.getTokensList().stream().filter(TokenCommand::isValid).toList(),
-          "Tokens of that list that are now valid here");
+      boolean settled = endDead(client, screen, list.getTokensList());
+      int exit =
+          addAll(
+              client,
+              screen,
+              list.getTokensList().stream().filter(TokenCommand::isValid).toList(),
+              "Tokens of that list that are now valid here");
+      return settled ? exit : 1;
+    }
+
+    /** An earlier import may have added them. Returns false if one that is in doubt stays valid. */
+    private static boolean endDead(WinnowClient client, Screen screen, List<NamedToken> listed) {
+      Set<String> deadHashes = new HashSet<>();
+      Set<String> namesNotValid = new HashSet<>();
+      for (NamedToken token : listed) {
+        if (isDead(token)) {
+          deadHashes.add(token.getSha256());
+        }
+        if (!isValid(token)) {
+          namesNotValid.add(token.getName());
+        }
+      }
+      boolean settled = true;
+      for (NamedToken own : client.operator().listTokens().getTokensList()) {
+        if (!isDead(own) && deadHashes.contains(own.getSha256())) {
+          client.operator().revokeToken(own.getName());
+          screen.note("'" + own.getName() + "' has ended in that list, and is now revoked here.");
+        } else if (isValid(own) && namesNotValid.contains(own.getName())) {
+          screen.note(
+              "'%s' is STILL VALID here, though that list has no valid token of its name. Revoke it, unless you have added it here on purpose."
+                  .formatted(own.getName()));
+          settled = false;
+        }
+      }
+      return settled;
     }
   }
 
@@ -208,6 +241,10 @@ public final class TokenCommand {
   }
 
   private static boolean isValid(NamedToken token) {
-    return token.getRevokedAt() == 0 && !token.getExpired() && !token.getSuspended();
+    return !isDead(token) && !token.getSuspended();
+  }
+
+  private static boolean isDead(NamedToken token) {
+    return token.getRevokedAt() != 0 || token.getExpired();
   }
 }

@@ -94,6 +94,7 @@ public final class Leader {
   private final Timekeeper timekeeper;
   private final AwaitedApprovals approvals;
   private final DetachWatch detaches;
+  private final TokenExpiry expiry;
   private final Orders orders;
   private final MemberChanges members;
   private final Submissions submissions;
@@ -331,7 +332,10 @@ public final class Leader {
     approvals = new AwaitedApprovals(state, sweeps, leadership);
     detaches = new DetachWatch(sequencer, state, roster);
     members = new MemberChanges(consensus, state, peers, controller);
-    orders = new Orders(loop, sequencer, state, timekeeper, sweeps, approvals, controller, members);
+    expiry =
+        new TokenExpiry(loop, host.network(loop), sequencer, state, timekeeper, members::present);
+    orders =
+        new Orders(expiry, sequencer, state, timekeeper, sweeps, approvals, controller, members);
 
     ConfiguredSettings settings = new ConfiguredSettings(sweeps, state, roster);
     settings.hear(host.counters().read());
@@ -444,8 +448,9 @@ public final class Leader {
 
   /** In a fiber. A deposed leader would vouch for tokens that its successor has revoked. */
   private TokenCalls.Changes tokenChanges(TokenCalls.GetChanges request) {
+    long nowMs = expiry.settle();
     leadership.confirm();
-    return state.tokens().changesAfter(request.after(), loop.wallMicros() / 1_000);
+    return state.tokens().changesAfter(request.after(), nowMs);
   }
 
   private UndoCalls.Declared declare(UndoCalls.Declare request) {

@@ -29,7 +29,6 @@ import winnow.model.message.Order;
 import winnow.model.message.Order.Answer;
 import winnow.model.message.Status;
 import winnow.model.message.TokenCalls;
-import winnow.runtime.Loop;
 
 /**
  * Carries out operators' orders. An order may arrive twice, or long after its sender gave up. So
@@ -77,7 +76,7 @@ final class Orders {
     }
   }
 
-  private final Loop loop;
+  private final TokenExpiry expiry;
   private final Sequencer sequencer;
   private final LedgerState state;
   private final Timekeeper timekeeper;
@@ -87,7 +86,7 @@ final class Orders {
   private final MemberChanges members;
 
   Orders(
-      Loop loop,
+      TokenExpiry expiry,
       Sequencer sequencer,
       LedgerState state,
       Timekeeper timekeeper,
@@ -95,7 +94,7 @@ final class Orders {
       AwaitedApprovals approvals,
       ClusterController controller,
       MemberChanges members) {
-    this.loop = loop;
+    this.expiry = expiry;
     this.members = members;
     this.sequencer = sequencer;
     this.state = state;
@@ -108,6 +107,9 @@ final class Orders {
   /** In a fiber. */
   Answer carryOut(Order.Give request) {
     Optional<String> foreseen = members.foresee(request.order());
+    if (request.order() instanceof Order.AddToken) {
+      var _ = expiry.settle();
+    }
     sequencer.confirm();
     do {
       controller.awaitPlaced();
@@ -254,7 +256,7 @@ final class Orders {
     if (state.tokens().has(token)) {
       return new Change("found the token '" + token.name() + "' there already", Set.of(), () -> {});
     }
-    requireNone(state.tokens().objectionTo(token, loop.wallMicros() / 1_000).orElse(""));
+    requireNone(state.tokens().objectionTo(token, expiry.nowMs()).orElse(""));
     return new Change(
         effect,
         Set.of(revokedToken(token.name())),

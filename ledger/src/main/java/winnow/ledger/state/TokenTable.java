@@ -1,6 +1,7 @@
 package winnow.ledger.state;
 
 import com.google.common.primitives.Longs;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +42,10 @@ public final class TokenTable {
   private final NavigableMap<Long, Entry> byChange = new TreeMap<>();
   private final NavigableSet<Long> revocations = new TreeSet<>();
 
+  /** Those that have an expiry, and have not been revoked for it or otherwise. */
+  private final NavigableSet<Token> expiring =
+      new TreeSet<>(Comparator.comparingLong(Token::expiresAtMs).thenComparing(Token::name));
+
   /** The keys of the rows that have come or gone since the last save. */
   private final Set<Long> unsaved = new TreeSet<>();
 
@@ -69,6 +74,15 @@ public final class TokenTable {
   public boolean hasSuspended(long wallMs) {
     return byChange.headMap(suspendedBelow).values().stream()
         .anyMatch(it -> !it.isRevoked() && !it.token().hasExpiredAt(wallMs));
+  }
+
+  public boolean someWillExpire() {
+    return !expiring.isEmpty();
+  }
+
+  /** The tokens whose time is up, and whose expiry has not been logged. */
+  public List<Token> dueAt(long wallMs) {
+    return expiring.stream().takeWhile(token -> token.hasExpiredAt(wallMs)).toList();
   }
 
   private Optional<Entry> unrevoked(Token token) {
@@ -105,7 +119,7 @@ public final class TokenTable {
     if (unrevoked(token).isPresent()) {
       return Optional.empty();
     }
-    if (named(name).filter(it -> !it.isRevoked() && !it.token().hasExpiredAt(wallMs)).isPresent()) {
+    if (named(name).filter(it -> !it.isRevoked()).isPresent()) {
       return Optional.of("there is a token '" + name + "'; revoke it first, or take another name");
     }
     if (same != null) {
@@ -113,7 +127,7 @@ public final class TokenTable {
           "this token has been added before, as '" + same.token().name() + "'; make a new one");
     }
     return byName.size() - revocations.size() >= MOST && !byName.containsKey(name)
-        ? Optional.of("there are " + MOST + " tokens already; revoke some, such as the expired")
+        ? Optional.of("there are " + MOST + " tokens already; revoke some first")
         : Optional.empty();
   }
 
@@ -165,6 +179,8 @@ public final class TokenTable {
     byChange.put(entry.changedAt(), entry);
     if (entry.isRevoked()) {
       revocations.add(entry.changedAt());
+    } else if (entry.token().expiresAtMs() != 0) {
+      expiring.add(entry.token());
     }
     unsaved.add(entry.changedAt());
     checksum += entry.checksum();
@@ -175,6 +191,7 @@ public final class TokenTable {
     byHash.remove(entry.token().sha256());
     byChange.remove(entry.changedAt());
     revocations.remove(entry.changedAt());
+    expiring.remove(entry.token());
     unsaved.add(entry.changedAt());
     checksum -= entry.checksum();
   }

@@ -19,7 +19,7 @@ public final class TokenCalls {
    *
    * @param checksum the sum over all of the ledger's entries. A whole copy with another sum has
    *     entries that the ledger has forgotten or lost
-   * @param wallMs the leader's time of day
+   * @param wallMs the ledger's time of day. The tokens that have expired by then are revoked
    * @param suspendedBelow see {@link Entry#isSuspendedBy}
    */
   public record Changes(
@@ -29,6 +29,15 @@ public final class TokenCalls {
   public record Entry(Token token, long addedAt, long revokedAt) {
     public boolean isRevoked() {
       return revokedAt != 0;
+    }
+
+    /** Whether it was revoked because its time was up, as the TID shows. */
+    public boolean isRevokedAsExpired() {
+      return token.hasExpiredAt(revokedAt / 1_000);
+    }
+
+    public boolean hasExpiredAt(long wallMs) {
+      return isRevokedAsExpired() || token.hasExpiredAt(wallMs);
     }
 
     /** Whether it was added before the ledger lost orders, among which its revocation may be. */

@@ -4,6 +4,7 @@ import com.google.common.hash.HashCode;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
@@ -12,6 +13,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import winnow.gateway.Database;
 import winnow.model.Token;
+import winnow.model.message.Order;
 import winnow.model.message.TokenCalls;
 import winnow.model.message.TokenCalls.Entry;
 
@@ -34,9 +36,9 @@ final class NamedTokens implements AutoCloseable {
 
     void put(Entry entry) {
       Entry old = byName.put(entry.token().name(), entry);
-      byDigest.put(digestOf(entry), entry);
+      byDigest.put(RevokedTokens.digestOf(entry), entry);
       if (old != null) {
-        byDigest.remove(digestOf(old), old);
+        byDigest.remove(RevokedTokens.digestOf(old), old);
         checksum -= old.checksum();
       }
       checksum += entry.checksum();
@@ -44,11 +46,12 @@ final class NamedTokens implements AutoCloseable {
     }
 
     /** Returns the last answer, and when it was asked for. */
-    Lease catchUp(Database database, LongSupplier nanos) {
+    Lease catchUp(Database database, LongSupplier nanos, RevokedTokens revoked) {
       while (true) {
         long askedNanos = nanos.getAsLong();
         TokenCalls.Changes changes = database.tokenChanges(through);
         changes.entries().forEach(this::put);
+        changes.entries().forEach(revoked::note);
         if (!changes.more()) {
           return new Lease(
               this,
@@ -59,15 +62,12 @@ final class NamedTokens implements AutoCloseable {
         }
       }
     }
-
-    private static HashCode digestOf(Entry entry) {
-      return HashCode.fromString(entry.token().sha256());
-    }
   }
 
   private record Lease(
       Copy copy, boolean isWhole, long sinceNanos, long wallMs, long suspendedBelow) {}
 
+  private final RevokedTokens revoked = new RevokedTokens();
   private final Lanes lanes;
   private final ScheduledExecutorService timer;
   private final LongSupplier nanos;
@@ -89,19 +89,26 @@ final class NamedTokens implements AutoCloseable {
     return now.isWhole() && nanos.getAsLong() - now.sinceNanos() < LEASE.toNanos();
   }
 
+  /** The same, but false if the token's time has run out since the ledger's last answer. */
+  boolean isCurrentFor(Token token) {
+    Lease now = lease;
+    long passedMs = (nanos.getAsLong() - now.sinceNanos()) / 1_000_000;
+    return isCurrent()
+        && token.hasExpiredAt(now.wallMs() + passedMs) == token.hasExpiredAt(now.wallMs());
+  }
+
   @Nullable Entry find(HashCode digest) {
-    return lease.copy().byDigest.get(digest);
+    Entry dead = revoked.find(digest);
+    return dead != null ? dead : lease.copy().byDigest.get(digest);
   }
 
   boolean isSuspended(Entry entry) {
     return entry.isSuspendedBy(lease.suspendedBelow());
   }
 
-  /** By the leader's time of day, so that all gateways agree. */
-  boolean hasExpired(Token token) {
-    Lease now = lease;
-    return token.expiresAtMs() != 0
-        && token.hasExpiredAt(now.wallMs() + (nanos.getAsLong() - now.sinceNanos()) / 1_000_000);
+  /** By the ledger's last word, so that no gateway refuses a token whose expiry is not logged. */
+  boolean hasExpired(Entry entry) {
+    return entry.hasExpiredAt(lease.wallMs());
   }
 
   /** Completes when the next question has been answered or has failed. */
@@ -136,7 +143,10 @@ final class NamedTokens implements AutoCloseable {
   }
 
   private Lease renew(Database database) {
-    Lease renewed = lease.copy().catchUp(database, nanos);
-    return renewed.isWhole() ? renewed : new Copy().catchUp(database, nanos);
+    Optional<Order.Ticket> ticket = revoked.ticketIfNeeded(database);
+    Lease next = lease.copy().catchUp(database, nanos, revoked);
+    Lease whole = next.isWhole() ? next : new Copy().catchUp(database, nanos, revoked);
+    ticket.ifPresent(it -> revoked.revokeOneAgain(database, it, whole.copy().byDigest));
+    return whole;
   }
 }

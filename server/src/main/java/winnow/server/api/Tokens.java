@@ -74,6 +74,9 @@ final class Tokens {
     if (entry == null) {
       throw refuse(context, "the token is not one of this cluster's");
     }
+    if (named.hasExpired(entry)) {
+      throw refuse(context, "the token '" + entry.token().name() + "' has expired");
+    }
     if (entry.isRevoked()) {
       throw refuse(context, "the token '" + entry.token().name() + "' has been revoked");
     }
@@ -82,9 +85,6 @@ final class Tokens {
           context,
           "the token '%s' is suspended, because the ledger may have lost its revocation; an operator must run 'winnow token reinstate'"
               .formatted(entry.token().name()));
-    }
-    if (named.hasExpired(entry.token())) {
-      throw refuse(context, "the token '" + entry.token().name() + "' has expired");
     }
     return entry.token();
   }
@@ -128,7 +128,7 @@ final class Tokens {
 
     @Override
     public CompletableFuture<Boolean> confirm() {
-      if (named.isCurrent()) {
+      if (named.isCurrentFor(token)) {
         return verdict();
       }
       CompletableFuture<Boolean> current = new CompletableFuture<>();
@@ -143,7 +143,7 @@ final class Tokens {
     @SuppressWarnings("FutureReturnValueIgnored") // A round never fails.
     private void awaitLease(CompletableFuture<Boolean> current) {
       CompletableFuture<Boolean> round = named.nextRound();
-      if (named.isCurrent()) {
+      if (named.isCurrentFor(token)) {
         current.complete(true);
       } else if (!current.isDone()) {
         round.thenRun(() -> awaitLease(current));

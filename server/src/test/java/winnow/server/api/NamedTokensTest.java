@@ -26,6 +26,7 @@ import winnow.client.Operator;
 import winnow.model.Access;
 import winnow.model.Token;
 import winnow.model.message.Api;
+import winnow.model.message.Order;
 import winnow.model.message.TokenCalls.Entry;
 import winnow.v1.ChangesRequest;
 import winnow.v1.CommitRequest;
@@ -150,6 +151,28 @@ class NamedTokensTest {
     database.wallMs = 3_600_000;
     awaitQuestions(2);
     assertThat(send("web", "read", READ).failure()).endsWith("the token 'web' has expired");
+  }
+
+  @Test
+  void noTokenIsRefusedAsExpiredBeforeTheLedgerHasSaidSo() throws Exception {
+    add("web", Access.APPLICATION, 1_000);
+    database.cutOff = true;
+    awaitQuestions(1);
+    gateway.skippedNanos.addAndGet(1_000_000_000);
+
+    assertThat(send("web", "read", READ).failure()).startsWith("503 UNAVAILABLE");
+  }
+
+  @Test
+  void aRevocationThatTheLedgerHasLostHoldsAndIsOrderedAgain() throws Exception {
+    add("web", Access.APPLICATION, 0);
+    List<Entry> before = database.tokens;
+    publish(List.of(new Entry(before.getFirst().token(), 1, ++tid)));
+
+    publish(before);
+
+    assertThat(send("web", "read", READ).failure()).endsWith("the token 'web' has been revoked");
+    Polling.await("the order", () -> database.orders.contains(new Order.RevokeToken("web")));
   }
 
   @Test

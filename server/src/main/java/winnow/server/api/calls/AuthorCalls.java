@@ -72,9 +72,9 @@ public final class AuthorCalls {
           .setSha256(token.sha256())
           .setExpiresAtMs(token.expiresAtMs())
           .setAddedAt(entry.addedAt())
-          .setRevokedAt(entry.revokedAt())
+          .setRevokedAt(entry.isRevokedAsExpired() ? 0 : entry.revokedAt())
           .setSuspended(entry.isSuspendedBy(changes.suspendedBelow()))
-          .setExpired(token.hasExpiredAt(changes.wallMs()));
+          .setExpired(entry.hasExpiredAt(changes.wallMs()));
     }
     return reply.build();
   }
