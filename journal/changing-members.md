@@ -53,7 +53,6 @@ Seed 680 then showed a node that stayed in its old seat, since the model did not
 
 ## Limits
 
-- Disks may go bad only in a ledger of three or more whose last change is complete. Before that, an election inside the change, a cut and a rollback together could lose a commit.
-- If the leader's disk is lost when only the member that is being removed has the change, nobody can be elected. Stopping that member and forcing recovery should end it; that was not tried.
+- At first a disk could go bad only once the last change was complete, and a removal could leave no leader. [Both were fixed later](bugs/a-removal-left-no-leader.md).
 - A founder's disk from when it was alone, with settings as old, leads by itself if no other member reaches it within a second. Nothing on that machine could tell. It [gives way](bugs/once-lone-member-undid-commits.md) once one does. The status names members whose settings would allow it.
 - Once the list has changed, the log holds the addresses. A member then moves by being added and removed, so all cannot move at once.

@@ -7,7 +7,6 @@ import java.util.function.Supplier;
 import org.apache.ratis.grpc.server.GrpcLogAppender;
 import org.apache.ratis.grpc.server.GrpcServicesImpl;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
@@ -56,12 +55,16 @@ final class Appender extends GrpcLogAppender {
   private final RaftMessageFilter gate;
   private final Events events;
   private final DirectAppends direct;
+  private final ListEntries lists;
   private volatile @Nullable Sent sent;
 
   /** Whether the stream is being given entries that {@link #sent} does not show yet. */
   private volatile boolean isReading;
 
   private volatile boolean followerIsRemoved;
+
+  /** Whether the next entries wait until other members have saved them. */
+  private volatile boolean withholds;
 
   Appender(
       RaftServer.Division server,
@@ -70,10 +73,12 @@ final class Appender extends GrpcLogAppender {
       RaftMessageFilter gate,
       Events events,
       DirectCalls calls,
+      Retention retention,
       Supplier<String> address) {
     super(server, leader, follower);
     this.gate = gate;
     this.events = events;
+    lists = new ListEntries(server, leader, follower, retention);
     direct = new DirectAppends(this, calls, address);
     // Otherwise an appender that Ratis has restarted orders a copy that nobody needs.
     follower.setAttemptedToInstallSnapshot();
@@ -159,7 +164,7 @@ final class Appender extends GrpcLogAppender {
   @Override
   public long getWaitTimeMs() {
     CallStreamObserver<?> stream = streamForEntries();
-    return stream != null && !stream.isReady() && hasAppendEntries()
+    return stream != null && (withholds || !stream.isReady()) && hasAppendEntries()
         ? POLL_MS
         : super.getWaitTimeMs();
   }
@@ -227,9 +232,12 @@ final class Appender extends GrpcLogAppender {
     if (request == null) {
       return null;
     }
-    if (request.getEntriesList().stream().anyMatch(this::removesFollower)) {
-      followerIsRemoved = true;
-      return null;
+    if (request.getEntriesCount() > 0) {
+      followerIsRemoved |= request.getEntriesList().stream().anyMatch(lists::removesFollower);
+      withholds = request.getEntriesList().stream().anyMatch(lists::mustWait);
+      if (followerIsRemoved || withholds) {
+        return null;
+      }
     }
     var stamped = request.toBuilder().setServerRequest(gate.stamp(request.getServerRequest()));
     if (!request.hasPreviousLog()) {
@@ -237,16 +245,5 @@ final class Appender extends GrpcLogAppender {
       stamped.setLeaderCommit(Math.min(request.getLeaderCommit(), request.getEntriesCount() - 1L));
     }
     return stamped.build();
-  }
-
-  /**
-   * A member must not get the list that ends its removal, which Ratis sends it after an election.
-   * If that made its log the longest, it would neither stand nor vote for anyone.
-   */
-  private boolean removesFollower(LogEntryProto entry) {
-    return entry.hasConfigurationEntry()
-        && entry.getIndex() >= getServer().getRaftConf().getLogEntryIndex()
-        && !getLeaderState().isFollowerBootstrapping(getFollower())
-        && !RaftPeers.names(entry.getConfigurationEntry(), getFollowerId());
   }
 }

@@ -7,13 +7,14 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.impl.ConfigurationManager;
 import org.apache.ratis.server.raftlog.LogProtoUtils;
 import org.jspecify.annotations.Nullable;
+import winnow.consensus.restart.OpenChange;
 import winnow.model.LedgerMembers;
 import winnow.runtime.Consensus.Place;
 
 /**
  * Lets a member that is being removed stand for election. Ratis closes a candidate that the new
  * list lacks, though that one's log may be the longest, and nobody else can then win. So Ratis is
- * shown {@link LedgerMembers#forCandidate}, until its log gets another list. Thread-safe.
+ * shown {@link OpenChange#asCandidate}, until its log gets another list. Thread-safe.
  */
 final class CandidateList {
   private static final Method GET_STATE =
@@ -39,7 +40,7 @@ final class CandidateList {
         : RaftPeers.listIn(current);
   }
 
-  /** Call whenever a follower's log may have got another list. */
+  /** Call whenever a follower's log may have got another list, and before it asks for a vote. */
   void update(RaftServer.Division division) {
     if (division.getRaftConf().getPreviousPeers().isEmpty()) {
       return;
@@ -47,8 +48,8 @@ final class CandidateList {
     synchronized (division) {
       RaftConfiguration current = division.getRaftConf();
       LedgerMembers list = RaftPeers.listIn(current);
-      LedgerMembers own = list.forCandidate(RaftPeers.seatOf(division.getId()));
-      if (!own.equals(list)) {
+      LedgerMembers own = new OpenChange(list, RaftPeers.seatOf(division.getId())).asCandidate();
+      if (!own.equals(list) && !division.getInfo().isLeader()) {
         RaftConfiguration turned =
             LogProtoUtils.toRaftConfiguration(
                 RaftPeers.entryAt(new Place(0, current.getLogEntryIndex()), own));

@@ -112,6 +112,7 @@ final class GatedTransport implements RaftServerRpc {
           gate,
           events,
           calls,
+          retention,
           () -> members.addressOf(RaftPeers.seatOf(follower.getId())));
     }
   }

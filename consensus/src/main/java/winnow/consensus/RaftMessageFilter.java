@@ -171,6 +171,7 @@ final class RaftMessageFilter {
     if (abstention.lasts()) {
       throw new IOException("this member is slow, and lets another lead");
     }
+    list.update(division.get());
     if (!request.getPreVote()) {
       syncTerm();
     }

@@ -3,7 +3,6 @@ package winnow.consensus;
 import com.google.common.net.HostAndPort;
 import java.util.Collection;
 import java.util.List;
-import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.RaftPeer;
@@ -61,12 +60,6 @@ final class RaftPeers {
                 .addAllPeers(ProtoUtils.toRaftPeerProtos(peers(list.seats(), list.version())))
                 .addAllOldPeers(ProtoUtils.toRaftPeerProtos(peers(list.previous(), 0))))
         .build();
-  }
-
-  /** Whether either of its lists has the member. */
-  static boolean names(RaftConfigurationProto entry, RaftPeerId member) {
-    return Stream.concat(entry.getPeersList().stream(), entry.getOldPeersList().stream())
-        .anyMatch(peer -> peer.getId().equals(member.toByteString()));
   }
 
   static LedgerMembers listIn(RaftConfigurationProto entry) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -172,34 +173,62 @@ class MemberChangeTest {
   /** It could otherwise have the longest log, and a list that does not let it stand. */
   @Test
   void aNewLeaderDoesNotSendTheEndOfARemovalToTheMemberThatLeaves() throws IOException {
-    try (Members members = Members.started(root, 3)) {
-      int leader = members.leader();
-      int leaving = (leader + 1) % 3;
-      int absent = (leader + 2) % 3;
-      LedgerMembers from = LedgerMembers.founding(members.addresses);
-      var staying = from.seats().stream().filter(it -> it.seat() != leaving + 1).toList();
-      members.stop(absent);
-      OpenLog log = members.node(leader).consensus.log();
-      members.await(
-          "the beginning of the change",
-          () -> {
-            if (members.node(leaving).leadingTerm != 0) {
-              members.change(leaving, List.of());
-            }
-            var _ = log.appends().reconfigure(from, new LedgerMembers(1, staying, List.of()));
-            return log.members().isChanging();
-          });
+    try (Members members = Members.started(root, 5)) {
+      members.stop(0);
+      members.stop(1);
+      beginRemoval(members, 4);
 
       members.stopAll();
       members.startAll();
       members.commit("after the election");
       members.commit("and another");
 
-      LedgerMembers told = members.node(leaving).consensus.log().members();
-      assertThat(!told.isChanged() || told.seatOf(members.addresses.get(leaving)).isPresent())
+      LedgerMembers told = members.node(4).consensus.log().members();
+      assertThat(!told.isChanged() || told.seatOf(members.addresses.get(4)).isPresent())
           .as("%s still has the member", told)
           .isTrue();
     }
+  }
+
+  @Test
+  void aNewLeaderTakesAChangeFromThreeToTwoBack() throws IOException {
+    try (Members members = Members.started(root, 3)) {
+      members.stop(0);
+      beginRemoval(members, 2);
+
+      members.stopAll();
+      members.startAll();
+      members.commit("after the election");
+
+      assertThat(members.node(members.leader()).members().addresses()).hasSize(3);
+    }
+  }
+
+  /** Those that are down are needed to commit it, so the change stays open in the leader's log. */
+  private static void beginRemoval(Members members, int leaving) {
+    LedgerMembers from = LedgerMembers.founding(members.addresses);
+    var staying = from.seats().stream().filter(it -> it.seat() != leaving + 1).toList();
+    List<OpenLog> asked = new ArrayList<>();
+    members.await(
+        "the beginning of the change",
+        () -> {
+          members
+              .anyLeader()
+              .ifPresent(
+                  leader -> {
+                    if (leader == leaving) {
+                      members.node(leader).consensus.log().handOver();
+                    } else {
+                      asked.add(members.node(leader).consensus.log());
+                      var _ =
+                          asked
+                              .getLast()
+                              .appends()
+                              .reconfigure(from, new LedgerMembers(1, staying, List.of()));
+                    }
+                  });
+          return asked.stream().anyMatch(log -> log.members().isChanging());
+        });
   }
 
   @Test

@@ -61,17 +61,6 @@ public record LedgerMembers(long version, List<Holder> seats, List<Holder> previ
     return addressesOf(holders());
   }
 
-  /**
-   * The list by which the member stands for election. A new leader goes straight to the new list,
-   * so one that a change removes turns that change around. It needs the same two majorities.
-   */
-  public LedgerMembers forCandidate(int seat) {
-    boolean leaves =
-        previous.stream().anyMatch(it -> it.seat() == seat)
-            && seats.stream().noneMatch(it -> it.seat() == seat);
-    return leaves ? new LedgerMembers(version, /* seats= */ previous, /* previous= */ seats) : this;
-  }
-
   public OptionalInt seatOf(String address) {
     return holders().stream()
         .filter(holder -> holder.address().equals(address))

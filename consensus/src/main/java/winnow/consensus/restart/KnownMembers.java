@@ -41,12 +41,13 @@ public final class KnownMembers {
     return list.isChanged() ? list : founders();
   }
 
-  /** Whether its own log lets it lead. One that is being removed may have the only whole log. */
+  /** Whether its own log lets it lead. */
   public boolean mayLead() {
-    return seat().isHeldBy(self, current());
+    LedgerMembers list = current();
+    return seat().isHeldBy(self, list) && new OpenChange(list, seat().place()).mayStand();
   }
 
-  /** The same, unless it is being removed. */
+  /** Whether its own log has it as a member that stays. */
   public boolean isMember() {
     LedgerMembers list = current();
     return list.addresses().contains(self) && seat().isHeldBy(self, list);

@@ -195,6 +195,10 @@ public final class RestartRule {
     }
     if (held == null && leader.isPresent()) {
       Place fresh = network.call(leader.get(), new MemberCalls.Vouch(), VOUCH_TIMEOUT_MS).await();
+      if (survey.list().seatOf(self).isEmpty()) {
+        // A newcomer has no promise to forget, so it must not count as a bad disk once it is added.
+        participant.markWhole();
+      }
       admit(new RejoinTerms(fresh.term(), fresh), survey.epochAbove(), began);
     } else if (needsComparison(survey, held) && suffices(survey)) {
       compare(survey, began);

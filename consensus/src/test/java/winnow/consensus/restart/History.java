@@ -28,8 +28,8 @@ import winnow.world.World;
 /**
  * One seeded run of a model cluster through restarts, lost disks and a hostile network. A disk goes
  * bad only when the last bad one has been proven: that is what the rule promises to survive. Where
- * the members change, a disk goes bad only in a ledger of three or more, but its old copy may be
- * from any time. It may go bad in the middle of a change.
+ * the members change, a disk goes bad only in a ledger of two or more, but its old copy may be from
+ * any time. It may go bad in the middle of a change.
  */
 final class History {
   private static final int NODES = 6;
@@ -170,11 +170,11 @@ final class History {
     world.call(run.loop, run::stop);
   }
 
-  /** An operator keeps the members whose disks are bad, and does not shrink below three then. */
+  /** An operator keeps the members whose disks are bad, and does not shrink below two then. */
   private void changeAny() {
     String node = "m" + random.nextInt(NODES);
     boolean adds = inForce.seatOf(node).isEmpty();
-    if (bad.isEmpty() || (amidChanges && (adds || (!bad.contains(node) && isSturdy(4))))) {
+    if (bad.isEmpty() || (amidChanges && (adds || (!bad.contains(node) && isSturdy(3))))) {
       toggle(node);
     }
   }
@@ -255,7 +255,7 @@ final class History {
   private void spoil(String member) {
     if (bad.stream().allMatch(member::equals)
         && inForce.seatOf(member).isPresent()
-        && isSturdy(3)
+        && isSturdy(2)
         && (!changes || amidChanges || isSettled())) {
       bad.add(member);
       restart(

@@ -193,12 +193,12 @@ final class ModelRaft implements Participant {
     acknowledged.clear();
     catchingUp = LedgerMembers.NONE;
     list().everyone().forEach(member -> heardFrom.put(member, loop.millis()));
-    appendOwn(list().isChanging() ? settled() : LedgerMembers.NONE);
+    LedgerMembers own = new OpenChange(list(), seat().place()).asCandidate();
+    appendOwn(own.isChanging() ? settled(own) : LedgerMembers.NONE);
   }
 
-  private LedgerMembers settled() {
-    LedgerMembers own = list().forCandidate(seat().place());
-    return new LedgerMembers(own.version(), own.seats(), List.of());
+  private static LedgerMembers settled(LedgerMembers list) {
+    return new LedgerMembers(list.version(), list.seats(), List.of());
   }
 
   private void lead() {
@@ -211,7 +211,10 @@ final class ModelRaft implements Participant {
     int length = disk.log().length;
     LedgerMembers receivers = new LedgerMembers(1, list().holders(), catchingUp.seats());
     askOthers(
-        receivers.everyone(),
+        receivers.holders().stream()
+            .filter(it -> !mustWait(it.seat()))
+            .map(LedgerMembers.Holder::address)
+            .toList(),
         new Append(term, disk.log(), receivers),
         (member, reply) -> {
           if (leading && disk.term() == term && reply.agreed()) {
@@ -221,6 +224,13 @@ final class ModelRaft implements Participant {
           }
         });
     commitIfHeld(length);
+  }
+
+  /** Whether the log has an open change that the member may not be sent yet. */
+  private boolean mustWait(int seat) {
+    int length = lastListAt(disk.log()) + 1;
+    return new OpenChange(list(), seat)
+        .awaited().stream().anyMatch(it -> !holds(it.address(), length));
   }
 
   private boolean holds(String member, int length) {
@@ -234,7 +244,7 @@ final class ModelRaft implements Participant {
       history.committed(disk.term(), log, listIn(log));
       if (list().isChanging() && lastListAt(disk.log()) < length) {
         catchingUp = LedgerMembers.NONE;
-        appendOwn(settled());
+        appendOwn(settled(list()));
       }
     }
   }

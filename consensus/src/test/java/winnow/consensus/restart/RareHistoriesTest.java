@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import winnow.consensus.restart.ModelRaft.Disk;
+import winnow.model.LedgerMembers;
 
 /** Old lists and old farewells, lined up as random histories seldom do. */
 class RareHistoriesTest {
@@ -153,7 +154,7 @@ class RareHistoriesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2,false", "3,false", "3,true", "4,false", "4,true", "5,false", "5,true"})
+  @CsvSource({"3,false", "3,true", "4,false", "4,true", "5,false", "5,true"})
   void orComesBackWithoutIt(int founders, boolean allRestart) {
     boot(founders);
     String leader = history.leader().orElseThrow();
@@ -165,6 +166,82 @@ class RareHistoriesTest {
     }
     history.restart(leader, before, history.members);
 
+    history.recover();
+  }
+
+  @Test
+  void aMemberThatLeftALedgerOfTwoIsNotElectedByALostDiskLater() {
+    boot(3);
+    String stays = history.leader().orElseThrow();
+    history.members.stream().filter(it -> !it.equals(stays)).forEach(this::toggle);
+    toggle("m3");
+    toggle("m4");
+    history.world.wires().partition(history.members, List.of("m3", "m4"));
+
+    history.restart(stays, Disk.EMPTY, history.members);
+
+    history.world.runFor(30_000);
+    history.recover();
+  }
+
+  /** The leader's old disk and the other of the two would make a whole ledger. */
+  @Test
+  void aThirdMemberCommitsNothingWhileOneOfTheTwoHasNotHeardOfIt() {
+    boot(2);
+    String leader = history.leader().orElseThrow();
+    String other = leader.equals("m0") ? "m1" : "m0";
+    Disk before = history.run(leader).disk();
+    history
+        .world
+        .wires()
+        .drop(
+            it ->
+                it.to().equals(other)
+                    && (it.request() instanceof MemberCalls.Announce
+                        || (it.request() instanceof ModelRaft.Append append
+                            && history.run(leader).listIn(append.log()).isChanged())));
+    history.toggle("m2");
+    history.world.runFor(30_000);
+    assertThat(history.lists).anyMatch(LedgerMembers::isChanging);
+
+    history.world.wires().partition(history.members, List.of("m2"));
+    history.restart(leader, before, history.members);
+    history.restart(other, history.run(other).disk(), history.members);
+
+    history.world.runFor(30_000);
+    history.recover();
+  }
+
+  /** The new list of two would be in one log, while the other two members commit under the old. */
+  @Test
+  void aNewLeaderDoesNotFinishAChangeFromThreeToTwo() {
+    boot(3);
+    String leader = history.leader().orElseThrow();
+    List<String> others = history.members.stream().filter(it -> !it.equals(leader)).toList();
+    String stays = others.getFirst();
+    Disk before = history.run(stays).disk();
+    history
+        .world
+        .wires()
+        .drop(
+            it ->
+                (it.request() instanceof ModelRaft.Vote vote && !vote.candidate().equals(leader))
+                    || (it.request() instanceof ModelRaft.Append append
+                        && history.run(leader).listIn(append.log()).isChanged()));
+    history.toggle(others.getLast());
+    history.world.runUntil(() -> history.run(leader).list().isChanging());
+    history.world.runUntil(() -> !history.run(leader).list().isChanging());
+    history.world.wires().heal();
+    history.world.wires().partition(List.of(leader), others);
+    history.world.runFor(10_000);
+    history.awaitCommit();
+    history.world.wires().heal();
+    history.world.wires().partition(List.of(leader, stays), List.of(others.getLast()));
+
+    history.restart(stays, before, history.members);
+    history.restart(leader, history.run(leader).disk(), history.members);
+
+    history.world.runFor(30_000);
     history.recover();
   }
 
