@@ -8,7 +8,7 @@
 - **Tests.** `FastClockStoriesTest`. Its four stories of a fast leader failed before. The fifth shows that one slow follower lengthens nothing.
 - **Later.** The first fix [miscounted when answers were late or missing](median-clock-miscounted.md).
 - **Cost.** One small call a second to each other member.
-- **What is left.** A window can be short by what the leader gains in about a second, and in the first two seconds of each term. Leases, holds and lags still follow the leader's clock, and so the oracle is off in these stories.
+- **What is left.** A window can be short by what the leader gains in about a second, and in the first two seconds of each term. The oracle is off in these stories. [Holds and leases](fast-leader-ended-holds.md) were fixed later.
 
 | option, none of them built | why not |
 | --- | --- |

@@ -18,14 +18,15 @@ import winnow.runtime.Promise;
 import winnow.runtime.Unavailable;
 
 /**
- * Keeps a fast clock on the leader from shortening windows. The leader reads the other members'
- * monotonic clocks, and what its own gains on the median member's does not count toward windows.
+ * Keeps a fast clock on the leader from shortening windows, holds and leases. The leader reads the
+ * other members' monotonic clocks, and what its own gains on the median member's is left out of the
+ * log's clock.
  *
  * <p>A reading is taken between its call and its answer, which bounds the offset between two clocks
  * from both sides. Only a gain that those bounds prove is counted, so slow answers cost nothing.
  */
 public final class MemberClocks {
-  /** Windows can be short by the gain of one such round. */
+  /** Each can be short by the gain of one such round. */
   public static final long EVERY_MS = 1_000;
 
   private static final Logger LOG = LoggerFactory.getLogger(MemberClocks.class);
@@ -94,7 +95,7 @@ public final class MemberClocks {
     gainedMs += medianMs;
     if (gainedMs / WARN_EVERY_GAINED_MS > before / WARN_EVERY_GAINED_MS) {
       LOG.warn(
-          "This leader's clock has gained {} ms on the other members', which windows do not count",
+          "This leader's clock has gained {} ms on the other members', which the log's clock leaves out",
           gainedMs);
     }
   }

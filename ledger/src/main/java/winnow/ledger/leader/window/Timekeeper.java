@@ -71,18 +71,18 @@ public final class Timekeeper {
   public void tick() {
     awaitTurn();
     long now = loop.millis();
-    long step = Math.min(now - lastTickMs, MAX_STEP_MS);
+    long ownStep = Math.min(now - lastTickMs, MAX_STEP_MS);
+    long step = clocks.count(ownStep);
     relinks.observeStores();
     boolean runs = relinks.obstacle().isEmpty();
     boolean counts = runs && ranAtLastTick;
-    long countedMs = clocks.count(step);
     long doubtMs = state.clock().time().doubtMs();
     var passed =
         new GraceClock.Step(
             step,
-            unledMs + now - lastTickMs - step,
-            counts ? countedMs : -doubtMs,
-            counts ? Math.min(doubtMs, relinks.doubtMs()) + countedMs : 0,
+            unledMs + now - lastTickMs - ownStep,
+            counts ? step : -doubtMs,
+            counts ? Math.min(doubtMs, relinks.doubtMs()) + step : 0,
             loop.wallMicros() / 1_000);
     unledMs = 0;
     lastTickMs = now;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static winnow.simulator.story.Story.ROOT;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -20,7 +21,7 @@ import winnow.simulator.story.Story;
 import winnow.world.Machine;
 import winnow.world.Wires;
 
-/** A window lasts as long as the median member's clock says. */
+/** A window, a hold or a lease lasts as long as the median member's clock says. */
 class FastClockStoriesTest {
   private static final long WINDOW_MS = 60_000;
 
@@ -32,7 +33,7 @@ class FastClockStoriesTest {
     story.order(new Order.SetGrace(WINDOW_MS));
     long document = story.child(ROOT);
     detach = story.transaction(16, draft -> draft.unlink(ROOT, document));
-    // The oracle wants the log's own clock to be true as well, and that stays the leader's.
+    // The oracle allows no error, and the log's clock is ahead by the gain of one round.
     story.fleet.dismissOracle();
   }
 
@@ -89,6 +90,31 @@ class FastClockStoriesTest {
     story.world.wires().drop(it -> isReading(it) && it.to().equals(followers.getLast().address()));
 
     assertAWindowHasItsLength();
+  }
+
+  @Test
+  void norDoesAFastLeaderEndAHoldEarly() {
+    member(true).machine().setClockSpeed(2);
+    story.world.runFor(3_000);
+    direct.ask(
+        gateway -> gateway.order(Optional.empty(), new Order.Hold("audit", 60_000, 0, false)));
+
+    story.world.runFor(58_000);
+    assertThat(direct.ask(Database::status).holds()).hasSize(1);
+    story.world.runFor(5_000);
+    assertThat(direct.ask(Database::status).holds()).isEmpty();
+  }
+
+  @Test
+  void norALease() {
+    member(true).machine().setClockSpeed(2);
+    story.world.runFor(3_000);
+    direct.ask(gateway -> gateway.prepare(detach, new Api.Lease(20_000, false)));
+
+    story.world.runFor(18_000);
+
+    long committed = direct.ask(gateway -> gateway.finish(detach.requestId()));
+    assertThat(committed).isPositive();
   }
 
   /** Each round calls both followers, so of four calls this takes the first and the last. */
