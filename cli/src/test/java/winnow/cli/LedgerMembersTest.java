@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import winnow.client.WinnowClient;
+import winnow.client.WinnowException;
 import winnow.server.local.LocalCluster;
 import winnow.testkit.TestCluster;
 import winnow.testkit.Time;
@@ -65,13 +66,33 @@ class LedgerMembersTest {
       untilDone("token", "reinstate");
       assertThat(run("token", "list").out()).contains("1 are valid");
 
+      // As after an interrupted command, the ledger has made the change and the folder has not.
+      untilRemoved(client, founder);
       untilDone("ledger", "remove", founder);
+      assertThat(cluster.file().ledgers()).hasSize(2);
       untilDone("forget-node", "ledger-1");
       addChild(client);
 
       assertThat(client.status().getLedgersList()).hasSize(2).doesNotContain(founder);
       assertThat(client.read(0).getRefsList()).isEqualTo(children);
     }
+  }
+
+  private static void untilRemoved(WinnowClient client, String member) {
+    Time.await(
+        Duration.ofMinutes(2),
+        () -> member + " is still a member",
+        () -> {
+          if (!client.status().getLedgersList().contains(member)) {
+            return true;
+          }
+          try {
+            client.operator().removeLedgerMember(member);
+          } catch (WinnowException e) {
+            // A member may still be catching up.
+          }
+          return false;
+        });
   }
 
   private SharedCluster.Output run(Object... words) {

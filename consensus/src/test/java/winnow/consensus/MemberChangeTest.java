@@ -2,16 +2,19 @@ package winnow.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import winnow.model.LedgerMembers;
+import winnow.runtime.Unavailable;
 
 /** The members change under real Ratis servers, and disks come back with old lists or none. */
 class MemberChangeTest {
@@ -229,6 +232,27 @@ class MemberChangeTest {
                   });
           return asked.stream().anyMatch(log -> log.members().isChanging());
         });
+  }
+
+  @Test
+  void aMemberIsNotAddedAgainUnderAnotherName() throws IOException {
+    try (Members members = Members.started(root, 3)) {
+      Node leader = members.node(members.leader());
+      List<String> wanted = new ArrayList<>(members.addresses);
+      String follower = members.addresses.get(members.follower());
+      wanted.add(follower.replace("127.0.0.1", "localhost"));
+
+      members.await(
+          "the refusal",
+          () -> {
+            var outcome = new CompletableFuture<Throwable>();
+            leader.loop.spawn(
+                () ->
+                    outcome.complete(catchThrowable(() -> leader.consensus.checkMembers(wanted))));
+            assertThat(outcome.join()).isInstanceOf(Unavailable.class);
+            return outcome.join().getMessage().contains("address is " + follower);
+          });
+    }
   }
 
   @Test

@@ -98,7 +98,7 @@ public final class LedgerCommand {
   static final class Remove extends Change {
     @Override
     int run(WinnowClient client, Screen screen) {
-      long tid = client.operator().removeLedgerMember(address());
+      long tid = hasLeft(client.status()) ? 0 : client.operator().removeLedgerMember(address());
       StatusReply status =
           screen.whileWaiting("Removing " + address(), () -> await(client, screen, _ -> true));
       return status.getLedgersList().contains(address())
@@ -108,6 +108,21 @@ public final class LedgerCommand {
               status,
               screen,
               " Stop the removed node, delete its folder, and run 'winnow forget-node'.");
+    }
+
+    /**
+     * Whether an earlier run has removed it. A mistyped address is left for the ledger to refuse.
+     */
+    private boolean hasLeft(StatusReply status) {
+      boolean isKnown =
+          dir == null
+              ? status.getNodesList().stream()
+                  .anyMatch(
+                      it -> it.getRole().equals("ledger") && it.getAddress().equals(address()))
+              : LocalCluster.open(dir).file().ledgers().contains(Address.parse(given));
+      return isKnown
+          && !status.getLedgersList().contains(address())
+          && !status.getWantedLedgersList().contains(address());
     }
   }
 }

@@ -76,6 +76,8 @@ public record MemberChange(Network network, KnownMembers members) {
           "no new ledger node answers at %s (%s). Start one there with an empty folder, and with every member and itself in --ledgers"
               .formatted(address, e.getMessage()));
     }
+    // A node refuses this under any name but its own, and would refuse its invitation likewise.
+    network.call(address, new MemberCalls.Announce(address, LedgerMembers.NONE), CALL_MS).await();
     int seat = Seat.ofNewcomer(address).place();
     if (now.seats().stream().anyMatch(holder -> holder.seat() == seat)) {
       throw new Unavailable(address + " would get a member's seat; give it another port");

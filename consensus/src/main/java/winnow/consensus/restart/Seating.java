@@ -108,6 +108,10 @@ final class Seating {
       throw new Unavailable("this ledger node's address is " + members.self());
     }
     LedgerMembers list = announce.list();
+    if (list.seats().isEmpty()) {
+      // The caller only checks the address.
+      return new Request.Done();
+    }
     if (list.seatOf(members.self()).isEmpty() || list.version() >= members.current().version()) {
       members.announced(list);
     }

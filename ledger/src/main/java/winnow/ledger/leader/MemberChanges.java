@@ -37,7 +37,11 @@ final class MemberChanges {
     this.controller = controller;
   }
 
+  /** Adding a member that stays anyway leaves a change that is under way as it is. */
   List<String> with(String address) {
+    if (wanted().contains(address)) {
+      return wanted();
+    }
     return Stream.concat(present().stream(), Stream.of(address)).distinct().toList();
   }
 
