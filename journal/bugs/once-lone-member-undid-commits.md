@@ -38,3 +38,18 @@ At first only commits waited. An independent tester (a model) then got old bodie
 `OldLedgerStoriesTest.aLoneMemberCommitsNothingWhileMostStoresAreAheadOfIt` failed first. It replaces a test which asked that the member should not lead, which nothing on its machine can decide.
 
 What is left is in [the guarantees](../../docs/guarantees.md#failures-that-are-not-survived). If half of the copies are as old as its disk, the nodes that it reaches look just like a cluster after a power cut. Orders stay open, since `forget-node` may be needed to go on.
+
+## A second attempt
+
+An independent tester (a model) put a whole first machine back from a snapshot, with its ledger member, store and gateway, and cut it off. It gave an old body, and acknowledged a commit that was lost.
+
+**That case has no fix.** Take the snapshot S of a site with one member. In one history the power fails at S, and the machine starts again while its other nodes are down. The guarantees require it to serve.
+In the other the ledger grows and commits, and the machine is then put back to S and cut off. Every disk, setting and message that its nodes get is the same in both, so they do the same. Only the time of day differs, and an outage can last as long.
+A client that names no TID adds nothing. Waiting for every node that the snapshot knows would break the first history, and would not help `serve`, whose nodes are all on that machine.
+
+The proof covers only nodes that are as old. One that knew of the later members refused the stray leader, and so merely seemed to be down.
+A lone leader now asks every node of its topology, and takes no read or commit while one names other members in a history that it lacks (`LaterMembers`). To go back on purpose, restart those nodes.
+It costs a lone member's start one round of calls, or a second if a machine is silent. `OldLedgerStoriesTest.norWhileOneNodeKnowsOfLaterMembersThoughEveryStoreIsAsOld` failed first.
+
+**Still open**, between the proof and the fix: a newer node that has restarted and reaches no member has no topology. If it is a store, it counts only toward the half. A node that the old disk does not know is not asked.
+`norWhileOnlyARestartedStoreIsAheadOfIt` shows the first. Refusing while any store is ahead would close it only if that store has the old `ledgers` too, since with the new list it refuses every call of the stray leader. Stores would have to keep the list on their disks.

@@ -222,6 +222,7 @@ public final class Membership {
     if (joins) {
       new HeartbeatSender(host, loop, this).start();
       NameGuard.start(loop, network, this);
+      network.serve(RoutingCalls.GetMembers.class, _ -> knownLedger());
     }
     polls = loop.random().nextInt(1 << 16);
     loop.repeat(
@@ -233,6 +234,13 @@ public final class Membership {
             pollTopology(network);
           }
         });
+  }
+
+  private RoutingCalls.KnownLedger knownLedger() {
+    Topology known = topology();
+    return known == null
+        ? new RoutingCalls.KnownLedger(List.of(), new Position(0, 0))
+        : new RoutingCalls.KnownLedger(known.ledger().members(), known.position());
   }
 
   /** A node with no database yet joins the one that a majority of the ledger's members have. */

@@ -14,6 +14,7 @@ import winnow.ledger.StandbyCalls;
 import winnow.ledger.leader.commit.Admission;
 import winnow.ledger.leader.commit.Backpressure;
 import winnow.ledger.leader.commit.GraphRoom;
+import winnow.ledger.leader.commit.LaterMembers;
 import winnow.ledger.leader.commit.LeasePauses;
 import winnow.ledger.leader.commit.LockHolders;
 import winnow.ledger.leader.commit.Locks;
@@ -234,7 +235,9 @@ public final class Leader {
     statusTurns = new StatusTurns<>(loop);
     incarnationCheck = new IncarnationCheck(loop, host.network(loop), roster);
     boolean electedByOthers = !mayBeRestored || state.ledgers(peers.ledgers()).size() > 1;
-    witnesses = new StoreWitnesses(state, roster, electedByOthers);
+    var later =
+        new LaterMembers(host.network(loop), state, peers.self().address(), electedByOthers);
+    witnesses = new StoreWitnesses(state, roster, later, electedByOthers);
     Backpressure backpressure = new Backpressure(loop, sequencer, state, roster);
     backups = new Backups(sequencer, state);
     holders = new LockHolders(state, new Locks(loop, host.counters()), backpressure);
@@ -340,6 +343,10 @@ public final class Leader {
     ConfiguredSettings settings = new ConfiguredSettings(sweeps, state, roster);
     settings.hear(host.counters().read());
 
+    if (!later.isSettled()) {
+      loop.spawn(later::ask);
+      every(LaterMembers.EVERY_MS, later::ask);
+    }
     every(Heartbeat.INTERVAL_MS, settings::check);
     every(Timekeeper.TICK_MS, timekeeper::tick);
     every(MemberClocks.EVERY_MS, clocks::compare);

@@ -1,11 +1,13 @@
 package winnow.replica.routing;
 
+import java.util.List;
 import winnow.model.Member;
 import winnow.model.Position;
 import winnow.model.Topology;
 import winnow.model.TopologyChange;
 import winnow.model.codec.Since;
 import winnow.model.message.Cost;
+import winnow.model.message.Dispensable;
 import winnow.model.message.Request;
 import winnow.model.message.RequestId;
 
@@ -31,6 +33,14 @@ public final class RoutingCalls {
   /** Asks a node who it is. */
   @RequestId(value = 0x6ea543fda15a42a2L, cost = Cost.PROMPT)
   public record Identify() implements Request<Member> {}
+
+  /** Asks any node which members its topology gives the ledger. */
+  @Dispensable
+  @RequestId(value = 0xa7d5c03e81f9264bL, cost = Cost.PROMPT)
+  public record GetMembers() implements Request<KnownLedger> {}
+
+  /** {@code members} is empty unless the node has heard of a change since it started. */
+  public record KnownLedger(List<String> members, Position position) {}
 
   /** Asks a node how far its copy got, whether or not it serves. */
   @RequestId(value = 0xdeb06d56a5be07f1L, cost = Cost.PROMPT)

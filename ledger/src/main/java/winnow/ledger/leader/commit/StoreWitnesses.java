@@ -11,15 +11,18 @@ import winnow.runtime.Unavailable;
  * Keeps a ledger of one member from answering from an old disk. That disk may be from before the
  * ledger got other members, who may still be running, and no election would show it. But stores
  * that have gone further do not serve its log. So half of their copies must have served in the
- * term.
+ * term, and no node may know of {@link LaterMembers}.
  */
 public final class StoreWitnesses {
   private final LedgerState state;
   private final NodeReports roster;
+  private final LaterMembers later;
   private boolean vouched;
 
   /** A leader that other members have elected needs none. */
-  public StoreWitnesses(LedgerState state, NodeReports roster, boolean electedByOthers) {
+  public StoreWitnesses(
+      LedgerState state, NodeReports roster, LaterMembers later, boolean electedByOthers) {
+    this.later = later;
     this.state = state;
     this.roster = roster;
     vouched = electedByOthers;
@@ -34,6 +37,10 @@ public final class StoreWitnesses {
 
   /** There is none before any store has been given a partition. */
   public Optional<String> doubt() {
+    return later.doubt().or(this::doubtOfStores);
+  }
+
+  private Optional<String> doubtOfStores() {
     if (vouched) {
       return Optional.empty();
     }

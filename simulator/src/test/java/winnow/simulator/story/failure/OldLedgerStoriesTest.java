@@ -7,15 +7,21 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.collector.index.CollectorTuning;
 import winnow.gateway.Database;
 import winnow.model.Access;
+import winnow.model.Lineage;
+import winnow.model.Member;
 import winnow.model.Role;
 import winnow.model.Token;
+import winnow.model.Topology;
 import winnow.model.message.Api;
 import winnow.model.message.Order;
 import winnow.model.message.StoreCalls;
 import winnow.model.message.TokenCalls;
+import winnow.replica.Membership;
+import winnow.replica.Peers;
 import winnow.runtime.Promise;
 import winnow.simulator.cluster.Layout;
 import winnow.simulator.cluster.Node;
@@ -75,6 +81,61 @@ class OldLedgerStoriesTest {
     assertThat(List.of(read.isDone(), abort.isDone())).as("answered").containsOnly(false);
     assertThat(story.counted("leases_expired")).isZero();
     assertThat(rewind.ask(Database::status).blockers()).anyMatch(it -> it.contains("old copy"));
+  }
+
+  @Test
+  void norWhileOneNodeKnowsOfLaterMembersThoughEveryStoreIsAsOld() {
+    begin(1);
+    Topology known = story.oracle.topology().orElseThrow();
+    rewind.copyLedger("store-1", "store-2", "store-3");
+    rewind.loseLedger();
+    story.fleet.nodes().forEach(node -> node.machine().crash());
+    Node witness = story.fleet.node("collector-1");
+    runKnowingThreeMembers(witness, known);
+    rewind.startEveryNode();
+
+    Promise<Long> commit = rewind.begin(OldLedgerStoriesTest::writeTheRoot);
+    story.world.runFor(30_000);
+    assertThat(commit.isDone()).as("the commit was answered").isFalse();
+    assertThat(rewind.ask(Database::status).blockers()).anyMatch(it -> it.contains("ledger-3"));
+
+    witness.machine().crash();
+    witness.start();
+    assertThat(rewind.finish(commit)).isPositive();
+  }
+
+  /** The simulated ledger cannot grow, so the node is told what it would then have heard. */
+  private void runKnowingThreeMembers(Node node, Topology before) {
+    String address = node.machine().address();
+    String founder = story.fleet.nodes(Role.LEDGER).getFirst().machine().address();
+    var peers = new Peers(new Member(node.name(), node.role(), address, ""), List.of(founder));
+    long tid = story.oracle.position();
+    new Membership(story.world.host(address), peers)
+        .learn(
+            before
+                .withTerm(new Lineage.Term(7, tid))
+                .withLedger(
+                    new Topology.Ledger(List.of(founder, "ledger-2", "ledger-3"), List.of()))
+                .withVersion(tid + 1));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/once-lone-member-undid-commits.md",
+      withExceptions = AssertionError.class)
+  void norWhileOnlyARestartedStoreIsAheadOfIt() {
+    begin(1);
+    rewind.copyLedger("store-2", "store-3");
+    story.child(Story.ROOT);
+    story.world.runFor(10_000);
+    rewind.loseLedger();
+    story.fleet.nodes().forEach(node -> node.machine().crash());
+    rewind.startEveryNode();
+
+    Promise<Long> commit = rewind.begin(OldLedgerStoriesTest::writeTheRoot);
+    story.world.runFor(30_000);
+
+    assertThat(commit.isDone()).as("the commit was answered").isFalse();
   }
 
   @Test
