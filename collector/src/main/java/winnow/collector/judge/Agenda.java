@@ -18,6 +18,9 @@ final class Agenda {
   /** Ids are handed out in order, so however many partitions there are, about so many are busy. */
   private static final int BUSY_PARTITIONS = 8;
 
+  /** If all are busy after all, they list at most so many times the events of a batch. */
+  private static final int MOST_OVERBOOKING = 32;
+
   private final NavigableMap<Long, LongSet> objects = new TreeMap<>();
   private final Long2LongRBTreeMap created = new Long2LongRBTreeMap();
   private long through;
@@ -35,24 +38,25 @@ final class Agenda {
   /**
    * In a fiber: asks the partitions what there is to look at.
    *
-   * @param keep gets the rows that come along
+   * @param mostWeight of all the rows that come along
+   * @param keep gets those rows
    */
   static Agenda list(
-      RowSource source, boolean everyDrop, Consumer<List<JudgeCalls.DatedRow>> keep) {
+      RowSource source, boolean everyDrop, long mostWeight, Consumer<List<JudgeCalls.DatedRow>> keep) {
     Replica replica = source.replica();
     Viewpoint view = source.view();
     long after = source.after();
-    int enough =
-        Math.ceilDiv(
-            source.limits().sweeping().judgedEvents(),
-            Math.min(replica.partitions(), BUSY_PARTITIONS));
-    List<JudgeCalls.GetEvents> requests = new ArrayList<>();
     int[] partitions = partitionsToAsk(replica, after, view.lens().asOf());
+    int busy = Math.max(Math.min(replica.partitions(), BUSY_PARTITIONS), partitions.length / MOST_OVERBOOKING);
+    int enough = Math.ceilDiv(source.limits().sweeping().judgedEvents(), busy);
+    List<JudgeCalls.GetEvents> requests = new ArrayList<>();
     for (int to : partitions) {
-      requests.add(new JudgeCalls.GetEvents(to, view, after, enough, everyDrop));
+      requests.add(new JudgeCalls.GetEvents(to, view, after, enough, everyDrop, mostWeight / partitions.length));
     }
     Agenda agenda = new Agenda(view.lens().asOf());
-    for (JudgeCalls.Events events : source.ask(requests)) {
+    List<JudgeCalls.Events> replies = source.ask(requests);
+    replies.forEach(agenda::noteEnd);
+    for (JudgeCalls.Events events : replies) {
       agenda.add(events);
       keep.accept(events.rows());
     }
@@ -83,17 +87,20 @@ final class Agenda {
     return orphansInUse;
   }
 
-  private void add(JudgeCalls.Events events) {
+  private void noteEnd(JudgeCalls.Events events) {
     readable = Math.min(readable, Math.max(events.through(), events.large()));
     orphansInUse |= events.orphansInUse();
     endAt(events.through());
     if (events.large() != 0) {
       endBeforeLarge(events.large());
     }
-    for (int i = 0; i < events.tids().length; i++) {
+  }
+
+  private void add(JudgeCalls.Events events) {
+    for (int i = 0; i < events.tids().length && events.tids()[i] <= through; i++) {
       lookAt(events.tids()[i], events.ids()[i]);
     }
-    for (int i = 0; i < events.creators().length; i++) {
+    for (int i = 0; i < events.creators().length && events.creators()[i] <= through; i++) {
       created.addTo(events.creators()[i], events.created()[i]);
     }
   }

@@ -11,13 +11,18 @@ import winnow.runtime.Loop;
  *
  * <p>Work on a set of TIDs is charged to the first. A commit that overruns its share is judged by
  * itself, after the pass. If all of them overrun together, the pass gives up the later half.
+ *
+ * <p>A row is charged as soon as a task wants it, so the pass is halved before the row is asked
+ * for. What the row weighs beyond that is bounded by the {@link #weightOfEach request}.
  */
 final class Budget {
   private static final int STEPS_A_ROW = 32;
+  private static final int WAITERS_A_ROW = 4;
   private static final int STEPS_A_TURN = 4_096;
   private static final int DEEP_ROUNDS = 12;
   private static final int NARROW_ROUND = 8;
   private static final int CHAINS_A_COMMIT = 24;
+  private static final int LEAST_WEIGHT = 2;
   private static final double FIRST_HALVING = 2;
   private static final double BETWEEN_HALVINGS = 0.5;
 
@@ -33,22 +38,27 @@ final class Budget {
   private final CollectorTuning limits;
   private final Loop loop;
   private final long after;
+  private final PassSize size;
   private final double mostRows;
   private final Long2ObjectOpenHashMap<Spent> byCommit = new Long2ObjectOpenHashMap<>();
   private double nextHalving = FIRST_HALVING;
   private long rows;
+
+  /** For the next round: the rows that are wanted, and the tasks that wait. */
+  private long wanted;
+
+  private long waiters;
   private long steps;
   private long turnBegan;
   private int rounds;
 
-  Budget(RowSource source, Agenda agenda) {
+  Budget(RowSource source, Agenda agenda, PassSize size) {
+    this.size = size;
     this.agenda = agenda;
     limits = source.limits();
     loop = source.replica().loop();
     after = source.after();
-    // With many partitions, most of the time is for the calls, however few rows each brings.
-    boolean many = source.replica().partitions() > BatchSpan.FEW_PARTITIONS;
-    mostRows = (many ? 2.0 : 1.0) * limits.quickRows();
+    mostRows = size.rows();
   }
 
   long end() {
@@ -58,7 +68,7 @@ final class Budget {
   /** What it has spent, as a share of what a pass should. */
   double fullness() {
     return Math.max(
-        Math.max(rows, steps / STEPS_A_ROW) / mostRows, rounds / (double) limits.commitRounds());
+        Math.max(charged(), steps / STEPS_A_ROW) / mostRows, rounds / (double) limits.commitRounds());
   }
 
   /** The TIDs, or none if they all lie beyond the end. */
@@ -77,6 +87,28 @@ final class Budget {
       }
     }
     return within(times);
+  }
+
+  /** Charges a task that will wait for the next round, and its row unless another has. */
+  void want(boolean isANewRow) {
+    wanted += isANewRow ? 1 : 0;
+    waiters++;
+    halveIfFull();
+  }
+
+  /** The wanted rows are about to be fetched, as far as their commits are still in the pass. */
+  void beginRound() {
+    wanted = 0;
+    waiters = 0;
+  }
+
+  /**
+   * In a fiber, before so many rows are asked for: what each may weigh on average. A reply that
+   * comes to more is cut short, and the pass may be halved before the rest is asked for again.
+   */
+  long weightOfEach(long count) {
+    size.beforeHolding(rows + count);
+    return Math.max(LEAST_WEIGHT, (long) mostRows / Math.max(1, count));
   }
 
   /** Charges the next round to a commit that waits for it. */
@@ -109,6 +141,7 @@ final class Budget {
 
   void endRound() {
     rounds++;
+    nextHalving = Math.clamp(fullness() + BETWEEN_HALVINGS, FIRST_HALVING, nextHalving);
   }
 
   /** For work from a TID on, with a row that is known only through another. */
@@ -123,15 +156,23 @@ final class Budget {
 
   /** In a fiber, between two tasks. */
   void pause() {
+    halveIfFull();
+    if (steps - turnBegan > STEPS_A_TURN) {
+      turnBegan = steps;
+      loop.giveWay();
+    }
+  }
+
+  private long charged() {
+    return rows + wanted + waiters / WAITERS_A_ROW;
+  }
+
+  private void halveIfFull() {
     if (fullness() > nextHalving) {
       nextHalving = fullness() + BETWEEN_HALVINGS;
       long[] commits = byCommit.keySet().longStream().filter(tid -> tid <= end()).toArray();
       Arrays.sort(commits);
       agenda.endAt(commits.length == 0 ? end() : commits[(commits.length - 1) / 2]);
-    }
-    if (steps - turnBegan > STEPS_A_TURN) {
-      turnBegan = steps;
-      loop.giveWay();
     }
   }
 

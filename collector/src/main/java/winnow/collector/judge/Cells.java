@@ -32,8 +32,6 @@ final class Cells {
   interface Task extends BiConsumer<Cell, long[]> {}
 
   private static final int MOST_CHAINS = 32;
-  private static final int LINKS_AS_A_ROW = 16;
-  private static final int CHANGES_AS_A_ROW = 4;
 
   private record Waiter(long id, long[] times, boolean isDownward, Task task) {}
 
@@ -75,10 +73,8 @@ final class Cells {
   }
 
   private void weigh(DatedRow row) {
-    int changes = row.referrers().changed().length + row.referents().changed().length;
-    int links = row.referrers().ids().length + row.referents().ids().length;
-    changesHeld += changes;
-    budget.hold(1 + changes / CHANGES_AS_A_ROW + links / LINKS_AS_A_ROW);
+    changesHeld += row.changes();
+    budget.hold(row.weight());
   }
 
   /** When the object is in doubt, as far as is known without a wait. */
@@ -100,8 +96,7 @@ final class Cells {
       if (Times.isEmpty(wanted)) {
         task.accept(purged, wanted);
       } else {
-        lacking.add(id);
-        waiters.add(new Waiter(id, wanted, isDownward, task));
+        await(new Waiter(id, wanted, isDownward, task));
       }
       return;
     }
@@ -114,7 +109,7 @@ final class Cells {
   void withReferences(Cell cell, long[] times, Task task) {
     if (!Times.isEmpty(budget.within(times))) {
       if (cell.mayBeExtendedTo(budget.end())) {
-        waiters.add(new Waiter(cell.id, times, false, (it, at) -> withReferences(it, at, task)));
+        await(new Waiter(cell.id, times, false, (it, at) -> withReferences(it, at, task)));
         return;
       }
       if (cell.knownThrough() < times[times.length - 1]) {
@@ -122,6 +117,11 @@ final class Cells {
       }
     }
     task.accept(cell, budget.within(times));
+  }
+
+  private void await(Waiter waiter) {
+    waiters.add(waiter);
+    budget.want(lacking.add(waiter.id()));
   }
 
   /** Runs the task once the list has its next page. */
@@ -181,8 +181,13 @@ final class Cells {
     waiters = new ArrayList<>();
     pageWaiters = new ArrayList<>();
     lacking.clear();
+    budget.beginRound();
     Promise<Boolean> paged = fetchPages(forPages);
-    fetchRows(forRows);
+    forRows.forEach(waiter -> budget.waits(waiter.times()[0]));
+    for (List<Waiter> rest = forRows; !rest.isEmpty(); budget.pause()) {
+      IdSet unread = fetchRows(rest);
+      rest = rest.stream().filter(waiter -> unread.contains(waiter.id())).toList();
+    }
     paged.await();
     budget.endRound();
     source.replica().counters().get("judge_rounds").increment();
@@ -196,13 +201,13 @@ final class Cells {
     }
   }
 
-  private void fetchRows(List<Waiter> all) {
+  /** Returns those that did not fit the replies. */
+  private IdSet fetchRows(List<Waiter> all) {
     IdSet ids = new IdSet();
     IdSet abridged = new IdSet();
     IdSet chains = new IdSet();
     for (Waiter waiter : all) {
       long tid = waiter.times()[0];
-      budget.waits(tid);
       if (tid <= budget.end()) {
         (cells.containsKey(waiter.id()) ? abridged : ids).add(waiter.id());
         if (waiter.isDownward()
@@ -216,6 +221,7 @@ final class Cells {
     int changes = Math.clamp(share, 0, source.limits().paging().linkIds());
     IdSet wanted = ids.copy();
     wanted.addAll(abridged);
+    long weight = budget.weightOfEach(wanted.size());
     List<JudgeCalls.GetRows> requests = new ArrayList<>();
     wanted
         .byPartition(source.replica().partitions())
@@ -229,9 +235,12 @@ final class Cells {
                         own,
                         own.and(chains),
                         own.and(abridged),
-                        changes)));
+                        changes,
+                        weight * own.size())));
+    IdSet unread = new IdSet();
     for (JudgeCalls.DatedRows reply : source.ask(requests)) {
       hold(reply.rows());
+      unread.addAll(reply.unread());
       for (DatedRow row : reply.rows()) {
         if (abridged.remove(row.id())) {
           cells.get(row.id()).extend(row);
@@ -242,13 +251,22 @@ final class Cells {
     if (!abridged.isEmpty()) {
       throw new Unavailable("object " + abridged.next(0) + " was purged while it was read");
     }
-    ids.forEach(id -> cells.computeIfAbsent(id, _ -> purged).isPaidFor = true);
+    IdSet lacked = new IdSet();
+    ids.forEach(
+        id -> {
+          if (unread.contains(id) && !cells.containsKey(id)) {
+            lacked.add(id);
+          } else {
+            cells.computeIfAbsent(id, _ -> purged).isPaidFor = true;
+          }
+        });
+    return lacked;
   }
 
   /** A list that does not fit the round's replies stays as it is, and its tasks ask again. */
   private Promise<Boolean> fetchPages(List<PageWaiter> all) {
     Map<References, JudgeCalls.GetLinks> requests = new LinkedHashMap<>();
-    long room = LINKS_AS_A_ROW * (long) source.limits().quickRows();
+    long room = DatedRow.LINKS_AS_A_ROW * (long) source.limits().quickRows();
     for (PageWaiter waiter : all) {
       References list = waiter.list();
       budget.waits(waiter.times()[0]);
@@ -268,7 +286,7 @@ final class Cells {
     var pages = source.ask(List.copyOf(requests.values())).iterator();
     for (References list : requests.keySet()) {
       PastLinks.Page page = pages.next().page();
-      budget.hold(1 + page.ids().length / LINKS_AS_A_ROW);
+      budget.hold(1 + page.ids().length / DatedRow.LINKS_AS_A_ROW);
       list.add(page);
     }
     return true;

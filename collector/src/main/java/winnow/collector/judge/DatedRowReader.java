@@ -33,12 +33,16 @@ final class DatedRowReader {
   private final long through;
   private final int fewChanges;
   private final Long2ObjectMap<Row> known;
+  private final IdSet unread = new IdSet();
+  private long room;
 
   /**
    * @param known rows that the same request has read already
+   * @param mostWeight bounds the rows that {@link #read} returns, in all its calls together
    */
   DatedRowReader(
-      Replica replica, Index index, Viewpoint view, long after, Long2ObjectMap<Row> known) {
+      Replica replica, Index index, Viewpoint view, long after, Long2ObjectMap<Row> known, long mostWeight) {
+    room = mostWeight;
     this.replica = replica;
     this.index = index;
     this.after = after;
@@ -48,16 +52,31 @@ final class DatedRowReader {
     fewChanges = index.limits().inlineLinks() / 2;
   }
 
+  /** It leaves out those that have been purged, and those that stay {@link #unread}. */
   List<DatedRow> read(IdSet ids) {
-    return read(ids, -1);
+    List<DatedRow> rows = new ArrayList<>();
+    reading.expecting(ids);
+    ids.forEach(
+        id -> {
+          int before = rows.size();
+          if (room <= 0) {
+            unread.add(id);
+          } else {
+            add(id, -1, rows);
+            room -= rows.size() > before ? rows.getLast().weight() : 0;
+          }
+        });
+    JudgeService.requireUnjudged(index, after);
+    return rows;
   }
 
-  /**
-   * It leaves out those that have been purged.
-   *
-   * @param mostChanges negative unless more than a few are asked for
-   */
-  List<DatedRow> read(IdSet ids, int mostChanges) {
+  /** Those for which it had no room. */
+  IdSet unread() {
+    return unread;
+  }
+
+  /** Rows that the pass holds already, with up to so many of their changes. */
+  List<DatedRow> extended(IdSet ids, int mostChanges) {
     List<DatedRow> rows = new ArrayList<>();
     reading.expecting(ids);
     ids.forEach(id -> add(id, mostChanges, rows));
@@ -85,6 +104,7 @@ final class DatedRowReader {
     return all;
   }
 
+  /** {@code mostChanges} is negative unless more than a few are asked for. */
   private void add(long id, int mostChanges, List<DatedRow> rows) {
     Row row = known.containsKey(id) ? known.get(id) : reading.stored(id);
     // A row that is missing without having been purged raises the alarm.

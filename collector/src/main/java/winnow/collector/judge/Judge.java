@@ -64,6 +64,7 @@ public final class Judge {
   private final OrdinaryCommits ordinary;
   private final FailureLog failures;
   private final BatchSpan batchSpan;
+  private final PassSize passSize;
   private final Lookahead lookahead = new Lookahead();
   private @Nullable LargeCommit large;
   private long largeSinceMs;
@@ -79,6 +80,7 @@ public final class Judge {
     this.copies = copies;
     failures = new FailureLog(replica, "judging");
     batchSpan = new BatchSpan(replica.partitions());
+    passSize = new PassSize(replica, index.limits());
     ordinary =
         new OrdinaryCommits(Math.min(DetachCalls.LEAST_LISTED, index.limits().early().objects()));
   }
@@ -147,6 +149,7 @@ public final class Judge {
     Records.awaitApplied(replica, newest.lastCommit(), failures);
     Verdicts verdicts = new Verdicts(replica, index.marks(), failures);
     long beganMs = replica.loop().millis();
+    passSize.note(verdicts.last().through(), newest.lastCommit());
     if (verdicts.last().through() >= awaited || newest.rebuilding()) {
       awaited = newest.lastCommit();
       awaitedSinceMs = beganMs;
@@ -182,7 +185,7 @@ public final class Judge {
     IndexClient patient =
         copies.repeatingWith(verdicts.repeater(PASS_PATIENCE_MS)).waitingTimes(Round.TIMEOUTS);
     var source = new RowSource(replica, patient, index.limits(), view(end, false, 0), after);
-    Pass pass = new Pass(source, verdicts.last());
+    Pass pass = new Pass(source, verdicts.last(), passSize);
     JudgeRecord.Verdict verdict = pass.judge(verdicts.newName());
     long through = verdict.result().through();
     if (through > after) {

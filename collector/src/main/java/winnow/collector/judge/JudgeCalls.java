@@ -38,10 +38,11 @@ final class JudgeCalls {
    * @param enough it stops after the commit at which it has so many
    * @param everyDrop to list all that lost a reference or was created without one, whatever the
    *     marks. Only then does it go beyond the epoch, and it sends no rows
+   * @param mostWeight it sends no further row once they {@link DatedRow#weight weigh} so much
    */
   @RequestId(value = 0x71d4e9a03c86b25fL, cost = Cost.PACED)
   @Tag(1)
-  record GetEvents(int partition, Viewpoint view, long after, int enough, boolean everyDrop)
+  record GetEvents(int partition, Viewpoint view, long after, int enough, boolean everyDrop, long mostWeight)
       implements Question, Request<Events> {}
 
   /**
@@ -51,7 +52,7 @@ final class JudgeCalls {
    * @param large the next commit, if that has too many objects for a batch; otherwise 0
    * @param ids an object to look at, for each of {@code tids}
    * @param created how many objects were created here, for each of {@code creators}
-   * @param rows of the objects; none if it ends early
+   * @param rows of the objects, as far as they fit; none if it ends early
    * @param orphansInUse whether a commit has lately used an orphan here whose window was over
    */
   @Tag(1)
@@ -71,6 +72,7 @@ final class JudgeCalls {
    *
    * @param chains those of the ids below which it may send more of its rows
    * @param extended those that get up to {@code mostChanges} of their changes. Others get a few
+   * @param mostWeight of those others, it reads no more once they weigh so much
    */
   @RequestId(value = 0xb2c85f1790ea436dL, cost = Cost.PACED)
   @Tag(2)
@@ -81,11 +83,13 @@ final class JudgeCalls {
       IdSet ids,
       IdSet chains,
       IdSet extended,
-      int mostChanges)
+      int mostChanges,
+      long mostWeight)
       implements Question, Request<DatedRows> {}
 
+  /** {@code unread} are those of the ids for which there was no room. */
   @Tag(2)
-  record DatedRows(List<DatedRow> rows) implements Answer {}
+  record DatedRows(List<DatedRow> rows, IdSet unread) implements Answer {}
 
   /**
    * A row from which the object's references can be told, at any TID after the last verdict and
@@ -99,7 +103,20 @@ final class JudgeCalls {
       boolean marked,
       long knownThrough,
       Side referrers,
-      Side referents) {}
+      Side referents) {
+    static final int LINKS_AS_A_ROW = 16;
+    private static final int CHANGES_AS_A_ROW = 4;
+
+    int changes() {
+      return referrers.changed().length + referents.changed().length;
+    }
+
+    /** The memory that it takes in a pass, where a row with few references counts as 1. */
+    int weight() {
+      int links = referrers.ids().length + referents.ids().length;
+      return 1 + changes() / CHANGES_AS_A_ROW + links / LINKS_AS_A_ROW;
+    }
+  }
 
   /**
    * An object's referrers or referents.

@@ -34,6 +34,9 @@ public final class JudgeService {
    */
   private static final int PAGES_AN_EVENT = 2;
 
+  /** And after it has read so many rows for each. */
+  private static final int ROWS_AN_EVENT = 4;
+
   private static final int NEIGHBOURS_AN_EVENT = 4;
 
   private final Replica replica;
@@ -71,7 +74,10 @@ public final class JudgeService {
                     .unseatedAmong(ask.ids())));
   }
 
-  /** One pass over the unjudged commits' dates. */
+  /**
+   * One pass over the unjudged commits' dates. Its time and memory are bounded even inside a
+   * commit: one that takes too many events or rows is left to be judged by itself.
+   */
   private final class EventScan {
     private final JudgeCalls.GetEvents request;
     private final Reading reading;
@@ -79,10 +85,14 @@ public final class JudgeService {
     private final LongArrayList ids = new LongArrayList();
     private final LongArrayList creators = new LongArrayList();
     private final IntArrayList created = new IntArrayList();
+
+    /** The first rows that it has read, which spares hubs and events a second reading. */
     private final Long2ObjectMap<Row> read = new Long2ObjectOpenHashMap<>();
 
     /** Objects that were cut off or linked again, so that the judge will walk all round them. */
     private final IdSet walked = new IdSet();
+
+    private long rowsRead;
 
     EventScan(JudgeCalls.GetEvents request) {
       this.request = request;
@@ -101,21 +111,24 @@ public final class JudgeService {
       long tid = 0;
       int earlier = 0;
       int passed = 0;
+      long mostRows = (long) ROWS_AN_EVENT * index.limits().sweeping().judgedEvents();
+      long readEarlier = 0;
       Predicate<Dates.Page> fits =
           request.everyDrop() ? _ -> true : index.past().withinEveryEpoch();
       for (List<Dates.Page> pages = index.dates().first(request.after(), through, most);
           !pages.isEmpty();
           pages = index.dates().next(pages.getLast(), through, most)) {
         for (Dates.Page page : pages) {
-          boolean isFull = !fits.test(page) || ids.size() >= most || passed >= mostPages;
+          boolean isFull = !fits.test(page) || ids.size() >= most || passed >= mostPages || rowsRead >= mostRows;
           if (page.tid() != tid && isFull) {
             return reply(page.tid() - 1, 0);
           }
           passed++;
           earlier = page.tid() == tid ? earlier : ids.size();
+          readEarlier = page.tid() == tid ? readEarlier : rowsRead;
           tid = page.tid();
           note(page);
-          if (ids.size() - earlier > index.limits().probeRows()) {
+          if (ids.size() - earlier > index.limits().probeRows() || rowsRead - readEarlier > Math.max(mostRows, index.limits().commitLooks())) {
             tids.size(earlier);
             ids.size(earlier);
             return reply(tid - 1, tid);
@@ -143,9 +156,13 @@ public final class JudgeService {
     }
 
     private void note(Dates.Change change) {
-      Row row =
-          read.containsKey(change.id()) ? read.get(change.id()) : stored(change.id(), reading);
-      read.put(row.id(), row);
+      Row row = read.get(change.id());
+      if (row == null) {
+        row = stored(change.id(), reading);
+        if (++rowsRead <= request.mostWeight()) {
+          read.put(row.id(), row);
+        }
+      }
       if (reading.isMarked(row)) {
         if (change.referrers().added().length + change.referents().added().length > 0) {
           add(change.tid(), change.id());
@@ -182,7 +199,7 @@ public final class JudgeService {
 
     /** With many partitions, each round that this saves would have asked most of them. */
     private List<JudgeCalls.DatedRow> withNeighbours(IdSet own) {
-      var reader = new DatedRowReader(replica, index, request.view(), request.after(), read);
+      var reader = new DatedRowReader(replica, index, request.view(), request.after(), read, request.mostWeight());
       List<JudgeCalls.DatedRow> rows = reader.read(own);
       if (replica.partitions() <= replica.tuning(JudgeTuning.STANDARD).askAllUpTo()) {
         return rows;
@@ -206,11 +223,11 @@ public final class JudgeService {
     index.past().extendTo(request.view().lens().asOf());
     var reader =
         new DatedRowReader(
-            replica, index, request.view(), request.after(), Long2ObjectMaps.emptyMap());
+            replica, index, request.view(), request.after(), Long2ObjectMaps.emptyMap(), request.mostWeight());
     List<JudgeCalls.DatedRow> rows = reader.read(request.ids().without(request.extended()));
     rows.addAll(reader.below(request.chains(), rows));
-    rows.addAll(reader.read(request.extended(), request.mostChanges()));
-    return new JudgeCalls.DatedRows(rows);
+    rows.addAll(reader.extended(request.extended(), request.mostChanges()));
+    return new JudgeCalls.DatedRows(rows, reader.unread());
   }
 
   /** A verdict removes the dates of its commits, so what was read since may lack some. */

@@ -32,17 +32,17 @@ final class Pass {
   private final List<Cell> marked = new ArrayList<>();
 
   /** In a fiber. The source's lens is at the last commit that the pass may take. */
-  Pass(RowSource source, Judged before) {
+  Pass(RowSource source, Judged before, PassSize size) {
     this.source = source;
     this.before = before;
     List<JudgeCalls.DatedRow> rows = new ArrayList<>();
-    agenda = Agenda.list(source, false, rows::addAll);
+    agenda = Agenda.list(source, false, 2 * size.rows(), rows::addAll);
     for (JudgeRecord.Pin pin : before.standingPins()) {
       // Its object is in no queue, so it must get a real support before it can be orphaned.
       agenda.endAt(pin.paste());
       agenda.lookAt(pin.paste(), pin.id());
     }
-    budget = new Budget(source, agenda);
+    budget = new Budget(source, agenda, size);
     cells = new Cells(source, budget, before.standingPins());
     cells.hold(rows);
     doubt = new Doubt(cells, budget, source.limits().searching().confirmRounds());
